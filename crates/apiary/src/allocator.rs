@@ -82,19 +82,43 @@ struct MiMalloc;
 unsafe impl GlobalAlloc for MiMalloc {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { if trial(1) { std::alloc::System.alloc(layout) } else { mimalloc::MiMalloc.alloc(layout) } }
+        unsafe {
+            if trial(1) {
+                std::alloc::System.alloc(layout)
+            } else {
+                mimalloc::MiMalloc.alloc(layout)
+            }
+        }
     }
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { if trial(1) { std::alloc::System.alloc_zeroed(layout) } else { mimalloc::MiMalloc.alloc_zeroed(layout) } }
+        unsafe {
+            if trial(1) {
+                std::alloc::System.alloc_zeroed(layout)
+            } else {
+                mimalloc::MiMalloc.alloc_zeroed(layout)
+            }
+        }
     }
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { if trial(1) { std::alloc::System.dealloc(block, layout) } else { mimalloc::MiMalloc.dealloc(block, layout) } }
+        unsafe {
+            if trial(1) {
+                std::alloc::System.dealloc(block, layout)
+            } else {
+                mimalloc::MiMalloc.dealloc(block, layout)
+            }
+        }
     }
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        unsafe { if trial(1) { std::alloc::System.realloc(block, layout, size) } else { mimalloc::MiMalloc.realloc(block, layout, size) } }
+        unsafe {
+            if trial(1) {
+                std::alloc::System.realloc(block, layout, size)
+            } else {
+                mimalloc::MiMalloc.realloc(block, layout, size)
+            }
+        }
     }
 }
 
@@ -277,7 +301,8 @@ fn take(old_bytes: usize, new_bytes: usize, allocate: impl FnOnce() -> *mut u8) 
 /// The watch, if a block of `bytes` should go back to the system when it is freed.
 #[inline]
 fn watch_if_tight(bytes: usize) -> Option<&'static Watch> {
-    let is_due = bytes >= HUGE_BYTES || bytes >= LARGE_BYTES && (trial(8) || IS_TIGHT.load(Relaxed));
+    let is_due =
+        bytes >= HUGE_BYTES || bytes >= LARGE_BYTES && (trial(8) || IS_TIGHT.load(Relaxed));
     if is_due && !trial(1) { WATCH.get() } else { None }
 }
 

@@ -185,9 +185,9 @@ impl Engine {
                     }
                     outlasted += 1
                 }
-                None if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
                 None if error.is_job_spoilt => rewrites.abandon_job(),
                 None if error.may_fit_alone && class != Class::Alone => class = Class::Alone,
+                None if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
                 None if rewrites.give_up_after(&error) => {}
                 _ => return Err(error),
             }

@@ -4,7 +4,7 @@
 //! slow. An account lasts for all attempts at its statement, so starting again earns no priority.
 
 use std::fmt;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,9 @@ struct Entries {
     user: User,
     opened: OnceLock<Instant>,
     cpu_nanos: AtomicU64,
+    /// The parts of its [`Fitting`], which the allocator reads without a lock. No rows means no limit.
+    fitting_rows: AtomicUsize,
+    needs_one_thread: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -46,11 +49,10 @@ struct State {
     running_tasks: usize,
     /// Set while some task is ready and none is running.
     preempted_since: Option<Instant>,
-    fitting: Fitting,
 }
 
 /// What the runs of a statement have shown that it must do with wide rows.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Fitting {
     /// The most rows that a batch should have.
     pub(crate) rows: Option<usize>,
@@ -132,16 +134,23 @@ impl Account {
     }
 
     pub(crate) fn fitting(&self) -> Fitting {
-        self.0.state.lock().fitting
+        let rows = Some(self.0.fitting_rows.load(Relaxed)).filter(|&rows| rows > 0);
+        Fitting { rows, needs_one_thread: self.0.needs_one_thread.load(Relaxed) }
     }
 
     pub(crate) fn note_fitting_rows(&self, rows: usize) {
-        let fitting_rows = &mut self.0.state.lock().fitting.rows;
-        *fitting_rows = Some(fitting_rows.map_or(rows, |it| it.min(rows)));
+        let fewer = |known| (known == 0 || rows < known).then_some(rows);
+        self.0.fitting_rows.fetch_update(Relaxed, Relaxed, fewer).ok();
     }
 
     pub(super) fn note_need_of_one_thread(&self) {
-        self.0.state.lock().fitting.needs_one_thread = true;
+        self.0.needs_one_thread.store(true, Relaxed);
+    }
+
+    /// Takes on what a run in another process has shown.
+    pub(crate) fn note_fitting(&self, fitting: Fitting) {
+        fitting.rows.into_iter().for_each(|rows| self.note_fitting_rows(rows));
+        self.0.needs_one_thread.fetch_or(fitting.needs_one_thread, Relaxed);
     }
 
     /// Whether a run that began with that `fitting`, and ended in `error`, could do better with what it has learnt.

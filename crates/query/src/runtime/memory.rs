@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use super::admission::Place;
 use super::express::Express;
 use super::scheduler::Scheduler;
-use super::{Account, Class, scheduler};
+use super::{Account, Class, Fitting, scheduler};
 use crate::error::{Error, ErrorKind};
 
 /// How the node's memory is divided, in hundredths. The rest is for writes, for the ledger, and
@@ -258,13 +258,13 @@ impl Memory {
         express: Option<Arc<Express>>,
     ) -> Arc<Share> {
         let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
-        let (stopped, has_wide_rows) = (CancellationToken::new(), account.fitting().rows.is_some());
+        let (stopped, fitting) = (CancellationToken::new(), account.fitting());
         let share = Arc::new(Share {
             memory: Arc::clone(self),
             class,
             account,
             express,
-            has_wide_rows,
+            fitting,
             held: Mutex::new(Held { granted, may_borrow, grant: Some(grant), ..Held::default() }),
             unwanted: stopped.child_token(),
             stopped,
@@ -368,8 +368,8 @@ pub(crate) struct Share {
     pub(super) account: Account,
     /// Set if it is being tried in the express lane.
     pub(super) express: Option<Arc<Express>>,
-    /// Whether an earlier run has failed for the width of its rows.
-    has_wide_rows: bool,
+    /// What earlier runs had shown of the width of its rows.
+    fitting: Fitting,
     held: Mutex<Held>,
     /// Cancelled if the query must end now for the node to live.
     pub(crate) stopped: CancellationToken,
@@ -451,6 +451,14 @@ impl Share {
 
     pub(crate) fn statement(&self) -> u64 {
         self.account.id()
+    }
+
+    /// How another run could take less memory than this one, if it could. It takes no lock.
+    pub(crate) fn better_fitting(&self) -> Option<Fitting> {
+        let learnt = self.account.fitting();
+        // If batches that fit were not enough, all that is left is to have fewer of them.
+        let needs_one_thread = learnt.needs_one_thread || self.fitting.rows.is_some();
+        Some(Fitting { needs_one_thread, ..learnt }).filter(|&better| better != self.fitting)
     }
 
     pub(crate) fn is_alone(&self) -> bool {
@@ -577,7 +585,7 @@ impl Share {
             _ => room,
         };
         // Spilling copies long texts several times, and declares none of those copies.
-        let room = if self.has_wide_rows { room / 3 } else { room };
+        let room = if self.fitting.rows.is_some() { room / 3 } else { room };
         has + more > room / 3 / held.spillers.len() && total > room / 2
     }
 

@@ -40,8 +40,8 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 
-pub(crate) use self::account::thread_cpu;
 pub use self::account::{Account, Profile};
+pub(crate) use self::account::{Fitting, thread_cpu};
 pub(crate) use self::admission::SwarmLane;
 use self::admission::{Admission, Place};
 pub use self::admission::{Class, User};

@@ -93,7 +93,9 @@ impl Client {
         let permit = permit.map(|permit| &permit.granted.permit.0);
         let (link, statement) = self.link(permit.is_some() || !arguments.held.is_empty()).await?;
         let error = || match link.death() {
-            Some(death) => death.error_for(statement.id, self.0.state.lock().is_alone),
+            Some(death) => {
+                death.error_for(statement.id, self.0.state.lock().is_alone, self.account())
+            }
             None => Error::worker_lost("it was replaced"),
         };
         let id_of = |object| link.id_of(object).ok_or_else(error);
@@ -102,6 +104,7 @@ impl Client {
             name: name.to_owned(),
             statement: statement.id,
             user: self.account().user().clone(),
+            fitting: self.account().fitting(),
             permit: permit.map(id_of).transpose()?,
             held: arguments.held.iter().map(id_of).collect::<Result<_>>()?,
             store_time: worker.bucket.store_time(),
@@ -188,8 +191,8 @@ impl Client {
         let (mut class, mut reruns) = (Class::Light, 0);
         loop {
             match self.serve(class, sql, &attempt).await {
-                Err(error) if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
                 Err(error) if error.may_fit_alone && class != Class::Alone => class = Class::Alone,
+                Err(error) if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
                 outcome => return outcome,
             }
         }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::frames::Id;
 use crate::error::{Error, ErrorKind};
-use crate::runtime;
+use crate::runtime::{self, Account, Fitting};
 
 /// How often a statement is run again after deaths that were not its fault.
 pub(crate) const MOST_RERUNS: usize = 8;
@@ -26,6 +26,8 @@ pub struct Culprit {
     statement: Id,
     is_alone: bool,
     offence: Offence,
+    /// Set if smaller batches or fewer threads are still to be tried.
+    better_fitting: Option<Fitting>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,10 +61,16 @@ impl Culprit {
             statement: query.statement(),
             is_alone: query.is_alone(),
             offence: offence(query.is_too_large_at(node_percent, bytes)),
+            better_fitting: query.better_fitting(),
         });
         of_query.or_else(|| {
             let offence = offence(bytes >= LARGE_REPLY_BYTES);
-            Some(Culprit { statement: WORKING_FOR.get()?, is_alone: false, offence })
+            Some(Culprit {
+                statement: WORKING_FOR.get()?,
+                is_alone: false,
+                offence,
+                better_fitting: None,
+            })
         })
     }
 
@@ -83,11 +91,18 @@ impl Culprit {
 }
 
 impl Death {
-    /// The error of `statement`, which `was_alone` if it had been admitted as that.
-    pub(super) fn error_for(&self, statement: Id, was_alone: bool) -> Error {
+    /// The error of `statement`, which `was_alone` if it had been admitted as that. Its `account` learns
+    /// what the worker had found out about it.
+    pub(super) fn error_for(&self, statement: Id, was_alone: bool, account: &Account) -> Error {
         let Some(culprit) = self.culprit.filter(|culprit| culprit.statement == statement) else {
             return Error::worker_lost(&self.cause);
         };
+        if let Some(fitting) = culprit.better_fitting {
+            account.note_fitting(fitting);
+            let mut error = Error::worker_lost(&self.cause);
+            error.may_fit_alone = true;
+            return error;
+        }
         match culprit.offence {
             _ if !was_alone && !culprit.is_alone => Error::crowded_out(true),
             Offence::CrowdedOut => Error::crowded_out(false),
@@ -105,9 +120,13 @@ mod tests {
     use super::*;
 
     fn error(statement: Id, was_alone: bool, offence: Offence) -> Error {
-        let culprit = Culprit { statement: 2, is_alone: false, offence };
+        let culprit = Culprit { statement: 2, is_alone: false, offence, better_fitting: None };
         let culprit = Culprit::decode(culprit.encode(&mut [0; 32]));
-        Death { cause: "it died".into(), culprit }.error_for(statement, was_alone)
+        Death { cause: "it died".into(), culprit }.error_for(
+            statement,
+            was_alone,
+            &Account::default(),
+        )
     }
 
     #[test]

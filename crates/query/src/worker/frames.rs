@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use crate::error::Failure;
 use crate::runtime::rewrites::Rewrite;
-use crate::runtime::{Profile, User};
+use crate::runtime::{Fitting, Profile, User};
 
 /// Names a call, a statement or a held value. The node chooses even numbers, and the worker odd ones.
 pub(super) type Id = u64;
@@ -32,6 +32,7 @@ pub(super) struct CallHeader {
     pub(super) name: String,
     pub(super) statement: Id,
     pub(super) user: User,
+    pub(super) fitting: Fitting,
     pub(super) permit: Option<Id>,
     pub(super) held: Vec<Id>,
     pub(super) store_time: DateTime<Utc>,

@@ -170,14 +170,24 @@ impl Server {
 
     /// Finds the call's held values at once, since the next frame may release them.
     fn start(self: &Arc<Self>, header: CallHeader, parts: Vec<bytes::Bytes>) {
-        let CallHeader { id, name, statement, user, permit, held, store_time, claimed_bytes } =
-            header;
+        let CallHeader {
+            id,
+            name,
+            statement,
+            user,
+            fitting,
+            permit,
+            held,
+            store_time,
+            claimed_bytes,
+        } = header;
         self.resources.runner.memory.note_claims_of_node(claimed_bytes);
         let mut objects = self.held.lock();
         let account = Account::numbered(statement, user);
         let open = || Arc::new(Statement { account, rewrites: Mutex::default() }) as Object;
         let statement = Arc::clone(objects.entry(statement).or_insert_with(open));
         let statement: Arc<Statement> = statement.downcast().expect("ids are used once");
+        statement.account.note_fitting(fitting);
         let object = |id| Arc::clone(&objects[&id]);
         let arguments = Message { parts, held: held.into_iter().map(object).collect() };
         let (server, permit) = (Arc::clone(self), permit.map(object).map(Held::of));

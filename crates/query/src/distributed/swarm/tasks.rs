@@ -180,10 +180,10 @@ impl OpenPlan {
         loop {
             match self.run_in_worker(assignment.clone(), effort).await {
                 Ok(outcome) => return outcome,
-                Err(error) if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
                 Err(error) if error.may_fit_alone && effort.class != Class::Alone => {
                     effort.class = Class::Alone
                 }
+                Err(error) if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
                 Err(error)
                     if error.kind() == ErrorKind::TooLarge
                         && has_joins
