@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use apiary_query::worker::Culprit;
 use apiary_table::Resident;
+use mimalloc::MiMalloc;
 
 use crate::last_words;
 
@@ -61,75 +62,30 @@ pub(crate) fn limit_growth(bytes: usize) {
 pub(crate) fn trim() {
     // SAFETY: it may be called from any thread at any time.
     unsafe { libmimalloc_sys::mi_collect(true) }
-    if trial(4) {
-        unsafe { libc::malloc_trim(0) };
-    }
 }
 
-/// For comparing allocators: the bits of `APIARY_TRY_ALLOCATOR`. 1 is the C library's allocator, 2 gives up an idle
-/// thread's pages, 4 trims the C library's heap, 8 always returns large blocks, and 16 collects no thread.
-fn trial(bit: u32) -> bool {
-    static BITS: AtomicU32 = AtomicU32::new(u32::MAX);
-    if BITS.load(Relaxed) == u32::MAX {
-        let value = unsafe { libc::getenv(c"APIARY_TRY_ALLOCATOR".as_ptr()) };
-        BITS.store(if value.is_null() { 0 } else { unsafe { libc::atoi(value) as u32 } }, Relaxed);
-    }
-    BITS.load(Relaxed) & bit != 0
-}
-
-struct MiMalloc;
-
-unsafe impl GlobalAlloc for MiMalloc {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe {
-            if trial(1) {
-                std::alloc::System.alloc(layout)
-            } else {
-                mimalloc::MiMalloc.alloc(layout)
-            }
-        }
-    }
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe {
-            if trial(1) {
-                std::alloc::System.alloc_zeroed(layout)
-            } else {
-                mimalloc::MiMalloc.alloc_zeroed(layout)
-            }
-        }
-    }
-    #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe {
-            if trial(1) {
-                std::alloc::System.dealloc(block, layout)
-            } else {
-                mimalloc::MiMalloc.dealloc(block, layout)
-            }
-        }
-    }
-    #[inline]
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        unsafe {
-            if trial(1) {
-                std::alloc::System.realloc(block, layout, size)
-            } else {
-                mimalloc::MiMalloc.realloc(block, layout, size)
-            }
-        }
-    }
-}
-
-/// Has the calling thread hand back the pages that it keeps for itself, if it has allocated much since it last did.
+/// Has the calling thread, which has run out of work, hand back the pages that it keeps for itself. A busy thread
+/// would soon need them again, so it does so only once between two sweeps unless it has allocated much.
 pub(crate) fn collect_thread() {
-    if LOOKS_SINCE_COLLECTION.get() >= LOOKS_PER_COLLECTION && !trial(16) {
+    let (looks, sweeps) = (LOOKS_SINCE_COLLECTION.get(), SWEEPS.load(Relaxed));
+    if looks >= LOOKS_PER_COLLECTION || looks > 0 && SWEEPS_AT_COLLECTION.get() != sweeps {
         LOOKS_SINCE_COLLECTION.set(0);
+        SWEEPS_AT_COLLECTION.set(sweeps);
         trim();
-        if trial(2) {
-            unsafe { (libmimalloc_sys::mi_thread_done(), libmimalloc_sys::mi_thread_init()) };
-        }
+    }
+}
+
+/// Hands back the pages of threads that have ended, and what zstd has freed in the C library's own heap.
+fn sweep_for_ever() {
+    loop {
+        std::thread::sleep(SWEEP_INTERVAL);
+        SWEEPS.fetch_add(1, Relaxed);
+        trim();
+        // SAFETY: it may be called from any thread at any time.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::malloc_trim(0)
+        };
     }
 }
 
@@ -161,18 +117,20 @@ const CEILING_PERCENT: usize = 91;
 /// Before it does, it waits so often and so long for queries that have been stopped to free their memory.
 const WAITS_AT_CEILING: u32 = 20;
 const WAIT_AT_CEILING: Duration = Duration::from_millis(10);
-/// A thread collects its pages once for so many looks at most.
-const LOOKS_PER_COLLECTION: u32 = 4;
+const LOOKS_PER_COLLECTION: u32 = 16;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 /// The id of the node's other process.
 static OTHER_PROCESS: AtomicU32 = AtomicU32::new(0);
+static SWEEPS: AtomicU32 = AtomicU32::new(0);
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 /// The large blocks that are in use. They count here at once, but as resident only once they are written.
 static LARGE_BLOCKS_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static TAKEN_SINCE_LOOK_BYTES: Cell<usize> = const { Cell::new(0) };
+    static SWEEPS_AT_COLLECTION: Cell<u32> = const { Cell::new(0) };
     static LOOKS_SINCE_COLLECTION: Cell<u32> = const { Cell::new(0) };
 }
 
@@ -185,6 +143,7 @@ pub(crate) enum Role {
 
 /// Has the allocator help to keep the node within `limit_bytes`, where the system tells its size.
 pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
+    std::thread::Builder::new().name("sweep".into()).spawn(sweep_for_ever).ok();
     if let Ok(statm) = File::open("/proc/self/statm") {
         WATCH.get_or_init(|| Watch {
             statm,
@@ -301,9 +260,8 @@ fn take(old_bytes: usize, new_bytes: usize, allocate: impl FnOnce() -> *mut u8) 
 /// The watch, if a block of `bytes` should go back to the system when it is freed.
 #[inline]
 fn watch_if_tight(bytes: usize) -> Option<&'static Watch> {
-    let is_due =
-        bytes >= HUGE_BYTES || bytes >= LARGE_BYTES && (trial(8) || IS_TIGHT.load(Relaxed));
-    if is_due && !trial(1) { WATCH.get() } else { None }
+    let is_due = bytes >= HUGE_BYTES || bytes >= LARGE_BYTES && IS_TIGHT.load(Relaxed);
+    if is_due { WATCH.get() } else { None }
 }
 
 /// To be installed with `#[global_allocator]`.
