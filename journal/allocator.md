@@ -67,3 +67,7 @@ pool is kept for small requests, so that neither a flood nor a few stalled uploa
 
 A refusal before the body is read needs a lingering close. Otherwise a client that sends everything before it listens, as
 Python's does, sees a reset and never the 429.
+
+## Later
+
+The allocator no longer refuses anything, and glibc's and jemalloc have since been measured: see [the query worker](query-worker.md).
