@@ -104,7 +104,10 @@ impl Life {
     fn running_pid(&mut self) -> Option<u32> {
         let process = self.process.as_mut()?;
         if let Some(usage) = Usage::of(process.id()).filter(|_| is_running(process)) {
-            self.usage = self.usage.at_least(usage);
+            // A process that has only just been started can still show the peak of the one that started it,
+            // so an earlier reading of that does not count.
+            self.usage =
+                Usage { cpu_seconds: usage.cpu_seconds.max(self.usage.cpu_seconds), ..usage };
         }
         let watched_bytes = self.peak.as_ref().map_or(0, PeakWatch::bytes);
         self.usage.peak_rss_bytes = self.usage.peak_rss_bytes.max(watched_bytes);

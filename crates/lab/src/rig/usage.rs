@@ -50,13 +50,9 @@ impl Usage {
     }
 
     pub(super) fn followed_by(self, later: Usage) -> Usage {
-        Usage { cpu_seconds: self.cpu_seconds + later.cpu_seconds, ..self.at_least(later) }
-    }
-
-    pub(super) fn at_least(self, other: Usage) -> Usage {
         Usage {
-            peak_rss_bytes: self.peak_rss_bytes.max(other.peak_rss_bytes),
-            cpu_seconds: self.cpu_seconds.max(other.cpu_seconds),
+            peak_rss_bytes: self.peak_rss_bytes.max(later.peak_rss_bytes),
+            cpu_seconds: self.cpu_seconds + later.cpu_seconds,
         }
     }
 }
@@ -112,7 +108,10 @@ impl PeakWatch {
                 // Without a worker the kernel's own peak will do, and a process that has only just been
                 // started can still show the size of the one that started it.
                 match worker {
-                    Some(_) => _ = peak.fetch_max(resident_bytes(pid, worker), Relaxed),
+                    Some(id) => {
+                        let its_peak = Usage::of_one(id).unwrap_or_default().peak_rss_bytes;
+                        peak.fetch_max(resident_bytes(pid, worker).max(its_peak), Relaxed);
+                    }
                     None if !fs::exists(format!("/proc/{pid}")).unwrap_or(false) => return,
                     None => {}
                 }
