@@ -184,12 +184,12 @@ def what_is_not_supported_is_refused_and_changes_nothing(s, t):
     s.table(t)
     file = s.cluster.work / "leak.csv"
     refused = [f"UPDATE {t} SET x = 2 RETURNING x", f"CREATE VIEW v AS SELECT * FROM {t}", f"CREATE TABLE u AS SELECT * FROM {t}", "CREATE TABLE u (x INT DEFAULT 1)",
-               "CREATE TABLE u (x INT PRIMARY KEY)", "CREATE TABLE u (x INT UNIQUE)", "CREATE TABLE u (x INT CHECK (x > 0))", f"TRUNCATE {t}",
+               "CREATE TABLE u (x INT UNIQUE)", "CREATE TABLE u (x INT CHECK (x > 0))", f"TRUNCATE {t}",
                f"ALTER TABLE {t} DROP COLUMN x", f"ALTER TABLE {t} RENAME COLUMN x TO y", f"ALTER TABLE {t} SET (retension = '1 day')", "BEGIN",
                "SET datafusion.execution.batch_size = 1", f"SELECT * FROM {t} TABLESAMPLE BERNOULLI (1)", f"COPY {t} TO '{file}'",
                f"CREATE EXTERNAL TABLE u STORED AS CSV LOCATION '{s.cluster.out}/store.log'", f"SELECT * FROM '{s.cluster.out}/wins.jsonl'",
                f"INSERT INTO {t} VALUES (2); INSERT INTO {t} VALUES (3)", f"INSERT OVERWRITE {t} VALUES (2)", f"DELETE FROM {t} LIMIT 0",
-               f"INSERT INTO {t} VALUES (1) ON CONFLICT DO NOTHING", f"EXPLAIN ANALYZE DELETE FROM {t}", f"SELECT * INTO u FROM {t}",
+               f"INSERT INTO {t} VALUES (1) ON CONFLICT (x) DO NOTHING", f"EXPLAIN ANALYZE DELETE FROM {t}", f"SELECT * INTO u FROM {t}",
                "SELECT " + "(" * 5000 + "1" + ")" * 5000, "SELECT " + "1 + " * 50000 + "1", " UNION ".join(["SELECT 1"] * 5000),
                "SELECT repeat('x', 2000000000)"]
     return differences(*((sql[:60], True, one(s, sql) in (400, 404, 413, 422)) for sql in refused), ("rows", [[1]], one(s, f"SELECT * FROM {t}")),

@@ -36,6 +36,8 @@ fn handlers() -> Vec<Handler> {
         handler::<write::FindCandidates>(),
         handler::<write::PlanAlteration>(),
         handler::<write::PlanColumns>(),
+        handler::<write::PlanConflictUpdate>(),
+        handler::<write::ResolveConflicts>(),
         handler::<write::PlanCondition>(),
         handler::<write::PlanUpdate>(),
         handler::<write::TestRows>(),

@@ -520,8 +520,12 @@ fn create_statement(snapshot: &Snapshot) -> String {
         format!("{} {sql_type}{constraint}", quoted(field.name()))
     };
     let definition = snapshot.definition();
-    let columns: Vec<_> = definition.schema.fields().iter().map(|field| column(field)).collect();
+    let mut columns = Vec::from_iter(definition.schema.fields().iter().map(|field| column(field)));
     let options = &definition.options;
+    if !options.primary_key.is_empty() {
+        let key = Vec::from_iter(options.primary_key.iter().map(|name| quoted(name)));
+        columns.push(format!("PRIMARY KEY ({})", key.join(", ")));
+    }
     let options = [
         ("time_column", options.time_column.clone().unwrap_or_default()),
         ("series", options.series.join(",")),

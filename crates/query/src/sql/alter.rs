@@ -1,4 +1,4 @@
-//! `ALTER TABLE`: adding columns, declaring timestamps anew and setting options, in any number, as one version.
+//! `ALTER TABLE`: any number of changes as one version, or the addition of a primary key.
 
 use std::collections::BTreeMap;
 
@@ -7,11 +7,11 @@ use datafusion::execution::SessionState;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
-    self, AlterColumnOperation, AlterTableOperation, TimezoneInfo,
+    self, AlterColumnOperation, AlterTableOperation, TableConstraint, TimezoneInfo,
 };
 
-use super::Mention;
 use super::create::{Columns, CreateTable, read_options};
+use super::{Mention, primary_key};
 use crate::error::{Error, Result};
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -23,13 +23,18 @@ pub(crate) struct AlterTable {
     /// Timestamp columns that are declared anew, each with whether as `TIMESTAMPTZ`.
     time_zones: Vec<(String, bool)>,
     options: BTreeMap<String, String>,
+    /// The columns of a primary key to add. There is then no other change.
+    pub(crate) new_key: Option<Vec<String>>,
+    /// Present if the primary key is to be dropped, and true for `IF EXISTS`.
+    drops_key: Option<bool>,
 }
 
 impl AlterTable {
     pub(super) fn check(alter: &ast::AlterTable) -> Result<AlterTable> {
         let refusal = || {
             Error::unsupported(
-                "ALTER TABLE can only ADD COLUMN name type, SET (option = 'value'), and \
+                "ALTER TABLE can only ADD COLUMN name type, SET (option = 'value'), ADD or DROP \
+                 PRIMARY KEY, and \
                  ALTER COLUMN name TYPE between TIMESTAMP and TIMESTAMPTZ",
             )
         };
@@ -49,8 +54,28 @@ impl AlterTable {
         }
         let (mut columns, mut options) = (Vec::new(), BTreeMap::new());
         let mut time_zones = Vec::new();
+        let (mut new_key, mut drops_key) = (None, None);
         for operation in operations {
             match operation {
+                AlterTableOperation::AddConstraint {
+                    constraint: TableConstraint::PrimaryKey(key),
+                    not_valid: false,
+                } => {
+                    if operations.len() > 1 {
+                        return Err(Error::unsupported("ADD PRIMARY KEY must be the only change"));
+                    }
+                    new_key = Some(primary_key::columns_of(key)?);
+                }
+                AlterTableOperation::DropPrimaryKey { drop_behavior: _ } => drops_key = Some(false),
+                // Names of constraints are not kept, so only Postgres's own name for a key is known.
+                AlterTableOperation::DropConstraint { if_exists, name, drop_behavior: _ }
+                    if name.value.eq_ignore_ascii_case(&format!(
+                        "{}_pkey",
+                        Mention::of(&alter.name)?.name
+                    )) =>
+                {
+                    drops_key = Some(*if_exists);
+                }
                 AlterTableOperation::AddColumn {
                     column_def,
                     if_not_exists,
@@ -60,7 +85,11 @@ impl AlterTable {
                     // A column is declared the same way here as in a new table.
                     let alone = CreateTableBuilder::new(alter.name.clone())
                         .columns(vec![column_def.clone()]);
-                    columns.push((CreateTable::check(&alone.build())?.columns, *if_not_exists));
+                    let alone = CreateTable::check(&alone.build())?;
+                    if !alone.options.is_empty() {
+                        return Err(Error::unsupported("a new column cannot be the primary key"));
+                    }
+                    columns.push((alone.columns, *if_not_exists));
                 }
                 AlterTableOperation::AlterColumn {
                     column_name,
@@ -89,6 +118,8 @@ impl AlterTable {
             columns,
             time_zones,
             options,
+            new_key,
+            drops_key,
         })
     }
 
@@ -114,6 +145,12 @@ impl AlterTable {
         for (name, value) in &self.options {
             alteration =
                 alteration.set_option(name, Some(value.as_str()).filter(|it| !it.is_empty()));
+        }
+        if let Some(if_exists) = self.drops_key {
+            if !if_exists && now.options.primary_key.is_empty() {
+                return Err(Error::invalid(format!("{} has no primary key", self.table)));
+            }
+            alteration = alteration.set_option(primary_key::OPTION, None);
         }
         Ok(alteration)
     }

@@ -1,4 +1,4 @@
-//! `CREATE TABLE`: columns, `NOT NULL` and `WITH (...)`, and nothing that would go unenforced.
+//! `CREATE TABLE`: columns, `NOT NULL`, `PRIMARY KEY` and `WITH (...)`, and nothing that would go unenforced.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
     self, ColumnOption, CreateTableOptions, Expr, Spanned, SqlOption, Value,
 };
 
-use super::Mention;
+use super::{Mention, primary_key};
 use crate::error::{Error, Result};
 use crate::wire::Held;
 
@@ -36,9 +36,13 @@ impl CreateTable {
                  but empty; use CREATE TABLE and then INSERT INTO ... SELECT",
             ));
         }
+        let create = &mut create.clone();
+        let key = primary_key::take_from(create)?;
         let unenforced = |what: &dyn std::fmt::Display, at| {
-            Error::unsupported(format!("{what} is not supported; NOT NULL is the only constraint"))
-                .at(at)
+            Error::unsupported(format!(
+                "{what} is not supported; the constraints are NOT NULL and PRIMARY KEY"
+            ))
+            .at(at)
         };
         if let Some(constraint) = create.constraints.first() {
             return Err(unenforced(constraint, constraint.span().start));
@@ -68,10 +72,12 @@ impl CreateTable {
                 "the only form supported is CREATE TABLE [IF NOT EXISTS] name (columns) [WITH (...)]",
             ));
         }
+        let mut options = read_options(options)?;
+        options.extend(key.map(|columns| (primary_key::OPTION.to_owned(), columns.join(","))));
         Ok(CreateTable {
             table: Mention::of(&create.name)?.name,
             if_not_exists: create.if_not_exists,
-            options: read_options(options)?,
+            options,
             columns: Columns(Held::new(Box::new(ast::Statement::CreateTable(bare.build())))),
         })
     }
@@ -102,6 +108,9 @@ pub(super) fn read_options(options: &[SqlOption]) -> Result<BTreeMap<String, Str
             },
             _ => return Err(malformed().at(key.span.start)),
         };
+        if key.value.eq_ignore_ascii_case(primary_key::OPTION) {
+            return Err(Error::invalid("write PRIMARY KEY (columns); it is not an option"));
+        }
         check_length_of_time(&key.value.to_lowercase(), &text)?;
         if read.insert(key.value.to_lowercase(), text).is_some() {
             return Err(

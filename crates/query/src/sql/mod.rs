@@ -8,7 +8,9 @@ mod alter;
 mod clauses;
 mod create;
 mod limits;
+mod on_conflict;
 mod past;
+mod primary_key;
 mod rehearsal;
 pub(crate) mod scope;
 mod survey;
@@ -26,6 +28,7 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Toke
 
 pub(crate) use self::alter::AlterTable;
 pub(crate) use self::create::{Columns, CreateTable};
+pub(crate) use self::on_conflict::{OnConflict, Target};
 pub(crate) use self::past::Past;
 use self::survey::{Named, resolve};
 pub(crate) use crate::dialect::limits::expansion::check_expansion;
@@ -53,6 +56,7 @@ pub(crate) enum Write {
     Insert {
         table: TableName,
         source: Source,
+        on_conflict: Option<OnConflict>,
     },
     /// Its source is a query of the rows that are to go.
     Delete {
@@ -193,7 +197,9 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     move_with_into_insert(&mut tree);
     let is_update = update::read_as_insert(&mut tree)?;
     past::check_folded(&tree, places)?;
+    let on_conflict = on_conflict::read(&tree)?;
     let mut needs = survey::survey(&mut tree)?;
+    on_conflict::remove(&mut tree);
     respell(&mut tree)?;
     if is_query(&tree) {
         return Ok(Statement::Query(Source::new(tree, needs)));
@@ -209,7 +215,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
             let (table, source) = (table.name, Source::new(tree, needs));
             return Ok(Statement::Write(match is_update {
                 true => Write::Update { table, source },
-                false => Write::Insert { table, source },
+                false => Write::Insert { table, source, on_conflict },
             }));
         }
         ast::Statement::Delete(delete) => {

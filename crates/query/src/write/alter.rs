@@ -29,12 +29,20 @@ impl Engine {
             Err(TableError::NotFound(_)) if if_exists => return Ok(None),
             snapshot => snapshot?,
         };
-        let definition = Json(Arc::clone(snapshot.definition()));
-        let Json(alteration) = permit.call(PlanAlteration { alter, definition }).await?;
-        drop(permit);
-        let outcome = match transaction {
-            Some(transaction) => transaction.alter(&snapshot, alteration).map(|()| None),
-            None => self.tables.alter(&snapshot, alteration, key).await.map(Some),
+        let outcome = if let Some(columns) = &alter.new_key {
+            drop(permit);
+            match transaction {
+                Some(held) => held.add_primary_key(&alter.table, columns).await.map(|()| None),
+                None => self.tables.add_primary_key(&snapshot, columns, key).await.map(Some),
+            }
+        } else {
+            let definition = Json(Arc::clone(snapshot.definition()));
+            let Json(alteration) = permit.call(PlanAlteration { alter, definition }).await?;
+            drop(permit);
+            match transaction {
+                Some(transaction) => transaction.alter(&snapshot, alteration).map(|()| None),
+                None => self.tables.alter(&snapshot, alteration, key).await.map(Some),
+            }
         };
         match outcome {
             Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => Ok(None),

@@ -12,7 +12,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::cast;
 use arrow::datatypes::{Field, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema};
+use datafusion::common::{Column, DFSchema, DFSchemaRef};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, Projection};
 use datafusion::physical_expr::PhysicalExpr;
@@ -35,21 +35,12 @@ pub(super) struct Assignments {
 impl Assignments {
     /// `tree` is the `INSERT` that [stands for](crate::sql) the statement.
     pub(super) async fn plan(state: SessionState, tree: Tree) -> Result<Assignments> {
-        let plan = statement_to_plan(&state, tree).await?;
-        sql::check_expansion(&plan)?;
-        let LogicalPlan::Dml(insert) = plan else { return Err(unsupported()) };
-        let LogicalPlan::Projection(into_table) = &*insert.input else { return Err(unsupported()) };
-        // The columns that are not assigned are given a constant NULL.
-        let assigned = into_table.expr.iter().enumerate();
-        let assigned = assigned.filter(|(_, value)| !value.column_refs().is_empty());
-        let (columns, values): (Vec<_>, Vec<_>) = assigned.map(|(at, it)| (at, it.clone())).unzip();
-        let (values, rows) = beneath_projections(values, &into_table.input)?;
-
-        let table = Arc::clone(table_of(rows).ok_or_else(unsupported)?.schema());
+        let Assigned { columns, values, rows } = Assigned::plan(&state, tree).await?;
+        let table = Arc::clone(table_of(&rows).ok_or_else(unsupported)?.schema());
         let mut looked_up = Vec::new();
         let values = values.into_iter().map(|it| look_up_foreign_parts(it, &table, &mut looked_up));
         let values = values.collect::<Result<Vec<_>>>()?;
-        let condition = Where::of(&state, rows.clone(), looked_up).await?;
+        let condition = Where::of(&state, rows, looked_up).await?;
 
         let own = table.iter().map(|(table, field)| (table.cloned(), Arc::clone(field)));
         let foreign = condition.looked_up_types().iter().enumerate().map(|(at, data_type)| {
@@ -57,23 +48,8 @@ impl Assignments {
         });
         let schema = DFSchema::new_with_metadata(own.chain(foreign).collect(), HashMap::new())?;
         let schema = Arc::new(schema);
-        let input = EmptyRelation { produce_one_row: true, schema: Arc::clone(&schema) };
-        // The analyser would make joins of some subqueries.
-        let mut answered = Vec::new();
-        for (at, value) in values.into_iter().enumerate() {
-            answered.push(answer_subqueries(&state, value).await?.alias(format!("value {at}")));
-        }
-        let plan = LogicalPlanBuilder::from(LogicalPlan::EmptyRelation(input)).project(answered)?;
-        let plan =
-            state.analyzer().execute_and_check(plan.build()?, state.config_options(), |_, _| {})?;
-        let outputs = plan.schema().columns().into_iter().map(Expr::Column).collect();
-        let (values, LogicalPlan::EmptyRelation(_)) = beneath_projections(outputs, &plan)? else {
-            return Err(unsupported());
-        };
-        let mut compiled = Vec::new();
-        for (column, value) in columns.into_iter().zip(values) {
-            compiled.push((column, compile(&state, value, &schema).await?));
-        }
+        let compiled =
+            columns.into_iter().zip(compile_all(&state, values, &schema).await?).collect();
         let inputs = Arc::clone(schema.inner());
         Ok(Assignments { condition: Arc::new(condition), inputs, values: compiled })
     }
@@ -97,6 +73,57 @@ impl Assignments {
         let names = rows.schema_ref().fields().iter().map(|field| field.name());
         Ok(RecordBatch::try_from_iter(names.zip(columns))?)
     }
+}
+
+/// What a `SET` assigns, before it is compiled.
+pub(super) struct Assigned {
+    /// The position of each column that is assigned.
+    pub(super) columns: Vec<usize>,
+    /// Their values, as expressions over `rows`.
+    pub(super) values: Vec<Expr>,
+    /// The table, perhaps joined to others and perhaps filtered.
+    pub(super) rows: LogicalPlan,
+}
+
+impl Assigned {
+    pub(super) async fn plan(state: &SessionState, tree: Tree) -> Result<Assigned> {
+        let plan = statement_to_plan(state, tree).await?;
+        sql::check_expansion(&plan)?;
+        let LogicalPlan::Dml(insert) = plan else { return Err(unsupported()) };
+        let LogicalPlan::Projection(into_table) = &*insert.input else { return Err(unsupported()) };
+        // The columns that are not assigned are given a constant NULL.
+        let assigned = into_table.expr.iter().enumerate();
+        let assigned = assigned.filter(|(_, value)| !value.column_refs().is_empty());
+        let (columns, values): (Vec<_>, Vec<_>) = assigned.map(|(at, it)| (at, it.clone())).unzip();
+        let (values, rows) = beneath_projections(values, &into_table.input)?;
+        Ok(Assigned { columns, values, rows: rows.clone() })
+    }
+}
+
+/// `values`, which have not been analysed, as functions of rows that have `schema`.
+pub(super) async fn compile_all(
+    state: &SessionState,
+    values: Vec<Expr>,
+    schema: &DFSchemaRef,
+) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
+    let input = EmptyRelation { produce_one_row: true, schema: Arc::clone(schema) };
+    // The analyser would make joins of some subqueries.
+    let mut answered = Vec::new();
+    for (at, value) in values.into_iter().enumerate() {
+        answered.push(answer_subqueries(state, value).await?.alias(format!("value {at}")));
+    }
+    let plan = LogicalPlanBuilder::from(LogicalPlan::EmptyRelation(input)).project(answered)?;
+    let plan =
+        state.analyzer().execute_and_check(plan.build()?, state.config_options(), |_, _| {})?;
+    let outputs = plan.schema().columns().into_iter().map(Expr::Column).collect();
+    let (values, LogicalPlan::EmptyRelation(_)) = beneath_projections(outputs, &plan)? else {
+        return Err(unsupported());
+    };
+    let mut compiled = Vec::new();
+    for value in values {
+        compiled.push(compile(state, value, schema).await?);
+    }
+    Ok(compiled)
 }
 
 fn unsupported() -> Error {

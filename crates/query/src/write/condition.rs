@@ -30,7 +30,7 @@ use crate::catalog::PinnedTable;
 use crate::dialect::subqueries::{columns_of_row, has_correlation, names_outer_query};
 use crate::dialect::workarounds::{
     keep_unknowns, statement_to_plan, with_checks, with_one_zero, with_safe_constants,
-    with_varying_lists,
+    with_short_circuits, with_varying_lists,
 };
 use crate::error::{Error, Result};
 use crate::scan::one_nan;
@@ -159,6 +159,7 @@ pub(super) async fn compile(
     let expr = ExprSimplifier::new(context.build()).simplify(expr)?;
     let expr = with_one_zero(expr, schema)?.data;
     let expr = with_varying_lists(expr, schema)?.data;
+    let expr = with_short_circuits(expr, schema)?.data;
     Ok(state.create_physical_expr(expr, schema)?)
 }
 

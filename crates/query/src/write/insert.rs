@@ -11,8 +11,9 @@ use super::{Versions, target};
 use crate::engine::Engine;
 use crate::error::Result;
 use crate::request::{Answer, Request};
+use crate::runtime::Class;
 use crate::runtime::rewrites::Rewrites;
-use crate::sql::Source;
+use crate::sql::{OnConflict, Source};
 use crate::worker::Permit;
 
 impl Engine {
@@ -24,10 +25,14 @@ impl Engine {
         rewrites: &Rewrites,
         table: &TableName,
         source: Source,
+        on_conflict: Option<OnConflict>,
         key: Option<IdempotencyKey>,
         permit: Permit,
         read: &mut Versions,
     ) -> Result<Ack> {
+        let rule =
+            self.plan_conflict_rule(request, table, on_conflict, &source.needs, &permit).await?;
+        let client = permit.client().clone();
         let (earlier, planned) = tokio::join!(
             self.earlier(request, rewrites),
             self.plan(request, rewrites, source, &permit, None, false)
@@ -42,17 +47,20 @@ impl Engine {
             Some(transaction) => transaction.append(&snapshot).await?,
             None => self.tables.append(&snapshot).await?,
         };
+        append.on_match(rule.for_table(table, snapshot.definition())?);
         let Answer { versions, stream, .. } =
             self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
         let stream = stream.map(|rows| in_columns_of(&snapshot, rows?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         *read = versions;
+        let admit = client.admit(Class::Light);
         if let Some(transaction) = &request.transaction {
-            let rows = transaction.insert(&snapshot, append).await?;
+            let hold = async { Ok(transaction.insert(&snapshot, append).await?) };
+            let rows = rule.during(admit, hold).await?;
             return Ok(Ack { version: snapshot.version(), rows });
         }
         // Its query may have been over too soon for other nodes to hear of it.
-        let commit = async { Ok(append.commit(key).await?) };
+        let commit = rule.during(admit, async { Ok(append.commit(key).await?) });
         match &self.swarm {
             Some(swarm) => swarm.follow_work(request, commit).await,
             None => commit.await,

@@ -8,6 +8,7 @@ mod delete;
 mod drop;
 mod insert;
 mod matches;
+mod on_conflict;
 mod remote;
 pub(crate) mod transaction;
 mod update;
@@ -23,6 +24,7 @@ use futures::{StreamExt, stream};
 pub(crate) use self::alter::PlanAlteration;
 pub(crate) use self::create::PlanColumns;
 pub(crate) use self::delete::PlanCondition;
+pub(crate) use self::on_conflict::{PlanConflictUpdate, ResolveConflicts};
 pub(crate) use self::remote::{FindCandidates, TestRows};
 pub(crate) use self::update::{Assign, PlanUpdate};
 use crate::catalog::Catalog;
@@ -65,9 +67,17 @@ impl Engine {
         let read = &mut versions;
         let run = |key| async move {
             match write {
-                Write::Insert { table, source } => {
-                    let ack =
-                        Box::pin(self.insert(request, rewrites, &table, source, key, permit, read));
+                Write::Insert { table, source, on_conflict } => {
+                    let ack = Box::pin(self.insert(
+                        request,
+                        rewrites,
+                        &table,
+                        source,
+                        on_conflict,
+                        key,
+                        permit,
+                        read,
+                    ));
                     ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
                 }
                 Write::Delete { table, source } => {

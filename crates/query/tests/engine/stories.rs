@@ -30,6 +30,7 @@ stories![
     a_statement_sent_twice,
     rows_are_deleted_and_columns_added,
     rows_are_updated,
+    one_row_for_each_key,
     a_value_is_stored_as_it_was_sent,
     absurd_timestamps,
     spans_copies_and_unknowns,

@@ -93,6 +93,7 @@ pub(crate) use peers::WaitForPeers;
 pub(crate) use precedence::Grammar;
 pub(crate) use projections::ScreenFromProjections;
 pub(crate) use recursion::KeepFirstSightings;
+pub(crate) use short_circuits::with_short_circuits;
 pub(crate) use shortcuts::ForbidShortcuts;
 pub(crate) use sort_keys::RemoveRepeatedKeys;
 pub(crate) use sorts::{SortAfresh, leave_limits_above_windows};

@@ -83,6 +83,10 @@ impl Dialect for Grammar {
         GenericDialect.dialect()
     }
 
+    fn supports_insert_table_alias(&self) -> bool {
+        true
+    }
+
     fn prec_value(&self, precedence: Precedence) -> u8 {
         PostgreSqlDialect {}.prec_value(precedence)
     }

@@ -1,0 +1,214 @@
+//! What an `INSERT` does with a row whose primary key the table already has.
+//!
+//! The table finds the matches as it commits. For `DO UPDATE` it hands each stored row and its
+//! proposed one to a [`Resolver`], which asks the worker what the row is to become.
+
+use std::sync::{Arc, OnceLock};
+
+use apiary_table::{Definition, Error as TableError, OnMatch, Resolver, TableName};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::compute::{cast, prep_null_mask_filter};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{LogicalPlan, lit};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::sql::parser::Statement as Tree;
+use serde::{Deserialize, Serialize};
+
+use super::assignments::{Assigned, compile_all};
+use super::target;
+use crate::engine::Engine;
+use crate::error::{Error, Result};
+use crate::request::Request;
+use crate::scan::one_nan;
+use crate::sql::{Needs, OnConflict, Target};
+use crate::wire::{Batch, Held};
+use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
+
+/// An `ON CONFLICT` clause that has been planned, or the lack of one.
+pub(super) struct ConflictRule {
+    target: Target,
+    rule: OnMatch,
+    /// For `DO UPDATE`, the resolver and the table that it was planned for.
+    update: Option<(Arc<RemoteResolver>, Arc<Definition>)>,
+}
+
+impl Engine {
+    /// `needs` are those of the `INSERT` itself.
+    pub(super) async fn plan_conflict_rule(
+        &self,
+        request: &Request,
+        table: &TableName,
+        clause: Option<OnConflict>,
+        needs: &Needs,
+        permit: &Permit,
+    ) -> Result<ConflictRule> {
+        let (named, mut source) = match clause {
+            Some(OnConflict { target, update: Some(source) }) => (target, source),
+            Some(OnConflict { target, update: None }) => {
+                return Ok(ConflictRule { target, rule: OnMatch::Ignore, update: None });
+            }
+            None => {
+                return Ok(ConflictRule { target: Target::Any, rule: OnMatch::Fail, update: None });
+            }
+        };
+        source.needs.held.clone_from(&needs.held);
+        let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
+        let planned = permit.call(PlanConflictUpdate { session, tree: source.tree }).await?;
+        let resolver = Arc::new(RemoteResolver { planned, calls: OnceLock::new() });
+        let update =
+            Some((Arc::clone(&resolver), Arc::clone(target(&catalog, table)?.definition())));
+        Ok(ConflictRule { target: named, rule: OnMatch::Update(resolver), update })
+    }
+}
+
+impl ConflictRule {
+    /// The rule for a write to `table`. Fails if the clause names a key that the table lacks.
+    pub(super) fn for_table(&self, name: &TableName, table: &Definition) -> Result<OnMatch> {
+        if self.update.as_ref().is_some_and(|(_, planned_for)| planned_for.id != table.id) {
+            return Err(TableError::Dropped(name.clone()).into());
+        }
+        let key = &table.options.primary_key;
+        let is_key = match &self.target {
+            Target::Any => true,
+            Target::PrimaryKey => !key.is_empty(),
+            Target::Columns(names) => {
+                names.iter().all(|it| key.contains(it)) && key.iter().all(|it| names.contains(it))
+            }
+        };
+        match (is_key, key.is_empty()) {
+            (true, _) => Ok(self.rule.clone()),
+            (false, true) => {
+                Err(Error::invalid(format!("ON CONFLICT needs a primary key, and {name} has none")))
+            }
+            (false, false) => Err(Error::invalid(format!(
+                "ON CONFLICT must name the primary key of {name}, which is ({})",
+                key.join(", ")
+            ))),
+        }
+    }
+
+    /// Waits for `commit`, during which the table may call the resolver. `admit` is awaited only now,
+    /// because a permit that was held while the rows were computed could keep out their tasks.
+    pub(super) async fn during<T>(
+        &self,
+        admit: impl Future<Output = Result<Permit>>,
+        commit: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some((resolver, _)) = &self.update else { return commit.await };
+        let calls = BlockingCalls::new(admit.await?);
+        resolver.calls.get_or_init(|| calls).during(commit).await
+    }
+}
+
+struct RemoteResolver {
+    planned: Held<ConflictUpdate>,
+    calls: OnceLock<BlockingCalls>,
+}
+
+impl Resolver for RemoteResolver {
+    fn resolve(
+        &self,
+        stored: &RecordBatch,
+        proposed: &RecordBatch,
+    ) -> apiary_table::Result<(RecordBatch, BooleanArray)> {
+        let calls = self.calls.get().expect("rows are matched only as they are committed");
+        let (stored, proposed) = (Batch(stored.clone()), Batch(proposed.clone()));
+        let call = ResolveConflicts { planned: self.planned.clone(), stored, proposed };
+        let (Batch(rows), Batch(applies)) =
+            calls.make(|permit| async move { permit.call(call).await })?;
+        Ok((rows, applies.column(0).as_boolean().clone()))
+    }
+}
+
+/// The `SET` and `WHERE` of a `DO UPDATE`.
+pub(crate) struct ConflictUpdate {
+    /// The columns of the stored row and then those of the proposed one, as queries see them.
+    inputs: SchemaRef,
+    condition: Arc<dyn PhysicalExpr>,
+    /// The position of each column that is assigned, and its new value.
+    values: Vec<(usize, Arc<dyn PhysicalExpr>)>,
+}
+
+impl ConflictUpdate {
+    async fn plan(state: SessionState, tree: Tree) -> Result<ConflictUpdate> {
+        let Assigned { columns, mut values, rows } = Assigned::plan(&state, tree).await?;
+        values.push(match &rows {
+            LogicalPlan::Filter(filter) => filter.predicate.clone(),
+            _ => lit(true),
+        });
+        let mut compiled = compile_all(&state, values, rows.schema()).await?;
+        let condition = compiled.pop().expect("it has just been added");
+        let values = columns.into_iter().zip(compiled).collect();
+        Ok(ConflictUpdate { inputs: Arc::clone(rows.schema().inner()), condition, values })
+    }
+
+    /// The rows that `stored` are to become, and whether the condition holds for each.
+    fn resolve(
+        &self,
+        stored: &RecordBatch,
+        proposed: &RecordBatch,
+    ) -> Result<(RecordBatch, ArrayRef)> {
+        // Columns that have been added since come last, and are left out.
+        let width = self.inputs.fields().len() / 2;
+        let pairs =
+            [stored, proposed].into_iter().flat_map(|rows| rows.columns().iter().take(width));
+        let seen = pairs
+            .zip(self.inputs.fields())
+            .map(|(it, field)| cast(it, field.data_type()).map(one_nan));
+        let pairs = RecordBatch::try_new(
+            Arc::clone(&self.inputs),
+            seen.collect::<std::result::Result<_, _>>()?,
+        )?;
+
+        let applies = self.condition.evaluate(&pairs)?.into_array(pairs.num_rows())?;
+        let applies = cast(&applies, &DataType::Boolean)?;
+        let selected = match applies.null_count() {
+            0 => applies.as_boolean().clone(),
+            _ => prep_null_mask_filter(applies.as_boolean()),
+        };
+        let mut columns = stored.columns().to_vec();
+        for (at, value) in &self.values {
+            let values =
+                value.evaluate_selection(&pairs, &selected)?.into_array(pairs.num_rows())?;
+            columns[*at] = cast(&values, columns[*at].data_type())?;
+        }
+        // NOT NULL is checked by the table, for the rows that are applied.
+        let names = stored.schema_ref().fields().iter().map(|field| field.name());
+        Ok((RecordBatch::try_from_iter(names.zip(columns))?, applies))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlanConflictUpdate {
+    session: Session,
+    tree: Held<Tree>,
+}
+
+impl Call for PlanConflictUpdate {
+    type Reply = Held<ConflictUpdate>;
+
+    async fn run(self, cx: Context) -> Result<Self::Reply> {
+        let plan = ConflictUpdate::plan(self.session.open(&cx)?, self.tree.take()?);
+        cx.run(plan).await.map(Held::new)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ResolveConflicts {
+    planned: Held<ConflictUpdate>,
+    stored: Batch,
+    proposed: Batch,
+}
+
+impl Call for ResolveConflicts {
+    type Reply = (Batch, Batch);
+
+    async fn run(self, cx: Context) -> Result<Self::Reply> {
+        let resolve = async move {
+            let (rows, applies) = self.planned.get()?.resolve(&self.stored.0, &self.proposed.0)?;
+            Ok((Batch(rows), Batch(RecordBatch::try_from_iter([("applies", applies)])?)))
+        };
+        cx.run(resolve).await
+    }
+}
