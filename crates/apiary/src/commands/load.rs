@@ -16,7 +16,7 @@
 //! contents follows that record: it skips the batches that are committed, and sends the rest under
 //! the first load's keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -87,6 +87,8 @@ struct Load<'a> {
     client: &'a Client,
     bar: &'a ProgressBar,
     again: bool,
+    /// The table and the hash of each file so far.
+    seen: BTreeSet<String>,
     totals: Totals,
 }
 
@@ -113,7 +115,13 @@ pub async fn run(options: Options) -> Result<()> {
     bar.set_length(sources.iter().map(|source| source.bytes).sum());
     let (again, batch_bytes) = (options.again, options.batch_size);
     let started = client.env().now();
-    let mut load = Load { client: &client, bar: &bar, again, totals: Totals::default() };
+    let mut load = Load {
+        client: &client,
+        bar: &bar,
+        again,
+        seen: BTreeSet::new(),
+        totals: Totals::default(),
+    };
     let outcome = async {
         for (number, source) in sources.iter().enumerate() {
             let record = LoadRecord {
@@ -197,19 +205,27 @@ impl Load<'_> {
     }
 
     /// The record to follow: the file's own, unless its rows are to be added again.
-    async fn record_of(&self, place: (&str, &str), fresh: LoadRecord) -> Result<LoadRecord> {
-        if !self.again {
-            let record = self.client.record_load(Method::POST, place, &fresh).await?;
-            ensure!((1..=MOST_BATCH_BYTES).contains(&record.batch_bytes), "its record is wrong");
-            // A table that has been emptied holds none of the file's rows.
-            let any_row = format!("SELECT 1 FROM \"{}\" LIMIT 1", place.0);
-            let is_other_load = record.is_complete && record.key_prefix != fresh.key_prefix;
-            if !is_other_load || self.client.sql(&any_row, &self.client.fresh_id()).await?.rows > 0
-            {
-                return Ok(record);
-            }
+    async fn record_of(&mut self, place: (&str, &str), fresh: LoadRecord) -> Result<LoadRecord> {
+        if self.again {
+            return self.client.record_load(Method::PUT, place, &fresh).await;
         }
-        self.client.record_load(Method::PUT, place, &fresh).await
+        let is_repeat = !self.seen.insert(format!("{place:?}"));
+        let record = self.client.record_load(Method::POST, place, &fresh).await?;
+        ensure!((1..=MOST_BATCH_BYTES).contains(&record.batch_bytes), "its record is wrong");
+        if is_repeat || !record.is_complete || record.key_prefix == fresh.key_prefix {
+            return Ok(record);
+        }
+        // If the contents had another place under this id, the files have changed, and the keys will show it.
+        let [then, now] = [&record, &fresh].map(|it| it.key_prefix.rsplit_once('-').map(|it| it.0));
+        // A table that has been emptied holds none of the file's rows.
+        let any_row = format!("SELECT 1 FROM \"{}\" LIMIT 1", place.0);
+        if then == now
+            || record.rows == 0
+            || self.client.sql(&any_row, &self.client.fresh_id()).await?.rows == 0
+        {
+            return Ok(fresh);
+        }
+        Ok(record)
     }
 
     async fn note_progress(&self, place: Option<(&str, &str)>, record: &LoadRecord) -> Result<()> {
