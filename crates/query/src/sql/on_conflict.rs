@@ -65,7 +65,7 @@ pub(super) fn remove(tree: &mut Tree) {
         && let ast::Statement::Insert(insert) = &mut **statement
     {
         insert.on.take_if(|clause| matches!(clause, OnInsert::OnConflict(_)));
-        insert.table_alias = None;
+        insert.table_alias.take_if(|alias| alias.explicit);
     }
 }
 
