@@ -178,6 +178,12 @@ class Points(unittest.TestCase):
 
 
 class Identity(unittest.TestCase):
+    def test_a_primary_key_says_which_lines_are_one(self):
+        sql("CREATE TABLE keyed (ts TIMESTAMP, s VARCHAR, PRIMARY KEY (s, ts)) WITH (time_column = 'ts')")
+        send("keyed,s=a,fw=1 v=1,w=1 1000", "keyed,s=a,fw=2 v=2 1001")
+        self.assertEqual(post("keyed v=3 1000"), (400, None))
+        self.assertEqual(sql("SELECT s, fw, v, w FROM keyed"), [("a", "2", 2, 1)])
+
     def test_a_later_line_replaces_the_fields_that_it_has_and_leaves_the_others(self):
         send('m,s=a v=50,note="x" 1000\nm,s=b v=1 1000', "m,s=a v=5 1000", 'm,s=a w=2,note="y" 1000')
         self.assertEqual(sql("SELECT s, v, w, note FROM m ORDER BY s"), [("a", 5, 2, "y"), ("b", 1, None, None)])
