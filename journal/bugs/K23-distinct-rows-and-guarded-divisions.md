@@ -14,3 +14,6 @@ by the accumulator that already served `DISTINCT` for other aggregates. `count(D
 A condition with no operand that can fail is not touched. One whose guards would have over 20,000 nodes is left as it is.
 
 **Tests.** `distinct_rows_of_several_columns_are_counted_in_little_memory`, the examples of `workarounds/short_circuits.rs`, and the `guards` lines of `verdicts/numbers.txt`.
+
+**Review.** An independent review found that `n = 0 OR 10 / n IN (SELECT ...)` still failed, since the quotient becomes the key of a join. It is now guarded too.
+A division by an outer column inside a correlated subquery is still worked out for every outer row: the subquery is planned for all of them at once.

@@ -34,11 +34,11 @@ pub(crate) fn length_of_time(text: &str) -> Option<Duration> {
     Some(length)
 }
 
-/// Refuses a new value of `option` in which `m` or `M` could mean minutes or months. Stored values
-/// are not checked, so there `m` is still a minute and `M` a month.
-pub fn check_length_of_time(option: &str, text: &str) -> Result<()> {
+/// A new value of `option`, as it is to be stored. A length of time is refused if `m` or `M` in it could
+/// mean minutes or months. Stored values are not checked, so there `m` is still a minute and `M` a month.
+pub fn check_length_of_time(option: &str, text: String) -> Result<String> {
     if !matches!(option, "retention" | "history" | "key_retention") {
-        return Ok(());
+        return Ok(text);
     }
     let (mut start, mut follows_hours) = (0, false);
     for unit in text.split(|c: char| !c.is_alphabetic()).filter(|unit| !unit.is_empty()) {
@@ -52,9 +52,9 @@ pub fn check_length_of_time(option: &str, text: &str) -> Result<()> {
                 "{option}: '{text}' is ambiguous; write '{minutes}' or '{months}'"
             )));
         }
-        follows_hours = unit.starts_with('h');
+        follows_hours = unit.starts_with(['h', 'H']);
     }
-    Ok(())
+    Ok(text.to_lowercase())
 }
 
 /// `length` as the value of an option, with its units in full. It has no months or years, which

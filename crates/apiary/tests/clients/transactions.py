@@ -41,6 +41,25 @@ class Case(unittest.TestCase):
 
 
 class Held(Case):
+    def test_keys_hold_in_a_transaction_and_raise_the_errors_of_postgres(self):
+        upsert = "INSERT INTO k VALUES (%s, %s) ON CONFLICT (id) DO UPDATE SET v = k.v + excluded.v"
+        with psycopg.connect(address()) as db:
+            db.execute("CREATE TABLE k (id INT, v INT)")
+            db.execute("ALTER TABLE k ADD PRIMARY KEY (id)")
+            db.cursor().executemany(upsert, [(1, 1), (2, 5), (1, 2)])
+            db.commit()
+            db.execute(upsert, (2, 10))
+            db.commit()
+            for error, statement in [
+                (errors.UniqueViolation, "INSERT INTO k VALUES (1, 0)"),
+                (errors.UniqueViolation, "UPDATE k SET id = 1 WHERE id = 2"),
+                (errors.CardinalityViolation, "INSERT INTO k VALUES (1, 0), (1, 0) ON CONFLICT (id) DO UPDATE SET v = 0"),
+                (errors.InvalidColumnReference, "INSERT INTO k VALUES (1, 0) ON CONFLICT (v) DO NOTHING"),
+            ]:
+                self.assertRaises(error, db.execute, statement)
+                db.rollback()
+        self.assertEqual(sql("SELECT * FROM k ORDER BY id"), [(1, 3), (2, 15)])
+
     def test_what_is_never_committed_is_discarded(self):
         subprocess.run([PSQLS[0], "-X", address()], input="BEGIN;\nDELETE FROM t;\n\\q\n", text=True, check=True)
         db = psycopg2.connect(address())

@@ -111,7 +111,7 @@ pub(super) fn read_options(options: &[SqlOption]) -> Result<BTreeMap<String, Str
         if key.value.eq_ignore_ascii_case(primary_key::OPTION) {
             return Err(Error::invalid("write PRIMARY KEY (columns); it is not an option"));
         }
-        check_length_of_time(&key.value.to_lowercase(), &text)?;
+        let text = check_length_of_time(&key.value.to_lowercase(), text)?;
         if read.insert(key.value.to_lowercase(), text).is_some() {
             return Err(
                 Error::invalid(format!("the option {key} is given twice")).at(key.span.start)

@@ -192,7 +192,7 @@ async fn months_and_years_of_keeping_are_as_long_as_any_and_are_shown_as_days() 
         ("1 month", "31 days"),
         ("2months 1min", "62 days 1 minute"),
         ("1year 6 months", "552 days"),
-        ("400 days", "400 days"),
+        ("400 DAYS", "400 days"),
         ("2 weeks", "14 days"),
         ("1h 30m", "1 hour 30 minutes"),
         ("2 seconds 5 millis", "2 seconds 5 millis"),

@@ -20,11 +20,13 @@ impl State {
     pub(super) const CONNECTION_FAILURE: State = State("08006");
     pub(super) const PROTOCOL_VIOLATION: State = State("08P01");
     pub(super) const FEATURE_NOT_SUPPORTED: State = State("0A000");
+    pub(super) const CARDINALITY_VIOLATION: State = State("21000");
     pub(super) const DATA_EXCEPTION: State = State("22000");
     pub(super) const DIVISION_BY_ZERO: State = State("22012");
     pub(super) const INVALID_PARAMETER_VALUE: State = State("22023");
     pub(super) const INVALID_TEXT_REPRESENTATION: State = State("22P02");
     pub(super) const NOT_NULL_VIOLATION: State = State("23502");
+    pub(super) const UNIQUE_VIOLATION: State = State("23505");
     pub(super) const READ_ONLY_TRANSACTION: State = State("25006");
     pub(super) const NO_ACTIVE_TRANSACTION: State = State("25P01");
     pub(super) const IN_FAILED_TRANSACTION: State = State("25P02");
@@ -47,6 +49,7 @@ impl State {
     pub(super) const DUPLICATE_CURSOR: State = State("42P03");
     pub(super) const DUPLICATE_STATEMENT: State = State("42P05");
     pub(super) const DUPLICATE_TABLE: State = State("42P07");
+    pub(super) const INVALID_COLUMN_REFERENCE: State = State("42P10");
     pub(super) const INSUFFICIENT_RESOURCES: State = State("53000");
     pub(super) const OUT_OF_MEMORY: State = State("53200");
     pub(super) const TOO_MANY_CONNECTIONS: State = State("53300");
@@ -62,7 +65,13 @@ impl State {
 
 /// The engine has one kind for all that is the statement's fault. Only its words tell more, and if
 /// those change, the state is merely less exact.
-const BY_WORDS: [(&str, State); 8] = [
+const BY_WORDS: [(&str, State); 13] = [
+    // These come first, since they quote users' values.
+    ("duplicate key value violates", State::UNIQUE_VIOLATION),
+    ("cannot affect a row a second time", State::CARDINALITY_VIOLATION),
+    ("is part of the primary key, and cannot be NULL", State::NOT_NULL_VIOLATION),
+    ("ON CONFLICT must name", State::INVALID_COLUMN_REFERENCE),
+    ("ON CONFLICT needs", State::INVALID_COLUMN_REFERENCE),
     ("syntax error", State::SYNTAX_ERROR),
     ("No field named", State::UNDEFINED_COLUMN),
     ("Invalid function", State::UNDEFINED_FUNCTION),

@@ -69,7 +69,7 @@ impl AnalyzerRule for KeepGuards {
         let has_guard = |expr: &Expr| match expr {
             Expr::AggregateFunction(call) => call.params.filter.is_some(),
             Expr::WindowFunction(call) => call.params.filter.is_some(),
-            other => matches!(other, Expr::Case(_)),
+            other => matches!(other, Expr::Case(_) | Expr::InSubquery(_)),
         };
         let rewritten = plan.transform_up_with_subqueries(|node| {
             let is_condition = matches!(node, LogicalPlan::Join(_) | LogicalPlan::Filter(_));
@@ -81,6 +81,9 @@ impl AnalyzerRule for KeepGuards {
                         Ok(Transformed::no(part))
                     }
                     Expr::Case(_) => keep_case(part, input),
+                    Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. }) => {
+                        guard_sought(part, input)
+                    }
                     _ => filter_first(part, input),
                 })
             })
@@ -112,6 +115,21 @@ fn filter_first(mut call: Expr, input: &DFSchema) -> Result<Transformed<Expr>> {
         }
     }
     Ok(Transformed::new_transformed(call, is_changed))
+}
+
+/// The `b` of `a OR b IN (subquery)` becomes the key of a join, which is worked out for every row.
+fn guard_sought(mut either: Expr, input: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::BinaryExpr(BinaryExpr { left, right, .. }) = &mut either
+        && let Expr::InSubquery(test) = &mut **right
+        && !matches!(*test.expr, Expr::Case(_))
+        && can_fail(&test.expr, input)?
+        && !left.is_volatile()
+        && !left.exists(super::values::is_subquery)?
+    {
+        *test.expr = when(left.clone().is_not_true(), std::mem::take(&mut *test.expr)).end()?;
+        return Ok(Transformed::yes(either));
+    }
+    Ok(Transformed::no(either))
 }
 
 fn keep_case(mut expr: Expr, input: &DFSchema) -> Result<Transformed<Expr>> {

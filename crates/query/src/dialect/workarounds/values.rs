@@ -80,7 +80,7 @@ async fn with_our_types(
     frame_offsets::work_out(state, &mut tree)?;
     literals::mark(&mut tree);
     let state = &literals::reading_decimals(state);
-    let plan = name_clashes::plan(state, tree).await?;
+    let plan = super::query_syntax::with_every_column(name_clashes::plan(state, tree).await?)?;
     let (plan, meanings) = localize(plan, state)?;
     Ok((choose_types(plan)?, meanings))
 }

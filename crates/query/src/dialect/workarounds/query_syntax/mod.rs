@@ -7,6 +7,7 @@ mod grouping_sets;
 pub(super) mod keys;
 mod named_windows;
 pub(super) mod names;
+mod order_by_all;
 mod quantifiers;
 pub(super) mod rows;
 mod spellings;
@@ -26,6 +27,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use self::counts::Countable;
 pub(crate) use self::defaults::default_as_null;
 use self::named_windows::NamedWindows;
+pub(super) use self::order_by_all::with_every_column;
 pub(crate) use self::with_names::is_left_to_chance;
 use super::using;
 use crate::dialect::walk::VisitMut;
@@ -63,7 +65,7 @@ impl Rewriter {
     fn query(&mut self, query: &mut Query) -> Result<()> {
         volatile::check(query)?;
         spellings::fetch_as_limit(query);
-        spellings::order_by_all(query);
+        order_by_all::write_out(query);
         if self.enclosing > 0 {
             super::outer_names::name_sorted_outputs(query);
         }

@@ -45,8 +45,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, GroupByWithModifier, LimitClause, OrderByExpr, OrderByKind, Query, Select,
-    SelectFlavor, SelectItem, SetExpr, Value,
+    Expr, GroupByExpr, GroupByWithModifier, LimitClause, Query, Select, SelectFlavor, SelectItem,
+    SetExpr, Value,
 };
 
 use super::rows::{filled, put_members};
@@ -114,21 +114,6 @@ fn with_backslashes(pattern: &str, escape: &str) -> Option<String> {
         respelled.push(letter);
     }
     Some(respelled)
-}
-
-/// DataFusion takes `ORDER BY ALL` only of plain columns, such as those of a `*`.
-pub(super) fn order_by_all(query: &mut Query) {
-    let (Some(order), Some(select)) = (&mut query.order_by, query.body.as_select()) else { return };
-    let is_one =
-        |it: &_| matches!(it, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
-    if let OrderByKind::All(options) = order.kind
-        && !select.projection.is_empty()
-        && select.projection.iter().all(is_one)
-    {
-        let position = |number: usize| Expr::value(Value::Number(number.to_string(), false));
-        let key = |number| OrderByExpr { expr: position(number), options, with_fill: None };
-        order.kind = OrderByKind::Expressions((1..=select.projection.len()).map(key).collect());
-    }
 }
 
 pub(super) fn fetch_as_limit(query: &mut Query) {
