@@ -23,11 +23,8 @@ impl Transaction {
         if held.comes_to_nothing() {
             return Ok(());
         }
-        let (mut held, latest) = self.brought_up_to_date(&held).await?;
-        if !held.only_inserts() || held.has_new_keys() {
-            held = self.upload_rows(held).await?;
-        }
-        match self.check_keys(&held, &latest).await {
+        let (held, latest) = self.brought_up_to_date(&held).await?;
+        match self.checked_for_commit(held, &latest).await {
             // The commit itself will look again.
             Ok(_) | Err(Error::Conflicted(_)) => {}
             Err(error) => return Err(error),
@@ -64,7 +61,10 @@ impl Transaction {
                 self.0.tables.add_primary_key(&held.without_rows()?, columns, key).await?;
             return Ok(Some(Ack { version, rows: 0 }));
         } else if held.only_inserts() && held.added.is_empty() {
-            return self.append_inline(&held, key).await.map(Some);
+            match self.append_inline(&held, key).await {
+                Err(Error::RowsChanged(_)) if held.can_redo() => {}
+                outcome => return outcome.map(Some),
+            }
         }
         // The ledger itself checks that files are live, so its newest version need not be read first.
         let first = match held.is_redefined() || held.has_new_keys() {
@@ -117,17 +117,20 @@ impl Transaction {
     /// `latest` is needed if the table has been redefined, or gains rows under a primary key.
     async fn submit(
         &self,
-        mut held: Held,
+        held: Held,
         latest: Option<&State>,
         key: Option<IdempotencyKey>,
     ) -> Result<Option<Ack>> {
-        if !held.only_inserts() || held.has_new_keys() {
-            held = self.upload_rows(held).await?;
-        }
-        let key_check = match latest {
-            Some(latest) => self.check_keys(&held, latest).await?.map(Arc::new),
-            None => None,
+        let (held, key_check) = match latest {
+            Some(latest) => self.checked_for_commit(held, latest).await?,
+            None if held.only_inserts() => (held, None),
+            None => (self.upload_rows(held).await?, None),
         };
+        // Its upserts may have been applied again, and found all their rows stored.
+        if held.comes_to_nothing() {
+            return Ok(None);
+        }
+        let key_check = key_check.map(Arc::new);
         let (table, rows) = (self.0.tables.table(&held.name), held.rows());
         let is_statement = key.is_some_and(|key| key.is_of_statement());
         let key = key.map(|key| key.for_changing(&held.name, held.found)).transpose()?;

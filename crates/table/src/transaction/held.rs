@@ -7,6 +7,7 @@ use arrow::datatypes::FieldRef;
 use imbl::{OrdMap, Vector};
 use uuid::Uuid;
 
+use super::redo::RedoLog;
 use crate::commit::ticket::batch_bytes;
 use crate::data_file::conform;
 use crate::delta::actions::Add;
@@ -31,6 +32,10 @@ pub(super) struct Held {
     pub(super) new_key: Option<Vec<String>>,
     /// Whether some rows were inserted with `ON CONFLICT`.
     pub(super) has_upserts: bool,
+    pub(super) redo_log: Option<RedoLog>,
+    /// Committed files with which the inserted rows are known to share no primary key. `None` if somebody
+    /// has added the key since, so that even those rows may share one.
+    pub(super) checked_files: Option<OrdMap<Arc<str>, Arc<DataFile>>>,
     /// The committed files from which rows have been deleted, by path.
     pub(super) replaced: OrdMap<String, Replaced>,
     /// Files that have only rows that the transaction has inserted.
@@ -60,6 +65,8 @@ impl Held {
             alterations: Vec::new(),
             new_key: None,
             has_upserts: false,
+            redo_log: None,
+            checked_files: Some(state.files.clone()),
             replaced: OrdMap::new(),
             added: Vector::new(),
             inline: None,
@@ -127,6 +134,9 @@ impl Held {
             if !seen.schema.fields().iter().all(fits) {
                 return Err(Error::RowsChanged(name.clone()));
             }
+            if definition.options.primary_key != seen.options.primary_key {
+                self.checked_files = None;
+            }
             self.definition = Some(definition);
         }
         Ok(())
@@ -189,6 +199,7 @@ impl Held {
         let columns_bytes = self.definition.as_ref().map_or(0, |it| it.open_bytes());
         OVERHEAD_BYTES * (1 + self.replaced.len() + self.alterations.len())
             + columns_bytes
+            + self.redo_log.as_ref().map_or(0, |log| log.size_bytes)
             + self.files().map(file_bytes).sum::<usize>()
             + self.inline.as_ref().map_or(0, batch_bytes)
     }

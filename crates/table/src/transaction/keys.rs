@@ -3,6 +3,7 @@
 //! Each statement matches its rows against the transaction's view, as any [write](crate::upsert) does against
 //! a snapshot. Others may take the same keys before the commit, so the commit checks the new rows against
 //! the newest version, and has the ledger refuse it if a file that it has not seen could hold one of them.
+//! Each read checks them too, against the files that have come since the last.
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use crate::upsert::key::RowKey;
 use crate::upsert::merge::collapse;
 use crate::upsert::search::Searcher;
 use crate::upsert::write::{Proposed, Write};
-use crate::{Alteration, Error, OnMatch, Result, Snapshot, TableName};
+use crate::{Alteration, DataFile, Error, OnMatch, Result, Snapshot, TableName};
 
 impl Transaction {
     /// Holds the addition of a primary key. Unless the transaction has created the table, that must be
@@ -34,7 +35,7 @@ impl Transaction {
             true => held.definition = Some(keyed),
             false => held.new_key = Some(columns.to_vec()),
         }
-        self.keep(held)
+        self.keep_write(held)
     }
 
     /// `held`, and a view that has every row with which `write` could share a key. The rows that are in
@@ -60,9 +61,67 @@ impl Transaction {
         Ok((held, view))
     }
 
+    /// `held` with its rows in files. Fails with [`Error::RowsChanged`] if `latest` has the key of one.
+    pub(super) async fn checked_for_reading(&self, held: Held, latest: &State) -> Result<Held> {
+        let mut held = self.with_rows_in_files(held).await?;
+        let checked = held.checked_files.replace(latest.files.clone());
+        let searcher = self.searcher(&held).filter(|_| held.has_new_keys() && !held.is_anew());
+        let Some(searcher) = searcher else { return Ok(held) };
+        let view = held.applied_to(latest)?;
+        let file = |path: &str| view.file(&held.name.file_key(path)).cloned();
+        let mut ours = Vec::from_iter(held.added.iter().filter_map(|it| file(&it.path)));
+        let is_new = |path: &&Arc<str>| checked.as_ref().is_none_or(|it| !it.contains_key(*path));
+        let as_seen = |path: &Arc<str>| match held.replaced.get(&**path) {
+            Some(replaced) => file(&replaced.copy.as_ref()?.path),
+            None => file(path),
+        };
+        let mut theirs = Vec::from_iter(latest.files.keys().filter(is_new).filter_map(as_seen));
+        // Keys are unique on each side, so the smaller is looked for in the other, as far as their times meet.
+        if checked.is_some() {
+            keep_near(&searcher, &mut theirs, &ours);
+            keep_near(&searcher, &mut ours, &theirs);
+            let rows = |files: &[Arc<DataFile>]| files.iter().map(|it| it.rows).sum::<u64>();
+            if rows(&theirs) < rows(&ours) {
+                std::mem::swap(&mut ours, &mut theirs);
+            }
+        }
+        theirs.extend(ours.iter().cloned());
+        match searcher.check_unique(&ours, &theirs).await {
+            Err(Error::DuplicateKey(_)) => Err(Error::RowsChanged(held.name)),
+            outcome => outcome.map(|_| held),
+        }
+    }
+
+    /// `None` unless the table has a primary key.
+    pub(super) fn searcher(&self, held: &Held) -> Option<Searcher> {
+        let table = held.definition.clone()?;
+        let key = table.row_key().filter(|key| key.is_primary)?;
+        Some(Searcher::new(&self.0.tables.table(&held.name), table, key))
+    }
+
+    /// `held` as it can be committed after `latest`, and what the ledger must check of later files.
+    pub(super) async fn checked_for_commit(
+        &self,
+        mut held: Held,
+        latest: &State,
+    ) -> Result<(Held, Option<KeyCheck>)> {
+        let mut may_redo = true;
+        loop {
+            if !held.only_inserts() || held.has_new_keys() {
+                held = self.upload_rows(held).await?;
+            }
+            match self.check_keys(&held, latest).await {
+                Err(Error::RowsChanged(_)) if may_redo => held = self.redo(&held, latest).await?,
+                check => return Ok((held, check?)),
+            }
+            self.keep(held.clone())?;
+            may_redo = false;
+        }
+    }
+
     /// Fails unless the new rows of `held`, which must all be in files, have keys of their own in `latest`.
     /// Returns what the ledger must check of later files.
-    pub(super) async fn check_keys(&self, held: &Held, latest: &State) -> Result<Option<KeyCheck>> {
+    async fn check_keys(&self, held: &Held, latest: &State) -> Result<Option<KeyCheck>> {
         let keyed = latest.definition.clone().and_then(|table| Some((table.row_key()?, table)));
         // Nobody else can write to a table that the transaction has created.
         let Some((key, table)) = keyed.filter(|_| held.has_new_keys() && !held.is_anew()) else {
@@ -76,6 +135,16 @@ impl Transaction {
         let ranges = searcher.check_unique(&new, &all).await.map_err(|error| held.blame(error))?;
         Ok(Some(KeyCheck::new(key, ranges).after_examining(latest.files.values(), &table)))
     }
+}
+
+/// Leaves those of `files` whose times overlap those of one of `others`.
+fn keep_near(searcher: &Searcher, files: &mut Vec<Arc<DataFile>>, others: &[Arc<DataFile>]) {
+    let times = |file: &Arc<DataFile>| searcher.key.times_of(file, &searcher.definition);
+    let others = Vec::from_iter(others.iter().map(times));
+    files.retain(|file| {
+        let times = times(file);
+        others.iter().any(|it| it.start() <= times.end() && times.start() <= it.end())
+    });
 }
 
 impl Held {

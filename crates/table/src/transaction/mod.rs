@@ -10,7 +10,8 @@
 //! Its own reads are given a [view](Transaction::view): the newest version with those changes applied.
 //! Compaction may meanwhile replace a file from which it has deleted rows. It then [finds those rows
 //! again](relocate) in the files that hold them now. If one is gone, another writer has changed the
-//! same row, and the transaction fails with [`Error::RowsChanged`].
+//! same row, and the transaction fails with [`Error::RowsChanged`], unless only upserts are affected
+//! and they can be [applied again](redo).
 //!
 //! The files are [pinned](crate::Pin) while the transaction lives, and deleted when it is dropped
 //! unless they were committed. If the node dies they are collected like any other orphans.
@@ -19,6 +20,7 @@ mod commit;
 mod held;
 mod id;
 mod keys;
+mod redo;
 mod relocate;
 
 use std::collections::BTreeMap;
@@ -32,6 +34,7 @@ use futures::channel::mpsc::Sender;
 use parking_lot::Mutex;
 
 use self::held::Held;
+use self::redo::Insert;
 use crate::append::MOST_INLINE_BYTES;
 use crate::commit::ticket::batch_bytes;
 use crate::data_file::FileBuilder;
@@ -39,7 +42,7 @@ use crate::delta::actions::Add;
 use crate::ledger::State;
 use crate::rewrite::{Deletion, Upload};
 use crate::upsert::plan::Plan;
-use crate::upsert::write::{Copies, Write};
+use crate::upsert::write::{Copies, Proposed, Write};
 use crate::{
     Alteration, Append, Condition, Definition, Error, OnMatch, Pin, Result, Snapshot, TableName,
     Tables,
@@ -127,11 +130,24 @@ impl Transaction {
         held.map(|held| (held.name.clone(), held.without_rows().ok())).collect()
     }
 
-    /// The newest version of a table, with this transaction's writes applied.
+    /// The newest version of a table, with this transaction's writes applied. It never has two rows
+    /// with one primary key.
     pub async fn view(&self, name: &TableName) -> Result<Snapshot> {
-        let Some(held) = self.held(name) else { return self.0.tables.snapshot(name).await };
-        let (held, latest) = self.brought_up_to_date(&held).await?;
-        self.upload_rows(held).await?.applied_to(&latest)
+        loop {
+            let Some(held) = self.held(name) else { return self.0.tables.snapshot(name).await };
+            let (held, latest) = self.brought_up_to_date(&held).await?;
+            let checked = match self.checked_for_reading(held.clone(), &latest).await {
+                Err(Error::RowsChanged(_)) => self.redo(&held, &latest).await,
+                checked => checked,
+            };
+            let mut held = match checked {
+                Err(Error::Conflicted(_)) => continue,
+                checked => self.with_rows_in_files(checked?).await?,
+            };
+            held.note_read();
+            self.keep(held.clone())?;
+            return held.applied_to(&latest);
+        }
     }
 
     /// The columns and options that [`Transaction::view`] would have, for a statement that reads no
@@ -164,14 +180,14 @@ impl Transaction {
         tables.enter(name, Duration::ZERO).await?;
         held.redefine(Some(Arc::new(definition)));
         held.may_adopt = if_absent && held.found.is_nil();
-        self.keep(held)
+        self.keep_write(held)
     }
 
     /// Holds the drop of a table.
     pub async fn drop_table(&self, name: &TableName) -> Result<()> {
         let mut held = self.held_for(&self.view_of_columns(name).await?);
         held.redefine(None);
-        self.keep(held)
+        self.keep_write(held)
     }
 
     /// Holds a change to the table of which `view` is a view.
@@ -179,7 +195,7 @@ impl Transaction {
         let mut held = self.held_for(view);
         held.definition = Some(Arc::new(view.definition().altered(&alteration)?));
         held.alterations.push(alteration);
-        self.keep(held)
+        self.keep_write(held)
     }
 
     /// Begins an insert into the table of `view`. Fill it, and give it back to be held.
@@ -200,34 +216,58 @@ impl Transaction {
     pub async fn insert(&self, view: &Snapshot, append: Append) -> Result<u64> {
         let (held, write) = (self.held_for(view), append.finish().await?);
         let Some(key) = view.definition().row_key_for(&write.rule) else {
-            let plan = write.plan_unexamined(None);
-            return self.hold(held, write, plan).await;
+            return self.hold_unmatched(held, write).await;
         };
-        let (mut held, view) = self.view_for_matching(&held, &write, &key).await?;
-        let (_pin, mut copies) = (self.0.tables.pin(&view), Copies::new());
-        let mut plan = write.plan(&view).await?;
-        write.copy(&view, &mut plan, &mut copies).await?;
+        let (before, view) = self.view_for_matching(&held, &write, &key).await?;
+        let _pin = self.0.tables.pin(&view);
+        let (mut held, plan) = self.matched(before.clone(), &view, &write).await?;
+        let count = plan.rows;
+        held.has_upserts |= !matches!(write.rule, OnMatch::Fail);
+        held.redo_log = Insert::of(&write, count)?.and_then(|it| self.log_after(&before, it));
+        // Rows that are inserted with `DO NOTHING` cannot be doubled, whatever count led to them.
+        if !matches!(write.rule, OnMatch::Ignore) {
+            self.fix_counts_outside(&held.name);
+        }
+        self.keep(self.with_rows_of(held, write, plan).await?).map(|()| count)
+    }
+
+    /// `held` without the rows of `view` that `write` replaces, and the plan for the rows that it adds.
+    async fn matched(
+        &self,
+        mut held: Held,
+        view: &Snapshot,
+        write: &Write,
+    ) -> Result<(Held, Plan)> {
+        let (mut plan, mut copies) = (write.plan(view).await?, Copies::new());
+        write.copy(view, &mut plan, &mut copies).await?;
         for (path, (_, copy)) in copies {
             let copy = copy.and_then(|copy| self.own(&held, copy));
             held.replace(&plan.dropped[&path].0, copy)?;
         }
-        held.has_upserts |= !matches!(write.rule, OnMatch::Fail);
-        self.hold(held, write, plan).await
+        Ok((held, plan))
     }
 
     /// As [`Transaction::insert`], for rows that have the keys of rows that have just been deleted, so
     /// that nothing need be matched before the commit.
     pub async fn insert_again(&self, view: &Snapshot, append: Append) -> Result<u64> {
         let write = append.finish().await?;
+        self.hold_unmatched(self.held_for(view), write).await
+    }
+
+    async fn hold_unmatched(&self, held: Held, write: Write) -> Result<u64> {
         let plan = write.plan_unexamined(None);
-        self.hold(self.held_for(view), write, plan).await
+        let count = plan.rows;
+        self.keep_write(self.with_rows_of(held, write, plan).await?).map(|()| count)
     }
 
     /// Adds the rows of `plan` to `held`. Those that are in no file join the earlier ones in memory, so
     /// that many small inserts share a file.
-    async fn hold(&self, mut held: Held, write: Write, plan: Plan) -> Result<u64> {
-        let own = write.files.into_iter().filter(|_| plan.adds_own_files);
-        let files = Vec::from_iter(own.chain(plan.files).filter_map(|it| self.own(&held, it)));
+    async fn with_rows_of(&self, mut held: Held, write: Write, plan: Plan) -> Result<Held> {
+        let is_logged = held.redo_log.is_some() && matches!(write.proposed, Proposed::Files);
+        let own = write.files.into_iter().filter(|_| plan.adds_own_files || is_logged);
+        let own = own.filter_map(|it| self.own(&held, it)).filter(|_| plan.adds_own_files);
+        let planned = plan.files.into_iter().filter_map(|it| self.own(&held, it));
+        let files = Vec::from_iter(own.chain(planned));
         held.added.extend(files);
         held.rows_inserted += plan.rows;
         let earlier = held.inline_rows()?;
@@ -240,9 +280,9 @@ impl Transaction {
             (earlier, later) => earlier.or(later),
         };
         if held.inline.as_ref().is_some_and(|rows| batch_bytes(rows) > MOST_INLINE_BYTES) {
-            held = self.upload_rows(held).await?;
+            held = self.with_rows_in_files(held).await?;
         }
-        self.keep(held).map(|()| plan.rows)
+        Ok(held)
     }
 
     /// Holds the deletion of the rows of `view` that match `condition`, and returns how many they
@@ -262,11 +302,11 @@ impl Transaction {
             rows += held.replace(&file, copy)?;
         }
         held.rows_deleted += rows;
-        self.keep(held).map(|()| rows)
+        self.keep_write(held).map(|()| rows)
     }
 
     /// `held` with all of its rows in files, where queries can read them.
-    async fn upload_rows(&self, mut held: Held) -> Result<Held> {
+    async fn with_rows_in_files(&self, mut held: Held) -> Result<Held> {
         if let (Some(rows), Some(definition)) = (held.inline_rows()?, &held.definition) {
             let table = self.0.tables.table(&held.name);
             let file = FileBuilder::for_table(definition)?.push(vec![rows], &table.ledger.bucket);
@@ -274,27 +314,43 @@ impl Transaction {
             let file = self.own(&held, upload);
             held.added.extend(file);
             held.inline = None;
-            self.keep(held.clone())?;
         }
         Ok(held)
+    }
+
+    /// As [`Transaction::with_rows_in_files`], and keeps the result.
+    async fn upload_rows(&self, held: Held) -> Result<Held> {
+        let held = self.with_rows_in_files(held).await?;
+        self.keep(held.clone()).map(|()| held)
     }
 
     /// `held` as it applies to the newest version of its table, and that version.
     async fn brought_up_to_date(&self, held: &Held) -> Result<(Held, Arc<State>)> {
         loop {
-            let (mut held, latest) = (held.clone(), self.latest(&held.name).await?);
-            held.follow_definition(&latest)?;
-            if held.files().any(|file| latest.condemns(&file.path)) {
-                return Err(Error::Condemned(held.name));
-            }
-            match self.relocate(&mut held, &latest).await {
+            let latest = self.latest(&held.name).await?;
+            let followed = match self.following(held, &latest).await {
+                Err(Error::RowsChanged(_)) => self.redo(held, &latest).await,
+                followed => followed,
+            };
+            let held = match followed {
                 // A file that we were reading has itself been replaced and collected.
                 Err(Error::Conflicted(_)) => continue,
-                outcome => outcome?,
-            }
+                followed => followed?,
+            };
             self.keep(held.clone())?;
             return Ok((held, latest));
         }
+    }
+
+    /// `held` with the definition of `latest`, and replacing only files that are live in it.
+    async fn following(&self, held: &Held, latest: &State) -> Result<Held> {
+        let mut held = held.clone();
+        held.follow_definition(latest)?;
+        if held.files().any(|file| latest.condemns(&file.path)) {
+            return Err(Error::Condemned(held.name));
+        }
+        self.relocate(&mut held, latest).await?;
+        Ok(held)
     }
 
     async fn latest(&self, name: &TableName) -> Result<Arc<State>> {
@@ -307,6 +363,12 @@ impl Transaction {
 
     fn held_for(&self, view: &Snapshot) -> Held {
         self.held(view.name()).map_or_else(|| Held::of(view.state()), Arc::unwrap_or_clone)
+    }
+
+    /// Keeps a write that cannot be [applied again](redo), and so neither can those before it.
+    fn keep_write(&self, held: Held) -> Result<()> {
+        self.fix_counts_outside(&held.name);
+        self.keep(Held { redo_log: None, ..held })
     }
 
     fn keep(&self, held: Held) -> Result<()> {

@@ -291,7 +291,7 @@ impl<'a> Meeting<'a> {
     }
 }
 
-pub(super) fn take(
+pub(crate) fn take(
     rows: &RecordBatch,
     indices: impl Iterator<Item = usize>,
 ) -> Result<RecordBatch> {

@@ -69,6 +69,12 @@ pub trait Resolver: Send + Sync + 'static {
         stored: &RecordBatch,
         proposed: &RecordBatch,
     ) -> Result<(RecordBatch, BooleanArray)>;
+
+    /// A resolver with the same effect that a transaction may keep after the statement has ended, and
+    /// call if another writer changes the same rows. Without one the transaction fails then.
+    fn for_later(&self) -> Option<Arc<dyn Resolver>> {
+        None
+    }
 }
 
 impl OnMatch {

@@ -13,6 +13,7 @@ mod farm;
 mod faults;
 mod key_index;
 mod keyed_repair;
+mod keyed_transactions;
 mod keys;
 mod recovery;
 mod repair;

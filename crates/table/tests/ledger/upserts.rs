@@ -23,8 +23,8 @@ use tokio::time::sleep;
 
 use crate::farm::{Node, readings, seconds};
 
-const KEYED: &[(&str, &str)] = &[("time_column", "ts"), ("primary_key", "sensor,ts")];
-const PLAIN: &[(&str, &str)] = &[("time_column", "ts")];
+pub(crate) const KEYED: &[(&str, &str)] = &[("time_column", "ts"), ("primary_key", "sensor,ts")];
+pub(crate) const PLAIN: &[(&str, &str)] = &[("time_column", "ts")];
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Row {
@@ -39,16 +39,16 @@ pub(crate) fn row(sensor: impl ToString, ts: i64, a: i64) -> Row {
     Row { sensor: Some(sensor.to_string()), ts, a: Some(a), b: None, note: None }
 }
 
-fn grid(sensors: Range<i64>, times: Range<i64>, a: i64) -> Vec<Row> {
+pub(crate) fn grid(sensors: Range<i64>, times: Range<i64>, a: i64) -> Vec<Row> {
     times.flat_map(|ts| sensors.clone().map(move |sensor| row(sensor, ts, a))).collect()
 }
 
-fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
+pub(crate) fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
     rows.sort();
     rows
 }
 
-fn batch(rows: &[Row], nanos: Option<&[Option<i16>]>) -> RecordBatch {
+pub(crate) fn batch(rows: &[Row], nanos: Option<&[Option<i16>]>) -> RecordBatch {
     let times = TimestampMicrosecondArray::from_iter_values(rows.iter().map(|it| it.ts));
     let mut columns: Vec<(_, ArrayRef)> = vec![
         ("sensor", Arc::new(StringArray::from_iter(rows.iter().map(|it| it.sensor.clone())))),
@@ -117,8 +117,12 @@ impl Node {
     }
 
     pub(crate) async fn rows(&self) -> Result<Vec<Row>> {
+        self.rows_in(&self.snapshot().await?).await
+    }
+
+    pub(crate) async fn rows_in(&self, snapshot: &Snapshot) -> Result<Vec<Row>> {
         let mut rows = Vec::new();
-        for file in self.snapshot().await?.files() {
+        for file in snapshot.files() {
             rows.extend(rows_of(self.bucket().get(&file.key).await?.expect("a live file").bytes));
         }
         Ok(sorted(rows))
@@ -137,7 +141,7 @@ impl Node {
         merge.commit().await.map(drop)
     }
 
-    async fn add_key(&self) -> Result<apiary_table::Version> {
+    pub(crate) async fn add_key(&self) -> Result<apiary_table::Version> {
         self.tables
             .add_primary_key(&self.snapshot().await?, &["sensor".into(), "ts".into()], None)
             .await
@@ -204,7 +208,7 @@ async fn the_later_row_wins_and_an_equal_one_rewrites_nothing() -> Result<()> {
 }
 
 /// `DO UPDATE SET a = a + excluded.a WHERE excluded.a > 0`
-struct Sum;
+pub(crate) struct Sum;
 
 impl Resolver for Sum {
     fn resolve(
@@ -216,6 +220,10 @@ impl Resolver for Sum {
         columns[2] = numeric::add(&stored["a"], &new["a"]).map_err(Error::internal)?;
         let is_applied = cmp::gt(&new["a"], &Int64Array::new_scalar(0)).map_err(Error::internal)?;
         Ok((RecordBatch::try_new(stored.schema(), columns).map_err(Error::internal)?, is_applied))
+    }
+
+    fn for_later(&self) -> Option<Arc<dyn Resolver>> {
+        Some(Arc::new(Sum))
     }
 }
 
