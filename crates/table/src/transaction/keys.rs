@@ -11,6 +11,7 @@ use arrow::compute::concat_batches;
 
 use super::Transaction;
 use super::held::Held;
+use crate::data_file::conform;
 use crate::ledger::State;
 use crate::upsert::check::KeyCheck;
 use crate::upsert::key::RowKey;
@@ -49,7 +50,10 @@ impl Transaction {
         let (mut held, latest) = self.brought_up_to_date(held).await?;
         let is_apart = match (held.inline_rows()?, &write.proposed) {
             (Some(earlier), Proposed::Rows(rows)) if write.files.is_empty() => {
-                let both = concat_batches(earlier.schema_ref(), [&earlier, rows]);
+                // Another writer may have added a column since the write began.
+                let schema = earlier.schema_ref();
+                let both =
+                    conform(rows, schema).and_then(|it| concat_batches(schema, [&earlier, &it]));
                 both.is_ok_and(|both| collapse(key, &OnMatch::Fail, both).is_ok())
             }
             _ => false,

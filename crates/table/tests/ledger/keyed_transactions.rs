@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::Profile;
 use apiary_table::check::{self, Depth};
-use apiary_table::{Error, OnMatch, Result, TableName, Transaction};
+use apiary_table::{Alteration, Error, OnMatch, Result, TableName, Transaction};
+use arrow::datatypes::{DataType, Field};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
@@ -162,5 +163,21 @@ async fn an_upsert_is_not_applied_again_if_the_client_may_have_acted_on_it() -> 
         assert!(has_conflicted(transaction.commit(&readings()).await));
     }
     assert_eq!(nodes[1].rows().await?, [row("w", 1, 9)]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn inserts_go_on_after_another_writer_has_added_a_column() -> Result<()> {
+    for (rule, theirs, a) in [(OnMatch::Fail, "z", 1), (OnMatch::Ignore, "a", 5), (sum(), "a", 6)] {
+        let (_, nodes) = farm(Profile::near(), 2, KEYED).await;
+        let transaction = nodes[0].tables.transaction();
+        insert(&transaction, rule.clone(), &[row("a", 1, 1)]).await?;
+        nodes[1].put(&[row(theirs, 1, 5)]).await?;
+        let column = Alteration::default().add_column(&Field::new("w", DataType::Int64, true))?;
+        nodes[1].tables.alter(&nodes[1].tables.snapshot(&readings()).await?, column, None).await?;
+        insert(&transaction, rule, &[row("b", 1, 1)]).await?;
+        transaction.commit(&readings()).await?;
+        assert_eq!(nodes[1].rows().await?[..2], [row("a", 1, a), row("b", 1, 1)]);
+    }
     Ok(())
 }
