@@ -15,6 +15,7 @@ use super::draft::Found;
 use super::ticket::{Operation, Reason, Request};
 use super::writer::Context;
 use crate::ledger::{Entry, Outcome, State};
+use crate::table::Common;
 use crate::upsert::check::Nearby;
 use crate::upsert::key::RowKey;
 use crate::upsert::ranges::KeyRanges;
@@ -27,8 +28,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const LONGEST_WAIT_IN_ROUND_TRIPS: u32 = 4;
 /// A request that needs the ranges of more files is left to its writer at once.
 const MOST_FETCHES: usize = 128;
-/// The carrier spends no more than a few milliseconds on joining the ranges of a merge's inputs.
-const MOST_JOINED_BYTES: usize = 4 << 20;
+/// Larger ranges are not worth joining or copying for files that may never be asked about.
+const MOST_JOINED_BYTES: usize = 12 << 20;
 /// What the carrier will read of the files that came while a table was examined for a primary key.
 const MOST_UNEXAMINED_BYTES: u64 = 4 << 20;
 
@@ -125,7 +126,7 @@ impl<'a> RangeFetcher<'a> {
     }
 
     /// Takes note of the files that `entry` has added for `tickets`, where their requests tell their ranges.
-    pub(super) fn learn(&self, state: &State, entry: &Entry, tickets: &[Found]) {
+    pub(super) fn learn(&mut self, state: &State, entry: &Entry, tickets: &[Found]) {
         let Some(key) = state.definition.as_ref().and_then(|table| table.row_key()) else { return };
         for receipt in &entry.receipts {
             let ticket =
@@ -140,33 +141,39 @@ impl<'a> RangeFetcher<'a> {
         }
     }
 
-    fn learn_from(&self, state: &State, key: &RowKey, request: &Request) {
-        let cache = self.context.common.key_ranges();
+    fn learn_from(&mut self, state: &State, key: &RowKey, request: &Request) {
+        let Context { ledger, common, .. } = self.context;
         let forget = |paths: &BTreeSet<String>| {
-            Vec::from_iter(paths.iter().map(|path| cache.remove(&state.table.file_key(path), key)))
+            let forget =
+                |path: &String| common.key_ranges().remove(&state.table.file_key(path), key);
+            Vec::from_iter(paths.iter().map(forget))
         };
-        let ranges = match &request.operation {
-            Operation::Append { .. } => request.key_check.as_ref().map(|it| it.ranges.clone()),
-            Operation::Rewrite { reason: Reason::Compaction, remove, add, .. } => {
-                let inputs = forget(remove).into_iter().collect::<Option<Vec<_>>>();
-                let is_small = |it: &Vec<Arc<KeyRanges>>| {
-                    it.iter().map(|it| it.size_bytes()).sum::<usize>() * add.len()
-                        <= MOST_JOINED_BYTES
-                };
-                inputs
-                    .filter(is_small)
-                    .map(|it| Arc::new(KeyRanges::union(it.iter().map(|it| &**it))))
+        let files = Vec::from_iter(request.files().iter().map(|it| state.table.file_key(&it.path)));
+        match (&request.operation, &request.key_check) {
+            (Operation::Append { .. }, Some(check)) => {
+                remember(common, &files, key, check.ranges.clone())
             }
-            Operation::Rewrite { remove, .. } => return drop(forget(remove)),
-            _ => None,
-        };
-        let Some(ranges) =
-            ranges.filter(|it| it.size_bytes() * request.files().len() <= MOST_JOINED_BYTES)
-        else {
-            return;
-        };
-        for file in request.files() {
-            cache.insert(&state.table.file_key(&file.path), key, ranges.clone());
+            (Operation::Rewrite { reason: Reason::Compaction, remove, .. }, _) => {
+                let inputs = forget(remove).into_iter().collect::<Option<Vec<_>>>();
+                let bytes: usize = inputs.iter().flatten().map(|it| it.size_bytes()).sum();
+                let inputs = inputs.filter(|_| bytes <= MOST_JOINED_BYTES);
+                let Some((inputs, first)) = inputs.zip(files.first().cloned()) else { return };
+                let (common, key, bucket) = (common.clone(), key.clone(), ledger.bucket.clone());
+                let join = async move {
+                    let union = move || KeyRanges::union(inputs.iter().map(|it| &**it));
+                    remember(&common, &files, &key, Arc::new(bucket.env().compute(union).await));
+                };
+                self.fetches.insert(first, ledger.bucket.spawn(join));
+            }
+            (Operation::Rewrite { remove, .. }, _) => drop(forget(remove)),
+            _ => {}
         }
+    }
+}
+
+/// Takes note that `ranges` cover each of `files`.
+fn remember(common: &Common, files: &[String], key: &RowKey, ranges: Arc<KeyRanges>) {
+    if ranges.size_bytes() * files.len() <= MOST_JOINED_BYTES {
+        files.iter().for_each(|file| common.key_ranges().insert(file, key, ranges.clone()));
     }
 }
