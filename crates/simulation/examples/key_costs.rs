@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p apiary-simulation --example key_costs [WORD]...
 //!
-//! Words select cases. Each is run on a table without a key and on one with.
+//! Words select cases. Each is run on a table without a key and on one with. `SEED` gives other luck.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -49,9 +49,13 @@ enum Case {
 struct Farm {
     store: SimStore,
     nodes: Vec<Tables>,
-    /// Of data files, by any node but the one that compacts.
+    /// Of data files or their key ranges. Compaction's count too, since its node may also be the carrier.
     reads: Arc<AtomicU64>,
-    _upkeep: Upkeep,
+    _upkeep: Vec<Upkeep>,
+}
+
+fn seed() -> u64 {
+    std::env::var("SEED").ok().and_then(|seed| seed.parse().ok()).unwrap_or(1)
 }
 
 fn name() -> TableName {
@@ -76,30 +80,32 @@ fn batch(rows: &[(i64, i64)], error: f64) -> RecordBatch {
 
 impl Farm {
     async fn start(profile: Profile, size: usize, has_key: bool) -> Result<Farm> {
-        let (store, reads) = (SimStore::new(1, profile), Arc::new(AtomicU64::new(0)));
-        let join = |number| {
+        let (store, reads) = (SimStore::new(seed(), profile), Arc::new(AtomicU64::new(0)));
+        let join = |_| {
             let ((bucket, link), reads) = (store.connect(), reads.clone());
             link.refuse(move |verb, key| {
-                let is_read = number > 0 && verb == Verb::Get && key.contains("/data/");
+                let is_read = verb == Verb::Get && key.contains("/data/");
                 reads.fetch_add(is_read.into(), Relaxed);
                 false
             });
             Member::join(bucket, MemberConfig::default())
         };
-        let members = Vec::from_iter((0..=size).map(join));
+        let members = Vec::from_iter((0..size).map(join));
         join_all(members.iter().map(Member::joined)).await;
-        let mut nodes = Vec::from_iter(members.iter().cloned().map(Tables::new));
-        let (member, tender) = (members[0].clone(), nodes.remove(0));
+        let nodes = Vec::from_iter(members.iter().cloned().map(Tables::new));
 
         let mut options = BTreeMap::from([("time_column".into(), "ts".into())]);
         options.insert("series".into(), "sensor".into());
         options.extend(has_key.then(|| ("primary_key".into(), "sensor,ts".into())));
-        tender.create(&name(), &batch(&[], 0.0).schema(), &options, None).await?;
-        let merger = Merger::new(tender.clone(), member.bucket().clone(), 128 << 20, 1);
-        let runner: Arc<dyn Runner> = Arc::new(merger.clone());
-        let jobs = Jobs::start(member.clone(), 2, BTreeMap::from([(Kind::Upkeep, runner)]));
-        let compactor = Arc::new(Compactor::new(member.clone(), merger, jobs));
-        let _upkeep = Upkeep::start(member, tender, vec![compactor]);
+        nodes[0].create(&name(), &batch(&[], 0.0).schema(), &options, None).await?;
+        let tend = |(member, tables): (Member, &Tables)| {
+            let merger = Merger::new(tables.clone(), member.bucket().clone(), 128 << 20, 1);
+            let runner: Arc<dyn Runner> = Arc::new(merger.clone());
+            let jobs = Jobs::start(member.clone(), 2, BTreeMap::from([(Kind::Upkeep, runner)]));
+            let compactor = Arc::new(Compactor::new(member.clone(), merger, jobs));
+            Upkeep::start(member, tables.clone(), vec![compactor])
+        };
+        let _upkeep = members.into_iter().zip(&nodes).map(tend).collect();
         Ok(Farm { store, nodes, reads, _upkeep })
     }
 
@@ -130,7 +136,7 @@ impl Farm {
             let one_in = |odds| (writer * 7 + order[turn] * 13) % odds == 0;
             let (is_late, is_absurd, is_correction) = (one_in(20), one_in(50), one_in(100));
             let is_amendment = one_in(10);
-            if case == Case::Untidy && is_late && turn + 1 < order.len() {
+            if case == Case::Untidy && is_late && order.get(turn + 1) == Some(&(order[turn] + 1)) {
                 order.swap(turn, turn + 1);
             }
             let (start, sensor) = (NOW + order[turn] * FLUSH_EVERY, writer * SENSORS_PER_WRITER);
@@ -205,7 +211,7 @@ impl Farm {
 async fn main() -> Result<()> {
     use Case::*;
     println!(
-        "store case        key   writes failed    p50    p99    max PUT+LIST    GET KB read  reads of data"
+        "store case        key   writes failed    p50    p99    max PUT+LIST    GET KB read  reads of data  files"
     );
     for (store, profile) in [("near", Profile::near()), ("rural", Profile::rural())] {
         for case in [New, Untidy, Overlapping, Correcting, Amending, Backlog, Repeat, Contended] {
@@ -231,7 +237,7 @@ async fn main() -> Result<()> {
                 let wait = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_secs_f64();
                 let each = |count: u64| count as f64 / sent.len() as f64;
                 println!(
-                    "{title}{:>7}{:>7}{:>7.2}{:>7.2}{:>7.2}{:>9.2}{:>7.1}{:>8.1}{:>15}",
+                    "{title}{:>7}{:>7}{:>7.2}{:>7.2}{:>7.2}{:>9.2}{:>7.1}{:>8.1}{:>15}{:>7}",
                     sent.len(),
                     sent.len() - waits.len(),
                     wait(50),
@@ -241,6 +247,7 @@ async fn main() -> Result<()> {
                     each(usage.gets),
                     each(usage.bytes_read) / 1e3,
                     farm.reads.load(Relaxed),
+                    farm.nodes[0].snapshot(&name()).await?.files().len(),
                 );
             }
         }
