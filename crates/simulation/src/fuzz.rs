@@ -40,6 +40,7 @@ pub(crate) async fn mutate_objects(world: &Arc<World>) {
     let (env, (bucket, _)) = (world.env(), world.store.connect());
     let folder = env.pick(FOLDERS);
     let _work = env.spawn(keep_busy(world.clone(), folder == "keys/"));
+    let _keyed_work = env.spawn(keep_changing_keyed_rows(world.clone()));
     env.sleep(WARM_UP).await;
     while folder == "keys/" && world.store.contents(folder).is_empty() {
         env.sleep(WARM_UP).await;
@@ -111,6 +112,18 @@ async fn keep_busy(world: Arc<World>, is_ingest: bool) {
         let timer = env.clone();
         env.spawn(async move { timer.timeout(WARM_UP, request).await }).detach();
         env.sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn keep_changing_keyed_rows(world: Arc<World>) {
+    let env = world.env();
+    crate::keyed::prepare(&world).await;
+    loop {
+        let (world, timer) = (world.clone(), env.clone());
+        let change =
+            async move { crate::keyed::try_something(&world, &world.any_node().tables).await };
+        env.spawn(async move { timer.timeout(WARM_UP, change).await }).detach();
+        env.sleep(Duration::from_millis(500)).await;
     }
 }
 

@@ -8,15 +8,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_table::{
-    Ack, Append, Condition, DataFile, Error, ErrorKind, IdempotencyKey, IfAbsent, NANOS_COLUMN,
-    OnMatch, Resolver, Snapshot, Statement, TableName, Tables,
+    Ack, Alteration, Append, Condition, DataFile, Error, ErrorKind, IdempotencyKey, IfAbsent,
+    NANOS_COLUMN, OnMatch, Resolver, Snapshot, Statement, TableName, Tables,
 };
 use arrow::array::{
     ArrayRef, AsArray, BooleanArray, Int16Array, Int64Array, RecordBatch, StringArray,
-    TimestampMicrosecondArray,
+    TimestampMicrosecondArray, new_null_array,
 };
 use arrow::compute::kernels::numeric;
-use arrow::datatypes::Int64Type;
+use arrow::datatypes::{DataType, Field, Int64Type};
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::join_all;
@@ -27,6 +27,8 @@ use crate::verdict::{Checked, broken};
 use crate::world::World;
 
 pub(crate) const KEYED_TABLE: &str = "points";
+/// Those that the table is created with.
+const COLUMNS: usize = 5;
 const SENSORS: u64 = 4;
 /// Makes a write too large for a ticket.
 const LONG_NOTE_BYTES: usize = 66 << 10;
@@ -58,6 +60,8 @@ pub(crate) enum Change {
     Delete(i64),
     /// `SET b = b + a` in such rows.
     Update(i64),
+    /// Adds a column, which is a tag if the table has any. Writes that are under way do not know it.
+    Alter,
 }
 
 fn table() -> TableName {
@@ -70,7 +74,7 @@ pub(crate) async fn prepare(world: &Arc<World>) {
     insist_on(world, move |node| async move {
         let mut options = BTreeMap::from([("history".into(), format!("{}s", history.as_secs()))]);
         options.insert("time_column".into(), "ts".into());
-        let (name, schema) = (table(), batch(&[], false, false).schema());
+        let (name, schema) = (table(), batch(&[], false, false, 0).schema());
         let created = if keying == Some(Keying::PrimaryKey) {
             options.insert("primary_key".into(), "sensor,ts".into());
             node.tables.create(&name, &schema, &options, None).await
@@ -94,7 +98,7 @@ pub(crate) async fn change_something(world: &Arc<World>) {
                 let answer = match send(&node.tables, id, &change).await {
                     Ok(ack) => Some(ack),
                     Err(Error::DuplicateKey(_) | Error::RefusedBefore) => None,
-                    Err(error) => return may_be_retried(&error).map(|()| false),
+                    Err(error) => return may_be_retried(&world, &error).map(|()| false),
                 };
                 world.record.lock().keyed.answer(id, answer).map(|()| true)
             }
@@ -103,9 +107,18 @@ pub(crate) async fn change_something(world: &Arc<World>) {
     join_all(changes.into_iter().map(send)).await;
 }
 
-fn may_be_retried(error: &Error) -> Checked {
+/// Has `tables` make some change, and does not look at the answer.
+pub(crate) async fn try_something(world: &World, tables: &Tables) {
+    for change in choose(world) {
+        let id = world.record.lock().keyed.ask(change.clone());
+        send(tables, id, &change).await.ok();
+    }
+}
+
+fn may_be_retried(world: &World, error: &Error) -> Checked {
     match error.kind() {
         ErrorKind::Unavailable | ErrorKind::Overloaded => Ok(()),
+        ErrorKind::Damaged => world.record.lock().check_damage(&error.to_string()),
         _ => broken!(S1, "{error}"),
     }
 }
@@ -116,6 +129,9 @@ fn choose(world: &World) -> Vec<Change> {
         && let Some(value) = keyed.any_settled_value(dice)
     {
         return vec![dice.pick(&[Change::Delete(value), Change::Update(value)])];
+    }
+    if dice.one_in(40) {
+        return vec![Change::Alter];
     }
     let are_points = world.scenario.keying == Some(Keying::Points);
     let rule = match are_points {
@@ -155,13 +171,24 @@ async fn send(tables: &Tables, id: usize, change: &Change) -> apiary_table::Resu
             let fill = |mut append: Append| async move {
                 append.on_match(rule.into());
                 let are_points = append.definition().tags().is_some();
-                append.push(batch(rows, are_points, is_long)).await.map(|()| append)
+                let added = append.definition().schema.fields().len() - COLUMNS;
+                append.push(batch(rows, are_points, is_long, added)).await.map(|()| append)
             };
             tables.ingest(&table(), Some(key), fill).await.map(Some)
         }
         Change::Delete(value) => {
             let snapshot = tables.snapshot(&table()).await?;
             tables.delete(snapshot, Arc::new(HasValue(value)), Some(key), 1 << 20).await.map(Some)
+        }
+        Change::Alter => {
+            let (snapshot, column) = (tables.snapshot(&table()).await?, format!("added_{id}"));
+            let mut alteration =
+                Alteration::default().add_column(&Field::new(&column, DataType::Int64, true))?;
+            if snapshot.definition().tags().is_some() {
+                alteration = alteration.add_tags([column]);
+            }
+            let version = tables.alter(&snapshot, alteration, Some(key)).await?;
+            Ok(Some(Ack { version, rows: 0 }))
         }
         Change::Update(value) => loop {
             match update(tables, value, key).await {
@@ -207,20 +234,23 @@ fn with_b_plus(rows: &RecordBatch, more: &ArrayRef) -> apiary_table::Result<Reco
     RecordBatch::try_new(rows.schema(), columns).map_err(Error::internal)
 }
 
-fn batch(rows: &[(RowKey, Values)], are_points: bool, is_long: bool) -> RecordBatch {
+fn batch(rows: &[(RowKey, Values)], are_points: bool, is_long: bool, added: usize) -> RecordBatch {
     let times = TimestampMicrosecondArray::from_iter_values(rows.iter().map(|it| it.0.1));
     let notes =
         (0..rows.len()).map(|row| (is_long && row == 0).then(|| "x".repeat(LONG_NOTE_BYTES)));
     let nanos = Int16Array::from_iter_values(rows.iter().map(|it| it.0.2));
-    let columns: [(_, ArrayRef); 6] = [
+    let columns: [(_, ArrayRef); COLUMNS] = [
         ("sensor", Arc::new(Int64Array::from_iter_values(rows.iter().map(|it| it.0.0)))),
         ("ts", Arc::new(times.with_timezone("UTC"))),
         ("a", Arc::new(Int64Array::from_iter(rows.iter().map(|it| it.1[0])))),
         ("b", Arc::new(Int64Array::from_iter(rows.iter().map(|it| it.1[1])))),
         ("note", Arc::new(StringArray::from_iter(notes))),
-        (NANOS_COLUMN, Arc::new(nanos)),
     ];
-    let columns = columns.into_iter().take(if are_points { 6 } else { 5 });
+    let columns =
+        columns
+            .into_iter()
+            .chain(vec![("added", new_null_array(&DataType::Int64, rows.len())); added]);
+    let columns = columns.chain(are_points.then(|| (NANOS_COLUMN, Arc::new(nanos) as ArrayRef)));
     RecordBatch::try_from_iter_with_nullable(columns.map(|(name, column)| (name, column, true)))
         .expect("the columns are of one length")
 }

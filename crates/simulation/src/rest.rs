@@ -42,6 +42,7 @@ pub(crate) async fn recover_from_damage(world: &World) {
         env.sleep(LOOK_EVERY).await;
     }
     world.verdict.note(agree_on_roster(world));
+    world.verdict.note(world.record.lock().keyed.check_history());
     world.verdict.note(audit(world).await);
 }
 

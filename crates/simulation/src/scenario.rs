@@ -127,6 +127,9 @@ impl Scenario {
             has_vandal: false,
             keying: None,
         };
+        // The other modes of a few nodes have that table too, and throw no dice for it.
+        let keying =
+            Some(if shed.nodes.is_multiple_of(2) { Keying::PrimaryKey } else { Keying::Points });
         match mode {
             // Only a wide stage gets a manifest.
             Mode::Shed if shed.partitions > 0 && dice.one_in(8) => {
@@ -135,13 +138,18 @@ impl Scenario {
             Mode::Shed => shed,
             Mode::R2 => {
                 let key_busy_for = Profile::r2().key_busy_for;
-                Scenario { profile: Profile { key_busy_for, ..shed.profile.clone() }, ..shed }
+                Scenario {
+                    profile: Profile { key_busy_for, ..shed.profile.clone() },
+                    keying,
+                    ..shed
+                }
             }
             Mode::Vandal => Scenario {
                 profile: Profile { listing_lag: shed.profile.listing_lag, ..Profile::near() },
                 think: shed.think.min(Duration::from_millis(400)),
                 history: shed.history * dice.pick(&[1, 10]),
                 has_vandal: true,
+                keying,
                 ..shed
             },
             Mode::Keys => Scenario {
@@ -149,7 +157,7 @@ impl Scenario {
                 think: shed.think.min(Duration::from_secs(2)),
                 ..shed
             },
-            Mode::Fuzz => Scenario { profile: Profile::near(), ..shed },
+            Mode::Fuzz => Scenario { profile: Profile::near(), keying, ..shed },
             Mode::Thousand => Scenario {
                 nodes: 1_000,
                 heartbeat: dice.pick(&[Some(Duration::from_secs(20)), None]),

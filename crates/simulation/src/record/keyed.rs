@@ -21,6 +21,9 @@ type Rows = BTreeMap<RowKey, Values>;
 pub(crate) struct Keyed {
     /// The live files, by key.
     files: BTreeMap<String, Vec<(RowKey, Values)>>,
+    /// The version that removed each of the others.
+    removed_in: BTreeMap<String, u64>,
+    pub(super) floor: u64,
     /// The rows of each version, and whether it removed a file.
     versions: Vec<(Rows, bool)>,
     /// Each change, and its answer once it has one. A refusal has no version.
@@ -48,6 +51,7 @@ impl Keyed {
                     self.files.remove(&key).is_some(),
                     "version {version} removes {key}, not live"
                 );
+                self.removed_in.insert(key, version);
                 removes = true;
             } else if let Some(key) = action.get("add").map(key) {
                 let Some(file) = stored.get(&key) else {
@@ -61,6 +65,13 @@ impl Keyed {
             require!(U1, rows.insert(key, values).is_none(), "version {version} has {key:?} twice");
         }
         self.versions.push((rows, removes));
+        Ok(())
+    }
+
+    pub(super) fn file_deleted(&self, key: &str) -> Checked {
+        let is_kept =
+            self.is_live(key) || self.removed_in.get(key).is_some_and(|&it| it > self.floor);
+        require!(C1, !is_kept, "{key} was deleted, though the history has it");
         Ok(())
     }
 
@@ -92,7 +103,7 @@ impl Keyed {
             Change::Write { rows, .. } => {
                 answer.is_none() && rows.iter().any(|it| it.1[0] == Some(value))
             }
-            Change::Delete(_) | Change::Update(_) => false,
+            Change::Delete(_) | Change::Update(_) | Change::Alter => false,
         };
         (!self.changes.iter().any(may_bring_it)).then_some(value)
     }
@@ -157,6 +168,7 @@ fn apply(change: &Change, rows: &mut Rows) -> Option<(u64, bool)> {
     let before = rows.len();
     let (rule, sent) = match change {
         Change::Write { rule, rows, .. } => (*rule, rows),
+        Change::Alter => return Some((0, true)),
         Change::Update(value) => {
             let updated = rows.values_mut().filter(|values| values[0] == Some(*value));
             return Some((updated.map(|it| it[1] = it[1].map(|b| b + value)).count() as u64, true));

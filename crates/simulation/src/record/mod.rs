@@ -57,6 +57,8 @@ pub(crate) struct Record {
 enum Key<'a> {
     Version(u64),
     KeyedVersion(u64),
+    KeyedFile,
+    KeyedFloor,
     Checkpoint(u64),
     DataFile,
     Summary { stem: &'a str },
@@ -82,6 +84,8 @@ impl<'a> Key<'a> {
             ["tables", KEYED_TABLE, "_delta_log", it] if it.ends_with(".json") => {
                 Key::KeyedVersion(number(it)?)
             }
+            ["tables", KEYED_TABLE, "data", _] => Key::KeyedFile,
+            ["floors", KEYED_TABLE, slot] if slot != "hint" => Key::KeyedFloor,
             [_, KEYED_TABLE, ..] => Key::Other,
             ["tables", _, "_delta_log", it] if it.ends_with(".json") => Key::Version(number(it)?),
             ["tables", _, "_delta_log", name] => Key::Checkpoint(number(name)?),
@@ -182,6 +186,7 @@ impl Record {
             Key::Job(job) => swarm.job_written(job, &json(bytes), ledger.floor),
             Key::Checkpoint(_) | Key::DataFile | Key::Summary { .. } | Key::Run(_) | Key::Other => {
             }
+            Key::KeyedFile => {}
             Key::Output { .. } => {
                 self.outputs += u64::from(is_first);
                 require!(J1, is_unchanged, "two attempts wrote {key}");
@@ -204,6 +209,7 @@ impl Record {
             }
             _ if !is_first => self.ghosts += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
+            Key::KeyedFloor => self.keyed.floor = number(&json(bytes)),
             Key::KeyedVersion(version) => self.keyed.committed(version, bytes, stored)?,
             Key::Ticket { node, slot } => ledger.ticket_posted(node, slot, swarm),
             Key::TableFloor => {
@@ -236,7 +242,9 @@ impl Record {
             Key::Ticket { node, slot } => {
                 require!(C4, !ledger.awaits(node, slot), "{key} was deleted unanswered");
             }
-            Key::TableFloor | Key::SwarmFloors => require!(C2, false, "{key} was deleted"),
+            Key::TableFloor | Key::KeyedFloor | Key::SwarmFloors => {
+                require!(C2, false, "{key} was deleted")
+            }
             Key::Lease { node, slot } => swarm.lease_deleted(node, slot)?,
             Key::Roster(slot) => require!(C9, slot < swarm.roster_floor, "{key} was deleted"),
             Key::Board(slot) => require!(C9, slot < swarm.board_floor, "{key} was deleted"),
@@ -244,7 +252,11 @@ impl Record {
             Key::Task { nonce, .. } | Key::Output { nonce } | Key::Manifest { nonce } => {
                 require!(C10, swarm.is_swept(nonce), "{key} was deleted")
             }
-            Key::Pack | Key::KeyedVersion(_) | Key::Other => {}
+            Key::KeyedVersion(version) => {
+                require!(C2, version < self.keyed.floor, "{key} was deleted above the floor");
+            }
+            Key::KeyedFile => self.keyed.file_deleted(key)?,
+            Key::Pack | Key::Other => {}
         }
         Ok(())
     }

@@ -119,7 +119,8 @@ impl<'a> RangeFetcher<'a> {
         if new.iter().map(|file| file.size_bytes).sum::<u64>() > MOST_UNEXAMINED_BYTES {
             return None;
         }
-        let searcher = self.searcher(Arc::new(keyed), check.key.clone());
+        let key = keyed.row_key()?;
+        let searcher = self.searcher(Arc::new(keyed), key);
         let env = self.context.ledger.bucket.env();
         env.timeout(self.longest_wait(), searcher.check_unique(&new, &all)).await?.ok()?;
         Some(searcher.key)
