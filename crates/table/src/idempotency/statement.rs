@@ -331,8 +331,20 @@ impl Table {
 
     async fn standing(&self, key: Key) -> Result<Standing> {
         let mut keys = Lookup::new(self.ledger.bucket.clone(), self.common.key_sizes());
-        let state = self.ledger.surely_latest().await?;
-        let used = keys.find(&state, &BTreeSet::from([key.name])).await?;
+        let mut state = self.ledger.surely_latest().await?;
+        let used = loop {
+            match keys.find(&state, &BTreeSet::from([key.name])).await {
+                // Nothing pins a run of keys, and one that is merged into another is soon deleted.
+                Err(error) if error.is_damage() => {
+                    let newer = self.ledger.surely_latest().await?;
+                    if newer.key_runs == state.key_runs {
+                        return Err(error);
+                    }
+                    state = newer;
+                }
+                used => break used?,
+            }
+        };
         Ok(match used.get(&key.name) {
             Some(used) if used.key == key => Standing::Done,
             Some(used) if used.key == cancellation_of(key) => Standing::Cancelled,
