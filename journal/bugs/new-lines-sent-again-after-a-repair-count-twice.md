@@ -8,6 +8,6 @@
 
 **Fix.** A repair that gives up versions notes in the table when it ran, and the latest time among the rows that it kept. For `key_retention` after that, a request with a line that is no later looks for a key at each of its lines. It brings its lines in pieces that end where it finds one (`idempotency/sequence.rs`).
 
-**Test.** `rows_whose_first_sending_a_repair_gave_up_can_be_sent_again` and `sendings_that_race_after_a_repair_count_each_row_once` in `crates/table/tests/ledger/sequences.rs`.
+**Test.** `points_whose_first_sending_a_repair_gave_up_can_be_sent_again` and `sendings_that_race_after_a_repair_count_each_point_once` in `crates/table/tests/ledger/keyed_repair.rs`.
 
 **Cost.** For that time the table's lines are decoded twice, and a request with old lines looks up a key for each. Such a request may be committed in several versions, and an earlier batch that it has in its middle is left out as a retry. The table gains the property `apiary-lost-versions`. Older nodes ignore it, and still double the lines.

@@ -7,11 +7,12 @@ use apiary_table::backup::Archive;
 use apiary_table::repair::Options;
 use apiary_table::{Condition, DataFile, Result, Snapshot};
 use arrow::array::{BooleanArray, RecordBatch};
+use futures::future::try_join_all;
 
 use crate::backup::{restored, take};
-use crate::farm::readings;
+use crate::farm::{Node, readings};
 use crate::repair::repair_with;
-use crate::upserts::{farm, row};
+use crate::upserts::{Row, farm, row};
 
 #[tokio::test(start_paused = true)]
 async fn a_repair_adopts_a_lost_row_but_not_an_earlier_version_of_one() -> Result<()> {
@@ -75,6 +76,55 @@ async fn a_restored_table_still_has_its_key() -> Result<()> {
     let restored = restored(&archive, &taken.backup).await?;
     restored.put(&[row("a", 1, 2)]).await?;
     assert_eq!(restored.rows().await?, [row("a", 1, 2), row("b", 1, 1)]);
+    Ok(())
+}
+
+fn points(count: i64) -> Vec<Row> {
+    (0..count).map(|number| row("a", number, number)).collect()
+}
+
+async fn send_points(node: &Node, count: i64) -> Result<()> {
+    node.lines(&points(count), &vec![Some(0); count as usize]).await.map(drop)
+}
+
+/// Sends the first so many points for each of `lengths`, loses the version of the sending at `lost`,
+/// and repairs the table.
+async fn after_losing(lengths: &[i64], lost: usize) -> Result<Node> {
+    let (store, nodes) = farm(Profile::near(), 1, &[("time_column", "ts")]).await;
+    nodes[0].add_tags(&["sensor"]).await?;
+    let mut versions = Vec::new();
+    for &length in lengths {
+        send_points(&nodes[0], length).await?;
+        versions.push(store.contents("tables/readings/_delta_log/0").pop_last().expect("a log").0);
+    }
+    nodes[0].member.leave().await;
+    store.damage(&versions[lost], None);
+    repair_with(&store.connect().0, Options::default()).await?;
+    let node = Node::start(&store);
+    assert!(node.rows().await?.len() < lengths[lengths.len() - 1] as usize, "nothing was lost");
+    Ok(node)
+}
+
+#[tokio::test(start_paused = true)]
+async fn points_whose_first_sending_a_repair_gave_up_can_be_sent_again() -> Result<()> {
+    for lost in 0..2 {
+        for again in [[8, 8], [2, 8], [3, 12], [12, 5], [7, 4]] {
+            let node = after_losing(&[2, 5, 8], lost).await?;
+            for length in again {
+                send_points(&node, length).await?;
+            }
+            let all = points(8.max(again[0]).max(again[1]));
+            assert_eq!(node.rows().await?, all, "{again:?} after the loss of sending {lost}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn sendings_that_race_after_a_repair_count_each_point_once() -> Result<()> {
+    let node = after_losing(&[5_000, 5_003], 0).await?;
+    try_join_all([5_010, 3, 5_001, 5_003, 4_999].map(|length| send_points(&node, length))).await?;
+    assert_eq!(node.rows().await?, points(5_010));
     Ok(())
 }
 

@@ -108,7 +108,7 @@ impl Node {
         self.send(OnMatch::Replace, batch(rows, None), None).await
     }
 
-    async fn lines(&self, rows: &[Row], nanos: &[Option<i16>]) -> Result<Ack> {
+    pub(crate) async fn lines(&self, rows: &[Row], nanos: &[Option<i16>]) -> Result<Ack> {
         self.send(OnMatch::MergeFields, batch(rows, Some(nanos)), None).await
     }
 
@@ -147,7 +147,7 @@ impl Node {
             .await
     }
 
-    async fn add_tags(&self, tags: &[&str]) -> Result<()> {
+    pub(crate) async fn add_tags(&self, tags: &[&str]) -> Result<()> {
         let alteration = Alteration::default().add_tags(tags.iter().map(|it| it.to_string()));
         self.tables.alter(&self.snapshot().await?, alteration, None).await.map(drop)
     }
