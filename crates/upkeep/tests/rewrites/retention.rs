@@ -97,12 +97,26 @@ async fn a_longer_retention_stops_an_expiry_that_is_under_way() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn a_new_series_does_not_restart_the_ages_of_rows() -> Result<()> {
     for seed in 0..16 {
-        sort_again_and_expire(seed).await?;
+        sort_again_and_expire(seed, Exit::Leaves).await?;
     }
     Ok(())
 }
 
-async fn sort_again_and_expire(seed: u64) -> Result<()> {
+#[tokio::test(start_paused = true)]
+async fn a_new_series_does_not_restart_the_ages_of_rows_whose_writer_has_died() -> Result<()> {
+    for seed in 0..16 {
+        sort_again_and_expire(seed, Exit::Dies).await?;
+    }
+    Ok(())
+}
+
+#[derive(PartialEq)]
+enum Exit {
+    Leaves,
+    Dies,
+}
+
+async fn sort_again_and_expire(seed: u64, exit: Exit) -> Result<()> {
     let (store, mut nodes) = farm(seed, Profile::near(), 1, KEPT_FOR_80_S).await;
     nodes[0].begin_upkeep();
     nodes[0].write(&rows(0..100)).await;
@@ -110,23 +124,34 @@ async fn sort_again_and_expire(seed: u64) -> Result<()> {
     nodes[0].write(&rows(100..200)).await;
     sleep(seconds(15)).await;
 
-    // A dead node whose id put it first in the table's line would hold upkeep up until it was fenced.
-    nodes[0].member.leave().await;
+    if exit == Exit::Leaves {
+        nodes[0].member.leave().await;
+    }
     nodes[0] = Node::start(&store);
     let by_value = Alteration::default().set_option("series", Some("value"));
     nodes[0].tables.alter(&nodes[0].snapshot().await, by_value, None).await?;
     nodes[0].delete("before", |id| id == 0).await?;
     nodes[0].write(&rows(200..300)).await;
     nodes[0].begin_upkeep();
-    sleep(seconds(15)).await;
-    let sorted_again = nodes[0].snapshot().await;
-    assert!(sorted_again.files().all(|file| file.shelved(sorted_again.definition()).is_some()));
+    let began = store.env().now();
+    let is_sorted_again = async || {
+        let snapshot = nodes[0].snapshot().await;
+        snapshot.files().all(|file| file.shelved(snapshot.definition()).is_some())
+    };
+    store.env().sleep_until(began + seconds(15)).await;
+    if exit == Exit::Dies && !is_sorted_again().await {
+        // A dead node whose id puts it first in the table's line holds upkeep up until it is fenced,
+        // which takes a lease of 15 s. The sort takes 6 s.
+        store.env().sleep_until(began + seconds(15 + 6)).await;
+    }
+    assert!(is_sorted_again().await, "seed {seed}");
     nodes[0].delete("after", |id| id == 1).await?;
     Audit::of(&store).assert_holds(2..300);
 
-    sleep(seconds(30)).await;
+    // These are 100 s and 132 s after the first write.
+    store.env().sleep_until(began + seconds(45)).await;
     Audit::of(&store).assert_holds(100..300);
-    sleep(seconds(32)).await;
+    store.env().sleep_until(began + seconds(77)).await;
     Audit::of(&store).assert_holds(200..300);
     Ok(())
 }
