@@ -24,7 +24,7 @@ or a first attempt, which must drop the table. If the name had a ledger there wa
 its own tasks, and it has no way to read an earlier version for an id. Anything else there makes it answer 500, which is not the same answer either, and would fail every client that has only lost its node.
 
 **Test.** In `crates/table/tests/ledger/statements.rs`, `a_drop_that_did_nothing_does_nothing_on_a_node_of_the_first_release` and `the_first_release_can_read_the_drop_of_a_table_that_kept_keys_for_two_days`.
-In `crates/apiary/tests/upgrades`, `the_id_of_a_job_of_the_first_release_keeps_its_answer` and `an_id_has_the_same_answer_on_another_build`. `blackbox/scenarios/builds.py` has all three with the old program.
+In `crates/apiary/tests/upgrades`, `the_id_of_an_earlier_builds_job_keeps_its_answer` (now on the archive of `e253b37`) and `an_id_has_the_same_answer_on_another_build`. `blackbox/scenarios/builds.py` has all three with the old program.
 Expected to fail are `a_drop_that_did_nothing_on_a_node_of_the_first_release_does_nothing_later`, and `the_first_release_finds_the_job_of_an_id` in `crates/swarm/tests/jobs/builds.rs`.
 
 **Cost.** Beside old nodes, a misspelt name in a write with an id gets a ledger and a place in the catalog. While the roster names other builds, a query with an id waits for one more GET for each.

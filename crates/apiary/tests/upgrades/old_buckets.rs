@@ -283,6 +283,17 @@ async fn an_earlier_builds_bucket_opens_with_nothing_lost_after_a_year() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_id_of_an_earlier_builds_job_keeps_its_answer() -> Result<()> {
+    let old = OldBucket::unpack(&archive(FORMAT_1), Age::JustCopied).await?;
+    run(&old.rig, &["upgrade"]).await?;
+    let client = old.start_node(&["--no-upkeep"]).await?.timeout(PATIENCE);
+    client.sql("INSERT INTO readings VALUES ('2026-01-02', 9, 'late', 9, 9)").await?;
+    let job = &old.record.job;
+    ensure!(csv(&client, json!({"sql": job.sql})).await? != job.answer);
+    job.check(&client, true).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_earlier_builds_backup_is_restored_with_every_row_and_key() -> Result<()> {
     let mut old = OldBucket::restore(&["--keep-tokens"]).await?;
     // A backup has no history, and this one was taken before that table was made.
