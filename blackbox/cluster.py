@@ -72,6 +72,10 @@ class Node:
     def send(self, number):
         if self.process:
             self.process.send_signal(number)
+            if number in (signal.SIGSTOP, signal.SIGCONT):  # a paused machine runs no query worker either
+                for worker in self.children(True):
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(worker, number)
 
     def stop(self, number=signal.SIGKILL):
         process, self.process = self.process, None

@@ -8,6 +8,7 @@ import sys
 import tempfile
 import threading
 import unittest
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -33,6 +34,17 @@ def setUpModule():
 def python(*arguments, **options):
     environment = os.environ | {"PYTHONPATH": SITE.name, "APIARY_URL": ",".join(URLS), "MPLCONFIGDIR": SITE.name}
     return subprocess.Popen([sys.executable, *arguments], env=environment, **options)
+
+
+def send_signal(node, number):
+    """A pause takes in the node's query worker. That of a killed node ends by itself."""
+    os.kill(node["pid"], number)
+    if number != signal.SIGKILL:
+        for children in Path(f"/proc/{node['pid']}/task").glob("*/children"):
+            # A thread or a child may have ended since it was listed.
+            with suppress(FileNotFoundError, ProcessLookupError):
+                for child in children.read_text().split():
+                    os.kill(int(child), number)
 
 
 class Calls(unittest.TestCase):
@@ -107,7 +119,7 @@ class Failover(unittest.TestCase):
         for n in range(20):
             if n in faults:
                 # In the middle of the next call.
-                threading.Timer(0.04, os.kill, [faults[n][0]["pid"], faults[n][1]]).start()
+                threading.Timer(0.04, send_signal, faults[n]).start()
             if n % 2:
                 farm.write("t", pa.table({"n": [n]}))
             else:
