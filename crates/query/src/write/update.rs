@@ -44,19 +44,21 @@ impl Engine {
         let class = permit.class().max(Class::Heavy);
         let permit = permit.exchange(class).await?;
         if let Some(transaction) = &request.transaction {
-            return self
-                .hold_update(request, transaction, table, source, &permit, read)
-                .await
-                .map(Some);
+            let held = self.hold_update(request, transaction, table, source, &permit, read).await?;
+            return Ok(Some(held?));
         }
         let (env, mut attempts) = (self.bucket.env(), 1);
         loop {
             let transaction = self.tables.transaction();
             let held =
                 self.hold_update(request, &transaction, table, source, &permit, read).await?;
-            match transaction.commit_with_key(table, key).await {
+            let commit = async {
+                let held = held?;
+                let ack = transaction.commit_with_key(table, key).await?;
+                Ok::<_, TableError>(ack.or(key.is_none().then_some(held)))
+            };
+            match commit.await {
                 Err(TableError::RowsChanged(_)) if attempts < MOST_ATTEMPTS => drop(transaction),
-                Ok(None) if key.is_none() => return Ok(Some(held)),
                 outcome => return Ok(outcome?),
             }
             env.sleep(env.jitter(PAUSE * attempts)).await;
@@ -68,7 +70,8 @@ impl Engine {
         }
     }
 
-    /// Returns the version that was read, and how many rows have changed.
+    /// Returns the version that was read, and how many rows have changed. The inner error is that of holding
+    /// the new rows, which may already show that another writer has changed the old ones.
     async fn hold_update(
         &self,
         request: &Request,
@@ -77,7 +80,7 @@ impl Engine {
         source: Source,
         permit: &Permit,
         read: &mut Versions,
-    ) -> Result<Ack> {
+    ) -> Result<apiary_table::Result<Ack>> {
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
         let PlannedUpdate { assignments, condition, assigned } =
             permit.call(PlanUpdate { session, tree: source.tree }).await?;
@@ -98,14 +101,14 @@ impl Engine {
             tokio::try_join!(biased; self.fill(&mut append, new_rows.boxed()), delete)?;
         let primary_key = &view.definition().options.primary_key;
         let inserted = match assigned.iter().any(|column| primary_key.contains(column)) {
-            true => transaction.insert(view, append).await?,
-            false => transaction.insert_again(view, append).await?,
+            true => transaction.insert(view, append).await,
+            false => transaction.insert_again(view, append).await,
         };
-        if inserted != rows {
+        if inserted.as_ref().is_ok_and(|inserted| *inserted != rows) {
             return Err(Error::new(ErrorKind::Internal, "an UPDATE changed the number of rows"));
         }
         *read = catalog.versions();
-        Ok(Ack { version: view.version(), rows })
+        Ok(inserted.map(|rows| Ack { version: view.version(), rows }))
     }
 }
 
