@@ -59,6 +59,23 @@ One run each, through psycopg, on one node of 640 MiB and four threads with a di
 
 The node's peak was 463 MiB. An UPDATE of all those rows whose join also compared their times was refused for memory (53200), since the map then has an entry for each row. Running the join file by file would cure that.
 
+## Review
+
+An independent review and the history checker found four faults where transactions meet primary keys.
+
+- **A transaction read two rows with one key** once another writer had taken it, since only the COMMIT checked keys. Each read now compares the transaction's rows with the files that have come since its last read,
+  and with nothing if their times do not meet. The same fault made a later UPDATE report a duplicate key instead of 40001.
+- **Racing upserts failed with 40001** whenever the driver had opened a transaction. Postgres makes one wait, so programs have no retry. A transaction now logs its inserts from the first upsert on, and applies them again
+  after a conflict (`transaction/redo.rs`). They are applied in memory, 256 statements at a time, because one file rewrite for each would take so long that it lost the race again.
+  This is the "hold the statements" option above, but for the rows that were proposed, so no query runs twice. Its weakness is the same: the client has already been given a count.
+  A program that inserts a message's id with `DO NOTHING`, and its rows only if the count is 1, would have doubled those rows. So a count may not change once such a write has followed, and nothing is applied again after a read.
+  A program that acts on the count outside the database can still be misled; the manual says so. A `DO UPDATE` is kept in the query worker without its permit, which an idle transaction would otherwise hold.
+- **An autocommit UPDATE of a key column got 40001** (45 times in 199 under contention). It started again only if its commit found the conflict, and matching the new keys could find it sooner.
+- **An INSERT panicked** if another writer had added a column since the transaction's last one, because rows of two widths were joined.
+
+The tests are `table/tests/ledger/keyed_transactions.rs`, two in `query/tests/engine/transactions.rs`, and `test_racing_upserts_need_no_retry` through psycopg. The costs have not been timed.
+A long `executemany` applies all its earlier upserts again each time that one of their rows is changed, which is quadratic if that happens at every statement.
+
 ## Left out
 
 `MERGE`: its branches must share one reading of the source and notice a row that matches twice, which these parts do not give. `ON CONFLICT` covers its common use.

@@ -4,6 +4,7 @@ import asyncio
 import subprocess
 import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import asyncpg
 import pandas as pd
@@ -59,6 +60,19 @@ class Held(Case):
                 self.assertRaises(error, db.execute, statement)
                 db.rollback()
         self.assertEqual(sql("SELECT * FROM k ORDER BY id"), [(1, 3), (2, 15)])
+
+    def test_racing_upserts_need_no_retry(self):
+        def client(number):
+            with connect(number % 2, autocommit=False) as db:
+                for turn in range(1, 6):
+                    db.execute("INSERT INTO k VALUES (0, %s) ON CONFLICT (id) DO UPDATE SET v = k.v + excluded.v", [1])
+                    db.execute("INSERT INTO k VALUES (%s, 1) ON CONFLICT DO NOTHING", [turn])
+                    db.commit()
+
+        sql("CREATE TABLE k (id INT PRIMARY KEY, v INT)")
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(client, range(4)))
+        self.assertEqual(sql("SELECT * FROM k ORDER BY id"), [(0, 20), *((turn, 1) for turn in range(1, 6))])
 
     def test_what_is_never_committed_is_discarded(self):
         subprocess.run([PSQLS[0], "-X", address()], input="BEGIN;\nDELETE FROM t;\n\\q\n", text=True, check=True)

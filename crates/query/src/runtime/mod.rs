@@ -119,7 +119,14 @@ impl Runner {
         self.admit_since(self.env.now(), class, account).await
     }
 
-    /// The same, but the minute that it may wait for a grant is counted from when it `arrived`.
+    /// A light permit that takes no place in the queue, for a small step of work that has been admitted before.
+    /// Its caller may hold a place, and so must not wait for another.
+    pub(crate) fn admit_at_once(&self, account: &Account) -> Permit {
+        let grant = self.admission.empty_grant(account.user());
+        self.permit(self.env.now(), Class::Light, grant, account, None)
+    }
+
+    /// As [`Runner::admit`], but the minute that it may wait for a grant is counted from when it `arrived`.
     async fn admit_since(
         &self,
         arrived: Moment,

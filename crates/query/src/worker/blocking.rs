@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::Permit;
+use super::{Client, Permit};
 use crate::error::{Error, ErrorKind, Result};
 
 /// Clones share everything.
@@ -15,6 +15,18 @@ pub(crate) struct BlockingCalls {
     unwanted: CancellationToken,
     /// The first failure that was not the fault of the rows, such as the worker's death.
     failure: Arc<Mutex<Option<Error>>>,
+}
+
+impl Client {
+    /// Blocks this thread until `calls` have been made. `None` if the node shuts down first.
+    pub(crate) fn block_on<T: Send + 'static>(
+        &self,
+        calls: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let (finished, outcome) = mpsc::channel();
+        self.worker().shared.runtime.spawn(async move { finished.send(calls.await).ok() });
+        outcome.recv().ok()
+    }
 }
 
 impl BlockingCalls {
@@ -43,12 +55,9 @@ impl BlockingCalls {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let (finished, outcome) = mpsc::channel();
         let calls = self.unwanted.clone().run_until_cancelled_owned(calls(self.permit.clone()));
-        let runtime = &self.permit.client().worker().shared.runtime;
-        runtime.spawn(async move { finished.send(calls.await).ok() });
         let cancelled = || Err(Error::new(ErrorKind::Unavailable, "the statement has ended"));
-        outcome.recv().ok().flatten().unwrap_or_else(cancelled).map_err(|error| {
+        self.permit.client().block_on(calls).flatten().unwrap_or_else(cancelled).map_err(|error| {
             if error.kind() != ErrorKind::Invalid {
                 self.failure.lock().get_or_insert_with(|| error.clone());
             }

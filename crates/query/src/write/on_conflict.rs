@@ -23,7 +23,7 @@ use crate::request::Request;
 use crate::scan::one_nan;
 use crate::sql::{Needs, OnConflict, Target};
 use crate::wire::{Batch, Held};
-use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
+use crate::worker::{BlockingCalls, Call, Client, Context, Permit, Session};
 
 /// An `ON CONFLICT` clause that has been planned, or the lack of one.
 pub(super) struct ConflictRule {
@@ -55,7 +55,11 @@ impl Engine {
         source.needs.held.clone_from(&needs.held);
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
         let planned = permit.call(PlanConflictUpdate { session, tree: source.tree }).await?;
-        let resolver = Arc::new(RemoteResolver { planned, calls: OnceLock::new() });
+        let resolver = Arc::new(RemoteResolver {
+            planned,
+            client: permit.client().clone(),
+            calls: OnceLock::new(),
+        });
         let update =
             Some((Arc::clone(&resolver), Arc::clone(target(&catalog, table)?.definition())));
         Ok(ConflictRule { target: named, rule: OnMatch::Update(resolver), update })
@@ -103,6 +107,7 @@ impl ConflictRule {
 
 struct RemoteResolver {
     planned: Held<ConflictUpdate>,
+    client: Client,
     calls: OnceLock<BlockingCalls>,
 }
 
@@ -114,9 +119,38 @@ impl Resolver for RemoteResolver {
     ) -> apiary_table::Result<(RecordBatch, BooleanArray)> {
         let calls = self.calls.get().expect("rows are matched only as they are committed");
         let (stored, proposed) = (Batch(stored.clone()), Batch(proposed.clone()));
-        let call = ResolveConflicts { planned: self.planned.clone(), stored, proposed };
+        let call =
+            ResolveConflicts { planned: self.planned.clone(), stored, proposed, has_permit: true };
         let (Batch(rows), Batch(applies)) =
             calls.make(|permit| async move { permit.call(call).await })?;
+        Ok((rows, applies.column(0).as_boolean().clone()))
+    }
+
+    fn for_later(&self) -> Option<Arc<dyn Resolver>> {
+        Some(Arc::new(LaterResolver { planned: self.planned.clone(), client: self.client.clone() }))
+    }
+}
+
+/// Resolves conflicts after the statement has ended. It has no permit, since its transaction may stay open for long.
+struct LaterResolver {
+    planned: Held<ConflictUpdate>,
+    client: Client,
+}
+
+impl Resolver for LaterResolver {
+    fn resolve(
+        &self,
+        stored: &RecordBatch,
+        proposed: &RecordBatch,
+    ) -> apiary_table::Result<(RecordBatch, BooleanArray)> {
+        let (stored, proposed) = (Batch(stored.clone()), Batch(proposed.clone()));
+        let call =
+            ResolveConflicts { planned: self.planned.clone(), stored, proposed, has_permit: false };
+        let client = self.client.clone();
+        let reply = self.client.block_on(async move { client.call(call).await });
+        let reply = reply.unwrap_or_else(|| Err(Error::stopped()));
+        let (Batch(rows), Batch(applies)) =
+            reply.map_err(|error| TableError::InvalidRows(error.to_string()))?;
         Ok((rows, applies.column(0).as_boolean().clone()))
     }
 }
@@ -199,16 +233,22 @@ pub(crate) struct ResolveConflicts {
     planned: Held<ConflictUpdate>,
     stored: Batch,
     proposed: Batch,
+    has_permit: bool,
 }
 
 impl Call for ResolveConflicts {
     type Reply = (Batch, Batch);
 
     async fn run(self, cx: Context) -> Result<Self::Reply> {
+        let own_permit =
+            (!self.has_permit).then(|| cx.resources().runner.admit_at_once(cx.account()));
         let resolve = async move {
             let (rows, applies) = self.planned.get()?.resolve(&self.stored.0, &self.proposed.0)?;
             Ok((Batch(rows), Batch(RecordBatch::try_from_iter([("applies", applies)])?)))
         };
-        cx.run(resolve).await
+        match &own_permit {
+            Some(permit) => permit.run(resolve).await,
+            None => cx.run(resolve).await,
+        }
     }
 }

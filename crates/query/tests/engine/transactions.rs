@@ -236,7 +236,7 @@ async fn columns_that_are_added_on_both_sides_keep_their_values() {
 #[tokio::test]
 async fn no_update_and_no_commit_breaks_a_primary_key() {
     let node = Node::start(&store());
-    node.run(&["CREATE TABLE t (id INT, v INT) WITH (primary_key = 'id')"]).await;
+    node.run(&["CREATE TABLE t (id INT PRIMARY KEY, v INT)"]).await;
     node.run(&["INSERT INTO t VALUES (1, 1), (2, 2)", "UPDATE t SET id = 3 - id, v = v * 10"])
         .await;
     for sql in ["UPDATE t SET id = 2 WHERE id = 1", "UPDATE t SET id = 5"] {
@@ -306,4 +306,42 @@ async fn racing_transactions_may_both_create_a_table_if_it_does_not_exist() {
     transactions[1].commit(&t()).await.unwrap();
     assert!(matches!(transactions[2].commit(&t()).await, Err(TableError::AlreadyExists(_))));
     assert_eq!(node.ask("SELECT sum(x) FROM t").await.unwrap(), ["2"]);
+}
+
+#[tokio::test]
+async fn an_upsert_is_applied_again_to_the_row_of_a_writer_that_committed_first() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (id INT PRIMARY KEY, v INT)"]).await;
+    let add = |v| {
+        format!("INSERT INTO t VALUES (1, {v}) ON CONFLICT (id) DO UPDATE SET v = t.v + excluded.v")
+    };
+    let transactions = [1, 2, 3].map(|_| node.tables.transaction());
+    for (transaction, v) in transactions.iter().zip([1, 10, 100]) {
+        node.ask_in(transaction, &add(v)).await.unwrap();
+    }
+    transactions[0].commit(&t()).await.unwrap();
+    transactions[1].commit(&t()).await.unwrap();
+    assert_eq!(node.ask("SELECT * FROM t").await.unwrap(), ["1 11"]);
+    node.ask_in(&transactions[2], "UPDATE t SET v = v * 2").await.unwrap();
+    transactions[2].commit(&t()).await.unwrap();
+    assert_eq!(node.ask("SELECT * FROM t").await.unwrap(), ["1 222"]);
+
+    let transaction = node.tables.transaction();
+    let divide = "INSERT INTO t VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET v = t.v / excluded.v";
+    node.ask_in(&transaction, divide).await.unwrap();
+    node.run(&["INSERT INTO t VALUES (2, 2)"]).await;
+    assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
+}
+
+#[tokio::test]
+async fn racing_updates_of_a_key_start_again_by_themselves() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (0)"]).await;
+    let client = async |_| {
+        for _ in 0..10 {
+            assert_eq!(node.ask("UPDATE t SET id = id + 1").await.unwrap(), ["1"]);
+        }
+    };
+    join_all((0..6).map(client)).await;
+    assert_eq!(node.ask("SELECT id FROM t").await.unwrap(), ["60"]);
 }

@@ -224,7 +224,7 @@ impl Transaction {
         let count = plan.rows;
         held.has_upserts |= !matches!(write.rule, OnMatch::Fail);
         held.redo_log = Insert::of(&write, count)?.and_then(|it| self.log_after(&before, it));
-        // Rows that are inserted with `DO NOTHING` cannot be doubled, whatever count led to them.
+        // Two clients that both go on to insert the same keys with `DO NOTHING` double no row.
         if !matches!(write.rule, OnMatch::Ignore) {
             self.fix_counts_outside(&held.name);
         }
