@@ -407,6 +407,8 @@ components:
         batch_bytes: {type: integer}
         batches: {type: integer, description: How many are known to be committed.}
         rows: {type: integer}
+        batches_hash: {type: string}
+        version: {type: integer, description: A version that has those rows.}
         is_complete: {type: boolean}
     Month:
       type: object

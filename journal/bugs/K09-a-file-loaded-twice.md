@@ -19,3 +19,6 @@ so two loads at once send the same batches under the same keys. A later load ski
 **Tests.** `a_file_that_is_loaded_again_adds_its_rows_only_on_purpose`, `a_load_that_stopped_is_continued_without_its_id`.
 
 **Limits.** A file is read twice. A pipe is not recognised, nor is a file that has changed. A backup does not hold the records.
+
+**Review.** An independent review found two more ways. After a `DELETE` of everything, only the first file was loaded again, since the table then had rows; a load that finds the table empty now records that version,
+and earlier records no longer count. A file that was mended at a bad line and loaded again without `--id` doubled the batches before that line; the table now keeps the hash of those batches, and a file that begins with them goes on after them.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 ///
 /// The first record is a put-if-absent, so two loads of one file send the same batches under the same
 /// idempotency keys. Later writes only note progress. If one is lost, a batch is sent again under its key.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LoadRecord {
     /// The name that the file had.
     pub(crate) file: String,
@@ -18,6 +18,12 @@ pub(crate) struct LoadRecord {
     pub(crate) batches: u64,
     /// The rows in those.
     pub(crate) rows: u64,
+    /// A hash of those batches, by which a mended file is seen to begin with them.
+    #[serde(default)]
+    pub(crate) batches_hash: String,
+    /// A version of the table that has those rows.
+    #[serde(default)]
+    pub(crate) version: u64,
     /// Whether those are all.
     pub(crate) is_complete: bool,
 }

@@ -245,7 +245,8 @@ async fn a_file_that_is_loaded_again_adds_its_rows_only_on_purpose() {
     for emptying in ["DELETE FROM t", "DROP TABLE t; CREATE TABLE t (n BIGINT, s VARCHAR)"] {
         run(&rig, &["sql", emptying]).await.unwrap();
         run(&rig, &["load", "t.csv"]).await.unwrap();
-        assert_eq!(tally(&rig.client()).await, tally_of(5_000), "{emptying}");
+        run(&rig, &["load", "-t", "t", "later.csv"]).await.unwrap();
+        assert_eq!(tally(&rig.client()).await, tally_of(6_000), "{emptying}");
     }
 }
 
@@ -258,6 +259,10 @@ async fn a_load_that_stopped_is_continued_without_its_id() {
     let error = run(&rig, &["load", "t.csv", "--batch-size", "30KiB"]).await.unwrap_err();
     assert!(error.contains("t.csv: the first") && error.contains("line 30002"), "{error}");
     assert_eq!(tally(&rig.client()).await, committed);
+
+    fs::write(rig.dir().join("t.csv"), csv(0..20_000)).unwrap();
+    run(&rig, &["load", "t.csv"]).await.unwrap();
+    assert_eq!(tally(&rig.client()).await, tally_of(20_000));
 }
 
 #[tokio::test]

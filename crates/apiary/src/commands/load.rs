@@ -16,7 +16,7 @@
 //! contents follows that record: it skips the batches that are committed, and sends the rest under
 //! the first load's keys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -24,17 +24,17 @@ use apiary_table::TableName;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use reqwest::Method;
 use tokio::sync::mpsc;
 
 use super::client::{Ack, Batch, Client, Nodes};
+use super::load_history::{History, chained};
 use super::split::{self, Part};
 use super::{count, progress_bar};
 use crate::load_record::LoadRecord;
 use crate::rows::{self, Decoder, Flaw, Format, Limits, MAX_BODY_BYTES, Position};
 use crate::size;
 
-const MOST_BATCH_BYTES: usize = MAX_BODY_BYTES / 2;
+pub(super) const MOST_BATCH_BYTES: usize = MAX_BODY_BYTES / 2;
 
 /// What to load, and where.
 #[derive(Debug, clap::Args)]
@@ -87,8 +87,6 @@ struct Load<'a> {
     client: &'a Client,
     bar: &'a ProgressBar,
     again: bool,
-    /// The table and the hash of each file so far.
-    seen: BTreeSet<String>,
     totals: Totals,
 }
 
@@ -106,8 +104,10 @@ pub async fn run(options: Options) -> Result<()> {
     let client = Client::new(options.nodes)?;
     let schemas = schemas_of(&sources, &client).await?;
     let id = options.id.unwrap_or_else(|| client.fresh_id());
+    let mut histories = BTreeMap::new();
     for table in schemas.keys() {
         record_plan(&id, table, &sources, options.batch_size, &client).await?;
+        histories.insert(table, History::read(&client, table.as_str()).await?);
     }
     eprintln!("If this load is cut short, run it again with --id {id} to finish it.");
 
@@ -115,24 +115,17 @@ pub async fn run(options: Options) -> Result<()> {
     bar.set_length(sources.iter().map(|source| source.bytes).sum());
     let (again, batch_bytes) = (options.again, options.batch_size);
     let started = client.env().now();
-    let mut load = Load {
-        client: &client,
-        bar: &bar,
-        again,
-        seen: BTreeSet::new(),
-        totals: Totals::default(),
-    };
+    let mut load = Load { client: &client, bar: &bar, again, totals: Totals::default() };
     let outcome = async {
         for (number, source) in sources.iter().enumerate() {
             let record = LoadRecord {
                 file: source.path.file_name().unwrap_or_default().to_string_lossy().into(),
                 key_prefix: format!("load-{id}-{number}"),
                 batch_bytes,
-                batches: 0,
-                rows: 0,
-                is_complete: false,
+                ..LoadRecord::default()
             };
-            load.file(source, &schemas[&source.table], record).await?;
+            let history = histories.get_mut(&source.table).expect("each table has one");
+            load.file(source, &schemas[&source.table], history, record).await?;
         }
         anyhow::Ok(())
     };
@@ -158,14 +151,22 @@ pub async fn run(options: Options) -> Result<()> {
 
 impl Load<'_> {
     /// Sends what the table lacks of `source`. `fresh` is its record if it has never been loaded.
-    async fn file(&mut self, source: &Source, schema: &SchemaRef, fresh: LoadRecord) -> Result<()> {
+    async fn file(
+        &mut self,
+        source: &Source,
+        schema: &SchemaRef,
+        history: &mut History,
+        fresh: LoadRecord,
+    ) -> Result<()> {
         let (path, name) = (source.path.clone(), source.path.display().to_string());
         let hash = tokio::task::spawn_blocking(move || split::content_hash(&path)).await?;
         let hash = hash.with_context(|| format!("cannot read {name}"))?;
-        let place = hash.as_deref().map(|hash| (source.table.as_str(), hash));
-        let mut record = match place {
-            Some(place) => self.record_of(place, fresh).await.context(name.clone())?,
-            None => fresh,
+        let (hash, file) = (hash.as_deref(), (source.path.clone(), source.format));
+        let mut record = match hash {
+            Some(hash) if !self.again => {
+                history.record_of(hash, file, fresh).await.context(name.clone())?
+            }
+            _ => history.note(hash, &fresh).await.map(|()| fresh)?,
         };
         if record.rows > 0 {
             let (rows, table, first) = (count(record.rows, "row"), &source.table, &record.file);
@@ -186,7 +187,7 @@ impl Load<'_> {
             let (record, bar) = (record.clone(), self.bar.clone());
             tokio::task::spawn_blocking(move || cut(&source, &schema, &record, &bar, &sender))
         };
-        while let Some(batch) = batches.recv().await {
+        while let Some((batch, batches_hash)) = batches.recv().await {
             let key = format!("{}-{}", record.key_prefix, record.batches);
             let ack = self.client.write(source.table.as_str(), &key, &batch).await;
             let Ack { version, rows } = ack.context(name.clone())?;
@@ -197,40 +198,15 @@ impl Load<'_> {
             }
             record.batches += 1;
             record.rows += rows;
-            self.note_progress(place, &record).await?;
+            (record.batches_hash, record.version) = (batches_hash, record.version.max(version));
+            history.note(hash, &record).await?;
         }
-        cutter.await??;
+        if let Err(error) = cutter.await? {
+            history.note_stop(&record).await?;
+            return Err(error);
+        }
         record.is_complete = true;
-        self.note_progress(place, &record).await
-    }
-
-    /// The record to follow: the file's own, unless its rows are to be added again.
-    async fn record_of(&mut self, place: (&str, &str), fresh: LoadRecord) -> Result<LoadRecord> {
-        if self.again {
-            return self.client.record_load(Method::PUT, place, &fresh).await;
-        }
-        let is_repeat = !self.seen.insert(format!("{place:?}"));
-        let record = self.client.record_load(Method::POST, place, &fresh).await?;
-        ensure!((1..=MOST_BATCH_BYTES).contains(&record.batch_bytes), "its record is wrong");
-        if is_repeat || !record.is_complete || record.key_prefix == fresh.key_prefix {
-            return Ok(record);
-        }
-        // If the contents had another place under this id, the files have changed, and the keys will show it.
-        let [then, now] = [&record, &fresh].map(|it| it.key_prefix.rsplit_once('-').map(|it| it.0));
-        // A table that has been emptied holds none of the file's rows.
-        let any_row = format!("SELECT 1 FROM \"{}\" LIMIT 1", place.0);
-        if then == now
-            || record.rows == 0
-            || self.client.sql(&any_row, &self.client.fresh_id()).await?.rows == 0
-        {
-            return Ok(fresh);
-        }
-        Ok(record)
-    }
-
-    async fn note_progress(&self, place: Option<(&str, &str)>, record: &LoadRecord) -> Result<()> {
-        let Some(place) = place else { return Ok(()) };
-        self.client.record_load(Method::PUT, place, record).await.map(drop)
+        history.note(hash, &record).await
     }
 }
 
@@ -286,18 +262,18 @@ async fn record_plan(
     })
 }
 
-/// Hands `sender` each batch that `record` does not count as committed, until it is closed.
+/// Hands `sender` each batch that `record` does not count as committed, with the hash of all so far, until it is closed.
 fn cut(
     source: &Source,
     schema: &SchemaRef,
     record: &LoadRecord,
     bar: &ProgressBar,
-    sender: &mpsc::Sender<Batch>,
+    sender: &mpsc::Sender<(Batch, String)>,
 ) -> Result<()> {
     let (Source { path, format, .. }, part_bytes) = (source, record.batch_bytes);
     let unreadable = || format!("cannot read {}", path.display());
     let mut parts = split::parts(path, *format, part_bytes, bar).with_context(unreadable)?.fuse();
-    let mut is_closed = false;
+    let (mut is_closed, mut hash) = (false, record.batches_hash.clone());
     for number in 0.. {
         let part = match parts.next() {
             Some(part) => part.with_context(unreadable)?,
@@ -307,7 +283,8 @@ fn cut(
         is_closed = part.body.len() < part_bytes;
         if number >= record.batches {
             check(&part, schema).with_context(|| path.display().to_string())?;
-            if sender.blocking_send(Batch::new(part.format, &part.body)?).is_err() {
+            hash = chained(&hash, &part.body);
+            if sender.blocking_send((Batch::new(part.format, &part.body)?, hash.clone())).is_err() {
                 break;
             }
         }

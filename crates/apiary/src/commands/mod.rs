@@ -7,6 +7,7 @@ mod client;
 pub mod demo;
 pub mod gaps;
 pub mod load;
+mod load_history;
 mod output;
 pub mod repair;
 pub mod restore;

@@ -61,6 +61,14 @@ class Held(Case):
                 db.rollback()
         self.assertEqual(sql("SELECT * FROM k ORDER BY id"), [(1, 3), (2, 15)])
 
+        async def with_untyped_parameters():
+            db = await asyncpg.connect(address())
+            await db.execute("INSERT INTO k VALUES ($1, 0) ON CONFLICT (id) DO UPDATE SET v = $2 WHERE k.v < $3", 1, 7, 9)
+            await db.close()
+
+        asyncio.run(with_untyped_parameters())
+        self.assertEqual(sql("SELECT v FROM k WHERE id = 1"), [(7,)])
+
     def test_racing_upserts_need_no_retry(self):
         def client(number):
             with connect(number % 2, autocommit=False) as db:

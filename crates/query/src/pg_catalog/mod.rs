@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use apiary_table::{Tables, Transaction};
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
     MemorySchemaProvider, SchemaProvider,
@@ -23,10 +23,14 @@ use datafusion::catalog::{
 use datafusion::common::TableReference;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
+use datafusion::execution::SessionStateBuilder;
+use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement as Tree;
+use datafusion::sql::sqlparser::ast::DataType as SqlType;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
+use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 use datafusion_pg_catalog::pg_catalog::{
     PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables,
 };
@@ -39,7 +43,7 @@ use self::parameters::Types;
 use crate::catalog::{Basis, Catalog};
 use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
 use crate::dialect::time_zone::TimeZone;
-use crate::dialect::workarounds::statement_to_plan;
+use crate::dialect::workarounds::{Microseconds, statement_to_plan};
 use crate::engine::Engine;
 use crate::error::{Error, Result};
 use crate::optimizer::Planning;
@@ -129,7 +133,8 @@ impl Inspector {
         let attempt = |permit: Permit| {
             let (this, sql, inspection) = (&*self, &sql, Some(inspection.clone()));
             async move {
-                let inspect = Inspect(this.prepare(sql, inspection, &permit).await?.0);
+                let inspect =
+                    Inspect(this.prepare(sql, inspection, Aspect::Columns, &permit).await?.0);
                 let (Columns(schema), first) = permit.call(inspect).await?;
                 let stream = first.into_rows(permit.client().clone());
                 Ok(Answer { versions: BTreeMap::new(), schema, stream })
@@ -145,8 +150,13 @@ impl Inspector {
 
     /// The type of each placeholder, such as `$1`, whose context says what it must be.
     pub async fn parameters(&mut self, sql: String, about: Option<Inspection>) -> Result<Types> {
-        let types = self.describe(&sql, about, Aspect::Parameters).await?;
-        Ok(types.fields().iter().map(|it| (it.name().clone(), it.data_type().clone())).collect())
+        let mut fields = Vec::new();
+        if about.is_none() && sql.to_ascii_lowercase().contains("conflict") {
+            let of_clause = self.describe(&sql, None, Aspect::ConflictParameters).await?;
+            fields.extend_from_slice(of_clause.fields());
+        }
+        fields.extend_from_slice(self.describe(&sql, about, Aspect::Parameters).await?.fields());
+        Ok(fields.iter().map(|it| (it.name().clone(), it.data_type().clone())).collect())
     }
 
     fn client(&self) -> Client {
@@ -162,7 +172,7 @@ impl Inspector {
         let attempt = |permit: Permit| {
             let about = about.clone();
             async move {
-                let (question, _pins) = self.prepare(sql, about, &permit).await?;
+                let (question, _pins) = self.prepare(sql, about, aspect, &permit).await?;
                 Ok(permit.call(Describe { question, aspect }).await?.0)
             }
         };
@@ -182,6 +192,7 @@ impl Inspector {
         &self,
         sql: &str,
         inspection: Option<Inspection>,
+        aspect: Aspect,
         permit: &Permit,
     ) -> Result<(Question, Catalog)> {
         let (source, about) = match inspection {
@@ -198,6 +209,10 @@ impl Inspector {
                 (source, Some((inspection, connection)))
             }
             None => match permit.parse(sql).await? {
+                Statement::Write(Write::Insert {
+                    on_conflict: Some(sql::OnConflict { update: Some(source), .. }),
+                    ..
+                }) if matches!(aspect, Aspect::ConflictParameters) => (*source, None),
                 Statement::Query(source)
                 | Statement::Write(
                     Write::Insert { source, .. }
@@ -309,6 +324,8 @@ enum Aspect {
     Columns,
     /// Each is given as a column with the placeholder's name.
     Parameters,
+    /// The parameters of an `ON CONFLICT DO UPDATE`, which is planned apart from its `INSERT`.
+    ConflictParameters,
 }
 
 impl Call for Describe {
@@ -326,7 +343,7 @@ impl Call for Describe {
                     let plan = state.analyzer().execute_and_check(plan, options, |_, _| {})?;
                     Arc::clone(plan.schema().inner())
                 }
-                Aspect::Parameters => {
+                Aspect::Parameters | Aspect::ConflictParameters => {
                     let types = parameters::types(&plan, known)?.into_iter();
                     let fields = types.map(|(name, data_type)| Field::new(name, data_type, true));
                     Arc::new(Schema::new(Vec::from_iter(fields)))
@@ -365,10 +382,27 @@ fn with_pg_catalog(
     setup_pg_catalog(&context, CATALOG, EmptyContextProvider).map_err(|error| *error)?;
     let catalog = context.catalog(CATALOG).expect("every session has it");
     catalog.register_schema(PG_CATALOG, pg_catalog)?;
+    // The library has put its own planner of types in the place of ours.
+    let state = SessionStateBuilder::new_from_existing(context.state());
+    let context =
+        SessionContext::new_with_state(state.with_type_planner(Arc::new(BothTypes)).build());
     functions::register(&context, inspection);
     let mut state = context.state();
     *state.execution_props_mut() = start;
     Ok(state)
+}
+
+/// Apiary's types, and Postgres's `regclass` and its like.
+#[derive(Debug)]
+struct BothTypes;
+
+impl TypePlanner for BothTypes {
+    fn plan_type_field(&self, sql_type: &SqlType) -> datafusion::common::Result<Option<FieldRef>> {
+        match Microseconds.plan_type_field(sql_type)? {
+            None => PgOidTypePlanner.plan_type_field(sql_type),
+            ours => Ok(ours),
+        }
+    }
 }
 
 fn parse_inspection(sql: &str) -> Result<Source> {
