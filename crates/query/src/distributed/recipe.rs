@@ -35,9 +35,9 @@ pub(super) struct Recipe {
     sql: String,
     /// Those that are not DataFusion's defaults.
     settings: Vec<(String, String)>,
-    time_zone: TimeZone,
-    /// What `now()` returns.
+    /// What `now()` returns. Other builds read the fields up to this one, so their order must not change.
     start_time: Option<DateTime<Utc>>,
+    time_zone: TimeZone,
     /// [`Tables`] as compressed JSON. A node holds the recipes of all the jobs that it follows, and
     /// unpacks one only to run a task.
     tables: Vec<u8>,
