@@ -6,6 +6,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 **Bugs**
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
 - [Checking the promises again](checking-the-promises-again.md)
+- [Checking the fixes to e253b37, keys and the worker](checking-format-2.md)
 - [A hunt for wrong answers](a-hunt-for-wrong-answers.md)
 - [Reviewing the shortcuts](reviewing-the-shortcuts.md)
 - [Attacking a node with each kind of token](attacking-a-node.md)
@@ -14,6 +15,9 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [How Delta and Iceberg commit, and what we took from them](how-delta-and-iceberg-commit.md)
 - [Group commit: how 300 nodes write one ledger](group-commit.md)
 - [A statement that is sent twice](statements-sent-twice.md)
+- [One row for each key](one-row-for-each-key.md)
+- [Holding writes until COMMIT, and UPDATE](holding-writes-until-commit.md)
+- [The step to format 2](the-step-to-format-2.md)
 - [An index of keys: taking over without reading them all](an-index-of-keys.md)
 - [Quiet tables, old tables, and the second trip](quiet-tables.md)
 - [Checking every schedule of the commit protocol](model-checking.md)
@@ -39,6 +43,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Letting a join's small side restrict its large one](keys-sideways.md)
 - [The cache](the-cache.md)
 - [Keeping a node within its memory](query-memory.md), [the ways past it](past-the-memory-limit.md), and [the allocator](allocator.md)
+- [Running statements in a worker process](query-worker.md)
 - [A light question beside heavy ones, when to spread, and the slow node](light-beside-heavy.md)
 - [Four small nodes against one large one: windows by time, cold scans, the slow node, spellings](four-nodes-and-one.md)
 
@@ -71,12 +76,15 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [The console reads CSV, and has no build step](console.md)
 - [One binary for every board, tried without a board](boards.md)
 - [Counting a batch of points once, when the protocol has no keys](points-without-keys.md)
+- [Lines are points](lines-are-points.md)
+- [A session's time zone, and columns as they were declared](session-time-zones.md)
 - [How much of Postgres to be, and how much of that to borrow](postgres-door.md)
 
 **Testing and measuring**
 - [The test rig and its fault proxy](test-rig.md)
 - [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md)
 - [A benchmark that we did not write for ourselves](the-mixed-run.md), with the latest figures
+- [A slice of the farm on one machine](the-farm-run.md)
 - [Deterministic simulation](simulation.md)
 - [Aggregates that never subtract and never wrap](aggregates-that-never-subtract.md)
 - [Every clause is used or refused](clauses-used-or-refused.md)

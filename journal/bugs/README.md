@@ -11,14 +11,14 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B4 | [`OVER (w ORDER BY ts)` ignores `w`](B04-named-windows.md) | fixed |
 | B5 | [A DROP TABLE IF EXISTS that is sent again destroys the next table of that name](B05-resent-statement-hits-next-table.md) | fixed |
 | B6 | [A DROP with no id that lands late drops the next table](B06-late-drop.md) | fixed |
-| B7 | [One wrong date from the store empties a table that has a retention](B07-wrong-date-expires-rows.md) | **partly fixed: clocks that are all wrong alike while no node runs are still believed, as are dates that leap forward and yet stay before the time that the store stated at the rows' commit** |
+| B7 | [One wrong date from the store empties a table that has a retention](B07-wrong-date-expires-rows.md) | fixed |
 | B8 | [Apiary deletes files that it did not write](B08-other-peoples-files-are-deleted.md) | fixed |
 | B9 | [After one bad read, acknowledged rows are deleted](B09-a-carrier-deletes-its-own-rows.md) | fixed |
 | B10 | [An upload that was redirected to a web page counts as stored](B10-a-redirected-upload-counts-as-stored.md) | fixed |
 | B11 | [A lost or damaged version gives a short answer](B11-a-lost-version-forks-the-ledger.md) | **partly fixed: a loss that no request can show is not noticed** |
 | B12 | [A flipped bit in the stored keys doubles batches that are sent again](B12-a-flipped-bit-doubles-batches.md) | fixed |
 | B13 | [A mistyped `--bucket` URL stores rows in a local folder](B13-a-mistyped-bucket-is-a-local-folder.md) | fixed |
-| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A late half that comes twice before its turn can count twice, and a late request can make a half be taken for an equal one, for which no safe cure was found** |
+| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | fixed |
 | B15 | [INSERT changes values, and a date without quotes deletes every row](B15-insert-changes-values.md) | fixed |
 | B16 | [`'{a,b}'::text[]` is a list of one](B16-text-cast-to-a-list.md) | fixed |
 | B17 | [Two subqueries that differ only in the arguments of `generate_series` get one answer](B17-two-series-are-taken-for-one.md) | fixed |
@@ -73,7 +73,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B64 | [A spread query fails because nodes plan it differently](B64-nodes-plan-differently.md) | fixed |
 | B65 | [An applied statement gets 4xx when it is sent again, and one id is accepted for two statements](B65-applied-statement-refused.md) | fixed |
 | B66 | [An INSERT was shown as succeeded with nothing saved, or as cancelled although it was saved](B66-false-state-of-an-insert.md) | fixed |
-| B67 | [After 40003 a look finds nothing, and the row lands later](B67-the-look-after-40003.md) | **partly fixed: after a broken connection a look can still come before the write, which cannot be cured** |
+| B67 | [After 40003 a look finds nothing, and the row lands later](B67-the-look-after-40003.md) | fixed |
 | B68 | [`/healthz` says 200 on a node that is cut off](B68-healthy-while-cut-off.md) | fixed |
 | B69 | [A copy of a live bucket refuses writes with a key for ever](B69-a-live-copy-refuses-keyed-writes.md) | fixed |
 | B69 | [Spread queries failed with two builds in a swarm](B69-two-builds-in-one-swarm.md) | fixed |
@@ -94,6 +94,39 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B82 | [While the store refuses one file, the table's other files stay unmerged](B82-one-unreadable-file.md) | fixed |
 | B83 | [A dead node held up a second scan, the cache left too little free, and a slow reader kept heavy queries out](B83-three-smaller-faults.md) | **partly fixed** |
 
+## Seen on e253b37
+
+| | | |
+| --- | --- | --- |
+| K1 | [A Postgres transaction that never commits still destroys rows](K1-a-transaction-that-never-commits-destroys-rows.md) | fixed |
+| K2 | [The zone of a connection was ignored](K02-the-zone-of-a-connection.md) | fixed |
+| K3 | [`ifnull` and `nvl` make text of times](K03-ifnull-makes-text-of-times.md) | fixed |
+| K4 | [A field of a pattern was dropped](K04-a-field-of-a-pattern-is-dropped.md) | fixed |
+| K5 | [Line protocol doubles readings when batches overlap](K5-lines-are-points.md) | fixed |
+| K6 | [One bad line loses the good ones beside it](K6-one-bad-line-loses-the-batch.md) | fixed |
+| K7 | [Names that InfluxDB keeps apart share a column or a row](K7-names-that-influxdb-keeps-apart.md) | fixed |
+| K8 | [`retention = '1m'` is a minute](K08-one-m-is-a-minute.md) | fixed |
+| K9 | [Loading a file twice doubles its rows](K09-a-file-loaded-twice.md) | fixed |
+| K10 | [Appends share a version with a DELETE or a merge](K10-appends-share-a-version-with-a-rewrite.md) | fixed |
+| K11 | [A repair gave up objects that the store had only mislaid](K11-a-repair-gives-up-what-the-store-only-mislaid.md) | fixed |
+| K12 | [A store that is atomic only within one gateway passes the probe](K12-a-store-that-is-atomic-only-within-a-gateway.md) | fixed, as far as a test can show a store to be wrong |
+| K13 | [A board that starts before its disk is mounted begins a new bucket](K13-a-board-begins-a-new-bucket.md) | fixed for the service in `deploy/` |
+| K14 | [Rows expired early over time that no node had measured](K14-time-that-no-node-measured.md) | fixed |
+| K15 | [The store lost its newest objects, and the check said "sound"](K15-a-store-that-goes-back-is-called-sound.md) | fixed for nodes that have a `--cache-dir` |
+| K16 | [Four known issues came of nodes, files and backups of 674a16c](K16-what-the-first-release-left.md) | fixed, but for one thing that only an old backup can cause, which the upgrade step states |
+| K17 | [Bytes were parsed or believed before their checksum had passed](K17-bytes-believed-before-their-checksum.md) | fixed |
+| K18 | [`ts AT TIME ZONE 'UTC' AT TIME ZONE z` was refused](K18-at-time-zone-utc.md) | fixed |
+| K19 | [Wrong results that DataFusion has fixed since release 55](K19-fixes-in-later-datafusion.md) | fixed, but for the forms listed last |
+| K20 | [Local buckets did not add up](K20-local-buckets-do-not-add-up.md) | fixed |
+| K21 | [Five departures from Delta's protocol and S3's documents](K21-delta-and-s3-as-documented.md) | fixed, except that `vacuumProtocolCheck` was tried and left out |
+| K22 | [Three faults of the console](K22-three-faults-of-the-console.md) | fixed |
+| K23 | [`count(DISTINCT (a, b))` runs out of memory, and `n = 0 OR 10 / n > 1` fails](K23-distinct-rows-and-guarded-divisions.md) | fixed |
+| K24 | [A restore makes a revoked token work again](K24-a-restore-brings-back-a-revoked-token.md) | fixed |
+| K25 | [The installed default sends tokens in the clear](K25-the-installed-default-sends-tokens-in-the-clear.md) | fixed |
+| K26 | [One garbled read made a healthy node give up its lease](K26-a-garbled-read-back-costs-a-lease.md) | fixed |
+| K27 | [After a broken Postgres connection there is no safe way to send a write again](K27-no-way-to-send-a-postgres-write-again.md) | fixed |
+| K28 | [Kept partials held totals of deleted rows for 16 days](K28-partials-keep-totals-of-deleted-rows.md) | fixed |
+
 ## Found since
 
 | | |
@@ -102,11 +135,11 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
 | [A dead node is listed as alive for over two minutes](new-a-dead-node-is-listed-for-over-two-minutes.md) | **not reached: reproduced and explained, but no change was tried** |
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
-| [New: a file that holds another sound file's bytes is believed](new-a-file-with-anothers-bytes.md) | **partly fixed: large files, packs and checkpoints that an earlier release wrote are still believed** |
-| [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | **partly fixed: no fix is possible for a statement that ran on a node of an earlier release, and a leap of the store's clock can still hide one** |
+| [New: a file that holds another sound file's bytes is believed](new-a-file-with-anothers-bytes.md) | fixed |
+| [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | fixed |
 | [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **partly fixed: shorter texts, and those in files of the first release, can still break it off** |
-| [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | **partly fixed: what is left is done by the old node, and no fix is possible without changing that** |
-| [A call on rows that share one long text goes on when its client has gone](new-calls-on-rows-that-share-a-long-text.md) | **tried and failed** |
+| [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | fixed |
+| [A call on rows that share one long text goes on when its client has gone](new-calls-on-rows-that-share-a-long-text.md) | fixed |
 | [On a slow store, a client that goes from node to node never gets a finished job's answer](new-each-join-begins-from-nothing.md) | **partly fixed: a stage that is read in part, and the last step of a long answer, are still lost with the connection** |
 | [Writing to thousands of tables takes a node past its memory](new-each-written-table-keeps-memory.md) | **partly fixed: the upkeep of dozens of very wide tables that are being written can still pass the limit, and a listing can then get 429** |
 | [One client's long queries keep another's from its turn](new-long-queries-keep-every-grant.md) | **partly fixed: queries that have begun to send rows, or are still being planned, keep their grants** |
@@ -226,3 +259,5 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [A wide row before IN, or a long chain of pipes, ends the node](new-wide-rows-and-long-pipes-overflow-a-stack.md) | fixed |
 | [A write token can use up every table name](new-write-token-makes-tables.md) | fixed |
 | [New: forms that had just been taught gave wrong answers](new-wrong-answers-of-newly-answered-forms.md) | fixed |
+| [Asking after a statement could report damage in a sound table](new-a-merged-run-of-keys-is-reported-as-damage.md) | fixed |
+| [Nodes die in ordinary scans, and old nodes refuse small statements](new-nodes-die-of-a-refused-allocation.md) | fixed |
