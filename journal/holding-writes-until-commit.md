@@ -76,6 +76,9 @@ An independent review and the history checker found four faults where transactio
 The tests are `table/tests/ledger/keyed_transactions.rs`, two in `query/tests/engine/transactions.rs`, and `test_racing_upserts_need_no_retry` through psycopg. The costs have not been timed.
 A long `executemany` applies all its earlier upserts again each time that one of their rows is changed, which is quadratic if that happens at every statement.
 
+The review also met the limit of `UPDATE ... FROM` that is described under Times, at 6 million matches on a node of 2 GiB. It is not mended, and no cure was tried. The map cannot simply be spilled,
+because rows are looked up in it at random and spill files are read only in order.
+
 ## Left out
 
 `MERGE`: its branches must share one reading of the source and notice a row that matches twice, which these parts do not give. `ON CONFLICT` covers its common use.
