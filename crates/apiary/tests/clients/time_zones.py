@@ -73,6 +73,11 @@ class Zones(unittest.TestCase):
             self.assertEqual(zone(), "Europe/Madrid")
             self.assertRaises(errors.InvalidParameterValue, db.execute, "SET TIME ZONE 'Mars/Olympus'")
             self.assertEqual(zone(), "Europe/Madrid")
+            self.assertRaises(errors.DivisionByZero, db.execute, "SET TIME ZONE 'UTC'; SELECT 1 / 0")
+            self.assertEqual(zone(), "Europe/Madrid")
+            db.execute("SET TIME ZONE 'Asia/Tokyo'; SELECT 1")
+            self.assertRaises(errors.DivisionByZero, db.execute, "SELECT 1 / 0")
+            self.assertEqual(zone(), "Asia/Tokyo")
 
     def test_parameters_are_instants_or_local_times_as_they_were_sent(self):
         sql("CREATE TABLE b (at TIMESTAMPTZ, ts TIMESTAMP)")

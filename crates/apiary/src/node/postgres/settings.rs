@@ -138,6 +138,15 @@ impl Settings {
         self.values.retain(|(_, its_term), _| *its_term < term);
     }
 
+    /// Outside a block, the statements of one message are a transaction too. It is ended by [`Settings::end_implicit`].
+    pub(super) fn begin_implicit(&mut self) {
+        self.follow(&Step::Begin { is_read_only: false }, true);
+    }
+
+    pub(super) fn end_implicit(&mut self, is_kept: bool) {
+        self.follow(&Step::Commit, is_kept);
+    }
+
     /// Notes that `step` was taken. A transaction that ends and is not `is_kept` undoes its `SET TIME ZONE`.
     pub(super) fn follow(&mut self, step: &Step, is_kept: bool) {
         let keys = [Term::UntilReset, Term::Transaction].map(|term| (TIME_ZONE, term));

@@ -151,6 +151,9 @@ impl Session {
                 Err(error) if error.is_fatal => return Err(error),
                 Err(error) => {
                     self.transaction.fail();
+                    if !self.transaction.is_open() {
+                        self.login.settings.end_implicit(false);
+                    }
                     self.outbox.push(error.into_message());
                     is_skipping = !is_idle;
                 }
@@ -183,6 +186,9 @@ impl Session {
     }
 
     async fn ready(&mut self) -> Result<()> {
+        if !self.transaction.is_open() {
+            self.login.settings.end_implicit(true);
+        }
         self.tidy_after_transaction();
         self.report_settings();
         self.outbox.push(Reply::ReadyForQuery(ReadyForQuery::new(self.transaction.status())));

@@ -204,6 +204,7 @@ impl Session {
             }
             Command::Needless(tag) => tag,
             Command::Set(name, value, term) => {
+                self.login.settings.begin_implicit();
                 self.login.settings.set(&name, value.as_deref(), term).map(|()| "SET")?
             }
             Command::ResetAll => {
