@@ -69,10 +69,13 @@ One run each of the build before the carrier resolved overlaps, on a 32-core mac
 | one reading of each, in 20 requests | 2.2 to 3.4 s | 6.0 to 6.6 s |
 | the files of five such readings | 13 MB | 23 MB |
 
-So where each series has few rows in a file, ranges take about as much room as the rows, and a bulk load takes two or three times as long.
+With the carrier resolving overlaps, the old rows took 0.9 to 1.6 s with either key, the lines 0.9 to 1.8 s, and the correction 40.0 and 36.9 s.
 
-Lines for 128 tables of 1,000 columns took a node of 256 MiB to 585, since all were matched at once and Parquet's readers and writers take memory for each column. Matching now has a budget for the node.
+Where each series has few rows in a file, ranges take about as much room as the rows, and a bulk load takes two or three times as long.
+
+Lines for 128 tables of 1,000 columns took a node of 256 MiB to 585, since all were matched at once and Parquet's readers and writers take memory for each column. Matching now has a budget for the node, whose process then peaked at 164.
 
 ## Checks
 
 The model finds its four planted flaws. The simulation's mode `keys` passed 400 seeds, and caught its four planted bugs in seeds 0, 0, 2 and 13.
+An independent review pointed out that those writes never met the vandal, the fuzzer or an `ALTER`. They now do, and the seeds of the test suite passed. Their table is still never dropped.
