@@ -15,3 +15,7 @@ Two faults that DataFusion has since fixed went with it: text before 1970 was ro
 **Tests.** The verdicts on `strptime` in `series.txt`, and on `to_timestamp` and `to_date` in `time.txt`.
 
 **Cost.** Text with a wrong day of the week is refused.
+
+**Review.** An independent review found that `to_timestamp` still read `%f` as chrono does, as a count of nanoseconds, so `01.123456` became 1.000123 s. It also took `%y` of 69 for 2069, and refused `+02` for `%z`.
+All functions now read those three as `strptime` does. e253b37's manual promised only strftime's patterns. Its `%f` was right for nine digits, which is what `to_char` prints, so `to_timestamp` still takes nine where `strptime` takes DuckDB's six.
+The verdicts are those marked `read_as_strptime` in `time.txt`.

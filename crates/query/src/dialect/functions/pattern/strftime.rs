@@ -16,7 +16,7 @@ use chrono::{Datelike, Days, NaiveDate, NaiveTime, Weekday};
 use super::Reading;
 use crate::dialect::functions::zone::Zone;
 
-/// Whose meanings the letters have where chrono's and DuckDB's differ.
+/// Whose meanings `%c`, `%g`, `%n` and `%x` have. For DuckDB, `%f` also has six digits at most, and not nine.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Letters {
     Chrono,
@@ -29,15 +29,27 @@ enum Step {
     Chrono(Item<'static>),
     /// The fraction of a second, in at most so many digits.
     Fraction(usize),
-    /// A year of two digits, from 1969 to 2068.
-    ShortYear,
+}
+
+impl Step {
+    fn of(item: Item<'static>) -> Step {
+        match item {
+            // chrono's `%f` is a count of nanoseconds, so `.5` would be 5 of them.
+            Item::Numeric(Numeric::Nanosecond, _) => Step::Fraction(9),
+            // chrono's `%z` needs minutes.
+            Item::Fixed(Fixed::TimezoneOffset) => {
+                Step::Chrono(StrftimeItems::new("%#z").next().expect("it is one field"))
+            }
+            item => Step::Chrono(item),
+        }
+    }
 }
 
 impl Strftime {
     pub(crate) fn new(pattern: &str, letters: Letters) -> Option<Strftime> {
         let of_chrono = |text: &str| {
             let items = StrftimeItems::new(text).parse_to_owned().ok();
-            items.map(|items| items.into_iter().map(Step::Chrono))
+            items.map(|items| items.into_iter().map(Step::of))
         };
         let (mut steps, mut start) = (Vec::new(), 0);
         let mut signs = pattern.char_indices().filter(|_| letters == Letters::DuckDb);
@@ -46,10 +58,8 @@ impl Strftime {
                 'g' => vec![Step::Fraction(3)],
                 'f' => vec![Step::Fraction(6)],
                 'n' => vec![Step::Fraction(9)],
-                'y' => vec![Step::ShortYear],
                 'c' => of_chrono("%F %T")?.collect(),
                 'x' => of_chrono("%F")?.collect(),
-                'z' => of_chrono("%#z")?.collect(),
                 _ => continue,
             };
             steps.extend(of_chrono(&pattern[start..at])?.chain(own));
@@ -95,10 +105,6 @@ impl Strftime {
                     let digits = take(&mut text, *most, |it| it.is_ascii_digit());
                     let scale = 10i64.pow(9 - digits.len() as u32);
                     fields.set_nanosecond(digits.parse::<i64>().ok()? * scale).ok()?;
-                }
-                Step::ShortYear => {
-                    let year: i64 = take(&mut text, 2, |it| it.is_ascii_digit()).parse().ok()?;
-                    fields.set_year(year + if year < 69 { 2000 } else { 1900 }).ok()?;
                 }
                 // chrono would skip the name.
                 Step::Chrono(Item::Fixed(Fixed::TimezoneName)) => {
@@ -156,6 +162,11 @@ fn time_of_day(fields: &Parsed, is_afternoon: Option<bool>) -> Option<NaiveTime>
 
 /// chrono checks that the fields agree, once those that are missing have been supplied.
 fn date(mut fields: Parsed) -> Option<NaiveDate> {
+    // A year of two digits is from 1969 to 2068. chrono would begin at 1970.
+    if let (None, None, Some(year)) = (fields.year(), fields.year_div_100(), fields.year_mod_100())
+    {
+        fields.set_year(i64::from(year) + if year < 69 { 2000 } else { 1900 }).ok()?;
+    }
     let has_year = fields.year().or(fields.year_mod_100()).is_some();
     let has_iso_year = fields.isoyear().or(fields.isoyear_mod_100()).is_some();
     let has_day = fields.day().or(fields.ordinal()).is_some();
