@@ -12,3 +12,5 @@
 and `upgrades/lines.rs`, on rows that e253b37 stored.
 
 **Cost.** Two events of one series with one timestamp are now one row. A correction rewrites a file.
+
+**Review.** An independent review found that overlapping lines of a second bucket still doubled the rows of format 1. [K7](K7-names-that-influxdb-keeps-apart.md) has the fix.

@@ -13,6 +13,7 @@ use uuid::Uuid;
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
 use crate::length_of_time::length_of_time;
+use crate::line_names::OlderRows;
 use crate::{Error, LineNames, Result, Version};
 
 /// The most columns that a table can have.
@@ -251,6 +252,7 @@ pub struct Definition {
     /// The columns that were declared `TIMESTAMPTZ`.
     with_time_zone: BTreeSet<String>,
     tags: Option<Vec<String>>,
+    pub(crate) older_rows: Option<OlderRows>,
     stored_schema: SchemaRef,
     metadata: Metadata,
 }
@@ -464,12 +466,14 @@ impl TryFrom<Metadata> for Definition {
             }
             None => schema.clone(),
         };
+        let names = metadata.configuration.get(LINE_NAMES).and_then(|it| LineNames::decode(it));
         Ok(Definition {
             id: metadata.id,
             schema,
             options,
             with_time_zone,
             tags,
+            older_rows: names.and_then(LineNames::older_rows),
             stored_schema,
             metadata,
         })

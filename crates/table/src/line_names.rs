@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, Version};
+use crate::{Bound, DEFAULT_TIME_COLUMN, Error, Result, Snapshot};
 
 /// What lines put into a column.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,10 +42,35 @@ pub struct LineNames {
 pub struct OlderTable {
     /// How many columns it had.
     pub columns: usize,
-    /// A version that had all that format 1 wrote.
-    pub version: Version,
+    /// No row had a later time. `None` if it had no rows.
+    pub last_micros: Option<i64>,
     /// The store's time then.
     pub at_ms: i64,
+}
+
+/// The rows that a table had before it recorded buckets and spellings, once it has a column for either.
+/// NULL there does not mean the first one, so a line of any bucket or spelling can match such a row.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct OlderRows {
+    /// The columns for the bucket and the spelling, which together are a line's origin.
+    pub(crate) origins: Vec<String>,
+    /// None of those rows has a later time.
+    pub(crate) last_micros: i64,
+}
+
+impl OlderTable {
+    /// The table as it is in `snapshot`.
+    pub fn of(snapshot: &Snapshot, at_ms: i64) -> OlderTable {
+        let table = snapshot.definition();
+        let name = table.options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
+        let time = table.schema.fields().iter().position(|it| it.name().eq_ignore_ascii_case(name));
+        let last_of_files =
+            snapshot.files().filter_map(|file| match file.column_stats(&table.schema, time?).max {
+                Some(Bound::Int(last)) => Some(last),
+                _ => Some(i64::MAX),
+            });
+        OlderTable { columns: table.schema.fields().len(), last_micros: last_of_files.max(), at_ms }
+    }
 }
 
 impl LineKey {
@@ -76,6 +101,15 @@ impl LineNames {
             }
         }
         Some(names)
+    }
+
+    pub(crate) fn older_rows(self) -> Option<OlderRows> {
+        let last_micros = self.older?.last_micros?;
+        let origins = self.columns.into_iter().filter_map(|(column, key)| {
+            matches!(key, LineKey::Bucket | LineKey::Measurement).then_some(column)
+        });
+        Some(OlderRows { origins: origins.collect(), last_micros })
+            .filter(|it| !it.origins.is_empty())
     }
 
     /// These names and `more`. Fails if they disagree, which means that another node came first.

@@ -94,3 +94,37 @@ async fn a_line_matches_older_rows_by_their_time_and_text_and_merges_none() -> R
     assert_eq!(client.sql("SELECT mw, \"MW_2\" FROM power").await?.lines(), ["3.0,2.0"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_line_of_a_second_bucket_or_spelling_matches_an_older_row_and_keeps_it() -> Result<()> {
+    let (rig, requests) = upgraded().await?;
+    let client = &rig.add_node(NodeConfig::default()).await?.client();
+    let rows = async |sql: &str| anyhow::Ok(client.sql_patiently(sql).await?.lines().join(" "));
+    let of_gauge = async |gauge: &str| {
+        let row = "concat_ws(':', _bucket, mm)";
+        rows(&format!("SELECT {row} FROM rain WHERE gauge = '{gauge}' ORDER BY 1")).await
+    };
+    send(client, "farm", None, "rain,gauge=z mm=1 9000\nsoil_temp v=9 9000").await?;
+
+    send(client, "south", None, "rain,gauge=f mm=6 4000\nrain,gauge=f mm=7 5000").await?;
+    assert_eq!(of_gauge("f").await?, "south:6.0 south:7.0");
+    // The row is now that bucket's, so the first bucket's line is another point.
+    send(client, "farm", None, "rain,gauge=f mm=1 4000").await?;
+    send(client, "south", None, "rain,gauge=f mm=8 4000").await?;
+    resend(client, &requests).await?;
+    assert_eq!(of_gauge("f").await?, "1.0 south:7.0 south:8.0");
+
+    // The first bucket keeps a row that it has matched too.
+    send(client, "farm", None, "rain,gauge=b mm=50 1000").await?;
+    send(client, "south", None, "rain,gauge=b mm=2 1000").await?;
+    assert_eq!(of_gauge("b").await?, "50.0 south:2.0");
+
+    // Older rows with one key stay as they are.
+    send(client, "south", None, "rain,gauge=d mm=9 2002").await?;
+    assert_eq!(of_gauge("d").await?, "3.0 9.0");
+
+    send(client, "farm", None, "soil.temp v=1.5 1000\nsoil.temp v=3 3000").await?;
+    let soil = rows("SELECT concat_ws(':', v, _measurement) FROM soil_temp ORDER BY v").await?;
+    assert_eq!(soil, "0.0 1.5:soil.temp 2.0 3.0:soil.temp 9.0");
+    check_is_sound(&rig)
+}

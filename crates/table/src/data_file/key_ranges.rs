@@ -56,8 +56,10 @@ pub(crate) async fn fetch(
         let stats = table.schema.index_of(name).map(|it| file.column_stats(&table.schema, it));
         stats.is_ok_and(|stats| stats.null_count.is_none_or(|nulls| nulls == file.rows))
     };
-    let is_within =
-        |a: &RowKey, b: &RowKey| a.series.iter().all(|it| b.series.contains(it) || is_empty(it));
+    let is_within = |a: &RowKey, b: &RowKey| {
+        a.series.iter().all(|it| b.series.contains(it) || is_empty(it))
+            && a.origins().iter().all(|it| b.origins().contains(it) || is_empty(it))
+    };
     if theirs.time != key.time || !is_within(&theirs, key) || !is_within(key, &theirs) {
         return Ok(None);
     }

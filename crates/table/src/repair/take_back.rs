@@ -25,6 +25,7 @@ use crate::idempotency::UsedKey;
 use crate::ledger::{Change, Entry, Headline, Ledger, State};
 use crate::name::{Origin, leading_version};
 use crate::needed::Needed;
+use crate::upsert::key::RowKey;
 use crate::{Contents, DataFile, Definition, Error, NANOS_COLUMN, Result, Version};
 
 /// The hashes of this many rows are in memory at a time, unless one file has more.
@@ -298,7 +299,8 @@ enum RowId {
 }
 
 fn row_ids(contents: Contents, table: &Definition) -> Result<Vec<RowId>> {
-    let (key, mut ids) = (table.row_key(), Vec::new());
+    // These hashes must tell the points of different buckets apart at every time.
+    let (key, mut ids) = (table.row_key().map(|key| RowKey { older: None, ..key }), Vec::new());
     for batch in contents.batches(table.stored_schema().clone())? {
         let batch = batch?;
         let keys = key.as_ref().map(|key| (key.is_primary, key.hashes(&batch)));

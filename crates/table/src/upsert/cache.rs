@@ -113,7 +113,7 @@ mod tests {
     #[test]
     fn the_cache_stays_within_its_part_of_the_node_and_keeps_what_is_in_use() {
         let cache = RangeCache::new(&Memory::new(16 << 20));
-        let key = RowKey { series: Vec::new(), time: None, is_primary: true };
+        let key = RowKey { series: Vec::new(), time: None, is_primary: true, older: None };
         let ranges = Arc::new(KeyRanges::of(&Vec::from_iter((0..1_000).map(|it| (it << 32, 0)))));
         for file in 0..1_000 {
             cache.insert(&file.to_string(), &key, ranges.clone());

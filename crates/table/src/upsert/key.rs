@@ -14,6 +14,7 @@ use twox_hash::XxHash64;
 
 use super::OnMatch;
 use crate::data_file::value_hashes;
+use crate::line_names::OlderRows;
 use crate::{Bound, DataFile, Definition, Error, Result};
 
 /// Where the times of lines go in a table that names no time column.
@@ -28,6 +29,8 @@ pub(crate) struct RowKey {
     /// Only the primary key of a table without a time column can lack one.
     pub(crate) time: Option<String>,
     pub(crate) is_primary: bool,
+    /// The rows that can match although they lack some of `series`.
+    pub(crate) older: Option<OlderRows>,
 }
 
 /// A hash of a row's series, and its time in the unit of its column. Rows that match have equal ones.
@@ -53,7 +56,8 @@ impl Definition {
             (self.tags()?, Some(time.to_owned()))
         };
         let series = columns.iter().filter(|&name| Some(name) != time.as_ref()).cloned().collect();
-        Some(RowKey { series, time, is_primary })
+        let older = self.older_rows.clone().filter(|_| !is_primary);
+        Some(RowKey { series, time, is_primary, older })
     }
 
     /// The key by which a write with this rule matches rows, if it does.
@@ -67,6 +71,16 @@ impl RowKey {
         self.series.iter().chain(&self.time)
     }
 
+    /// The columns of its series that its older rows lack.
+    pub(crate) fn origins(&self) -> &[String] {
+        self.older.as_ref().map_or(&[], |older| &older.origins)
+    }
+
+    pub(crate) fn without_origins(&self) -> RowKey {
+        let series = self.series.iter().filter(|name| !self.origins().contains(name));
+        RowKey { series: series.cloned().collect(), older: None, ..self.clone() }
+    }
+
     /// Its columns of `table`, in the table's order.
     pub(crate) fn schema(&self, table: &Definition) -> SchemaRef {
         let fields = table.schema.fields().iter();
@@ -75,24 +89,29 @@ impl RowKey {
     }
 
     /// A NULL adds nothing to a hash, so hashes stay the same when the table gains a column as a tag.
+    /// Nor does an origin at a time that an older row may have, so that a line finds that row.
     pub(crate) fn hashes(&self, rows: &RecordBatch) -> Vec<KeyHash> {
         let mut hashes = vec![(0_u64, 0); rows.num_rows()];
+        if let Some(times) = self.time.as_ref().and_then(|name| rows.column_by_name(name)) {
+            let times = match times.as_primitive_opt::<Date32Type>() {
+                Some(days) => days.unary::<_, TimestampMicrosecondType>(i64::from),
+                None => times.as_primitive().clone(),
+            };
+            hashes
+                .iter_mut()
+                .zip(&times)
+                .for_each(|(hash, time)| hash.1 = time.unwrap_or(i64::MIN));
+        }
         for (name, column) in
             self.series.iter().filter_map(|it| Some((it, rows.column_by_name(it)?)))
         {
+            let older = self.older.as_ref().filter(|older| older.origins.contains(name));
             let values = value_hashes(&normalised(column), XxHash64::oneshot(0, name.as_bytes()));
             for (row, (hash, value)) in hashes.iter_mut().zip(values).enumerate() {
-                hash.0 = hash.0.wrapping_add(if column.is_valid(row) { value } else { 0 });
+                let counts = column.is_valid(row) && older.is_none_or(|it| hash.1 > it.last_micros);
+                hash.0 = hash.0.wrapping_add(if counts { value } else { 0 });
             }
         }
-        let Some(times) = self.time.as_ref().and_then(|name| rows.column_by_name(name)) else {
-            return hashes;
-        };
-        let times = match times.as_primitive_opt::<Date32Type>() {
-            Some(days) => days.unary::<_, TimestampMicrosecondType>(i64::from),
-            None => times.as_primitive().clone(),
-        };
-        hashes.iter_mut().zip(&times).for_each(|(hash, time)| hash.1 = time.unwrap_or(i64::MIN));
         hashes
     }
 

@@ -6,7 +6,7 @@ use arrow::array::{
     Array, AsArray, DynComparator, Int16Array, RecordBatch, UInt32Array, make_comparator,
 };
 use arrow::compute::{SortOptions, concat_batches, interleave, take_record_batch};
-use arrow::datatypes::{DataType, Int16Type};
+use arrow::datatypes::{DataType, Int16Type, TimestampMicrosecondType};
 use foldhash::{HashMap, HashSet};
 
 use super::key::{KeyHash, RowKey};
@@ -117,6 +117,8 @@ pub(crate) struct Meeting<'a> {
     stored: &'a RecordBatch,
     /// For each column, compares a proposed row with a stored one.
     comparators: Vec<DynComparator>,
+    /// The columns for the bucket and the spelling of a line, if some stored rows do not record those.
+    origins: Vec<usize>,
 }
 
 impl<'a> Meeting<'a> {
@@ -132,7 +134,9 @@ impl<'a> Meeting<'a> {
         let comparators = columns.map(|(a, b)| make_comparator(a, b, SortOptions::default()));
         let comparators =
             comparators.collect::<std::result::Result<_, _>>().map_err(Error::internal)?;
-        Ok(Meeting { key, table, proposed, stored, comparators })
+        let origins =
+            key.origins().iter().filter_map(|it| table.schema.index_of(it).ok()).collect();
+        Ok(Meeting { key, table, proposed, stored, comparators, origins })
     }
 
     /// Applies `rule`. A resolver is shown the columns of `sent_for`, the table for which it was made.
@@ -169,7 +173,8 @@ impl<'a> Meeting<'a> {
 
     /// For each proposed row, the stored rows that it matches. No stored row is matched twice.
     fn matches(&self) -> Result<Vec<Vec<usize>>> {
-        let (ours, theirs) = (self.key.values(self.proposed)?, self.key.values(self.stored)?);
+        let key = self.key.without_origins();
+        let (ours, theirs) = (key.values(self.proposed)?, key.values(self.stored)?);
         let mut by_key: HashMap<_, Vec<_>> = HashMap::default();
         for (row, nanos) in identified(self.key, self.proposed) {
             by_key.entry(ours.row(row)).or_default().push((row, nanos));
@@ -182,7 +187,9 @@ impl<'a> Meeting<'a> {
                 Some(nanos) if nanos.is_null(stored) => not_points.push((stored, candidates)),
                 _ => {
                     let nanos = nanos.as_ref().map_or(0, |nanos| nanos.value(stored));
-                    let same = candidates.iter().find(|candidate| candidate.1 == nanos);
+                    let same = candidates
+                        .iter()
+                        .find(|it| it.1 == nanos && self.has_origin_of(it.0, stored));
                     same.into_iter().for_each(|&(row, _)| matches[row].push(stored));
                 }
             }
@@ -193,20 +200,19 @@ impl<'a> Meeting<'a> {
         let fields = self.table.schema.fields().iter().enumerate();
         let may_be_tags = Vec::from_iter(fields.filter_map(|(column, field)| {
             let is_series = self.table.options.series.contains(field.name());
-            (is_series || *field.data_type() == DataType::Utf8).then_some(column)
+            let may_be_tag = is_series || *field.data_type() == DataType::Utf8;
+            (may_be_tag && !self.origins.contains(&column)).then_some(column)
         }));
         let has_point = Vec::from_iter(matches.iter().map(|it| !it.is_empty()));
         for (stored, candidates) in not_points {
-            let agrees =
-                |row: &usize| may_be_tags.iter().all(|&it| self.is_equal(it, *row, stored));
+            let agrees = |row: &usize| {
+                may_be_tags.iter().all(|&it| self.is_equal(it, *row, stored))
+                    && (self.has_origin_of(*row, stored) || self.lacks_origin(stored))
+            };
             let rows =
                 candidates.iter().map(|it| it.0).filter(|&row| !has_point[row]).filter(agrees);
-            let would_change = |row: usize| {
-                let mut columns = 0..self.comparators.len();
-                columns.any(|it| {
-                    self.proposed.column(it).is_valid(row) && !self.is_equal(it, row, stored)
-                })
-            };
+            let would_change =
+                |row: usize| self.columns_given(row).any(|it| !self.is_equal(it, row, stored));
             if let Some(row) = rows.min_by_key(|&row| (would_change(row), matches[row].len())) {
                 matches[row].push(stored);
             }
@@ -216,6 +222,27 @@ impl<'a> Meeting<'a> {
 
     fn is_equal(&self, column: usize, proposed: usize, stored: usize) -> bool {
         self.comparators[column](proposed, stored).is_eq()
+    }
+
+    /// The columns in which a proposed row has a value, other than its origin.
+    fn columns_given(&self, row: usize) -> impl Iterator<Item = usize> {
+        (0..self.comparators.len())
+            .filter(move |it| self.proposed.column(*it).is_valid(row) && !self.origins.contains(it))
+    }
+
+    fn has_origin_of(&self, proposed: usize, stored: usize) -> bool {
+        self.origins.iter().all(|&it| self.is_equal(it, proposed, stored))
+    }
+
+    /// Whether a stored row may be older than the table's record of buckets and spellings.
+    fn lacks_origin(&self, stored: usize) -> bool {
+        let Some((older, time)) = self.key.older.as_ref().zip(self.key.time.as_ref()) else {
+            return false;
+        };
+        let times = self.stored[time.as_str()].as_primitive::<TimestampMicrosecondType>();
+        times.value(stored) <= older.last_micros
+            && self.stored[NANOS_COLUMN].is_null(stored)
+            && self.origins.iter().all(|&it| self.stored.column(it).is_null(stored))
     }
 
     /// Gives the fields of one line to the stored rows that it `matches`. There are several only among
@@ -228,11 +255,9 @@ impl<'a> Meeting<'a> {
         picks: &mut Picks,
         replaced: &mut Vec<usize>,
     ) {
-        let is_news = |column: &usize| {
-            self.proposed.column(*column).is_valid(row)
-                && !matches.iter().any(|&stored| self.is_equal(*column, row, stored))
-        };
-        let news = Vec::from_iter((0..self.comparators.len()).filter(is_news).map(|column| {
+        let is_news =
+            |column: &usize| !matches.iter().any(|&stored| self.is_equal(*column, row, stored));
+        let news = Vec::from_iter(self.columns_given(row).filter(is_news).map(|column| {
             (column, matches.iter().all(|&stored| self.stored.column(column).is_null(stored)))
         }));
         for &stored in matches {
@@ -241,13 +266,18 @@ impl<'a> Meeting<'a> {
                 false => self.stored.column(column).is_valid(stored),
             };
             let taken = Vec::from_iter(news.iter().filter(|it| takes(it)).map(|it| it.0));
-            if taken.is_empty() {
+            // A row becomes the point only if no other has the same claim to that. One that lacks its
+            // origin does so even if no field changes, or a line of another bucket could overwrite it.
+            let becomes_point = matches.len() == 1;
+            if taken.is_empty() && !(becomes_point && self.lacks_origin(stored)) {
                 continue;
             }
-            // A row becomes the point only if no other has the same claim to that.
-            let takes_nanos = |column| column == self.comparators.len() && matches.len() == 1;
+            let takes_identity = |column| {
+                becomes_point
+                    && (column == self.comparators.len() || self.origins.contains(&column))
+            };
             picks.push(|column| {
-                match taken.binary_search(&column).is_ok() || takes_nanos(column) {
+                match taken.binary_search(&column).is_ok() || takes_identity(column) {
                     true => (PROPOSED, row),
                     false => (STORED, stored),
                 }

@@ -11,12 +11,11 @@
 //! to send the body again, which is harmless.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
     Alteration, Append, Definition, IdempotencyKey, LineNames, OlderTable, OnMatch, Snapshot,
-    TableName, TableTurn, Version,
+    TableName, TableTurn,
 };
 use arrow::datatypes::Schema;
 use bytes::Bytes;
@@ -168,8 +167,7 @@ impl Ingest {
         if let Some(snapshot) = &snapshot {
             measurement.table = snapshot.name().clone();
         }
-        let table = snapshot.map(|snapshot| (snapshot.definition().clone(), snapshot.version()));
-        let plan = self.run(move || Plan::new(measurement, table)).await?;
+        let plan = self.run(move || Plan::new(measurement, snapshot)).await?;
         rows::check_total(plan.decoded_bytes, most_bytes)?;
         Ok(plan)
     }
@@ -267,15 +265,11 @@ impl Ingest {
                 append.also_repeats(key);
             }
         };
-        let (ack, is_repeat) = self.append(table, &source, prepare, key, reservation).await?;
+        let (_, is_repeat) = self.append(table, &source, prepare, key, reservation).await?;
         if !is_repeat {
             return Ok(());
         }
         let mut again = points.clone();
-        let older = self.tables.last_seen(table).await?.and_then(|it| it.line_names()?.older);
-        if older.is_some_and(|older| ack.version <= older.version) {
-            again = again.without_origin();
-        }
         if request.key.is_some() && again.untimed() > 0 {
             again = self.run(move || again.timed()).await;
         }
@@ -319,11 +313,9 @@ fn may_have_format_1_keys(table: &Definition, now_ms: i64) -> bool {
 }
 
 impl Plan {
-    fn new(
-        measurement: Measurement,
-        table: Option<(Arc<Definition>, Version)>,
-    ) -> Result<Plan, TableError> {
-        let (good, rejected) = lines::sift(&measurement.points, table.as_ref().map(|it| &*it.0));
+    fn new(measurement: Measurement, table: Option<Snapshot>) -> Result<Plan, TableError> {
+        let (good, rejected) =
+            lines::sift(&measurement.points, table.as_ref().map(|it| &**it.definition()));
         let mut plan = Plan {
             measurement,
             good: None,
@@ -339,10 +331,10 @@ impl Plan {
         plan.change = match table {
             None => Change::Create(schema, layout.options(), layout.new_names()),
             Some(_) if layout.needs_no_change() => Change::Nothing,
-            Some((table, version)) => {
+            Some(table) => {
                 let at_ms = plan.measurement.points.received_micros() / 1_000;
-                let older = OlderTable { columns: table.schema.fields().len(), version, at_ms };
-                Change::Alter(table.id.as_u128(), layout.alteration(older)?)
+                let older = OlderTable::of(&table, at_ms);
+                Change::Alter(table.definition().id.as_u128(), layout.alteration(older)?)
             }
         };
         Ok(plan)

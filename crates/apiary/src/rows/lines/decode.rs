@@ -38,9 +38,6 @@ impl Lines {
         let Lines { points, layout, places, rows, digits, .. } = self;
         layout.place(line, points.bucket(), places)?;
         check_unchanged(layout)?;
-        if !points.has_origin && !layout.has_primary_key() {
-            places.origins = [None; 2];
-        }
         let (micros, nanos) = points.envelope.time(line.timestamp)?;
         let mut set_number = |column: usize, number: i64| {
             digits.clear();

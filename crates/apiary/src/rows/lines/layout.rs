@@ -172,10 +172,6 @@ impl Layout {
         tags.map(|(_, column)| self.columns[*column].name().clone())
     }
 
-    pub(super) fn has_primary_key(&self) -> bool {
-        !self.primary_key.is_empty()
-    }
-
     /// A column that joined the primary key later is still nullable in the schema.
     pub(super) fn is_required(&self, column: usize) -> bool {
         let column = &self.columns[column];

@@ -85,8 +85,6 @@ pub struct Points {
     spans: Arc<Vec<Range<u32>>>,
     /// How many of them have no timestamp.
     untimed: usize,
-    /// Whether their bucket and the spelling of their measurement tell them from other points.
-    has_origin: bool,
 }
 
 impl Points {
@@ -126,11 +124,6 @@ impl Points {
         };
         let spans = Arc::new(self.spans.iter().filter(is_timed).cloned().collect());
         Points { spans, untimed: 0, ..self.clone() }
-    }
-
-    /// The same lines as format 1 stored them, with no bucket and no spelling of their measurement.
-    pub fn without_origin(self) -> Points {
-        Points { has_origin: false, ..self }
     }
 
     /// When they arrived, by the store's clock.

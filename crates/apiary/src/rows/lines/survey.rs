@@ -74,11 +74,7 @@ pub fn survey(body: Bytes, envelope: &Envelope) -> Result<(Vec<Measurement>, Rej
     let measurement = |(table, found): (TableName, Found)| {
         let Found { spans, untimed, columns_bytes } = found;
         let (body, envelope, spans) = (body.clone(), envelope.clone(), Arc::new(spans));
-        Measurement {
-            table,
-            columns_bytes,
-            points: Points { body, envelope, spans, untimed, has_origin: true },
-        }
+        Measurement { table, columns_bytes, points: Points { body, envelope, spans, untimed } }
     };
     Ok((found.into_iter().map(measurement).collect(), rejected))
 }
