@@ -15,3 +15,6 @@ The manual recommends only stores that sync.
 **Test.** `crates/table/tests/ledger/acknowledged.rs`, and `a_restarted_node_reports_acknowledged_versions_that_went_without_a_trace` with a real node.
 
 **Cost.** No write waits for the note. It is one sector for each table, synced at most every 5 s. A node that starts looks up at most 256 notes while it joins the swarm.
+
+**Review.** An independent review lost a table that had been made just before the power cut. Its catalog entry went too, so the check never looked at it, and the node refused its name for good.
+The check now takes names from the nodes' reports of losses too, for one more listing. Test: `a_table_that_was_lost_with_its_catalog_entry_is_reported_and_its_name_freed`.

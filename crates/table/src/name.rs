@@ -17,6 +17,9 @@ pub(crate) const CATALOG: &str = "catalog";
 /// The folder of the Delta tables.
 pub(crate) const TABLES: &str = "tables";
 
+/// The folder of the hints, which has a folder for each table.
+pub(crate) const HINTS: &str = "hints";
+
 /// Who uploads a file, and how far the ledger had got by then.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Origin {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use apiary_bucket::{Bucket, Chain, Claim, Findings, Slot, Survey};
 
-use crate::name::{CATALOG, TABLES};
+use crate::name::{CATALOG, HINTS, TABLES};
 use crate::{Result, TableName};
 
 type Names = BTreeSet<TableName>;
@@ -21,9 +21,12 @@ impl CatalogSurvey {
     /// Reads the whole catalog, and lists the tables.
     pub async fn make(bucket: &Bucket) -> Result<CatalogSurvey> {
         // Listed first, since a name is entered before anything is stored under it.
-        let lines = bucket.list(TABLES).await?;
+        let (lines, hints) = futures::try_join!(bucket.list(TABLES), bucket.list(HINTS))?;
         let name = |key: &str| TableName::parse(key.split('/').nth(1)?).ok();
         let mut names: Names = lines.iter().filter_map(|line| name(&line.key)).collect();
+        // A node's report of a loss may be all that is left of a table that was made just before a power cut.
+        let reported = |key: &str| name(key).filter(|name| name.lost_key() == key);
+        names.extend(hints.iter().filter_map(|line| reported(&line.key)));
         let gather = |entry: &Names| names.extend(entry.iter().cloned());
         let chain = Chain::new(bucket.clone(), CATALOG);
         let chain = chain.survey(Slot::FIRST, Slot::FIRST, gather).await?;

@@ -1,6 +1,7 @@
 //! The store loses its newest objects with every trace of them, and a node knows what it had acknowledged.
 
 use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::check::CatalogSurvey;
 use apiary_table::repair::Options;
 use apiary_table::{Acknowledged, Result};
 use tokio::time::sleep;
@@ -58,5 +59,34 @@ async fn the_loss_is_reported_though_another_node_has_used_those_versions_since(
     assert!(damage(&store).await?.contains(&version_key(5)));
     assert!(repair(&store, Options::default()).await?.has_losses());
     assert_eq!(Node::start(&store).read().await?, batches((0..2).chain(10..15)));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_was_lost_with_its_catalog_entry_is_reported_and_its_name_freed() -> Result<()>
+{
+    let store = SimStore::new(0, Profile::default());
+    let first = Node::start(&store);
+    first.member.joined().await;
+    let earlier = store.contents("");
+    first.create(&[]).await?;
+    first.write(0).await?;
+    let acknowledged = first.tables.next_acknowledged().await[&readings()];
+    first.link.pause();
+    store.contents("").keys().for_each(|key| store.damage(key, earlier.get(key).cloned()));
+
+    let node = Node::start(&store);
+    assert!(node.tables.verify_acknowledged(&readings(), acknowledged).await.is_err());
+    assert!(node.create(&[]).await.is_err_and(|it| it.is_damage()));
+    let catalog = CatalogSurvey::make(node.bucket()).await?;
+    assert!(catalog.names().contains(&readings()));
+    assert!(damage(&store).await?.contains(&version_key(0)));
+
+    assert!(repair(&store, Options::default()).await?.has_losses());
+    assert!(!CatalogSurvey::make(node.bucket()).await?.needs_mending());
+    Node::start(&store).tables.verify_acknowledged(&readings(), acknowledged).await?;
+    node.create(&[]).await?;
+    node.write(1).await?;
+    assert_eq!(Node::start(&store).read().await?, batches(1..2));
     Ok(())
 }
