@@ -20,3 +20,10 @@ An upload that landed during the first repair is kept until the loss is made goo
 **Test.** `crates/table/tests/ledger/returns.rs`, and `a_second_repair_takes_back_what_the_store_had_only_mislaid` with real nodes. MinIO itself was not run again.
 
 **Cost.** Nothing for a table that no repair has lost anything of. Otherwise two GETs in a round of collection that meets objects from before the repair.
+
+**Review.** An independent review took away a file of an upsert. The repair went back to the files that the upsert had replaced, as it does for a compaction, and called that an undone DELETE.
+The new rows were lost without a word, and no record waited for the file. Such a change is now reported as lost, and the record keeps its files and awaits the missing ones.
+Calling the file simply lost was not chosen: it is mostly a copy of rows that the replaced files still have. On a running swarm those files are soon compacted,
+so the change is then applied row by row (`repair/old_rows.rs`). Test: `an_upsert_that_is_given_up_is_reported_and_comes_back_whole`.
+
+Still left: a sound upsert of rows from a lost version is left out whole, and reported, until that version returns. Rows without a key that were sent again and then updated come back beside their new values.

@@ -66,6 +66,8 @@ pub(crate) struct Replay {
     pub(crate) is_broken: bool,
     /// The versions whose DELETE had to be left out, wholly or in part.
     pub(crate) undone_deletes: BTreeSet<Version>,
+    /// The versions whose UPDATE, upsert or transaction had to be left out, with its new rows.
+    pub(crate) undone_writes: BTreeSet<Version>,
     /// The paths of files that lost versions added and later ones removed with all their rows.
     pub(crate) deleted_unseen: BTreeSet<String>,
     /// What versions did to rows that `state` lacked, and was therefore left out.
@@ -116,6 +118,7 @@ impl Replay {
             horizon_before_loss: Version(0),
             is_broken: false,
             undone_deletes: BTreeSet::new(),
+            undone_writes: BTreeSet::new(),
             deleted_unseen: BTreeSet::new(),
             left_out: Vec::new(),
             table_since: Version(0),
@@ -203,6 +206,7 @@ impl Replay {
         self.state = state.clone();
         (self.is_exact, self.lost) = (true, Vec::new());
         self.undone_deletes.clear();
+        self.undone_writes.clear();
         self.left_out.clear();
         self.replaced.clear();
         self.named.retain(|_, named| named.removed_in.is_some());
@@ -351,6 +355,7 @@ impl Replay {
             matches!(entry.headline, Headline::Delete | Headline::Update | Headline::Alter)
                 && rewrite.changes_rows;
         let mut left_out = RowChange::of(rewrite, entry);
+        let has_new_rows = rewrite.changes_rows && left_out.has_new_rows;
         left_out.inputs.retain(|path| !is_admitted || !self.state.files.contains_key(&**path));
         if rewrite.changes_rows && !left_out.inputs.is_empty() {
             self.left_out.push(left_out);
@@ -368,7 +373,10 @@ impl Replay {
             }
             return self.track(rewrite, entry.version);
         }
-        self.undone_deletes.extend(is_delete.then_some(entry.version));
+        match has_new_rows {
+            true => self.undone_writes.extend([entry.version]),
+            false => self.undone_deletes.extend(is_delete.then_some(entry.version)),
+        }
     }
 
     /// A table that is made anew has none of its predecessor's files.
@@ -405,6 +413,9 @@ fn missing(log: &Log, version: Version) -> Error {
 pub(crate) struct RowChange {
     pub(crate) version: Version,
     pub(crate) is_delete: bool,
+    /// Whether its outputs may have rows that its inputs lack, as those of an update or an upsert do.
+    #[serde(default)]
+    pub(crate) has_new_rows: bool,
     pub(crate) inputs: Vec<String>,
     pub(crate) outputs: Vec<Add>,
 }
@@ -419,6 +430,7 @@ impl RowChange {
         RowChange {
             version: entry.version,
             is_delete: !matches!(entry.headline, Headline::Expire | Headline::Drop),
+            has_new_rows: entry.headline >= Headline::Update && !rewrite.outputs.is_empty(),
             inputs: rewrite.inputs.iter().map(|&path| path.to_owned()).collect(),
             outputs: rewrite.outputs.iter().map(|&add| add.clone()).collect(),
         }

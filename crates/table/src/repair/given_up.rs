@@ -45,6 +45,9 @@ pub(crate) struct Loss {
     pub(super) files: Vec<Add>,
     /// What readable versions did to rows that the table lacked, and was therefore left out.
     pub(super) left_out: Vec<RowChange>,
+    /// The missing files without which some of that cannot be applied.
+    #[serde(default)]
+    pub(super) outputs: Vec<Add>,
     /// A hash of the path of each file that is accounted for.
     pub(super) seen: BTreeSet<u64>,
     /// Whether files were adopted, so that the table may have some of the lost rows after all.
@@ -58,13 +61,14 @@ pub(crate) struct Loss {
 pub(crate) struct Returned {
     pub(super) versions: Vec<Entry>,
     pub(super) files: Vec<Add>,
+    pub(super) outputs: Vec<Add>,
     pub(super) unnamed: Vec<Listed>,
 }
 
 impl Returned {
     pub(crate) fn keys(&self, table: &TableName) -> impl Iterator<Item = String> {
         let versions = self.versions.iter().map(|entry| table.version_key(entry.version));
-        let files = self.files.iter().map(|file| table.file_key(&file.path));
+        let files = self.files.iter().chain(&self.outputs).map(|file| table.file_key(&file.path));
         versions.chain(files).chain(self.unnamed.iter().map(|line| line.key.clone()))
     }
 }
@@ -106,7 +110,14 @@ impl Loss {
             return *key == table.version_key(version) && self.awaits_version(version);
         }
         TableName::file_path_of(key).is_some_and(|path| {
-            !self.seen.contains(&path_hash(&path)) || self.files.iter().any(|it| it.path == path)
+            // The inputs of a DELETE have the deleted rows, and are not kept.
+            let needs_it = |change: &RowChange| {
+                change.outputs.iter().any(|it| it.path == path)
+                    || change.has_new_rows && change.inputs.contains(&path)
+            };
+            !self.seen.contains(&path_hash(&path))
+                || self.files.iter().any(|it| it.path == path)
+                || self.left_out.iter().any(needs_it)
         })
     }
 
@@ -118,12 +129,26 @@ impl Loss {
         self.versions.iter().any(|lost| lost.contains(&version))
     }
 
+    /// Whether a version before `version` is known to be lost, and is not among those that have `returned`.
+    pub(super) fn lacks_any_before(&self, version: Version, returned: &Returned) -> bool {
+        let is_back = |it: Version| {
+            self.taken_back.contains(&it)
+                || returned.versions.iter().any(|entry| entry.version == it)
+        };
+        let earlier =
+            |lost: &RangeInclusive<Version>| lost.start().0..version.0.min(lost.end().0 + 1);
+        !self.versions.iter().flat_map(earlier).map(Version).all(is_back)
+    }
+
     /// Whether all that was known to be lost has been taken back.
     pub(super) fn is_made_good(&self) -> bool {
         let is_back = |lost: &RangeInclusive<Version>| {
             self.taken_back.range(lost.clone()).count() as u64 > lost.end().0 - lost.start().0
         };
-        self.files.is_empty() && self.unnamed_up_to.is_none() && self.versions.iter().all(is_back)
+        self.files.is_empty()
+            && self.outputs.is_empty()
+            && self.unnamed_up_to.is_none()
+            && self.versions.iter().all(is_back)
     }
 
     /// The entry of `version`, if it is awaited and is back.
@@ -152,10 +177,12 @@ impl Loss {
             map_within_memory(log.versions.range(..self.repaired_in), |_| 0, read).await?;
 
         let listed = BTreeSet::from_iter(log.files.iter().map(|line| &line.key));
-        let files = self.files.iter().filter(|add| listed.contains(&table.file_key(&add.path)));
+        let is_listed = |add: &&Add| listed.contains(&table.file_key(&add.path));
         let read =
             async |add: &Add| Ok(self.contents(&log.ledger, add).await?.map(|_| add.clone()));
-        let files = map_within_memory(files, |add| add.size, read).await?;
+        let size = |add: &&Add| add.size;
+        let files = map_within_memory(self.files.iter().filter(is_listed), size, &read).await?;
+        let outputs = map_within_memory(self.outputs.iter().filter(is_listed), size, &read).await?;
 
         let is_unnamed = |line: &&Listed| {
             let is_unseen = |path: String| !self.seen.contains(&path_hash(&path));
@@ -166,6 +193,7 @@ impl Loss {
         Ok(Returned {
             versions: versions.into_iter().flatten().collect(),
             files: files.into_iter().flatten().collect(),
+            outputs: outputs.into_iter().flatten().collect(),
             unnamed: log.files.iter().filter(is_unnamed).cloned().collect(),
         })
     }

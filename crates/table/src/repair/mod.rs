@@ -20,6 +20,7 @@ mod duplicates;
 mod files;
 pub(crate) mod given_up;
 mod keys;
+mod old_rows;
 mod plan;
 mod report;
 mod row_groups;

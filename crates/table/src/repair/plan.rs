@@ -114,11 +114,11 @@ impl Plan {
                 let keys = BTreeSet::from_iter(backup.files.values().map(|file| &file.key));
                 plan.log.files.iter().any(|line| keys.contains(&line.key))
             };
-            let backup = aids.backup.or(backup.filter(has_its_files));
+            let backup = aids.backup.take().or(backup.filter(has_its_files));
             plan.plan_strays(inspector, &mut replay, backup.as_deref(), keeps_lost_rows).await?;
         }
 
-        plan.plan_loss(&replay);
+        plan.plan_loss(&replay, &aids.unwanted);
         plan.take_back =
             TakeBack::plan(inspector, &plan.log, &mut replay, &mut plan.report).await?;
 
@@ -133,24 +133,29 @@ impl Plan {
         plan.report.lost_versions = replay.lost.iter().map(Into::into).chain(replaced).collect();
         replay.undone_deletes.extend(&plan.report.undone_deletes);
         plan.report.undone_deletes = replay.undone_deletes.into_iter().collect();
+        replay.undone_writes.extend(&plan.report.undone_writes);
+        plan.report.undone_writes = replay.undone_writes.into_iter().collect();
         let files = replay.state.files.values().chain(&plan.partly_lost);
         let is_partly = |lost: &&LostFile| plan.partly_lost.iter().any(|it| it.key == lost.key);
         let lost_in_part = plan.report.lost_files.iter().filter(is_partly).map(|it| it.rows);
         plan.report.rows = files.map(|it| it.rows).sum::<u64>() - lost_in_part.sum::<u64>();
         plan.report.rows += plan.report.taken_back.iter().map(|it| it.rows).sum::<u64>();
+        plan.report.rows += plan.take_back.remaining_rows;
         plan.state = replay.state;
         Ok(plan)
     }
 
     /// Completes the description of what is given up, which has the lost files so far.
-    fn plan_loss(&mut self, replay: &Replay) {
+    fn plan_loss(&mut self, replay: &Replay, unwanted: &BTreeSet<Arc<str>>) {
         // What versions up to the floor added may have been compacted long ago.
         let floor = if self.log.floor > Version(0) { self.log.floor.next() } else { Version(0) };
         let first = floor.max(replay.table_since);
         let versions = replay.lost.iter().map(|lost| first.max(*lost.start())..=*lost.end());
         let listed = self.log.files.iter().filter_map(|line| TableName::file_path_of(&line.key));
         let named = replay.named.keys().map(|path| path_hash(path));
+        let outputs = replay.left_out.iter().flat_map(|change| &change.outputs);
         self.loss = Loss {
+            outputs: outputs.filter(|add| unwanted.contains(add.path.as_str())).cloned().collect(),
             versions: versions.filter(|lost| !lost.is_empty()).collect(),
             end: replay.state.next,
             left_out: replay.left_out.clone(),

@@ -47,6 +47,8 @@ pub struct Report {
     pub lost_keys: Vec<LostKeys>,
     /// The versions whose DELETE is undone, wholly or in part.
     pub undone_deletes: Vec<Version>,
+    /// The versions whose UPDATE, upsert or transaction is undone, so that its new rows are lost.
+    pub undone_writes: Vec<Version>,
     /// The versions that an earlier repair gave up, and that have come back.
     pub returned_versions: Vec<Version>,
     /// The files that it gave up and this one takes back. Only the rows that the table gains count.
@@ -179,6 +181,7 @@ impl Report {
             set_aside: Vec::new(),
             lost_keys: Vec::new(),
             undone_deletes: Vec::new(),
+            undone_writes: Vec::new(),
             returned_versions: Vec::new(),
             taken_back: Vec::new(),
             rows_sent_again: 0,
@@ -195,6 +198,7 @@ impl Report {
         !(self.lost_versions.is_empty()
             && self.lost_files.is_empty()
             && self.lost_keys.is_empty()
+            && self.undone_writes.is_empty()
             && self.undone_deletes.is_empty())
     }
 }

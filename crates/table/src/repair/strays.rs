@@ -86,6 +86,20 @@ pub(super) async fn infer_definition(
     Ok(None)
 }
 
+/// The file at `path`, as a version would add it. `None` if it is gone, or cannot be read as a file of `table`.
+pub(super) async fn describe(
+    log: &Log,
+    table: &Definition,
+    path: &str,
+) -> Result<Option<Arc<DataFile>>> {
+    let key = log.ledger.table.file_key(path);
+    let line = log.files.iter().find(|line| line.key == key);
+    let Some((line, object)) = line.zip(log.ledger.bucket.get(&key).await?) else {
+        return Ok(None);
+    };
+    Ok(read_stray(&log.ledger.table, line, table, object.bytes).map(|(file, _)| file))
+}
+
 /// Looks for the rows of each of `strays` in the files of `replay`.
 pub(super) async fn judge(
     inspector: &Inspector,

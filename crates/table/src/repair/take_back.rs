@@ -4,7 +4,7 @@
 //! have returned, become new files of the table. Clients were told to send lost rows again, so each row is first
 //! looked for among those written since, and is left out if it is there.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use apiary_swarm::NodeId;
@@ -15,6 +15,7 @@ use twox_hash::XxHash64;
 
 use super::files::Inspector;
 use super::given_up::{self, Loss, Returned, path_hash};
+use super::old_rows::OldRows;
 use super::{LostFile, Overlap, Report, SetAside, strays};
 use crate::bulk::unless_damaged;
 use crate::check::log::Log;
@@ -30,6 +31,8 @@ use crate::{Contents, DataFile, Definition, Error, NANOS_COLUMN, Result, Version
 
 /// The hashes of this many rows are in memory at a time, unless one file has more.
 const MOST_SOUGHT_ROWS: u64 = 4 << 20;
+/// Updates are applied [row by row](super::old_rows) only if the files that they replaced have no more rows than this.
+const MOST_OLD_ROWS: u64 = 32 << 20;
 
 /// What a repair takes back.
 #[derive(Debug, Default)]
@@ -38,13 +41,17 @@ pub(super) struct TakeBack {
     pub(super) losses: Vec<Loss>,
     /// The idempotency keys of the versions that are back whole.
     pub(super) keys: Vec<UsedKey>,
+    /// The rows of the table that move to new files, because other rows of their files are replaced.
+    pub(super) remaining_rows: u64,
     pieces: Vec<Piece>,
+    /// By path, which rows count of the files, returned or live, that have [old rows](OldRows).
+    is_kept: BTreeMap<String, Vec<bool>>,
 }
 
-/// Some rows of a file that is back.
+/// Some rows of a file that is back, or of a live one whose other rows are replaced.
 #[derive(Debug)]
 struct Piece {
-    /// The index of the loss that it belongs to.
+    /// The index of the loss whose repair may have set the file aside.
     loss: usize,
     add: Add,
     is_wanted: BooleanArray,
@@ -67,8 +74,9 @@ impl TakeBack {
                 && replay.state.definition.is_some()
             {
                 report.begins_anew = true;
-                let files = plan
-                    .apply(&log.ledger, &mut loss, &returned, &mut replay.state, report)
+                let (files, inputs) =
+                    plan.apply(log, &mut loss, &returned, &mut replay.state, report).await?;
+                plan.strike_out_old_rows(&log.ledger, &loss, &inputs, &files, &replay.state)
                     .await?;
                 let files =
                     [files, adopt(inspector, &mut loss, &returned, replay, report).await?].concat();
@@ -77,18 +85,55 @@ impl TakeBack {
             }
             plan.losses.push(loss);
         }
+        for (path, is_kept) in std::mem::take(&mut plan.is_kept) {
+            let Some(file) = replay.state.files.remove(&*path) else { continue };
+            let is_wanted = BooleanArray::from(is_kept);
+            plan.remaining_rows += is_wanted.true_count() as u64;
+            if is_wanted.true_count() > 0 {
+                plan.pieces.push(Piece { loss: 0, add: file.add.clone(), is_wanted });
+            }
+        }
         Ok(plan)
     }
 
-    /// Applies what the `returned` versions did to rows, and returns the files that the table is to gain.
-    async fn apply(
+    /// Finds each row of `inputs` among the returned `files`, or else in the table, and has it left out.
+    async fn strike_out_old_rows(
         &mut self,
         ledger: &Ledger,
+        loss: &Loss,
+        inputs: &[Arc<DataFile>],
+        files: &[Add],
+        state: &State,
+    ) -> Result<()> {
+        let table = state.definition.as_deref().expect("a table that has losses exists");
+        let mut old_rows = OldRows::default();
+        for input in inputs {
+            old_rows.add(contents_again(loss, ledger, &input.add).await?, table)?;
+        }
+        for add in files.iter().chain(state.files.values().map(|file| &file.add)) {
+            if old_rows.may_be_in(&DataFile::new(&ledger.table, add.clone())?, table) {
+                let contents = contents_again(loss, ledger, add).await?;
+                let all = || vec![true; contents.file.rows as usize];
+                let mut is_kept = self.is_kept.remove(&add.path).unwrap_or_else(all);
+                old_rows.strike_out(contents, table, &mut is_kept)?;
+                self.is_kept.extend(is_kept.contains(&false).then(|| (add.path.clone(), is_kept)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies what the `returned` versions did to rows. Returns the files that the table is to gain, and
+    /// those that updates replaced and whose rows have since moved to other files.
+    async fn apply(
+        &mut self,
+        log: &Log,
         loss: &mut Loss,
         returned: &Returned,
         state: &mut State,
         report: &mut Report,
-    ) -> Result<Vec<Add>> {
+    ) -> Result<(Vec<Add>, Vec<Arc<DataFile>>)> {
+        let (ledger, table) =
+            (&log.ledger, state.definition.clone().expect("a table that has losses exists"));
         // Whatever came before a table was created or dropped is of another table.
         let is_new_table = |entry: &Entry| entry.headline >= Headline::Create;
         let entries =
@@ -101,6 +146,8 @@ impl TakeBack {
         let (mut files, mut incomplete, mut newly_awaited) =
             (returned.files.clone(), BTreeSet::new(), Vec::new());
         loss.files.retain(|add| !files.contains(add));
+        loss.outputs.clear();
+        let mut moved_inputs: Vec<Arc<DataFile>> = Vec::new();
         for change in changes {
             let is_here = |path: &String| {
                 state.files.contains_key(&**path)
@@ -113,21 +160,43 @@ impl TakeBack {
                 }
             }
             // A rewrite whose outputs are missing would lose the rows that it meant to keep.
-            let is_whole = change.inputs.iter().all(is_here)
-                && (missing.is_empty() || change.inputs.is_empty());
+            let moved = Vec::from_iter(change.inputs.iter().filter(|path| !is_here(path)));
+            let mut is_whole = missing.is_empty() || change.inputs.is_empty();
+            if is_whole && !moved.is_empty() {
+                // An input that is not here has been rewritten, unless its rows have yet to come back.
+                let has_its_rows =
+                    incomplete.is_empty() && !loss.lacks_any_before(change.version, returned);
+                let mut found = Vec::new();
+                for path in moved.iter().filter(|_| change.has_new_rows && has_its_rows) {
+                    found.extend(strays::describe(log, &table, path).await?);
+                }
+                let rows: u64 = moved_inputs.iter().chain(&found).map(|file| file.rows).sum();
+                is_whole = found.len() == moved.len() && rows <= MOST_OLD_ROWS;
+                moved_inputs.extend(found.into_iter().filter(|_| is_whole));
+            }
             if is_whole || change.outputs.is_empty() {
                 change.inputs.iter().for_each(|path| drop(state.files.remove(&**path)));
                 files.retain(|add| !change.inputs.contains(&add.path));
                 loss.files.retain(|add| !change.inputs.contains(&add.path));
                 files.extend(change.outputs.iter().filter(|add| !missing.contains(add)).cloned());
                 loss.files.extend(missing.iter().cloned());
-                newly_awaited.extend(missing.into_iter().map(|add| (change.version, add)));
+                newly_awaited.extend(missing.drain(..).map(|add| (change.version, add)));
             }
             if is_whole {
                 loss.left_out.retain(|it| *it != change);
             } else {
                 incomplete.insert(change.version);
-                report.undone_deletes.extend(change.is_delete.then_some(change.version));
+                match change.has_new_rows {
+                    true => report.undone_writes.push(change.version),
+                    false => {
+                        report.undone_deletes.extend(change.is_delete.then_some(change.version))
+                    }
+                }
+                // The next repair that takes anything back tries it again.
+                loss.outputs.extend(missing);
+                if !loss.left_out.contains(&change) {
+                    loss.left_out.push(change);
+                }
             }
         }
         // The keys of a version must stay forgotten while any of its effects is.
@@ -160,7 +229,7 @@ impl TakeBack {
             }));
         }
         loss.seen.extend(files.iter().map(|add| path_hash(&add.path)));
-        Ok(files)
+        Ok((files, moved_inputs))
     }
 
     /// Decides which rows of `files` the table does not have yet. A row of the table stands for one equal row, or for all
@@ -199,13 +268,20 @@ impl TakeBack {
             };
             for file in state.files.values().filter(may_have_copies) {
                 let Some(bytes) = inspector.bytes(&Needed::rows(file)).await? else { continue };
-                for hash in row_ids(Contents::check(file.clone(), bytes)?, table)? {
+                let hashes = row_ids(Contents::check(file.clone(), bytes)?, table)?;
+                let hashes = hashes.into_iter().zip(self.kept_rows(&file.add));
+                for (hash, _) in hashes.filter(|&(_, is_kept)| is_kept) {
                     copies.entry(hash).and_modify(|count| *count += 1);
                 }
             }
 
             for (whole, hashes, add) in group {
-                let is_wanted = hashes.iter().map(|hash| {
+                let mut copied_rows = 0;
+                let is_wanted = hashes.iter().zip(self.kept_rows(&add)).map(|(hash, is_kept)| {
+                    if !is_kept {
+                        copied_rows += 1;
+                        return false;
+                    }
                     let count = copies.get_mut(hash).expect("every row was sought");
                     let left =
                         if matches!(hash, RowId::Key(_)) { 1 } else { count.saturating_sub(1) };
@@ -213,7 +289,7 @@ impl TakeBack {
                 });
                 let is_wanted = BooleanArray::from(Vec::from_iter(is_wanted));
                 let rows = is_wanted.true_count() as u64;
-                report.rows_sent_again += whole.rows - rows;
+                report.rows_sent_again += whole.rows - copied_rows - rows;
                 if rows > 0 {
                     report.taken_back.push(LostFile { rows, ..whole });
                     self.pieces.push(Piece { loss: index, add, is_wanted });
@@ -221,6 +297,11 @@ impl TakeBack {
             }
         }
         Ok(())
+    }
+
+    /// For each row of `add`, and without end, whether it is no old row.
+    fn kept_rows(&self, add: &Add) -> impl Iterator<Item = bool> {
+        self.is_kept.get(&add.path).into_iter().flatten().copied().chain(std::iter::repeat(true))
     }
 
     /// Gives `state`, which is to begin the ledger anew at `version`, a file for each piece.

@@ -191,3 +191,73 @@ async fn a_key_comes_back_once_with_its_latest_value() -> Result<()> {
     assert_eq!(node.rows().await?, [row("a", 1, 2), row("b", 1, 1), row("c", 1, 9)]);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upsert_that_is_given_up_is_reported_and_comes_back_whole() -> Result<()> {
+    use crate::upserts::{farm, row};
+    let keyed = [("time_column", "ts"), ("primary_key", "sensor,ts"), ("history", "1 hour")];
+    // The upsert is version 2, and writes a file of new rows and a copy of the rows that stay.
+    for case in ["both files", "first file", "last file", "version", "version, then files"] {
+        for is_rewritten_meanwhile in [false, true] {
+            let (store, nodes) = farm(Profile::default(), 1, &keyed).await;
+            nodes[0].put(&[row("a", 1, 0), row("b", 1, 0), row("e", 1, 0)]).await?;
+            nodes[0].put(&[row("a", 1, 9), row("c", 1, 9)]).await?;
+            nodes[0].put(&[row("d", 1, 0)]).await?;
+            let files = Vec::from_iter(store.contents(&file_of(2)).into_keys());
+            assert_eq!(files.len(), 2);
+            let steps = match case {
+                "both files" => vec![files],
+                "first file" => vec![files[..1].to_vec()],
+                "last file" => vec![files[1..].to_vec()],
+                "version" => vec![vec![version_key(2)]],
+                _ => vec![vec![version_key(2)], files],
+            };
+            let hidden = Vec::from_iter(steps.into_iter().map(|keys| hide(&store, keys)));
+            let report = repair(&store, Options::default()).await?;
+            let lost = report.undone_writes.len() + report.lost_versions.len();
+            assert_eq!((lost, report.undone_deletes.len()), (1, 0), "{case}: {report:#?}");
+
+            let node = Node::start(&store);
+            let mut b = row("b", 1, 0);
+            if is_rewritten_meanwhile {
+                b = row("b", 1, 5);
+                node.put(std::slice::from_ref(&b)).await?;
+                node.merge_all().await?;
+            }
+            // Until a version returns, nothing says which files it replaced, so those stay only for the history.
+            let is_known = !case.starts_with("version");
+            let mut report = report;
+            for (step, objects) in hidden.into_iter().enumerate() {
+                objects.into_iter().for_each(|(key, bytes)| store.damage(&key, Some(bytes)));
+                if is_known || step > 0 {
+                    collect(&store, &node).await?;
+                }
+                assert!(!damage(&store).await?.is_empty(), "{case}");
+                report = repair(&store, Options::default()).await?;
+            }
+            assert!(!report.has_losses(), "{case}: {report:#?}");
+            assert_eq!((report.rows, report.rows_sent_again), (5, 0), "{case}: {report:#?}");
+            let right = [row("a", 1, 9), b, row("c", 1, 9), row("d", 1, 0), row("e", 1, 0)];
+            assert_eq!(Node::start(&store).rows().await?, right, "{case}");
+
+            collect(&store, &node).await?;
+            let live = node.tables.snapshot(&readings()).await?.files().len();
+            assert_eq!(store.contents("tables/readings/data/").len(), live, "{case}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_whose_file_was_missing_holds_again_once_that_is_back() -> Result<()> {
+    let (store, node) = ten_batches().await?;
+    node.merge_files().await?;
+    let snapshot = node.tables.snapshot(&readings()).await?;
+    let ack = node.tables.delete(snapshot, Arc::new(IsBatch(2)), None, 1 << 20).await?;
+    let hidden = hide(&store, [file_of(ack.version.0)]);
+    assert_eq!(repair(&store, Options::default()).await?.undone_deletes, [ack.version]);
+    bring_back(&store, hidden, &node).await?;
+    assert!(!repair(&store, Options::default()).await?.has_losses());
+    assert_eq!(Node::start(&store).read().await?, batches((0..10).filter(|&it| it != 2)));
+    Ok(())
+}

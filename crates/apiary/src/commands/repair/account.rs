@@ -60,7 +60,10 @@ fn table(out: &mut impl Write, report: &Report) -> io::Result<()> {
         writeln!(out, "  No DELETE or UPDATE since the earlier repair has seen those rows.")?;
     }
     losses(out, report)?;
-    if !report.lost_versions.is_empty() || !report.lost_files.is_empty() {
+    if !(report.lost_versions.is_empty()
+        && report.lost_files.is_empty()
+        && report.undone_writes.is_empty())
+    {
         writeln!(
             out,
             "  If the store is only missing a drive, bring that back first, or repair again when it is back."
@@ -121,6 +124,13 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
     if report.superseded_rows > 0 {
         let rows = count(report.superseded_rows, "row");
         writeln!(out, "  Left out {rows} whose primary key a later row has.")?;
+    }
+    for version in &report.undone_writes {
+        writeln!(
+            out,
+            "  LOST: the UPDATE, upsert or transaction in version {version}, with its new rows. \
+             Send it again under a new key or id."
+        )?;
     }
     for version in &report.undone_deletes {
         writeln!(out, "  UNDONE: the DELETE in version {version}. Run it again, with a new id.")?;
