@@ -27,3 +27,6 @@ Calling the file simply lost was not chosen: it is mostly a copy of rows that th
 so the change is then applied row by row (`repair/old_rows.rs`). Test: `an_upsert_that_is_given_up_is_reported_and_comes_back_whole`.
 
 Still left: a sound upsert of rows from a lost version is left out whole, and reported, until that version returns. Rows without a key that were sent again and then updated come back beside their new values.
+
+It also lost the version of an `ADD COLUMN`, and added the column again with another type. No later repair could read the files in between. A repair now takes such columns from the newest files,
+and sets aside a returning file that no longer fits.

@@ -107,6 +107,9 @@ impl Plan {
             || plan.findings.damage.keys().any(|key| key.starts_with(&table.lanes_prefix()));
         plan.plan_small_objects(&replay);
         plan.plan_files(inspector, &mut replay).await?;
+        if !replay.lost.is_empty() {
+            strays::restore_columns(inspector, &mut replay).await?;
+        }
         let keeps_lost_rows = inspector.options.adopts_files || replay.has_lost_its_base(&plan.log);
         if replay.last_loss().is_some() || !plan.report.lost_files.is_empty() {
             // A table that was restored from another bucket's backup has its files and its definition.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use apiary_bucket::Listed;
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
@@ -29,13 +29,15 @@ use crate::delta::stats::Collector;
 use crate::name::leading_version;
 use crate::needed::Needed;
 use crate::{
-    Contents, DEFAULT_TIME_COLUMN, DataFile, Definition, Error, NANOS_COLUMN, Result, TableName,
-    Version,
+    Alteration, Contents, DEFAULT_TIME_COLUMN, DataFile, Definition, Error, NANOS_COLUMN, Result,
+    TableName, Version,
 };
 
 /// Up to this many rows of strays are all looked for. Of more, a sample of each file is.
 const MOST_SOUGHT_ROWS: usize = 8 << 20;
 const LEAST_SAMPLE_ROWS: usize = 64;
+/// How many live files are looked at for columns that the table has lost.
+const NEWEST_FILES: usize = 8;
 
 /// A stray, and what was found out about it.
 #[derive(Debug)]
@@ -84,6 +86,28 @@ pub(super) async fn infer_definition(
         }
     }
     Ok(None)
+}
+
+/// Gives the table the columns that its newest files have and it lacks, which lost versions must have added.
+/// Otherwise a column of that name could be added again with another type, and those files be unreadable.
+pub(super) async fn restore_columns(inspector: &Inspector, replay: &mut Replay) -> Result<()> {
+    let first_lost = replay.lost.first().map(|lost| *lost.start());
+    let is_later = |file: &&Arc<DataFile>| leading_version(&file.key) > first_lost;
+    for file in replay.state.files.values().rev().take(NEWEST_FILES).filter(is_later) {
+        let Some(table) = &mut replay.state.definition else { break };
+        let bytes = inspector.bytes(&Needed::rows(file)).await?;
+        let Some(stored) = bytes.and_then(visible_schema) else { continue };
+        let is_new = |field: &&FieldRef| table.schema.index_of(field.name()).is_err();
+        let new = Vec::from_iter(stored.fields().iter().filter(is_new));
+        let alteration =
+            new.iter().try_fold(Alteration::default(), |it, field| it.add_column(field));
+        if !new.is_empty()
+            && let Ok(wider) = alteration.and_then(|it| table.altered(&it))
+        {
+            *table = Arc::new(wider);
+        }
+    }
+    Ok(())
 }
 
 /// The file at `path`, as a version would add it. `None` if it is gone, or cannot be read as a file of `table`.

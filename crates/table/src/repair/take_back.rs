@@ -76,6 +76,7 @@ impl TakeBack {
                 report.begins_anew = true;
                 let (files, inputs) =
                     plan.apply(log, &mut loss, &returned, &mut replay.state, report).await?;
+                let files = fitting(&log.ledger, &loss, files, &replay.state, report).await?;
                 plan.strike_out_old_rows(&log.ledger, &loss, &inputs, &files, &replay.state)
                     .await?;
                 let files =
@@ -331,6 +332,28 @@ impl TakeBack {
         }
         Ok(())
     }
+}
+
+/// Those of `files` that can be read with the table's columns. The others are set aside: since they were given
+/// up, the table has gained a column with the name of one of theirs and another type.
+async fn fitting(
+    ledger: &Ledger,
+    loss: &Loss,
+    files: Vec<Add>,
+    state: &State,
+    report: &mut Report,
+) -> Result<Vec<Add>> {
+    let table = state.definition.as_deref().expect("a table that has losses exists");
+    let mut fitting = Vec::new();
+    for add in files {
+        let contents = contents_again(loss, ledger, &add).await?;
+        let file = LostFile::of(&contents.file, None);
+        match contents.batches(table.stored_schema().clone())?.next() {
+            Some(Err(_)) => report.set_aside.push(SetAside { file, overlap: Overlap::Unknown }),
+            _ => fitting.push(add),
+        }
+    }
+    Ok(fitting)
 }
 
 /// Those of the `returned` files that nothing names whose rows are nowhere else. The others are set aside.

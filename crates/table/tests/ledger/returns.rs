@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::Result;
 use apiary_table::repair::Options;
+use apiary_table::{Alteration, Append, Error, Result};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Field};
 use bytes::Bytes;
 use tokio::time::sleep;
 
@@ -259,5 +261,55 @@ async fn a_delete_whose_file_was_missing_holds_again_once_that_is_back() -> Resu
     bring_back(&store, hidden, &node).await?;
     assert!(!repair(&store, Options::default()).await?.has_losses());
     assert_eq!(Node::start(&store).read().await?, batches((0..10).filter(|&it| it != 2)));
+    Ok(())
+}
+
+async fn add_depth(node: &Node, data_type: DataType) -> Result<()> {
+    let alteration = Alteration::default().add_column(&Field::new("depth", data_type, true))?;
+    node.tables.alter(&node.tables.snapshot(&readings()).await?, alteration, None).await.map(drop)
+}
+
+/// Version 11 adds a column, and version 12 one row of batch 10 that has it.
+async fn with_a_new_column() -> Result<SimStore> {
+    let (store, node) = ten_batches().await?;
+    add_depth(&node, DataType::Int64).await?;
+    let column = || Arc::new(Int64Array::from(vec![10])) as ArrayRef;
+    let columns = [("batch", column(), false), ("depth", column(), true)];
+    let rows = &RecordBatch::try_from_iter_with_nullable(columns).expect("two columns");
+    let fill = |mut append: Append| async move {
+        append.push(rows.clone()).await?;
+        Ok::<_, Error>(append)
+    };
+    node.tables.ingest(&readings(), None, fill).await?;
+    node.link.pause();
+    hide(&store, ["hints/readings/outline".to_owned()]);
+    Ok(store)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_that_later_files_have_outlives_the_version_that_added_it() -> Result<()> {
+    let store = with_a_new_column().await?;
+    let hidden = hide(&store, [version_key(11)]);
+    repair(&store, Options::default()).await?;
+    let node = Node::start(&store);
+    let table = node.tables.snapshot(&readings()).await?;
+    assert_eq!(table.definition().schema.field(1), &Field::new("depth", DataType::Int64, true));
+    assert!(add_depth(&node, DataType::Utf8).await.is_err());
+    bring_back(&store, hidden, &node).await?;
+    assert_eq!(repair(&store, Options::default()).await?.rows, 10_901);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_returning_file_whose_column_now_has_another_type_is_set_aside() -> Result<()> {
+    let store = with_a_new_column().await?;
+    let hidden = hide(&store, [version_key(11), file_of(12), file_of(3)]);
+    repair(&store, Options::default()).await?;
+    let node = Node::start(&store);
+    add_depth(&node, DataType::Utf8).await?;
+    bring_back(&store, hidden, &node).await?;
+    let set_aside = repair(&store, Options::default()).await?.set_aside;
+    assert!(matches!(&set_aside[..], [it] if it.file.key.starts_with(&file_of(12))));
+    assert_eq!(Node::start(&store).read().await?, batches(0..10));
     Ok(())
 }
