@@ -12,3 +12,6 @@ Deleting a partial whole when any of its files had gone would have been simpler.
 **Test.** `totals_of_deleted_rows_go_within_the_history_and_other_totals_stay`.
 
 **Cost.** For each round, a listing, and the footer of each partial if one of those tables has changed.
+
+**Review.** An independent review shortened the history and then deleted rows. The partial stayed, because the next round had been planned by the old history. A table's duties now begin again when its history is shortened.
+Waking each duty from its wait was tried first, and took more memory for each table than 10,000 tables leave on the smallest node. Test: `a_shorter_history_brings_the_next_round_forward_and_a_write_does_not`.

@@ -187,7 +187,8 @@ impl Steward {
         tokio::select! {
             biased;
             last = self.report_until_relieved(&progress, neglected) => last,
-            _ = futures::future::join3(self.follow_ledger(&progress), join_all(rounds), begin) => None,
+            () = self.follow_ledger(&progress) => None,
+            _ = futures::future::join(join_all(rounds), begin) => None,
         }
     }
 
@@ -344,14 +345,19 @@ impl Steward {
         }
     }
 
+    /// Returns if the table's history is shortened. Duties plan their rounds by it, so they must begin again.
     async fn follow_ledger(&self, progress: &Watched<Progress>) {
         let env = self.env();
-        let mut changed = env.now();
+        let (mut changed, mut history) = (env.now(), None);
         loop {
             let won = self.last_won.read(|&won| won);
             match self.head().await {
                 Ok(head) if head == progress.read(|progress| progress.head) => {}
                 Ok(head) => {
+                    let now = self.tables.known_history(&self.table).or(history);
+                    if now < std::mem::replace(&mut history, now) {
+                        return;
+                    }
                     progress.change(|progress| progress.head = head);
                     changed = env.now();
                 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use apiary_bucket::sim::{Event, Profile, SimStore};
-use apiary_table::{Result, TableName};
+use apiary_table::{Alteration, Result, TableName};
 use apiary_upkeep::{Duty, Round, Upkeep};
 use async_trait::async_trait;
 use tokio::time::sleep;
@@ -92,6 +92,38 @@ async fn a_duty_that_panics_is_run_again() {
         Upkeep::start(nodes[0].member.clone(), nodes[0].tables.clone(), vec![duty.clone()]);
     sleep(seconds(30)).await;
     assert_eq!(duty.0.load(Ordering::Relaxed), 2);
+}
+
+/// A duty that wants a round only twice a day, as that of expiring partials does. It counts its rounds.
+struct Seldom(AtomicUsize);
+
+#[async_trait]
+impl Duty for Seldom {
+    fn name(&self) -> &'static str {
+        "waiting"
+    }
+
+    async fn tend(&self, _: &TableName) -> Result<Round> {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        let half_a_day = seconds(12 * 3_600);
+        Ok(Round { if_changed: half_a_day, at_latest: Some(half_a_day), routine: None })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_history_brings_the_next_round_forward_and_a_write_does_not() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let (node, duty) = (&nodes[0], Arc::new(Seldom(AtomicUsize::new(0))));
+    let _upkeep = Upkeep::start(node.member.clone(), node.tables.clone(), vec![duty.clone()]);
+    sleep(seconds(30)).await;
+    node.write(&rows(0..1)).await;
+    sleep(seconds(60)).await;
+    assert_eq!(duty.0.load(Ordering::Relaxed), 1);
+    let shorter = Alteration::default().set_option("history", Some("10 seconds"));
+    node.tables.alter(&node.snapshot().await, shorter, None).await?;
+    sleep(seconds(60)).await;
+    assert_eq!(duty.0.load(Ordering::Relaxed), 2);
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]
