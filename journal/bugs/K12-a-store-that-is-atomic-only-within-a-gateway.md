@@ -20,3 +20,6 @@ Reading then showed two ways for old evidence to stop writing again: a forked le
 
 **What is left.** Writes are taken before the first race ends, and by an idle node until its next heartbeat. Where latency varies by far more than the store's window, few rounds collide, and a race can pass a bad store.
 Real forks are then as rare, and the first that a node notices stops all writing.
+
+**Review.** In an independent review on a busy machine, the one race of two nodes found the bad store in only 3 of 8 starts. A swarm now runs about 16 races a week whatever its size, or 8 if it has two nodes,
+ten minutes apart. If races miss independently, two nodes then miss 1 time in 40; that was not measured. Test: `two_nodes_race_eight_times_in_their_first_hours_and_then_rest`.

@@ -4,6 +4,7 @@
 
 mod bill;
 mod floors;
+mod races;
 mod roster;
 
 use std::sync::Arc;
