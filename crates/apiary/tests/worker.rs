@@ -139,6 +139,27 @@ async fn a_node_that_dies_leaves_the_cause_in_its_log_and_no_worker() {
     }
 }
 
+#[tokio::test]
+async fn a_look_up_sees_every_change_to_a_table_that_the_worker_has_a_copy_of() {
+    let (_rig, client) = start(1, &[]).await;
+    for (change, rows) in [
+        ("INSERT INTO t VALUES (4)", &["1", "2", "3", "4"][..]),
+        ("DELETE FROM t WHERE n < 3", &["3", "4"]),
+        ("ALTER TABLE t ADD COLUMN s VARCHAR", &["3,", "4,"]),
+        ("DELETE FROM t", &[]),
+        ("INSERT INTO t VALUES (5, 'a')", &["5,a"]),
+    ] {
+        client.sql(change).await.unwrap();
+        assert_eq!(
+            client.sql("SELECT * FROM t ORDER BY n").await.unwrap().lines(),
+            rows,
+            "{change}"
+        );
+        let first = client.sql("SELECT sum(n) FROM t VERSION AS OF 1").await.unwrap();
+        assert_eq!(first.lines(), ["6"], "{change}");
+    }
+}
+
 /// Each is given up at another point of its run. Those that have become jobs are then cancelled in every node.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_thousand_scans_that_are_cancelled_or_outraced_kill_nothing() {

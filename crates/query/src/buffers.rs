@@ -16,8 +16,9 @@ use crate::error::{Error, ErrorKind, Result};
 const SMALL_BYTES: usize = 512 << 10;
 /// How full buffers may make the node. Queries are stopped from here on.
 const MOST_PERCENT: usize = 80;
-/// An idle node has at least this much of its memory free.
+/// An idle node has this much of its memory free, unless it is so small that the program and the idle heaps leave less.
 const IDLE_ROOM_PERCENT: usize = 45;
+const IDLE_BYTES: usize = 184 << 20;
 const POLL: Duration = Duration::from_millis(10);
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
@@ -49,7 +50,9 @@ impl Buffers {
         if bytes <= SMALL_BYTES {
             return Ok(buffer(0));
         }
-        if bytes > IDLE_ROOM_PERCENT * percent_bytes {
+        let left_bytes =
+            self.memory.limit_bytes().saturating_sub(IDLE_BYTES).max(25 * percent_bytes);
+        if bytes > left_bytes.min(IDLE_ROOM_PERCENT * percent_bytes) {
             let message = format!(
                 "a row or a statement needs {} MiB as text, which is more than this node's --memory allows",
                 bytes >> 20

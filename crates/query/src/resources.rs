@@ -10,7 +10,7 @@ use datafusion::execution::{SessionState, SessionStateBuilder};
 
 use crate::dialect::session;
 use crate::error::Result;
-use crate::runtime::{Compute, Config, Permit, Runner};
+use crate::runtime::{Cache, Compute, Config, Permit, Runner};
 use crate::scan::{CacheCounts, Reader};
 use crate::summary::packs::Packs;
 
@@ -51,6 +51,7 @@ impl Resources {
     }
 
     pub(crate) fn new(bucket: Bucket, reader: Arc<Reader>, runner: Arc<Runner>) -> Resources {
+        runner.memory.reclaim_from(Arc::clone(&reader) as _);
         let partials = Arc::new(Partials::new(bucket.clone(), Limits::default()));
         let packs = Arc::new(Packs::new(bucket.clone(), Pace::default()));
         Resources { bucket, reader, runner, partials, packs }
@@ -88,5 +89,15 @@ impl Resources {
         state.mark_start_execution();
         state.execution_props_mut().query_execution_start_time = Some(now);
         state
+    }
+}
+
+impl Cache for Reader {
+    fn bytes(&self) -> usize {
+        self.cached_bytes() as usize
+    }
+
+    fn clear(&self) {
+        Reader::clear(self);
     }
 }

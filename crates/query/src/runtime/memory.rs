@@ -9,7 +9,7 @@
 //!    a *reserve* for queries that have no grant, or too small a one. None may take more of it than it
 //!    leaves, so there is always some for a small query.
 //! 2. **The real size of the node and its worker together**, sampled while queries run. As it nears the limit everything that
-//!    can spill does, and nearer still the largest query is stopped. The threads that allocate take
+//!    can spill does, and nearer still the cache is emptied, and then the largest query is stopped. The threads that allocate take
 //!    the samples too, so that on a starved machine they cannot outrun a watcher that has no turn.
 //! 3. **The end of the [worker](crate::worker)**, when its allocator is asked for what would not fit. That ends
 //!    a step that takes too much at once, or never looks whether it was stopped.
@@ -64,6 +64,8 @@ const HOPELESS_BLOCK_PERCENT: usize = 50;
 const FRAGMENTED: Amount = Amount { percent: 15, least_bytes: 64 << 20 };
 /// It must have been like that for this long, and so have been trimmed.
 const FRAGMENTED_FOR: Duration = Duration::from_secs(2);
+/// A cache that holds this much is emptied before any query is stopped.
+const CACHE_WORTH_CLEARING_PERCENT: usize = 3;
 /// If other work holds this much, a query that was stopped might have fitted without it.
 const CROWDED_PERCENT: usize = 5;
 /// What each other query is taken to hold without declaring it.
@@ -94,6 +96,12 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const STOP_PAUSE: Duration = Duration::from_millis(250);
 const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
 
+/// Memory that is held only to save time.
+pub(crate) trait Cache: fmt::Debug + Send + Sync {
+    fn bytes(&self) -> usize;
+    fn clear(&self);
+}
+
 /// The node's budget for queries.
 #[derive(Debug)]
 pub(crate) struct Memory {
@@ -103,6 +111,7 @@ pub(crate) struct Memory {
     pub(crate) files: Arc<apiary_table::Memory>,
     /// What the node's writes and merges expect to take.
     claimed_by_node: AtomicUsize,
+    cache: OnceLock<Arc<dyn Cache>>,
     /// All that queries have declared, and how much of that their grants do not cover.
     reserved: AtomicUsize,
     borrowed: AtomicUsize,
@@ -140,6 +149,7 @@ impl Memory {
             env,
             node_bytes,
             files: Arc::new(apiary_table::Memory::new(node_bytes)),
+            cache: OnceLock::new(),
             reserved: AtomicUsize::new(0),
             borrowed: AtomicUsize::new(0),
             shares: Mutex::default(),
@@ -149,6 +159,11 @@ impl Memory {
             was_crowded: AtomicBool::new(false),
             claimed_by_node: AtomicUsize::new(0),
         }
+    }
+
+    /// Has `cache` emptied whenever a query would otherwise be stopped. Only the first call counts.
+    pub(crate) fn reclaim_from(&self, cache: Arc<dyn Cache>) {
+        self.cache.get_or_init(|| cache);
     }
 
     pub(crate) fn note_claims_of_node(&self, bytes: usize) {
@@ -180,8 +195,9 @@ impl Memory {
             .all(|it| it.unwanted.is_cancelled() || self.env.since(it.began) < YOUNG)
     }
 
-    /// Whether this process is idle, and yet holds much more than the `cached_bytes`.
-    pub(crate) fn is_fragmented(&self, cached_bytes: usize) -> bool {
+    /// Whether this process is idle, and yet holds much more than its cache.
+    pub(crate) fn is_fragmented(&self) -> bool {
+        let cached_bytes = self.cache.get().map_or(0, |cache| cache.bytes());
         let most_bytes = cached_bytes + self.bytes(FRAGMENTED.percent).max(FRAGMENTED.least_bytes);
         self.running().is_empty()
             && self.idle_for() > FRAGMENTED_FOR
@@ -305,8 +321,20 @@ impl Memory {
         let may_stop =
             sample.last_stop.is_none_or(|(at, size)| now - at > STOP_PAUSE || percent > size + 2);
         if let Some(largest) = largest.filter(|_| percent >= STOP_AT_PERCENT && may_stop) {
-            tracing::warn!(reserved_bytes = largest.reserved(), "stopping a query to save memory");
-            largest.stop(percent);
+            match self
+                .cache
+                .get()
+                .filter(|it| it.bytes() >= self.bytes(CACHE_WORTH_CLEARING_PERCENT))
+            {
+                Some(cache) => cache.clear(),
+                None => {
+                    tracing::warn!(
+                        reserved_bytes = largest.reserved(),
+                        "stopping a query to save memory"
+                    );
+                    largest.stop(percent);
+                }
+            }
             sample.last_stop = Some((now, percent));
         }
     }

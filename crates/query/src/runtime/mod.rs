@@ -49,6 +49,7 @@ pub use self::compute::Compute;
 pub use self::config::{Config, DiskCache};
 use self::express::{Express, KnownHeavy, Tries, Try};
 pub(crate) use self::express::{QueuePosition, statement_hash};
+pub(crate) use self::memory::Cache;
 use self::memory::{GRANTS_PERCENT, Memory, Share};
 use self::outbox::{Outbox, Signals};
 pub(crate) use self::scheduler::with_current_query;

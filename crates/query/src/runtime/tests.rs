@@ -424,3 +424,31 @@ async fn a_client_keeps_its_oldest_query_and_none_makes_way_in_vain() {
     permits[2].share.can_make_way.store(false, Relaxed);
     assert_eq!([12, 13].map(goes), [Some(1), None]);
 }
+
+#[tokio::test]
+async fn a_full_node_empties_its_cache_first_and_never_stops_a_query_that_has_taken_nothing() {
+    #[derive(Debug)]
+    struct Full(AtomicUsize);
+    impl Cache for Full {
+        fn bytes(&self) -> usize {
+            self.0.load(SeqCst)
+        }
+        fn clear(&self) {
+            self.0.store(0, SeqCst);
+        }
+    }
+    // The test's own process is larger than this.
+    let config =
+        Config { memory_bytes: 1 << 20, spill_dir: None, disk_cache: None, trim_heap: || {} };
+    let runner = Runner::new(Env::system(), Compute::start(1).unwrap(), config).unwrap();
+    let cache = Arc::new(Full(AtomicUsize::new(1 << 17)));
+    runner.memory.reclaim_from(Arc::clone(&cache) as _);
+    let (idle, large) = (light(&runner).await, light(&runner).await);
+    let reservation = operator(&large, false);
+    reservation.grow(1 << 16);
+    let stopped =
+        runner.env.timeout(Duration::from_secs(30), large.share.stopped.cancelled()).await;
+    assert_eq!((stopped, cache.bytes()), (Some(()), 0));
+    runner.env.sleep(Duration::from_millis(600)).await;
+    assert!(!idle.share.stopped.is_cancelled());
+}

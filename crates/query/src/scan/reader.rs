@@ -197,6 +197,12 @@ impl Reader {
         self.files.weight() + self.chunks.weight()
     }
 
+    /// Empties the cache in memory.
+    pub(crate) fn clear(&self) {
+        self.files.clear();
+        self.chunks.clear();
+    }
+
     /// How much of the end of `file` is fetched to open it. For a large file this is a guess at
     /// the size of its footer and page index; too small a guess costs another request.
     pub(super) fn opening_bytes(file: &ScanFile) -> u64 {

@@ -228,14 +228,13 @@ impl Server {
 
     /// Whether this process should end now, for a fresh one to take its place.
     fn retirement(&self) -> Option<Retirement> {
-        let Resources { runner, reader, .. } = &self.resources;
+        let runner = &self.resources.runner;
         let costs_little =
             Arc::strong_count(&self.open_answers) == 1 && runner.memory.all_are_young();
         if runner.has_stuck_threads(costs_little) {
             return Some(Retirement::StuckThread);
         }
-        (costs_little && runner.memory.is_fragmented(reader.cached_bytes() as usize))
-            .then_some(Retirement::Fragmented)
+        (costs_little && runner.memory.is_fragmented()).then_some(Retirement::Fragmented)
     }
 }
 
