@@ -102,6 +102,7 @@ impl Target {
         let count = self.client.sql("SELECT count(*) FROM t WHERE n >= 0").await.expect("a count");
         assert_eq!(count.lines(), [rows.to_string()]);
         assert_eq!(self.rig.node(0).pid(), self.pid);
+        assert_eq!(self.rig.node(0).worker_crashes(), [""; 0]);
         let peak_bytes = self.rig.node(0).usage().peak_rss_bytes as usize;
         assert!(peak_bytes <= MEMORY_BYTES, "the node took {} MiB", peak_bytes / MIB);
         println!("peak: {} MiB", peak_bytes / MIB);

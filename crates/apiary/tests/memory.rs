@@ -113,6 +113,7 @@ impl Board {
     fn assert_within_limit(&self) {
         let node = self.rig.node(0);
         assert!(node.pid().is_some(), "the node has died:\n{}", node.log_tail(20));
+        assert_eq!(node.worker_crashes(), [""; 0]);
         let peak_bytes = node.usage().peak_rss_bytes;
         assert!(peak_bytes <= self.limit_bytes, "the node grew to {} MiB", peak_bytes >> 20);
         println!("peak: {} MiB", peak_bytes >> 20);

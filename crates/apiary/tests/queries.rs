@@ -56,6 +56,7 @@ impl Target {
 
     async fn assert_unharmed(&self) {
         assert_eq!(self.ask("SELECT max(n) FROM t WHERE n < 10").await, ["9"]);
+        assert_eq!(self.rig.node(0).worker_crashes(), [""; 0]);
         let peak_bytes = self.rig.node(0).usage().peak_rss_bytes;
         assert!(peak_bytes <= MEMORY_BYTES, "the node grew to {} MiB", peak_bytes >> 20);
         println!("peak: {} MiB", peak_bytes >> 20);

@@ -116,6 +116,14 @@ async fn rows_are_taken_while_the_worker_stands_still() {
 }
 
 #[tokio::test]
+async fn a_worker_that_hangs_is_replaced_and_its_statement_is_answered() {
+    let (rig, client) = start(1, &[]).await;
+    assert!(rig.node(0).signal_query_worker(Signal::STOP));
+    assert_eq!(client.sql("SELECT sum(n) FROM t").await.unwrap().lines(), ["6"]);
+    until_logged(&rig.node(0), "it has not answered for 30 s").await;
+}
+
+#[tokio::test]
 async fn a_node_that_dies_leaves_the_cause_in_its_log_and_no_worker() {
     for (signal, cause) in [
         (Signal::ILL, "the node is ending: it has crashed with SIGILL"),

@@ -52,6 +52,8 @@ pub(super) struct Launcher {
 #[derive(Default)]
 struct State {
     child: Option<Child>,
+    /// Set if the node has killed that child.
+    why_killed: Option<String>,
     is_stopped: bool,
 }
 
@@ -93,18 +95,27 @@ impl worker::Launcher for Launcher {
         let mut output = child.stdout.take().expect("it is piped");
         state.child = Some(child);
 
+        let state = Arc::clone(&self.state);
+        let kill = Box::new(move |why| {
+            let mut state = state.lock();
+            state.why_killed =
+                state.child.as_mut().and_then(|child| child.kill().ok()).map(|()| why);
+        });
         let (state, (died, death)) = (Arc::clone(&self.state), oneshot::channel());
         std::thread::Builder::new().name("worker-watch".into()).spawn(move || {
             let mut words = Vec::new();
             output.read_to_end(&mut words).ok();
-            let child = state.lock().child.take();
+            let (child, why_killed) = {
+                let mut state = state.lock();
+                (state.child.take(), state.why_killed.take())
+            };
             if let Some(Ok(status)) = child.map(|mut child| child.wait()) {
-                died.send(explain(status, &words)).ok();
+                died.send(explain(status, &words, why_killed)).ok();
             }
         })?;
         let stopped = |_| Death { cause: "the node is stopping".into(), culprit: None };
         let death = death.map(move |death| death.unwrap_or_else(stopped)).boxed();
-        Ok(Some(Process { replies: Box::new(replies), calls: Box::new(calls), death }))
+        Ok(Some(Process { replies: Box::new(replies), calls: Box::new(calls), death, kill }))
     }
 }
 
@@ -115,8 +126,9 @@ fn for_tokio(socket: UnixStream) -> io::Result<tokio::net::UnixStream> {
 }
 
 /// Also logs it.
-fn explain(status: ExitStatus, words: &[u8]) -> Death {
-    let (cause, culprit) = last_words::parse(words).unwrap_or_else(|| match status.signal() {
+fn explain(status: ExitStatus, words: &[u8], why_killed: Option<String>) -> Death {
+    let known = last_words::parse(words).or(why_killed.map(|why| (why, None)));
+    let (cause, culprit) = known.unwrap_or_else(|| match status.signal() {
         Some(signal) if signal == Signal::KILL.as_raw() => {
             ("it was killed, most likely by the kernel for want of memory".into(), None)
         }

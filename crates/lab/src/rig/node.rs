@@ -307,6 +307,17 @@ impl Node {
         worker_of(self.pid()?)
     }
 
+    /// The lines of its log that tell of a worker that has crashed, or that the kernel has killed.
+    pub fn worker_crashes(&self) -> Vec<String> {
+        let log =
+            String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into_owned();
+        let causes = ["it has crashed with", "it was killed", "it ended with"];
+        log.lines()
+            .filter(|line| causes.iter().any(|it| line.contains(it)))
+            .map(str::to_owned)
+            .collect()
+    }
+
     /// Sends a signal to that process alone. Says whether there was one.
     pub fn signal_query_worker(&self, signal: Signal) -> bool {
         let worker = self.query_worker().and_then(|pid| Pid::from_raw(pid as i32));

@@ -83,15 +83,20 @@ fn is_worker(pid: u32) -> bool {
 
 /// Both map the same program, so only the one that has more of its pages counts for those.
 fn resident_bytes(node: u32, worker: Option<u32>) -> u64 {
-    let pages = |pid: u32| {
-        let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-        let mut pages = statm.split(' ').skip(1).map_while(|it| it.parse::<u64>().ok());
-        let (resident, from_files) = (pages.next()?, pages.next()?);
-        Some((resident.saturating_sub(from_files), from_files))
-    };
-    let (node, worker) =
-        (pages(node).unwrap_or_default(), worker.and_then(pages).unwrap_or_default());
-    (node.0 + worker.0 + node.1.max(worker.1)) * rustix::param::page_size() as u64
+    let (node, worker) = (resident_pages(node), worker.map(resident_pages).unwrap_or_default());
+    (node.0 + worker.0 + node.1.max(worker.1)) * page_bytes()
+}
+
+/// Those that only the process has, and those that are mapped from files.
+fn resident_pages(pid: u32) -> (u64, u64) {
+    let statm = fs::read_to_string(format!("/proc/{pid}/statm")).unwrap_or_default();
+    let mut pages = statm.split(' ').skip(1).map_while(|it| it.parse::<u64>().ok());
+    let (resident, from_files) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
+    (resident.saturating_sub(from_files), from_files)
+}
+
+fn page_bytes() -> u64 {
+    rustix::param::page_size() as u64
 }
 
 /// Samples the size of a node and its worker together, since the kernel keeps only the peak of each.
@@ -101,7 +106,7 @@ impl PeakWatch {
     /// It goes on until it is dropped, or the process ends.
     pub(super) fn start(pid: u32, interval: Duration) -> PeakWatch {
         let peak = Arc::new(AtomicU64::new(0));
-        let (watched, mut worker) = (Arc::downgrade(&peak), None);
+        let (watched, mut worker, mut workers_peak) = (Arc::downgrade(&peak), None, 0);
         std::thread::spawn(move || {
             while let Some(peak) = watched.upgrade() {
                 worker = worker.filter(|&it| is_worker(it)).or_else(|| worker_of(pid));
@@ -109,8 +114,15 @@ impl PeakWatch {
                 // started can still show the size of the one that started it.
                 match worker {
                     Some(id) => {
+                        // A spike between two samples shows only in the worker's own peak.
                         let its_peak = Usage::of_one(id).unwrap_or_default().peak_rss_bytes;
-                        peak.fetch_max(resident_bytes(pid, worker).max(its_peak), Relaxed);
+                        if std::mem::replace(&mut workers_peak, its_peak) < its_peak {
+                            peak.fetch_max(
+                                its_peak + resident_pages(pid).0 * page_bytes(),
+                                Relaxed,
+                            );
+                        }
+                        peak.fetch_max(resident_bytes(pid, worker), Relaxed);
                     }
                     None if !fs::exists(format!("/proc/{pid}")).unwrap_or(false) => return,
                     None => {}

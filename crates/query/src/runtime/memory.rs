@@ -68,6 +68,8 @@ const FRAGMENTED_FOR: Duration = Duration::from_secs(2);
 const CACHE_WORTH_CLEARING_PERCENT: usize = 3;
 /// If other work holds this much, a query that was stopped might have fitted without it.
 const CROWDED_PERCENT: usize = 5;
+/// What such work has freed may still be resident for this long.
+const CROWDED_FOR: Duration = Duration::from_secs(1);
 /// What each other query is taken to hold without declaring it.
 const UNDECLARED_PERCENT: usize = 2;
 
@@ -121,7 +123,7 @@ pub(crate) struct Memory {
     /// Wakes whoever waits until the worker is used.
     used: Notify,
     near_limit: AtomicBool,
-    /// What [`Memory::is_crowded`] said at the last sample. The allocator can read this without a lock.
+    /// Whether it has lately been [crowded](Memory::is_crowded). The allocator can read this without a lock.
     was_crowded: AtomicBool,
     sample: Mutex<Sample>,
 }
@@ -135,6 +137,7 @@ struct Sample {
     last_stop: Option<(Moment, usize)>,
     /// When a query was last seen to run.
     last_used: Moment,
+    last_crowded: Option<Moment>,
 }
 
 impl Memory {
@@ -144,6 +147,7 @@ impl Memory {
                 at: env.now(),
                 percent: 0,
                 last_stop: None,
+                last_crowded: None,
                 last_used: env.now(),
             }),
             env,
@@ -306,7 +310,11 @@ impl Memory {
         let (percent, running) = (self.files.used_percent(), self.running());
         (sample.at, sample.percent) = (now, percent);
         self.near_limit.store(percent >= SPILL_AT_PERCENT, Relaxed);
-        self.was_crowded.store(self.is_crowded(), Relaxed);
+        if running.iter().any(|it| it.is_alone()) && self.is_crowded() {
+            sample.last_crowded = Some(now);
+        }
+        self.was_crowded
+            .store(sample.last_crowded.is_some_and(|at| now - at < CROWDED_FOR), Relaxed);
         if !running.is_empty() {
             sample.last_used = now;
         }

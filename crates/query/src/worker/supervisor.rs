@@ -24,6 +24,9 @@ use crate::runtime::Account;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// An idle one may still be writing to its cache or to the store.
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// A worker that leaves a report unanswered for this many seconds is killed. They are counted one by one, so that
+/// a pause of the whole machine counts as one.
+const HUNG_SECONDS: u32 = 30;
 /// The wait before another try, if a worker could not be started or died before it had answered.
 const RELAUNCH_PAUSE: Duration = Duration::from_secs(1);
 
@@ -41,6 +44,8 @@ pub struct Process {
     pub calls: Box<dyn AsyncWrite + Send + Unpin>,
     /// Awaited once `replies` has ended.
     pub death: BoxFuture<'static, Death>,
+    /// Ends it, for the reason that is given.
+    pub kill: Box<dyn Fn(String) + Send + Sync>,
 }
 
 /// The node's way to whichever worker is running. Clones share everything.
@@ -151,7 +156,18 @@ impl Worker {
         shared.link.send_replace(Some(Ok(Arc::clone(&link))));
         let reports = async {
             loop {
-                has_answered |= self.report().await;
+                let watchdog = async {
+                    for _ in 0..HUNG_SECONDS {
+                        shared.bucket.env().sleep(Duration::from_secs(1)).await;
+                    }
+                    (process.kill)(format!("it has not answered for {HUNG_SECONDS} s"));
+                    std::future::pending().await
+                };
+                has_answered |= tokio::select! {
+                    biased;
+                    is_answered = self.report() => is_answered,
+                    never = watchdog => never,
+                };
                 shared.was_called.notified().now_or_never();
                 let (env, load) = (shared.bucket.env(), self.load());
                 if load.running == 0 && !link.has_calls() {
@@ -207,6 +223,7 @@ impl Launcher for InThisProcess {
             replies: Box::new(replies),
             calls: Box::new(calls),
             death: death.boxed(),
+            kill: Box::new(drop),
         }))
     }
 }
