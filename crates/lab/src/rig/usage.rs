@@ -1,6 +1,8 @@
 //! What a node uses of memory and processors, its query worker included.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -81,7 +83,7 @@ fn is_worker(pid: u32) -> bool {
         .is_ok_and(|line| line.contains("query-worker"))
 }
 
-/// Both map the same program, so only the one that has more of its pages counts for those.
+/// Both map the same program, so its pages are counted for the one that has more. That leaves out the [`Unshared`].
 fn resident_bytes(node: u32, worker: Option<u32>) -> u64 {
     let (node, worker) = (resident_pages(node), worker.map(resident_pages).unwrap_or_default());
     (node.0 + worker.0 + node.1.max(worker.1)) * page_bytes()
@@ -99,6 +101,53 @@ fn page_bytes() -> u64 {
     rustix::param::page_size() as u64
 }
 
+/// The pages of files that only one of a node and its worker has, namely the one that has fewer.
+#[derive(Default)]
+struct Unshared {
+    pages: u64,
+    /// How many pages of files each had when that was worked out.
+    counted_at: [u64; 2],
+}
+
+impl Unshared {
+    /// Finding them takes milliseconds, so it is done again only when either process has gained or lost many.
+    fn bytes(&mut self, node: u32, worker: u32) -> u64 {
+        let now = [node, worker].map(|pid| resident_pages(pid).1);
+        if now
+            .iter()
+            .zip(self.counted_at)
+            .any(|(now, then)| now.abs_diff(then) * page_bytes() > 2 << 20)
+        {
+            let [ours, theirs] = [node, worker].map(|pid| pages_of_files(pid).unwrap_or_default());
+            let unshared = ours.union(&theirs).count() - ours.len().max(theirs.len());
+            (self.pages, self.counted_at) = (unshared as u64, now);
+        }
+        self.pages * page_bytes()
+    }
+}
+
+/// The inode and the index of each resident page of a file.
+fn pages_of_files(pid: u32) -> Option<BTreeSet<(u64, u64)>> {
+    const PRESENT_AND_OF_A_FILE: u64 = 1 << 63 | 1 << 61;
+    let (pagemap, mut found) = (fs::File::open(format!("/proc/{pid}/pagemap")).ok()?, Vec::new());
+    for mapping in fs::read_to_string(format!("/proc/{pid}/maps")).ok()?.lines() {
+        let fields: Vec<_> = mapping.split_whitespace().collect();
+        let page = |hex| u64::from_str_radix(hex, 16).ok().map(|bytes| bytes / page_bytes());
+        let ((start, end), inode) = (fields[0].split_once('-')?, fields[4].parse().ok()?);
+        if inode == 0 {
+            continue;
+        }
+        let mut entries = vec![0; 8 * (page(end)? - page(start)?) as usize];
+        pagemap.read_exact_at(&mut entries, 8 * page(start)?).ok()?;
+        for (index, entry) in (page(fields[2])?..).zip(entries.as_chunks().0) {
+            if u64::from_ne_bytes(*entry) & PRESENT_AND_OF_A_FILE == PRESENT_AND_OF_A_FILE {
+                found.push((inode, index));
+            }
+        }
+    }
+    Some(BTreeSet::from_iter(found))
+}
+
 /// Samples the size of a node and its worker together, since the kernel keeps only the peak of each.
 pub(super) struct PeakWatch(Arc<AtomicU64>);
 
@@ -108,21 +157,21 @@ impl PeakWatch {
         let peak = Arc::new(AtomicU64::new(0));
         let (watched, mut worker, mut workers_peak) = (Arc::downgrade(&peak), None, 0);
         std::thread::spawn(move || {
+            let mut unshared = Unshared::default();
             while let Some(peak) = watched.upgrade() {
                 worker = worker.filter(|&it| is_worker(it)).or_else(|| worker_of(pid));
                 // Without a worker the kernel's own peak will do, and a process that has only just been
                 // started can still show the size of the one that started it.
                 match worker {
                     Some(id) => {
+                        let unshared_bytes = unshared.bytes(pid, id);
                         // A spike between two samples shows only in the worker's own peak.
                         let its_peak = Usage::of_one(id).unwrap_or_default().peak_rss_bytes;
                         if std::mem::replace(&mut workers_peak, its_peak) < its_peak {
-                            peak.fetch_max(
-                                its_peak + resident_pages(pid).0 * page_bytes(),
-                                Relaxed,
-                            );
+                            let nodes_bytes = resident_pages(pid).0 * page_bytes();
+                            peak.fetch_max(its_peak + nodes_bytes + unshared_bytes, Relaxed);
                         }
-                        peak.fetch_max(resident_bytes(pid, worker), Relaxed);
+                        peak.fetch_max(resident_bytes(pid, worker) + unshared_bytes, Relaxed);
                     }
                     None if !fs::exists(format!("/proc/{pid}")).unwrap_or(false) => return,
                     None => {}
