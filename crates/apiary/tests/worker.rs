@@ -153,7 +153,7 @@ async fn a_look_up_sees_every_change_to_a_table_that_the_worker_has_a_copy_of() 
     for (change, rows) in [
         ("INSERT INTO t VALUES (4)", &["1", "2", "3", "4"][..]),
         ("DELETE FROM t WHERE n < 3", &["3", "4"]),
-        ("ALTER TABLE t ADD COLUMN s VARCHAR", &["3,", "4,"]),
+        ("ALTER TABLE t ADD COLUMN s VARCHAR", &["3,NULL", "4,NULL"]),
         ("DELETE FROM t", &[]),
         ("INSERT INTO t VALUES (5, 'a')", &["5,a"]),
     ] {
