@@ -50,7 +50,7 @@ We had expected collection on each thread to be the cure. **These runs do not sh
 four to nine times by the larger questions, which resets its heap. glibc and jemalloc are perhaps 10 MiB lower, and their speed was not measured. We kept mimalloc, with collection at most once a second unless a thread
 has allocated much, and a sweep of both heaps each second. What does bound the worker is that it retires if it is idle with 15% of the node, or 64 MiB, beside its cache. No test reaches that rule.
 
-The node's own heap still rose in that load, from 39 to 51 MiB in eight rounds. Without the clients that make and drop tables of new names it stayed at 25 to 27, so it goes with the number of names.
+The node's own heap still rose in that load, from 39 to 51 MiB in eight rounds. Without the clients that make and drop tables of new names it went from 25 to 31 in seven, so part of it goes with the number of names.
 We did not find which structure holds it. The aging script reads only the node's process, and passes; with the worker added, the size at rest was 172 MiB after the eighth round, 4 more than after the fourth.
 
 ## A long run

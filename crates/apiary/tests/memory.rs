@@ -760,7 +760,9 @@ async fn short_lines_for_many_wide_tables_fit_the_smallest_node() {
     let board = beside_wide_tables().await;
     let bodies = (0..4).map(|at| write_lines(&board.client, 32 * at..32 * (at + 1), "added=2"));
     timeout(PATIENCE, join_all(bodies)).await.expect("all have their turn");
-    assert_eq!(board.ask("SELECT count(*), sum(added) FROM w127").await, ["2,2.0"]);
+    // Both lines of a table have the same time and no tags, so they are one point.
+    let point = format!("SELECT count(*), sum(added), sum(f{:0>100}) FROM w127", 999);
+    assert_eq!(board.ask(&point).await, ["1,2.0,1.0"]);
     board.assert_within_limit();
 }
 

@@ -14,8 +14,8 @@ use crate::error::{Error, ErrorKind, Result};
 
 /// So little is given however full the node is, so that a short answer never fails.
 const SMALL_BYTES: usize = 512 << 10;
-/// How full buffers may make the node. Queries are stopped from here on.
-const MOST_PERCENT: usize = 80;
+/// How full buffers may make the node. The rest is for small ones, which are not counted.
+const MOST_PERCENT: usize = 76;
 /// An idle node has this much of its memory free, unless it is so small that the program and the idle heaps leave less.
 const IDLE_ROOM_PERCENT: usize = 45;
 const IDLE_BYTES: usize = 184 << 20;
