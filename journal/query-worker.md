@@ -52,6 +52,7 @@ has allocated much, and a sweep of both heaps each second. What does bound the w
 
 The node's own heap still rose in that load, from 39 to 51 MiB in eight rounds. Without the clients that make and drop tables of new names it went from 25 to 31 in seven, so part of it goes with the number of names.
 We did not find which structure holds it. The aging script reads only the node's process, and passes; with the worker added, the size at rest was 172 MiB after the eighth round, 4 more than after the fourth.
+A later run of that script also passed, but one of its rests was 18 MiB above its neighbours, which would have failed it as the last.
 
 ## A long run
 
