@@ -81,7 +81,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [How much of Postgres to be, and how much of that to borrow](postgres-door.md)
 
 **Testing and measuring**
-- [The test rig and its fault proxy](test-rig.md)
+- [The test rig and its fault proxy](test-rig.md), and [a profile for editing](a-profile-for-editing.md)
 - [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md)
 - [A benchmark that we did not write for ourselves](the-mixed-run.md), with the latest figures
 - [A slice of the farm on one machine](the-farm-run.md)

@@ -1,6 +1,23 @@
 # Where the main job stands
 
-These are the figures of the standard run, which is kind to Apiary. Later and harsher ones are in [the mixed run](the-mixed-run.md#the-figures-of-c5e1b19).
+## On a slice of the farm
+
+**Every class misses its target.** [The farm run](../docs/benchmarks.md#the-farm-run) has the figures of `e253b37` on 68 boards behind thin links, from a busy machine. The medians alone are
+4.7 s for a look-up (the target for the p99 is 1), 3.6 for a routine question (2), 4.9 for a value question (3) and 4.3 for a dashboard (3). Writes have a median of 1.3 s and a longest wait of 5.7 (2).
+The lowest battery and one sensor's day by five minutes are not answered in 30 s.
+
+No work on speed has followed, and the farm run has not been made with format 2. Keys and the worker process may have made it slower.
+
+The bottlenecks, in the order in which to take them:
+
+1. **Catching up with the ledger.** An idle node's look-up takes 14 rounds and 297 requests, against aims of 2 and 25. After about 80 s idle it reads the whole checkpoint, of 5 MB. Every class pays this.
+2. **One sensor's raw rows.** Five minutes cost 20 MB and a day over 380, against aims of 0.5 and 3.
+3. **Summaries are read for all sensors** when one is asked for: 44 MB for a season, against 1.
+4. **Scans fill the sheds' links,** so look-ups beside one take up to 13 s and writes 9.
+
+## The standard run
+
+The rest of this entry is of the standard run, which is kind to Apiary. Later and harsher figures are in [the mixed run](the-mixed-run.md#the-figures-of-c5e1b19).
 
 On an idle 32-core machine that also ran the store, the proxy and the clients. The store and the nodes' caches were in memory, so no
 figure here says anything about SD cards. A billion rows, 8 nodes of 4 threads and 1 GiB, `near`. Waits are in seconds. Every answer
