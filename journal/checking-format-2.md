@@ -1,0 +1,78 @@
+# Checking the fixes to e253b37, keys and the worker
+
+K1 to K28, format 2, keys and the query worker were built side by side. Four independent reviews followed. Two had only the manual and the binary, one read only the changes to tests,
+and one extended the history checker. All ran on a machine whose load was 100 to 300, so none says anything of speed.
+
+## As a user of SQL, lines and `apiary load`
+
+Postgres, DuckDB and `e253b37` were the judges. There were 23 findings.
+
+| found | outcome |
+| --- | --- |
+| After a table was emptied, loading its files one by one skipped all but the first, and exited with 0 | mended |
+| A file with a mended line, loaded again, doubled the rows before that line | mended |
+| After the upgrade, overlapping lines of a table's second bucket doubled old rows | mended. Older rows do not record their bucket, so any bucket's line can match them, as the changelog says |
+| A transaction could read two rows with one key | mended |
+| Racing upserts inside a driver's transaction, and a lone `UPDATE` of a key, got 40001 | mended |
+| A query with `version()` or another catalog function was answered in UTC | mended |
+| `to_timestamp` read `%f` as a count of nanoseconds | mended |
+| A failed message kept its `SET TIME ZONE` | mended |
+| A table with a key and no `WITH` refused every line | mended |
+| Wrong SQLSTATEs for keys, parameters of `DO UPDATE` described as text, `ORDER BY ALL` with capitals, units in capitals | mended |
+| `OR` did not guard a division in a subquery | mended for `IN`. A correlated subquery becomes a join, and is still worked out for every row, so the query fails |
+| A driver outside UTC shifts a `TIMESTAMP` (two findings) | **left**; see below |
+| A large `UPDATE ... FROM` gets 53200 | **left**: it needs random access to its matches, and spill files are read in order |
+| `DELETE ... USING`, `TRUNCATE`, `RETURNING`, `CREATE INDEX`, `set_config`, `ADD PRIMARY KEY` in a transaction, keys in `pg_catalog`, and some rarer forms (five findings) | **left**: each is refused, or missing from the catalog, and changes no row |
+
+The released manual says that a `TIMESTAMP` column is described as `timestamptz`. Drivers convert such a value to and from their own zone, whatever the server sends.
+Describing it as `timestamp` would cure that, but Python programs would get naive times where they now get aware ones, and a Java program in Madrid would read every stored instant two hours off.
+We kept the released type. One case is worse than in `e253b37`: psycopg is now told the session's zone, so west of Greenwich it labels a stored midnight as the evening before. The instant is the same.
+
+## As an operator
+
+This review cut power, removed and returned objects, moved clocks, killed the worker, and interrupted the upgrade under writes. There were 8 findings.
+
+| found | outcome |
+| --- | --- |
+| `repair` took a missing file of an upsert or an `UPDATE` for a `DELETE`, lost its new rows silently, and never took them back | mended |
+| A table made just before a power cut answered 500 for good, and `check` called the bucket sound | mended |
+| A worker that hung was never noticed | mended |
+| Shortening `history` did not expire kept partials | mended |
+| `repair` failed for good if a lost `ADD COLUMN` returned after the name was used with another type | mended |
+| Rows that were sent again and then updated are doubled when their lost file returns | **left** in tables without a key, where nothing shows that the two are one row. The report warns of it |
+| With two nodes, the race found two real gateways without shared locks in only 3 of 8 starts. No fork was seen in 1,504 racing writes | mended: each pair of a small swarm races several times. See [K12](bugs/K12-a-store-that-is-atomic-only-within-a-gateway.md) |
+| A leap of the clocks under a running node expires nothing, but `apiary gaps` lists it only after a node next starts | **left** |
+
+No row was lost or doubled in three interrupted upgrades, one with a paused old node waking, or by any kill of the worker. K16, Spark and MinIO were not tried.
+
+## The changes to existing tests
+
+No memory limit had been raised. The tests of P46 were rightly withdrawn, and their replacements demand exactly one row. But seven things had become weaker.
+
+| weakened | restored by |
+| --- | --- |
+| 4 of the simulation's 30 planted bugs no longer applied, and a 31st had been deleted | making them again, and a test that every patch applies |
+| Writes with keys ran in one mode of the simulation, where lines had run in all | running them under the vandal, the fuzzer and R2 too |
+| A test of retention had lost its node's death | the same 16 seeds with the death. Its bound is 21 s and not 15: `e253b37` takes 14.0 to 15.6 s on those seeds |
+| The kernel's exact peak of memory had become samples of a sum, and a crash of the worker went unseen | counting every page that either process has, and failing on a crash of the worker |
+| The Python fault tests paused a node but not its worker | pausing both |
+| Two cases of lines sent again after a repair, and one of keys merged under a slow search, had gone with P46 | writing them again. The last found [a real bug](bugs/new-a-merged-run-of-keys-is-reported-as-damage.md) |
+| The test that a stored job's id keeps its answer had been removed | running it on the bucket of `e253b37` |
+
+## The history checker
+
+Clients now race keyed rows, lines, upserts, updates, deletes and transactions over the same few keys, and each version must be what some order of the writes then open makes of the last.
+Its first runs found two bugs, both mended: a panic when a transaction inserted after another writer's `ADD COLUMN`, and a false report of a duplicate key.
+
+## Full runs
+
+| commit | outcome |
+| --- | --- |
+| `929f788` | Eight tests failed. Three were of memory and one of retention. A query with a catalog function misread a time, two tests found that another build lost a query's `now()`, and one used a withdrawn spelling of `CREATE TABLE`. The run was stopped during its last suite |
+| `943a3ea` | The machine was shut down after 26 suites. One test had failed, the one of a catalog function and a time zone, which was mended in a later commit |
+
+Two tests each failed once at a load of 240 to 300, and were not explained: that of `apiary resume`, and one of the swarm's cache.
+
+## What we got wrong
+
+Each piece was tested by itself, and the worst faults were where two met: repair with upserts, transactions with keys, time zones with the catalog, the upgrade with buckets.
