@@ -17,8 +17,9 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 import pyarrow.parquet
 
+from . import keyed
 from .lab import order
-from .record import DERIVED, STORY_TABLES, Request, Version, save
+from .record import DERIVED, KEYED_TABLES, STORY_TABLES, Request, Version, save
 
 _REJECTED_LINES = "apiary_rejected_lines"  # The nodes make this table, and it holds no batches.
 _FENCE_BYTES = 64  # No ticket is so short.
@@ -65,6 +66,7 @@ class Ledger:
         change: Counter[int] = Counter()
         for action in sorted(actions, key=lambda action: "add" in action):
             if remove := action.get("remove"):
+                version.rewrites = True
                 version.compacts |= remove.get("dataChange") is False
                 if remove["path"] not in self._live:
                     version.damage.append(f"removes {remove['path']}, which is not in the table")
@@ -74,16 +76,21 @@ class Ledger:
                 change.subtract(self._live.get(add["path"], {}))
                 self._live[add["path"]] = self._tally(add["path"], version)
                 change.update(self._live[add["path"]])
-        version.change = sorted((batch, rows) for batch, rows in change.items() if rows)
+        if KEYED_TABLES in version.table:
+            version.rows = [(list(row), copies) for row, copies in change.items() if copies]
+        else:
+            version.change = sorted((batch, rows) for batch, rows in change.items() if rows)
         return version
 
     def _tally(self, path: str, version: Version) -> dict[int, int]:
         if STORY_TABLES in version.table or version.table == _REJECTED_LINES:
             return {}
         try:
+            if KEYED_TABLES in version.table:
+                return Counter(map(tuple, keyed.read_file(version.table, self._folder / path)))
             with pyarrow.parquet.ParquetFile(self._folder / path) as file:
                 counts = file.read(["batch"], use_threads=False)["batch"].value_counts()
-        except (OSError, pa.ArrowException) as error:
+        except (OSError, ValueError, pa.ArrowException) as error:
             version.damage.append(f"adds {path}, which cannot be read: {error}")
             return {}
         return dict(zip(counts.field("values").to_pylist(), counts.field("counts").to_pylist()))

@@ -1,4 +1,4 @@
-"""One statement over the Postgres wire protocol.
+"""Statements over the Postgres wire protocol.
 
 It is spoken by hand so that a frozen node runs into the same time-out as over HTTP, which libpq cannot do.
 """
@@ -29,11 +29,8 @@ def execute(address: str, password: str, sql: str, timeout: float) -> Reply:
     host, _, port = address.rpartition(":")
     reply = Reply()
     with socket.create_connection((host, int(port)), timeout) as server, server.makefile("rb") as stream:
-        server.sendall(_message(b"", struct.pack("!i", _PROTOCOL) + b"user\0checker\0database\0apiary\0\0"))
-        for kind, body in _messages(stream):
+        for kind, body in _log_in(server, stream, password):
             match kind:
-                case b"R" if body == _WANTS_PASSWORD:
-                    server.sendall(_message(b"p", password.encode() + b"\0"))
                 case b"Z":
                     server.sendall(_message(b"Q", sql.encode() + b"\0"))
                 case b"D":
@@ -42,9 +39,38 @@ def execute(address: str, password: str, sql: str, timeout: float) -> Reply:
                     reply.count = int(body.rstrip(b"\0").split()[-1])
                     return reply
                 case b"E":
-                    fields = {part[:1]: part[1:].decode() for part in body.split(b"\0")}
-                    return Reply(error={"code": fields[b"C"], "message": fields[b"M"]})
+                    return Reply(error=_error(body))
     raise ConnectionError("the connection ended before the statement did")
+
+
+def converse(address: str, password: str, messages: list[str], timeout: float) -> dict[str, str] | None:
+    """Sends each message once the last is answered, and hangs up. Returns the first error, if any, or raises OSError."""
+    host, _, port = address.rpartition(":")
+    unsent, error = messages[::-1], None
+    with socket.create_connection((host, int(port)), timeout) as server, server.makefile("rb") as stream:
+        for kind, body in _log_in(server, stream, password):
+            if kind == b"E":
+                error = error or _error(body)
+            elif kind == b"Z" and unsent:
+                server.sendall(_message(b"Q", unsent.pop().encode() + b"\0"))
+            elif kind == b"Z":
+                return error
+    raise ConnectionError(f"the connection ended before the last message was answered: {error}")
+
+
+def _log_in(server: socket.socket, stream: BufferedReader, password: str) -> Iterator[tuple[bytes, bytes]]:
+    """Yields all that the server sends, but for its request for the password."""
+    server.sendall(_message(b"", struct.pack("!i", _PROTOCOL) + b"user\0checker\0database\0apiary\0\0"))
+    for kind, body in _messages(stream):
+        if (kind, body) == (b"R", _WANTS_PASSWORD):
+            server.sendall(_message(b"p", password.encode() + b"\0"))
+        else:
+            yield kind, body
+
+
+def _error(body: bytes) -> dict[str, str]:
+    fields = {part[:1]: part[1:].decode() for part in body.split(b"\0")}
+    return {"code": fields[b"C"], "message": fields[b"M"]}
 
 
 def _message(kind: bytes, body: bytes) -> bytes:

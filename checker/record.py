@@ -17,6 +17,7 @@ Kind = Literal[
 ]  # fmt: skip
 CHANGES = ("write", "delete", "create", "alter", "drop")
 STORY_TABLES = "_story_"  # In the names of the tables that hold no batches.
+KEYED_TABLES = "_keyed_"  # In the names of the tables whose rows are followed one by one.
 DERIVED = ("summaries/", "packs/", "partials/", "key-index/")  # Keys that decide nothing.
 # Each sort of poison, and how many nodes must die of it. A crash kills the process that reads the file, and a wreck
 # its whole node; of those, the first three count only if their heartbeats had landed. Bad luck kills three readers.
@@ -74,6 +75,8 @@ class Op:
     refusal: dict[str, Any] | None = None  # The status and error fields that the op must get.
     in_swarm: bool = False  # A node confirmed that the query ran as a job.
     joinable_until: float | None = None  # After this its job may have been swept.
+    steps: list[Any] = field(default_factory=list)  # Of a write to a keyed table: each a `keyed.Step`.
+    span: list[int] | None = None  # Of a query of a keyed table: its first and last key, unless it reads all.
     attempts: list[Attempt] = field(default_factory=list)
 
     @property
@@ -137,6 +140,8 @@ class Version:
     change: list[tuple[int, int]] = field(default_factory=list)  # (batch, rows gained or lost)
     damage: list[str] = field(default_factory=list)
     compacts: bool = False  # Its `operation` may be that of a write which shares the version.
+    rewrites: bool = False  # It removes a file.
+    rows: list[tuple[list[Any], int]] = field(default_factory=list)  # Of a keyed table: (row, copies gained or lost)
     committed: float = 0.0  # Its Last-Modified, in seconds since the run began.
 
     @property

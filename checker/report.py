@@ -8,7 +8,17 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from . import analyses, bucket_checks, client_checks, damage_checks, probes, roster_checks, scene_checks, story_checks
+from . import (
+    analyses,
+    bucket_checks,
+    client_checks,
+    damage_checks,
+    keyed_checks,
+    probes,
+    roster_checks,
+    scene_checks,
+    story_checks,
+)
 from .client import TIMEOUT
 from .model import Model
 from .record import Record
@@ -76,6 +86,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "batches of lines": sum(op.how == "lines" for op in record.ops if op.ack),
         "batches of lines overtaken": sum(op.how == "lines" and op.kind == "write" and not op.key for op in record.ops),
         "statements sent twice": len(record.trials_of("story")),
+        **keyed_checks.figures(record, model),
         "deletes": acknowledged["delete"],
         "drops": acknowledged["drop"],
         "refusals": sum(op.refused for op in record.ops),
@@ -158,7 +169,7 @@ def _slowest_store(record: Record) -> float:
     return max(map(statistics.median, times.values()), default=0)
 
 
-GUEST_CHECKS = [*client_checks.CHECKS, story_checks.statements_count_once, the_run_proves_something]
+GUEST_CHECKS = [*client_checks.CHECKS, story_checks.statements_count_once, *keyed_checks.CHECKS, the_run_proves_something]
 LAB_CHECKS = [
     *GUEST_CHECKS,
     *client_checks.LAB_CHECKS,

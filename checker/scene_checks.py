@@ -7,6 +7,7 @@ import math
 import re
 from collections.abc import Iterator
 
+from . import keyed
 from .client_checks import QUERY_LIMIT
 from .model import Model
 from .record import BY_CHANCE, CLOCK_GAP, Record
@@ -81,7 +82,7 @@ def upgrades_fail_no_request(record: Record, _: Model) -> Iterator[str]:
 
 def gaps(record: Record) -> Iterator[str]:
     """What a scene should have done, and did not."""
-    if not record.trials:
+    if all(trial.sort == keyed.TRIAL for trial in record.trials):
         yield "the scene had no trial"
     deaths = sum(fault.kind in _DEATHS for fault in record.faults)
     for trial in record.trials_of("deaths"):

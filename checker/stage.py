@@ -21,6 +21,7 @@ class Role(NamedTuple):
     turn: Callable[[Client], None]
     clients: int
     think: float  # Mean seconds between turns.
+    trial: Trial | None = None  # Where its exchanges go, if not into the run's history.
 
 
 class Stage:

@@ -9,6 +9,7 @@ from .agents import Agents
 from .analysts import Analysts
 from .askers import Askers
 from .client import Call, Client
+from .keyed_clients import KeyedClients
 from .lab import Lab
 from .other_tables import Archive, Chronicle, Fleeting, Poisoned, Side
 from .record import Op
@@ -28,6 +29,7 @@ class Workload:
         self._side, self._fleeting, self._archive = Side(stage), Fleeting(stage), Archive(stage)
         self._chronicle = Chronicle(stage)
         self._analysts = Analysts(stage)
+        self._keyed = KeyedClients(stage) if "keyed-writes" in stage.settings.extras else None
         self.poisoned = Poisoned(stage)
 
     def prepare(self) -> None:
@@ -40,6 +42,8 @@ class Workload:
         self.poisoned.prepare(client)
         if self._stage.settings.has_analysts:
             self._analysts.prepare(client)
+        if self._keyed:
+            self._keyed.prepare()
 
     def start(self) -> list[Future[None]]:
         groups = self._writers, self._askers, self._side, self._fleeting, self._archive, self._agents
@@ -52,6 +56,8 @@ class Workload:
             roles += Visitors(self._stage, self._stage.swarm).roles()
         if self._stage.settings.has_analysts:
             roles += self._analysts.roles()
+        if self._keyed:
+            roles += self._keyed.roles()
         return set_going(self._stage, roles)
 
     def finish_analyses(self) -> None:
@@ -75,6 +81,8 @@ class Workload:
 
         with ThreadPoolExecutor(max(8, len(nodes) // 16)) as pool:
             list(pool.map(visit, nodes))
+        if self._keyed and nodes:
+            self._keyed.audit(name, nodes[-1])
 
 
 def set_going(stage: Stage, roles: list[Role]) -> list[Future[None]]:
@@ -84,7 +92,7 @@ def set_going(stage: Stage, roles: list[Role]) -> list[Future[None]]:
 
     pool = ThreadPoolExecutor(sum(role.clients for role in roles))
     running = [
-        pool.submit(play, role, stage.client(f"{role.turn.__name__} {n}"))
+        pool.submit(play, role, stage.client(f"{role.turn.__name__} {n}", role.trial))
         for role in roles
         for n in range(role.clients)
     ]

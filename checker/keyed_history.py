@@ -1,0 +1,249 @@
+"""Works out which writes made each version of a keyed table, from the rows that its files gained and lost."""
+
+from __future__ import annotations
+
+import bisect
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from . import keyed
+from .keyed import Row, Step
+from .record import CLOCK_GAP, Attempt, Op, Version
+
+UNCOMMITTED = ("rollback", "hang-up", "error", "savepoint")
+Outcomes = dict[int, frozenset[Row | None]]  # For each key, the rows that it may have.
+
+
+@dataclass(eq=False)
+class Write:
+    """All the attempts under one key or id, or with the same lines, on one table."""
+
+    op: Op
+    steps: list[Step]
+    attempts: list[Attempt] = field(default_factory=list)
+    after: int = -1  # The newest version that any client knew of when it was first sent.
+    versions: range = range(0)  # Those in which it may take effect.
+    may_have_made: set[int] = field(default_factory=set)
+    surely_made: set[int] = field(default_factory=set)
+
+    @property
+    def keys(self) -> set[int]:
+        return {key for step in self.steps for key in step.keys}
+
+    @property
+    def acks(self) -> list[Attempt]:
+        committing = self.op.how not in UNCOMMITTED
+        return [attempt for attempt in self.attempts if attempt.status == 200 and committing]
+
+    @property
+    def is_void(self) -> bool:
+        """It was refused every time, or never committed."""
+        return self.op.how in UNCOMMITTED or all(a.decided and a.status != 200 for a in self.attempts)
+
+    @property
+    def is_lines(self) -> bool:
+        return self.steps[0].verb == "merge"
+
+    def __str__(self) -> str:
+        return f"{self.op.how} {self.op.key} {str(self.steps)[:300]} in {self.versions}: {self.attempts[:4]}"
+
+
+class Effect(NamedTuple):
+    write: Write
+    restores: bool = False  # Lines that have been applied before only put back deleted points.
+
+
+class Rows:
+    """What each version of one table holds."""
+
+    def __init__(self, versions: list[Version]) -> None:
+        self.versions = {version.number: version for version in versions}
+        self.last = max(self.versions, default=-1)
+        self.changed: dict[int, set[int]] = {}  # The keys, by version.
+        self.duplicates: list[tuple[int, int, list[Row]]] = []  # (version, key, its rows)
+        self._history: dict[int, list[tuple[int, Row | None]]] = defaultdict(list)
+        held: dict[int, Counter[Row]] = defaultdict(Counter)
+        for version in versions:
+            for cells, copies in version.rows:
+                held[cells[0]][Row.of(cells[1:])] += copies
+            self.changed[version.number] = {cells[0] for cells, _ in version.rows}
+            for key in self.changed[version.number]:
+                held[key] = +held[key]
+                rows = list(held[key].elements())
+                self._history[key].append((version.number, rows[-1] if rows else None))
+                if len(rows) > 1:
+                    self.duplicates.append((version.number, key, rows))
+        # An object's date is never later than its commit, but dates need not rise with the versions.
+        self._dates = list(itertools.accumulate((version.committed for version in reversed(versions)), min))[::-1]
+
+    def at(self, version: int, key: int) -> Row | None:
+        return self.between(version, version, key)[0]
+
+    def between(self, first: int, last: int, key: int) -> list[Row | None]:
+        """Each row that the key has had in those versions."""
+        history = self._history.get(key, [])
+        start, end = (bisect.bisect_right(history, v, key=lambda entry: entry[0]) for v in (first, last))
+        return [history[start - 1][1] if start else None, *(row for _, row in history[start:end])]
+
+    def all_at(self, version: int, span: list[int] | None) -> dict[int, Row]:
+        keys = range(span[0], span[1] + 1) if span else self._history
+        return {key: row for key in keys if (row := self.at(version, key))}
+
+    def newest_by(self, time: float) -> int:
+        """No later version was committed by then."""
+        return bisect.bisect_right(self._dates, time + CLOCK_GAP) - 1
+
+
+class KeyedHistory:
+    """A version is explained by some writes if, applied in some order to the version before, they give its rows."""
+
+    def __init__(self, versions: list[Version], ops: list[Op]) -> None:
+        self.rows = Rows(versions)
+        self.reads = [op for op in ops if op.kind == "query"]
+        answers = [ack for op in ops if op.how != keyed.BY_DELTA for ack in op.successes]
+        told = sorted((ack.done, ack.version) for ack in answers if ack.version is not None)
+        self._known = list(itertools.accumulate(told, lambda a, b: (b[0], max(a[1], b[1]))))
+        queries = [ack for op in self.reads if op.how != keyed.BY_DELTA for ack in op.successes]
+        read = sorted(((ack.sent, ack.version) for ack in queries if ack.version is not None), reverse=True)
+        self._read = list(itertools.accumulate(read, lambda a, b: (b[0], min(a[1], b[1]))))[::-1]
+        self.writes = self._writes(ops)
+        self.by_stamp: dict[int, list[Write]] = defaultdict(list)
+        self._open: dict[int, list[Write]] = defaultdict(list)  # By version: those told of it, and all that delete.
+        for write in self.writes:
+            for stamp in {step.stamp for step in write.steps}:
+                self.by_stamp[stamp].append(write)
+            if len(write.versions) == 1 or any(step.verb == "delete" for step in write.steps):
+                for version in write.versions:
+                    self._open[version].append(write)
+        self.unexplained: list[tuple[int, set[int]]] = []  # (version, keys)
+        self.restored: set[int] = set()  # Versions in which only lines that were sent again can have put points back.
+        for version, keys in self.rows.changed.items():
+            if keys:
+                self._explain(version)
+
+    def known_before(self, time: float) -> int:
+        index = bisect.bisect_left(self._known, (time, -1))
+        return self._known[index - 1][1] if index else 0
+
+    def over_by(self, attempt: Attempt) -> int:
+        """The last version that can have been committed before its answer. Every later query has read one as new."""
+        if not attempt.decided:
+            return self.rows.last
+        index = bisect.bisect_right(self._read, (attempt.done, math.inf))
+        return min(self.rows.newest_by(attempt.done), self._read[index][1] if self._read[index:] else self.rows.last)
+
+    def new_stamps(self, version: int, keys: Iterable[int]) -> set[int]:
+        stamps: set[int] = set()
+        for key in keys:
+            old, new = self.rows.at(version - 1, key) or Row(), self.rows.at(version, key) or Row()
+            stamps |= Row(new.a if new.a != old.a else None, new.b if new.b != old.b else None).stamps()
+            stamps |= Row(trail=new.trail).stamps() - Row(trail=old.trail).stamps()
+        return stamps
+
+    def left_no_trace(self, write: Write) -> bool:
+        """It had nothing to change, or was overwritten by another write of the same version."""
+        effect = Effect(write)
+        for version in range(write.after, write.versions.stop):
+            before = self._outcomes(version, write.keys)
+            after = self._apply(effect, version + 1, before)
+            if all(before[key] <= after[key] for key in before):
+                return True
+        for version in write.versions:
+            if write.keys & self.rows.changed.get(version, set()):
+                for effects, keys in _overlapping({effect, *self._candidates(version)}):
+                    if any(effect in way for way in self._ways(version, effects, keys)):
+                        return True
+        return False
+
+    def _writes(self, ops: list[Op]) -> list[Write]:
+        writes: dict[str | None, Write] = {}
+        for op in ops:
+            if op.kind == "write":
+                writes.setdefault(op.key, Write(op, keyed.steps_of(op))).attempts += op.attempts
+        for write in writes.values():
+            write.after = self.known_before(min(attempt.sent for attempt in write.attempts))
+            last = min(map(self.over_by, write.acks), default=self.rows.last)
+            told = next((ack.version for ack in write.acks if ack.version is not None), None)
+            if told is not None:
+                write.versions = range(max(told, write.after + 1), min(told, last) + 1)
+            elif not write.is_void:
+                write.versions = range(write.after + 1, last + 1)
+        return list(writes.values())
+
+    def _candidates(self, version: int) -> set[Effect]:
+        changed = self.rows.changed[version]
+        stamped = {write for stamp in self.new_stamps(version, changed) for write in self.by_stamp[stamp]}
+        writes = [write for write in stamped.union(self._open[version]) if write.keys & changed]
+        effects = {Effect(write) for write in writes if version in write.versions}
+        for write in writes:
+            if write.is_lines and len(write.attempts) > 1 and not write.is_void:
+                is_open = any(self.known_before(a.sent) < version <= self.over_by(a) for a in write.attempts)
+                if is_open and any(self.rows.at(version - 1, key) is None for key in write.keys):
+                    effects.add(Effect(write, restores=True))
+        return effects
+
+    def _explain(self, version: int) -> None:
+        unclaimed = set(self.rows.changed[version])
+        for effects, keys in _overlapping(self._candidates(version)):
+            ways = self._ways(version, effects, keys)
+            if ways:
+                unclaimed -= keys
+            for effect in {effect for way in ways for effect in way}:
+                is_needed = all(effect in way for way in ways)
+                if not effect.restores:
+                    effect.write.may_have_made.add(version)
+                    effect.write.surely_made.update([version] if is_needed else [])
+                elif is_needed:
+                    self.restored.add(version)
+        if unclaimed:
+            self.unexplained.append((version, unclaimed))
+
+    def _ways(self, version: int, effects: set[Effect], keys: set[int]) -> set[frozenset[Effect]]:
+        """Each choice of the effects that explains what the version did to the keys."""
+        wanted = {key: self.rows.at(version, key) for key in keys}
+        ways: set[frozenset[Effect]] = set()
+        tried = set()
+        pending: list[tuple[frozenset[Effect], Outcomes]] = [(frozenset(), self._outcomes(version - 1, keys))]
+        while pending:
+            used, outcomes = pending.pop()
+            if (state := (used, tuple(outcomes.values()))) in tried:
+                continue
+            tried.add(state)
+            if all(wanted[key] in outcomes[key] for key in keys):
+                ways.add(used)
+            pending += [(used | {effect}, self._apply(effect, version, outcomes)) for effect in effects - used]
+        return ways
+
+    def _outcomes(self, version: int, keys: set[int]) -> Outcomes:
+        return {key: frozenset([self.rows.at(version, key)]) for key in keys}
+
+    def _apply(self, effect: Effect, version: int, before: Outcomes) -> Outcomes:
+        """An UPDATE or DELETE may pass over a row that has arrived since it was sent. A plain INSERT needs a new key."""
+        after, own = dict(before), set()
+        for step in effect.write.steps:
+            for key in step.keys:
+                if effect.restores and None not in before[key]:
+                    continue
+                rows = {step.applied_to(row) for row in after[key] if step.verb != "insert" or row is None}
+                if step.verb not in ("update", "delete"):
+                    own.add(key)
+                elif key not in own and None in self.rows.between(effect.write.after, version - 1, key):
+                    rows |= after[key]
+                after[key] = frozenset(rows)
+        return after
+
+
+def _overlapping(effects: set[Effect]) -> Iterator[tuple[set[Effect], set[int]]]:
+    """Groups that share no key with each other, and so can be explained apart. Each comes with its keys."""
+    left = set(effects)
+    while left:
+        group = {left.pop()}
+        keys = next(iter(group)).write.keys
+        while more := {effect for effect in left if effect.write.keys & keys}:
+            group, left = group | more, left - more
+            keys = keys.union(*(effect.write.keys for effect in more))
+        yield group, keys
