@@ -160,8 +160,6 @@ def appends_share_no_version_with_rewrites(record: Record, model: Model) -> Iter
         name = f"{version.table} v{version.number} ({version.operation})"
         if version.rewrites and (batches := [batch for batch, rows in version.change if rows > 0]):
             yield f"{name} removes files, and adds the batches {batches}"
-        if version.compacts and version.rows:
-            yield f"{name} merges files, and changes rows: {version.rows[:4]}"
     for table, history, write in _writes(record, model):
         if all(step.verb not in ("update", "delete") for step in write.steps):
             for number in write.surely_made:

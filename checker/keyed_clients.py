@@ -191,6 +191,8 @@ class KeyedClients:
         """Each adds a row of its own, and may raise that with the others, so that it must see its own write."""
         stamp = next(self._stamps)
         own = Step("insert", [2 * (_PRIVATE + stamp)], stamp, "a")
+        if client.random.random() < 0.2:
+            return [own]
         update = self._step(client, "update", 3)
         verbs: dict[str, list[Verb]] = {
             self._readings: ["delete", "upsert"],

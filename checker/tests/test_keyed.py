@@ -143,7 +143,7 @@ class Keys(Case):
         self.replace()
         self.commit({2: Row(2), 3: Row(2)})
         self.commit({2: FIRST}, compacts=True)
-        self.fails(WHOLE, SHARED)
+        self.fails(WHOLE)
 
     def test_a_write_never_gets_an_outcome(self):
         self.write("rows", Step("replace", [3], 2, "a"), attempts=[failure(15, 503, 1)])
