@@ -12,7 +12,7 @@ from .model import Model
 from .record import Attempt, Op, Record, Trial
 
 _SET_HISTORY = re.compile(r"ALTER TABLE (IF EXISTS )?(\w+) SET \(history = '(\d+) hours'\)")
-_HISTORY = re.compile(r"history = '(\d+)h'")
+_HISTORY = re.compile(r"history = '(\d+) hours'")
 _COLUMN = re.compile(r"(\w+)\"? (?:VARCHAR|INT)")
 
 
