@@ -164,7 +164,7 @@ def appends_share_no_version_with_rewrites(record: Record, model: Model) -> Iter
         if all(step.verb not in ("update", "delete") for step in write.steps):
             for number in write.surely_made:
                 is_new = not any(any(history.rows.between(write.after, number - 1, key)) for key in write.keys)
-                if is_new and history.rows.versions[number].rewrites:
+                if is_new and history.rows.versions[number].rewrites and not history.has_rival(write, number):
                     yield f"{table} v{number} removes files, and has a write of nothing but new keys: {write}"
 
 

@@ -159,6 +159,14 @@ class KeyedHistory:
                         return True
         return False
 
+    def has_rival(self, write: Write, version: int) -> bool:
+        """Another write may have given one of its keys a row earlier in the same version."""
+        return any(
+            other is not write and version in other.versions and other.keys & write.keys
+            for other in self.writes
+            if other.acks or version in other.may_have_made
+        )
+
     def _writes(self, ops: list[Op]) -> list[Write]:
         writes: dict[str | None, Write] = {}
         for op in ops:

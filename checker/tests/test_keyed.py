@@ -310,6 +310,12 @@ class SharedVersions(Case):
         self.commit({2: Row(3, 1), 3: Row(2)})
         self.fails(SHARED)
 
+    def test_a_write_that_corrects_another_of_its_version_is_no_append(self):
+        self.write("lines", Step("merge", [2, 3], 2, "a"))
+        self.write("lines", Step("merge", [3], 3, "a"))
+        self.commit({2: Row(2, 1), 3: Row(3)})
+        self.passes()
+
     def test_a_batch_shares_a_version_with_a_delete(self):
         history = History()
         history.versions[3].rewrites = True
