@@ -187,12 +187,20 @@ class KeyedHistory:
         stamped = {write for stamp in self.new_stamps(version, changed) for write in self.by_stamp[stamp]}
         writes = [write for write in stamped.union(self._open[version]) if write.keys & changed]
         effects = {Effect(write) for write in writes if version in write.versions}
+        while more := self._covering(version, effects) - effects:
+            effects |= more
         for write in writes:
             if write.is_lines and len(write.attempts) > 1 and not write.is_void:
                 is_open = any(self.known_before(a.sent) < version <= self.over_by(a) for a in write.attempts)
                 if is_open and any(self.rows.at(version - 1, key) is None for key in write.keys):
                     effects.add(Effect(write, restores=True))
         return effects
+
+    def _covering(self, version: int, effects: set[Effect]) -> set[Effect]:
+        """Writes that may have followed those effects, and set a value back to what it was before the version."""
+        keys = {key for effect in effects for key in effect.write.keys}
+        stamps = {stamp for key in keys for stamp in (self.rows.at(version, key) or Row())[:2] if isinstance(stamp, int)}
+        return {Effect(write) for stamp in stamps for write in self.by_stamp[stamp] if version in write.versions}
 
     def _explain(self, version: int) -> None:
         unclaimed = set(self.rows.changed[version])
@@ -221,8 +229,11 @@ class KeyedHistory:
             if (state := (used, tuple(outcomes.values()))) in tried:
                 continue
             tried.add(state)
-            if all(wanted[key] in outcomes[key] for key in keys):
+            wrong = [key for key in keys if wanted[key] not in outcomes[key]]
+            if not wrong:
                 ways.add(used)
+            if not all(_may_reach(key, outcomes[key], wanted[key], effects - used) for key in wrong):
+                continue
             pending += [(used | {effect}, self._apply(effect, version, outcomes)) for effect in effects - used]
         return ways
 
@@ -243,6 +254,16 @@ class KeyedHistory:
                     rows |= after[key]
                 after[key] = frozenset(rows)
         return after
+
+
+def _may_reach(key: int, rows: frozenset[Row | None], wanted: Row | None, effects: set[Effect]) -> bool:
+    """False only if no order of the effects can make the wanted row of any of the rows."""
+    steps = [step for effect in effects for step in effect.write.steps if key in step.keys]
+    for name in "ab":
+        values = {getattr(row, name, None) for row in rows} | {step.values().get(name) for step in steps}
+        if getattr(wanted, name, None) not in values | {None}:
+            return False
+    return bool(steps)
 
 
 def _overlapping(effects: set[Effect]) -> Iterator[tuple[set[Effect], set[int]]]:

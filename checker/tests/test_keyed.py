@@ -201,6 +201,12 @@ class Lines(Case):
         self.commit({4: Row(4, 4)})
         self.passes()
 
+    def test_a_late_half_may_set_a_value_back_within_one_version(self):
+        self.write("lines", Step("merge", [3, 4], 3, "a"))
+        self.write("lines", Step("merge", [3], 2, "a"))
+        self.commit({4: Row(3)})
+        self.passes()
+
     def test_lines_of_unknown_outcome_may_land_late_but_only_once(self):
         self.write("overtaken lines", Step("merge", [2], 3, "a"), attempts=[self.answered(None)])
         for stamp in 4, 5:
