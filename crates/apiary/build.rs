@@ -11,7 +11,7 @@ use std::{env, fs, io};
 use twox_hash::XxHash64;
 
 /// The crates, and the folders of any crate, that are no part of the program.
-const LEFT_OUT: [&str; 5] = ["lab", "simulation", "tests", "examples", "benches"];
+const LEFT_OUT: [&str; 6] = ["lab", "simulation", "sqllogictest", "tests", "examples", "benches"];
 
 fn main() -> io::Result<()> {
     let root = Path::new(&env::var_os("CARGO_MANIFEST_DIR").expect("cargo sets it")).join("../..");

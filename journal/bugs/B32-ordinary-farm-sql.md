@@ -4,7 +4,7 @@
 
 **How it showed.** Thirteen ordinary statements gave wrong answers, and four failed.
 
-**Cause.** Many, all in DataFusion. Each module of `crates/query/src/dialect` opens with its own.
+**Cause.** Many, all in DataFusion. Each module of `crates/dialect/src` opens with its own.
 
 **Fix.** They were mended in the work that had not landed. Of the 18 statements of the scenario, 17 give what it expects. The other counts rows with
 `CAST(ts AS TIMESTAMP(0)) >= (SELECT max(ts) ...)` for times that end in .5 s, and expects 0, as if the cast cut the fraction off. Postgres and DuckDB

@@ -11,7 +11,7 @@ If its answer is not whole by then, it is dropped and waits at the position in t
 For the next 3 s, copies of a statement that has used up its time there are not tried. Until one has, copies have at most three of the four places.
 
 **Test.** `a_crowd_of_heavy_queries_holds_up_no_light_one` and `a_query_that_is_cut_short_and_waits_for_its_turn_is_not_said_to_have_failed` in `crates/apiary/tests/queries.rs`.
-`copies_of_a_heavy_statement_are_not_all_tried_before_a_light_one` and `copies_of_one_statement_leave_a_place_in_the_express_lane_and_all_have_their_turn` in `crates/query/src/runtime/tests.rs`, where `different_heavy_statements_are_not_all_tried_before_a_light_one` is expected to fail.
+`copies_of_a_heavy_statement_are_not_all_tried_before_a_light_one` and `copies_of_one_statement_leave_a_place_in_the_express_lane_and_all_have_their_turn` in `crates/exec/src/runtime/tests.rs`, where `different_heavy_statements_are_not_all_tried_before_a_light_one` is expected to fail.
 
 **Cost.** Each heavy query that has to queue wastes up to 0.1 s of a processor, and may read some objects twice. Copies of one light statement pass through three places, and not four. While the lane is in use a node has four threads more than `--threads`.
 A query that needs more than that time, or a grant of memory, or whose answer is over 256 KiB, still waits its turn. Until then its id is unknown, as that of any query in the queue is.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a task is dropped on a thread of its own (`runtime/scheduler.rs`).
 
-**Test.** `a_task_that_is_woken_after_the_threads_have_stopped_...` in `crates/query/src/runtime/tests.rs`. It was not run without the fix; the hang itself was seen twice.
+**Test.** `a_task_that_is_woken_after_the_threads_have_stopped_...` in `crates/exec/src/runtime/tests.rs`. It was not run without the fix; the hang itself was seen twice.
 
 **Cost.** A short-lived thread for each task that is woken while a node stops.

@@ -10,7 +10,7 @@ so if it later made way for another client, its minute ran from the grant.
 **Fix.** A permit keeps the moment at which its query came, and a query that finds no memory in its first 3 s waits until a minute after that.
 One that has had its turn with a grant, and then needs a larger one, still begins a new wait.
 
-**Test.** `a_query_that_finds_no_memory_at_its_first_try_is_refused_a_minute_after_it_came`, which found 80 s without the fix, and `a_query_that_has_waited_for_its_grant_remembers_when_it_came`, in `crates/query/src/runtime/tests.rs`.
+**Test.** `a_query_that_finds_no_memory_at_its_first_try_is_refused_a_minute_after_it_came`, which found 80 s without the fix, and `a_query_that_has_waited_for_its_grant_remembers_when_it_came`, in `crates/exec/src/runtime/tests.rs`.
 In the scenario all 37 then got their 429 after 60 s. That run did not hold as a whole: the slowest light query took 1.01 s, on a barely optimised build at a load of 145 on 32 cores.
 
 **Cost.** Such a query is refused some seconds sooner.

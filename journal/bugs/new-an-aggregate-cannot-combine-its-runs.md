@@ -10,7 +10,7 @@ The larger program had probably hidden that, by keeping so small a node near its
 
 **Fix.** The lesser part of an aggregate's memory is not told to spill (`is_replay` in `runtime/memory.rs`). It still has to fit the query's grant.
 
-**Test.** `an_aggregate_has_room_to_combine_its_runs_once_their_merge_has_taken_all_it_may` in `crates/query/src/runtime/tests.rs`, which failed without the fix. The test of the zombie is unchanged, and passed in ten runs of ten with it.
+**Test.** `an_aggregate_has_room_to_combine_its_runs_once_their_merge_has_taken_all_it_may` in `crates/exec/src/runtime/tests.rs`, which failed without the fix. The test of the zombie is unchanged, and passed in ten runs of ten with it.
 
 **Cost.** Such a query holds a few megabytes more while it merges.
 

@@ -19,4 +19,4 @@ A time can also be a text of a megabyte, which a dictionary repeats for every ro
 **Cost.** A stream with so many deltas that they copy 2 GiB more than the larger of 256 MiB and a hundred times its size gets 413. A body of 64 MiB can still take a thread for as long as it takes to inflate or copy 8 GB.
 
 **Review.** An independent review sent 21 bodies from pandas and pyarrow: categoricals, views, replaced dictionaries and deltas. Four sound streams of deltas, of 2 to 9 MB, got 413 where `4776504` took them; one had only 300 batches.
-So the first 2 GiB of copying are no longer counted. `a_dictionary_may_grow_with_every_batch` in `crates/apiary/src/rows/tests.rs` failed without that. The other bodies fared as on `4776504`.
+So the first 2 GiB of copying are no longer counted. `a_dictionary_may_grow_with_every_batch` in `crates/apiary/src/formats/decode/tests.rs` failed without that. The other bodies fared as on `4776504`.

@@ -9,7 +9,7 @@
 **Fix.** Once a client that has no grant has waited 3 s for one, the newest long queries that have sent no rows give theirs up, and queue to start again. None does so unless that makes enough room.
 Each client keeps its oldest, so that every query ends in time. One that has sent rows could only be broken off, which is worse than the other's 429.
 
-**Test.** In `crates/query/src/runtime/tests.rs`: `a_client_whose_queries_hold_every_grant_makes_way_for_another`, which was expected to fail, and `a_client_keeps_its_oldest_query_and_none_makes_way_in_vain`.
+**Test.** In `crates/exec/src/runtime/tests.rs`: `a_client_whose_queries_hold_every_grant_makes_way_for_another`, which was expected to fail, and `a_client_keeps_its_oldest_query_and_none_makes_way_in_vain`.
 `a_client_whose_long_answers_hold_every_grant_makes_way_for_another` is expected to fail.
 In `queues/a_crowd` the second client was then answered in 12 s, where `4776504` gave it 429. That was one run each, at a load of about 200 on 32 cores, and the fix was barely optimised. Neither run held as a whole:
 the slowest light query took 1.4 s and 1.1 s, and with the fix six of the crowd got their 429 after 65 to 68 s. Those had been started again once, and seem to have waited a fresh minute for a larger grant.

@@ -5,7 +5,7 @@
 **How it showed.** Independent reviews met the first six of these, and [other engines' suites](B46-other-engines-suites.md) the rest. Postgres and DuckDB
 answer them all, and each got 400.
 
-| was refused | mended in `crates/query/src/dialect` by |
+| was refused | mended in `crates/dialect/src` by |
 | --- | --- |
 | `x IN ((SELECT 1), 2)` | `workarounds/precedence.rs` |
 | `sign(x)`, `ceiling(x)`, `date(ts)` | `time_series/synonyms.rs` |

@@ -8,7 +8,7 @@
 
 **Fix.** The ranges have one block less than `--cache-size`.
 
-**Test.** `a_full_cache_and_its_id_stay_within_its_size` in `crates/query/src/scan/cache/tests.rs`. The scenario then held. The test of a restart gives its smaller cache that block more, so that it still holds four ranges.
+**Test.** `a_full_cache_and_its_id_stay_within_its_size` in `crates/exec/src/scan/cache/tests.rs`. The scenario then held. The test of a restart gives its smaller cache that block more, so that it still holds four ranges.
 
 **Cost.** 4 KiB of cache. As before, the file system's own records of the directory are not counted.
 

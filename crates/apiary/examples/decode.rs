@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use apiary::answer::{self, Encoder};
-use apiary::rows::{Decoder, Format, Limits};
+use apiary::formats::decode::{Decoder, Format, Limits};
+use apiary::formats::encode::{self, Encoder};
 use apiary_bucket::Env;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -36,7 +36,7 @@ fn main() -> Result<()> {
     let env = Env::system();
     let json = Bytes::from((0..ROWS).map(|row| json_row(row, &env)).collect::<String>());
     let rows = concat_batches(&schema, &ours(Format::Ndjson, &json, &schema)?)?;
-    let csv = Encoder::new(answer::Format::Csv, &schema)?.encode(&rows)?;
+    let csv = Encoder::new(encode::Format::Csv, &schema)?.encode(&rows)?;
 
     for (format, body) in [(Format::Ndjson, json), (Format::Csv, csv)] {
         println!("{format:?}, {} bytes a row", body.len() / ROWS as usize);

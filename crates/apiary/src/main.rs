@@ -4,11 +4,12 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use apiary::allocator::Allocator;
-use apiary::commands::{
+use apiary::cli::{
     self, backup, bucket_id, check, demo, load, repair, restore, resume, sql, status, token,
     upgrade,
 };
-use apiary::{node, rows};
+use apiary::formats::decode;
+use apiary::server;
 use apiary_bucket::FORMAT;
 use apiary_swarm::Build;
 use clap::Parser;
@@ -26,7 +27,7 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 #[command(name = "apiary", version = VERSION.as_str())]
 enum Command {
     /// Run a node.
-    Node(node::Options),
+    Node(server::Options),
     /// Run SQL, or open a shell.
     Sql(sql::Options),
     /// Append files to a table.
@@ -40,7 +41,7 @@ enum Command {
     /// Mend what `check` finds, and say what was lost.
     Repair(repair::Options),
     /// List the times that no node has measured, or confirm that one really passed.
-    Gaps(commands::gaps::Options),
+    Gaps(cli::gaps::Options),
     /// Copy the tables and tokens of a bucket, which may be in use, to another or to a directory.
     Backup(backup::Options),
     /// Turn a backup into a bucket that nodes can run on.
@@ -53,15 +54,15 @@ enum Command {
     BucketId(bucket_id::Options),
     /// Start a small swarm on this machine, with a made-up farm to query.
     Demo(demo::Options),
-    #[command(name = rows::child::SUBCOMMAND, hide = true)]
+    #[command(name = decode::child::SUBCOMMAND, hide = true)]
     ReadParquet { file_bytes: usize, working_bytes: usize },
-    #[command(name = node::worker::SUBCOMMAND, hide = true)]
-    QueryWorker(node::worker::Settings),
-    #[command(name = node::quarantine::SUBCOMMAND, hide = true)]
+    #[command(name = server::worker::SUBCOMMAND, hide = true)]
+    QueryWorker(server::worker::Settings),
+    #[command(name = server::quarantine::SUBCOMMAND, hide = true)]
     RunTask {
         errand_bytes: usize,
         #[command(flatten)]
-        child: node::quarantine::Child,
+        child: server::quarantine::Child,
     },
 }
 
@@ -71,24 +72,24 @@ fn main() -> ExitCode {
 
 pub(crate) fn run(build: Build) -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Node(options) => node::run(options, build),
-        Command::Sql(options) => commands::block_on(sql::run(options)),
-        Command::Load(options) => commands::block_on(load::run(options)),
-        Command::Status(options) => commands::block_on(status::run(options)),
-        Command::Token(options) => commands::block_on(token::run(options)),
-        Command::Check(options) => commands::block_on(check::run(options)),
-        Command::Repair(options) => commands::block_on(repair::run(options)),
-        Command::Gaps(options) => commands::block_on(commands::gaps::run(options)),
-        Command::Backup(options) => commands::block_on(backup::run(options)),
-        Command::Restore(options) => commands::block_on(restore::run(options)),
-        Command::Resume(options) => commands::block_on(resume::run(options)),
-        Command::Upgrade(options) => commands::block_on(upgrade::run(options)),
-        Command::BucketId(options) => commands::block_on(bucket_id::run(options)),
-        Command::Demo(options) => commands::block_on(demo::run(options)),
-        Command::QueryWorker(settings) => node::worker::main(settings),
-        Command::RunTask { errand_bytes, child } => node::quarantine::main(errand_bytes, child),
+        Command::Node(options) => server::run(options, build),
+        Command::Sql(options) => cli::block_on(sql::run(options)),
+        Command::Load(options) => cli::block_on(load::run(options)),
+        Command::Status(options) => cli::block_on(status::run(options)),
+        Command::Token(options) => cli::block_on(token::run(options)),
+        Command::Check(options) => cli::block_on(check::run(options)),
+        Command::Repair(options) => cli::block_on(repair::run(options)),
+        Command::Gaps(options) => cli::block_on(cli::gaps::run(options)),
+        Command::Backup(options) => cli::block_on(backup::run(options)),
+        Command::Restore(options) => cli::block_on(restore::run(options)),
+        Command::Resume(options) => cli::block_on(resume::run(options)),
+        Command::Upgrade(options) => cli::block_on(upgrade::run(options)),
+        Command::BucketId(options) => cli::block_on(bucket_id::run(options)),
+        Command::Demo(options) => cli::block_on(demo::run(options)),
+        Command::QueryWorker(settings) => server::worker::main(settings),
+        Command::RunTask { errand_bytes, child } => server::quarantine::main(errand_bytes, child),
         Command::ReadParquet { file_bytes, working_bytes } => {
-            return rows::child::main(file_bytes, working_bytes);
+            return decode::child::main(file_bytes, working_bytes);
         }
     };
     match outcome {

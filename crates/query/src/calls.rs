@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
+use apiary_exec::error::Result;
+use apiary_exec::runtime::{Compute, Config};
+use apiary_planner::resources::Resources;
 use apiary_table::{Memory, Tables};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::distributed::swarm;
 use crate::engine::Engine;
-use crate::error::Result;
-use crate::resources::Resources;
-use crate::runtime::{Compute, Config};
 use crate::worker::{self, Handler, OWN_CALLS, Retirement, Worker, handler};
 use crate::{packer, pg_catalog, plan, write};
 

@@ -6,6 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
+use apiary_exec::buffers::{Buffer, Buffers};
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_exec::runtime::{self, Account, Class};
+use apiary_planner::catalog::{Basis, Catalog, Doubts};
+use apiary_planner::optimizer::summaries::partials::Keeping;
+use apiary_planner::resources::{Load, Resources};
+use apiary_planner::sql::{Source, Statement};
+use apiary_planner::summary;
+use apiary_planner::summary::restorer::Restorer;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
 use apiary_table::{Memory, Tables};
@@ -15,20 +25,10 @@ use datafusion::execution::SessionState;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt};
 
-use crate::buffers::{Buffer, Buffers};
-use crate::catalog::{Basis, Catalog, Doubts};
 use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm};
-use crate::error::{Error, ErrorKind, Result};
-use crate::optimizer::summaries::partials::Keeping;
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Plan, Planned};
 use crate::request::{Answer, Request};
-use crate::resources::{Load, Resources};
-use crate::runtime::rewrites::{Rewrite, Rewrites};
-use crate::runtime::{self, Account, Class};
-use crate::sql::{Source, Statement};
-use crate::summary;
-use crate::summary::restorer::Restorer;
 use crate::worker::{Client, Launcher, MOST_RERUNS, Permit, Session, Worker};
 
 /// A statement whose first rows take longer than this is logged, with where the time went.
@@ -306,7 +306,7 @@ impl Engine {
 
     /// A session without tables that can read data files, within the memory of such a `permit`.
     pub fn session(&self, permit: &runtime::Permit) -> SessionState {
-        self.local().session_with(permit, crate::optimizer::add_rules)
+        self.local().session_with(permit, apiary_planner::optimizer::add_rules)
     }
 
     fn local(&self) -> &Resources {
@@ -462,4 +462,61 @@ fn as_a_job<'a>(request: &'a Request, rewrites: &Rewrites) -> Cow<'a, Request> {
         request.to_mut().query_id = request.query_id.as_deref().map(Jobs::successor_of);
     }
     request
+}
+
+#[cfg(test)]
+mod tests {
+    use apiary_bucket::sim::{Profile, SimStore};
+    use apiary_swarm::{Member, MemberConfig};
+    use apiary_table::Tables;
+    use futures::TryStreamExt;
+
+    use super::*;
+    use crate::{Compute, Config, Engine, Request};
+
+    async fn engine() -> Engine {
+        let (bucket, _) = SimStore::new(1, Profile::default()).connect();
+        let member = MemberConfig { site: "test".into(), heartbeat: None };
+        let tables = Tables::new(Member::join(bucket.clone(), member));
+        let config =
+            Config { memory_bytes: 16 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
+        let engine = Engine::new(tables, bucket, Compute::start(2).unwrap(), config).unwrap();
+        for sql in ["CREATE TABLE t (x INT)", "INSERT INTO t VALUES (0), (1), (2)"] {
+            count_rows(&engine, sql, None).await.unwrap();
+        }
+        engine
+    }
+
+    async fn count_rows(
+        engine: &Engine,
+        sql: &str,
+        broken: Option<Rewrite>,
+    ) -> crate::Result<usize> {
+        let rewrites = Rewrites::with_planted_bug(broken);
+        let request = Request { sql: sql.into(), query_id: Some(sql.into()), ..Request::default() };
+        let batches = engine.execute_with(request, rewrites).await?.stream;
+        batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows())).await
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_query_runs_without_a_rewrite_that_panics_and_is_counted() {
+        use apiary_exec::runtime::rewrites::Rewrite::{Bulk, Fusion, PreEvaluation, Summaries};
+        let engine = engine().await;
+        for (failures, broken) in (1..).zip([PreEvaluation, Summaries, Fusion, Bulk]) {
+            let rows = count_rows(&engine, "SELECT x FROM t ORDER BY x", Some(broken)).await;
+            assert_eq!((rows, engine.load().failed_rewrites), (Ok(3), failures));
+        }
+        count_rows(&engine, "INSERT INTO t SELECT x FROM t", Some(Bulk)).await.unwrap();
+        assert_eq!(count_rows(&engine, "SELECT x FROM t", None).await, Ok(6));
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_query_that_fails_by_itself_gets_its_own_error_and_blames_no_rewrite() {
+        let engine = engine().await;
+        for broken in [None, Some(Rewrite::Summaries)] {
+            let rows = count_rows(&engine, "SELECT 1 / x AS y FROM t ORDER BY y", broken).await;
+            assert_eq!(rows.map_err(|error| error.kind()), Err(ErrorKind::Invalid));
+        }
+        assert_eq!(engine.load().failed_rewrites, 0);
+    }
 }

@@ -11,49 +11,40 @@
 //!
 //! Pinning, retries, jobs and commits are done in the node. The rest is done in its [`worker`] process.
 
-mod buffers;
 mod calls;
-mod catalog;
-mod dialect;
 pub mod distributed;
 mod engine;
-mod error;
-mod optimizer;
 mod packer;
 mod pg_catalog;
 mod plan;
 mod progress;
 mod query;
 mod request;
-mod resources;
-mod runtime;
-pub mod scan;
-mod sql;
-mod summary;
-mod wire;
 pub mod worker;
 mod write;
 
-pub use buffers::Buffer;
+pub use apiary_dialect::session;
+pub use apiary_dialect::text::parse;
+pub use apiary_dialect::time_zone::TimeZone;
+pub use apiary_exec::buffers::Buffer;
+pub use apiary_exec::error::{Error, ErrorKind, Result};
+pub use apiary_exec::runtime::{
+    Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User,
+};
+pub use apiary_exec::scan::{self, one_nan};
+pub use apiary_planner::optimizer::summaries::partials::Keeping;
+pub use apiary_planner::resources::Load;
+pub use apiary_planner::sql::scope::Scope;
+pub use apiary_planner::sql::{tokenize, verb_of_write};
 pub use calls::serve_as_worker;
-pub use dialect::session;
-pub use dialect::text::parse;
-pub use dialect::time_zone::TimeZone;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
 pub use engine::Engine;
-pub use error::{Error, ErrorKind, Result};
-pub use optimizer::summaries::partials::Keeping;
 pub use packer::Packer;
 pub use pg_catalog::{Inspection, Inspector};
 pub use progress::{cancel, progress};
 pub use request::{Answer, Request};
-pub use resources::Load;
-pub use runtime::{Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User};
-pub use scan::one_nan;
-pub use sql::scope::Scope;
-pub use sql::{tokenize, verb_of_write};
 
 /// What makes the summaries of a data file, for a caller that has no engine.
 pub fn summariser() -> std::sync::Arc<dyn apiary_table::Summariser> {
-    std::sync::Arc::new(summary::Builder)
+    std::sync::Arc::new(apiary_planner::summary::Builder)
 }

@@ -3,6 +3,11 @@
 use std::ops::Range;
 
 use apiary_bucket::Bucket;
+use apiary_exec::error::{Error, Result};
+use apiary_exec::runtime::{Account, Class};
+use apiary_exec::wire::{Held, Json};
+use apiary_planner::summary::packs::{Member, Recipe};
+use apiary_planner::summary::{Manifest, Summarised};
 use apiary_table::{DataFile, Snapshot, Tables};
 use apiary_upkeep::is_in_a_cell;
 use apiary_upkeep::packs::{self, Maker, Pace};
@@ -10,11 +15,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Error, Result};
-use crate::runtime::{Account, Class};
-use crate::summary::packs::{Member, Recipe};
-use crate::summary::{Manifest, Summarised};
-use crate::wire::{Held, Json};
 use crate::worker::{Call, Client, Context, Worker};
 
 /// The duty of packing a table's summaries.

@@ -2,6 +2,11 @@
 
 use std::sync::Arc;
 
+use apiary_exec::error::Result;
+use apiary_exec::runtime::Rows;
+use apiary_exec::wire::{Columns, Held};
+use apiary_planner::optimizer::Planning;
+use apiary_planner::optimizer::summaries::partials::{Keeper, Keeping};
 use apiary_swarm::Build;
 use apiary_table::TableName;
 use apiary_upkeep::partials::is_partial_key;
@@ -10,12 +15,7 @@ use chrono::{DateTime, Utc};
 use datafusion::sql::parser::Statement as Tree;
 use serde::{Deserialize, Serialize};
 
-use crate::error::Result;
-use crate::optimizer::Planning;
-use crate::optimizer::summaries::partials::{Keeper, Keeping};
 use crate::query::Query;
-use crate::runtime::Rows;
-use crate::wire::{Columns, Held};
 use crate::worker::{Call, Context, Permit, Piece, Session};
 
 /// A query that the worker has planned.

@@ -3,11 +3,10 @@
 //! The job of an `INSERT` or `DELETE` only prepares its change. Whether that counts is decided afterwards, by the
 //! table's ledger, so that is where such a statement's outcome is read and where it is cancelled.
 
+use apiary_exec::error::Result;
 use apiary_swarm::NodeState;
 use apiary_swarm::jobs::{JobState, Jobs, Progress};
 use apiary_table::{Standing, Tables};
-
-use crate::error::Result;
 
 /// How the statement with this `id` stands, if any node knows of it.
 pub async fn progress(jobs: &Jobs, tables: &Tables, id: &str) -> Result<Option<Progress>> {

@@ -2,6 +2,21 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::limits::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
+use apiary_dialect::time_zone::{TimeZone, with_zones};
+use apiary_dialect::workarounds;
+use apiary_exec::error::Result;
+use apiary_exec::runtime::batches::{conform, without_views};
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_exec::runtime::{Class, Permit, Rows, Runner};
+use apiary_exec::scan::ScanExec;
+use apiary_planner::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
+use apiary_planner::optimizer::merge_joins::Joins;
+use apiary_planner::optimizer::summaries::Report;
+use apiary_planner::optimizer::{
+    Planning, Refined, bulk, explain, fusion, interval_join, low_memory,
+};
+use apiary_planner::sql;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::execution::TaskContext;
@@ -14,20 +29,6 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::sql::parser::Statement as Tree;
 use futures::Stream;
 use parking_lot::Mutex;
-
-use crate::dialect::limits::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
-use crate::dialect::time_zone::{TimeZone, with_zones};
-use crate::dialect::workarounds;
-use crate::error::Result;
-use crate::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
-use crate::optimizer::merge_joins::Joins;
-use crate::optimizer::summaries::Report;
-use crate::optimizer::{Planning, Refined, bulk, explain, fusion, interval_join, low_memory};
-use crate::runtime::batches::{conform, without_views};
-use crate::runtime::rewrites::{Rewrite, Rewrites};
-use crate::runtime::{Class, Permit, Rows, Runner};
-use crate::scan::ScanExec;
-use crate::sql;
 
 /// Cells are in order, so this many show whether a partial aggregate is going to merge any.
 const CELLS_PROBED: usize = 32_768;

@@ -3,12 +3,11 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use apiary_dialect::time_zone::TimeZone;
+use apiary_exec::runtime::{Account, Rows};
+use apiary_planner::sql::scope::Scope;
 use apiary_table::Transaction;
 use arrow::datatypes::SchemaRef;
-
-use crate::dialect::time_zone::TimeZone;
-use crate::runtime::{Account, Rows};
-use crate::sql::scope::Scope;
 
 /// One statement to execute.
 #[derive(Debug, Clone, Default)]

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::floors::rebuild::rebuild;
 use crate::floors::{ENDED, Floors};
-use crate::lease::{self, Beat, Entry};
+use crate::membership::lease::{self, Beat, Entry};
 use crate::{Holding, NodeId, Roster, jobs, keys};
 
 const CONCURRENT_LEASES: usize = 8;

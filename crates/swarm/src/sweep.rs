@@ -18,7 +18,7 @@ use serde::Deserialize;
 
 use crate::floors::{ENDED, Floors};
 use crate::jobs::litter;
-use crate::lease::{self, Entry};
+use crate::membership::lease::{self, Entry};
 use crate::{Member, NodeId, keys};
 
 const CONCURRENT_READS: usize = 32;

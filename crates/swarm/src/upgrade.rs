@@ -8,9 +8,9 @@ use apiary_bucket::{Bucket, FORMAT, Result};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::fence::Fencer;
 use crate::floors::FloorChain;
-use crate::roster::RosterChain;
+use crate::membership::fence::Fencer;
+use crate::membership::roster::RosterChain;
 use crate::{Member, Node, NodeId, NodeState, Roster, keys};
 
 const CONCURRENT_READS: usize = 64;

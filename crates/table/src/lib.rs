@@ -8,11 +8,8 @@
 //! Start from [`Tables`].
 
 mod append;
-pub mod backup;
 mod brief;
-mod bulk;
 mod catalog;
-pub mod check;
 mod collect;
 mod commit;
 mod data_file;
@@ -25,8 +22,7 @@ mod length_of_time;
 mod line_names;
 mod memory;
 mod name;
-mod needed;
-pub mod repair;
+mod recovery;
 mod rewrite;
 mod snapshot;
 mod table;
@@ -58,6 +54,7 @@ pub use length_of_time::{check_length_of_time, format_length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};
 pub use memory::{Claim, Memory, Resident, TableRoom, TableTurn, Workspace, open_bytes};
 pub use name::TableName;
+pub use recovery::{backup, check, repair};
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::{Snapshot, SnapshotChanges};
 pub use tables::Tables;

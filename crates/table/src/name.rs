@@ -8,7 +8,7 @@ use apiary_bucket::{Slot, is_decimal, is_hex};
 use apiary_swarm::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::repair::given_up::RecordId;
+use crate::recovery::repair::given_up::RecordId;
 use crate::{Error, Result, Version};
 
 /// The chain of table names.

@@ -12,7 +12,7 @@ import yaml
 from cluster import ROOT, URLS, call, eventually, sql, token
 
 SPEC = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
-HTTP = ROOT / "crates/apiary/src/node/http"
+HTTP = ROOT / "crates/apiary/src/server/http"
 METHODS = ["get", "post", "put", "patch", "delete"]
 
 

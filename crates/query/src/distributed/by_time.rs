@@ -19,6 +19,8 @@ use std::cmp::Reverse;
 use std::num::Wrapping;
 use std::sync::Arc;
 
+use apiary_exec::scan::{Piece, ScanExec, Stretches};
+use apiary_planner::optimizer::series_order::{Seams, seams_of};
 use arrow::array::RecordBatch;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -36,8 +38,6 @@ use super::Plan;
 use super::input::InputExec;
 use super::mark::{Mark, Sharing, stage_operators};
 use super::proof::{self, Checksum};
-use crate::optimizer::series_order::{Seams, seams_of};
-use crate::scan::{Piece, ScanExec, Stretches};
 
 /// A piece begins a stretch if it has at least one row for this many of the largest piece's.
 const LARGE_ONE_IN: u64 = 4;

@@ -13,6 +13,15 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::limits::{GuardExec, PartitionWindowAggExec};
+use apiary_dialect::subqueries::MaterializeExec;
+use apiary_dialect::time_series::{AsOfJoinExec, GapFillExec};
+use apiary_dialect::workarounds::ForgetExec;
+use apiary_exec::scan::{ScanExec, ScanFile, effort_rows};
+use apiary_planner::optimizer::merge_joins::{mergeable, repartition_like, sort_like};
+use apiary_planner::optimizer::series_order::{
+    SeriesWindowExec, SortedWindowExec, relies_on_series_order, seams_of,
+};
 use datafusion::catalog::memory::MemorySourceConfig;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result, internal_datafusion_err, not_impl_err};
@@ -44,15 +53,6 @@ use super::proof::{self, Coverage};
 use super::relay::{self, Relay};
 use super::sizes::Sizes;
 use super::{Plan, Stage, by_time, homes};
-use crate::dialect::limits::{GuardExec, PartitionWindowAggExec};
-use crate::dialect::subqueries::MaterializeExec;
-use crate::dialect::time_series::{AsOfJoinExec, GapFillExec};
-use crate::dialect::workarounds::ForgetExec;
-use crate::optimizer::merge_joins::{mergeable, repartition_like, sort_like};
-use crate::optimizer::series_order::{
-    SeriesWindowExec, SortedWindowExec, relies_on_series_order, seams_of,
-};
-use crate::scan::{ScanExec, ScanFile, effort_rows};
 
 /// What an operator needs of its inputs in order to run in several tasks.
 enum Need {

@@ -8,10 +8,9 @@
 
 use std::cmp::Reverse;
 
+use apiary_exec::scan::{Piece, ScanFile};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
-
-use crate::scan::{Piece, ScanFile};
 
 /// How much of a fair share a node may be given. With more, fewer pieces have to go to their second
 /// choice, and every scan waits longer for its fullest node.

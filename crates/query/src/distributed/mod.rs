@@ -49,7 +49,7 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
 
-pub use crate::optimizer::merge_joins::Joins;
+pub use apiary_planner::optimizer::merge_joins::Joins;
 pub use exchange::is_intact_output;
 pub use homes::Home;
 pub use planner::{PlannedDifferently, is_worth_spreading};

@@ -2,6 +2,12 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::limits::GuardExec;
+use apiary_dialect::workarounds::{self, ForgetExec};
+use apiary_exec::scan::{Forecast, ScanExec, expected_rows};
+use apiary_planner::optimizer::series_order::UseSeriesOrder;
+use apiary_planner::optimizer::{Planning, fusion, low_memory};
+use apiary_planner::sql;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
 use datafusion::DATAFUSION_VERSION;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -31,12 +37,6 @@ use super::proof::hash;
 use super::recipe::Recipe;
 use super::sizes::{Sizes, Spread};
 use super::{Home, Plan, Stage, StagedPlan};
-use crate::dialect::limits::GuardExec;
-use crate::dialect::workarounds::{self, ForgetExec};
-use crate::optimizer::series_order::UseSeriesOrder;
-use crate::optimizer::{Planning, fusion, low_memory};
-use crate::scan::{Forecast, ScanExec, expected_rows};
-use crate::sql;
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
 /// takes.

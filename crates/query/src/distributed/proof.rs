@@ -17,6 +17,7 @@ use std::num::Wrapping;
 use std::ops::Range;
 use std::sync::Arc;
 
+use apiary_exec::scan::{Auditor, Piece, ScanFile};
 use bytes::Bytes;
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
@@ -27,7 +28,6 @@ use serde::{Deserialize, Serialize};
 use super::output::Output;
 use super::sizes::Seat;
 use super::{Outputs, StagedPlan};
-use crate::scan::{Auditor, Piece, ScanFile};
 
 pub(super) type Checksum = Wrapping<u64>;
 

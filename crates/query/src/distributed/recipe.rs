@@ -1,7 +1,7 @@
 //! A query in the form in which it travels: all that another node needs to plan it just the same.
 //!
 //! That is its text, its settings, its time zone, its start time, the snapshot of each of its tables, and the
-//! [facts](crate::optimizer::facts) that planning has learnt. A task then runs the same optimiser on
+//! [facts](apiary_planner::optimizer::facts) that planning has learnt. A task then runs the same optimiser on
 //! the same input, so every rewrite works in the swarm without knowing of it.
 //!
 //! We do not send the plan itself, because `datafusion-proto` drops what it has not heard
@@ -12,6 +12,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Env;
+use apiary_dialect::session;
+use apiary_dialect::time_zone::TimeZone;
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_planner::catalog::{Basis, PinnedTable};
+use apiary_planner::optimizer::Planning;
+use apiary_planner::optimizer::facts::{Facts, Notes};
+use apiary_planner::summary::packs::Indexes;
 use apiary_table::Snapshot;
 use chrono::{DateTime, Utc};
 use datafusion::common::{Result, TableReference, internal_datafusion_err, not_impl_err};
@@ -22,13 +29,6 @@ use serde::{Deserialize, Serialize};
 use super::Plan;
 use super::planner::{parse, plan_for_tasks};
 use super::sizes::Sizes;
-use crate::catalog::{Basis, PinnedTable};
-use crate::dialect::session;
-use crate::dialect::time_zone::TimeZone;
-use crate::optimizer::Planning;
-use crate::optimizer::facts::{Facts, Notes};
-use crate::runtime::rewrites::{Rewrite, Rewrites};
-use crate::summary::packs::Indexes;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Recipe {
@@ -121,7 +121,8 @@ impl Recipe {
         let config = config.with_information_schema(false);
         let config = config.with_create_default_catalog_and_schema(true);
         let mut state =
-            crate::optimizer::add_rules(session::builder(config, node.runtime_env())).build();
+            apiary_planner::optimizer::add_rules(session::builder(config, node.runtime_env()))
+                .build();
         state.mark_start_execution();
         state.execution_props_mut().query_execution_start_time = self.start_time;
         Ok(state)

@@ -71,7 +71,7 @@ pub(super) struct Sizes {
     pub slack_rows: u64,
     /// The shuffled bytes, uncompressed, that a task takes in.
     pub task_bytes: Range<u64>,
-    /// If aggregates take their [frugal](crate::optimizer::low_memory) forms, the rows of a large group.
+    /// If aggregates take their [frugal](apiary_planner::optimizer::low_memory) forms, the rows of a large group.
     pub frugal_group_rows: Option<u64>,
     /// The largest side of a join that is sent whole to every task.
     pub broadcast_bytes: usize,

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::limits::take_batches_that_fit;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::TaskContext;
@@ -15,7 +16,6 @@ use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use parking_lot::Mutex;
 
 use super::{Plan, StagedPlan};
-use crate::dialect::limits::take_batches_that_fit;
 
 #[derive(Debug, Default)]
 pub(super) struct Spares(Mutex<Vec<Plan>>);

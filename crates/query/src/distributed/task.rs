@@ -6,6 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
+use apiary_dialect::limits::weighing_wide_rows;
+use apiary_exec::scan::{self, Piece, ScanExec};
+use apiary_planner::optimizer::fusion;
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -29,9 +32,6 @@ use super::output::Output;
 use super::proof::{self, Checksum, Coverage, Proven, Witness};
 use super::sizes::Seat;
 use super::{Joins, Outputs, Plan, Relay, Stage, StagedPlan};
-use crate::dialect::limits::weighing_wide_rows;
-use crate::optimizer::fusion;
-use crate::scan::{self, Piece, ScanExec};
 
 /// One attempt at a task.
 #[derive(Clone, Debug)]

@@ -6,13 +6,12 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
+use apiary_dialect::session::SCHEMA;
+use apiary_dialect::walk::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, Ident, JoinOperator, ObjectName, Query, Select, SelectItem, SetExpr,
     Statement, TableFactor, Value, VisitorMut,
 };
-
-use crate::dialect::session::SCHEMA;
-use crate::dialect::walk::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 
 /// These have no row about any of our tables.
 const EMPTY_TABLES: [&str; 2] = ["pg_constraint", "pg_index"];
@@ -117,7 +116,7 @@ fn is_barren(query: &Query) -> bool {
 
 /// Whether it has an aggregate and no groups.
 fn makes_a_row_of_none(select: &Select) -> bool {
-    let aggregates = crate::dialect::functions::aggregate::all();
+    let aggregates = apiary_dialect::functions::aggregate::all();
     let is_aggregate = |expr: &Expr| {
         let Expr::Function(call) = expr else { return false };
         aggregates.iter().any(|it| it.name().eq_ignore_ascii_case(last_part(&call.name)))

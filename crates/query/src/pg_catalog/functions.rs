@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::session::CATALOG;
 use arrow::array::{AsArray, StringArray};
 use arrow::datatypes::DataType::{Int32, Utf8};
 use datafusion::common::{Result, exec_err};
@@ -10,7 +11,6 @@ use datafusion::prelude::SessionContext;
 use datafusion::sql::sqlparser::keywords::RESERVED_FOR_COLUMN_ALIAS;
 
 use super::Inspection;
-use crate::dialect::session::CATALOG;
 
 /// Twice the longest name. Each call doubles the quotes in a name, and calls can be nested.
 const MAX_QUOTED_BYTES: usize = 512;

@@ -14,6 +14,15 @@ mod parameters;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, OnceLock};
 
+use apiary_dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
+use apiary_dialect::time_zone::TimeZone;
+use apiary_dialect::workarounds::{Microseconds, statement_to_plan};
+use apiary_exec::error::{Error, Result};
+use apiary_exec::runtime::{Account, User};
+use apiary_exec::wire::{Columns, Held};
+use apiary_planner::catalog::{Basis, Catalog};
+use apiary_planner::optimizer::Planning;
+use apiary_planner::sql::{self, Source, Statement, Write};
 use apiary_table::{Tables, Transaction};
 use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{
@@ -40,18 +49,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::parameters::Types;
-use crate::catalog::{Basis, Catalog};
-use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
-use crate::dialect::time_zone::TimeZone;
-use crate::dialect::workarounds::{Microseconds, statement_to_plan};
 use crate::engine::Engine;
-use crate::error::{Error, Result};
-use crate::optimizer::Planning;
 use crate::query::Query;
 use crate::request::Answer;
-use crate::runtime::{Account, User};
-use crate::sql::{self, Source, Statement, Write};
-use crate::wire::{Columns, Held};
 use crate::worker::{Call, Client, Context, Permit, Piece, Session};
 use crate::write::transaction::views;
 

@@ -8,6 +8,10 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
+use apiary_dialect::functions::time::{instant, wall_clock};
+use apiary_dialect::walk::{VisitMut, visit_expressions};
+use apiary_dialect::workarounds::{cast_as, offsets_of};
+use apiary_exec::error::Result;
 use arrow::datatypes::DataType::{self, Boolean, Float64, Int64, Interval, Timestamp};
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use datafusion::common::DFSchema;
@@ -19,11 +23,6 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, TableFactor,
     TimezoneInfo, UnaryOperator, Value, VisitorMut, WindowFrameUnits, WindowSpec, WindowType,
 };
-
-use crate::dialect::functions::time::{instant, wall_clock};
-use crate::dialect::walk::{VisitMut, visit_expressions};
-use crate::dialect::workarounds::{cast_as, offsets_of};
-use crate::error::Result;
 
 /// By the name of the placeholder, such as `$1`.
 pub(super) type Types = HashMap<String, DataType>;

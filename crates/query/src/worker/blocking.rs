@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, mpsc};
 
+use apiary_exec::error::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::{Client, Permit};
-use crate::error::{Error, ErrorKind, Result};
 
 /// Clones share everything.
 #[derive(Debug, Clone)]

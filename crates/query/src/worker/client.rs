@@ -5,17 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Moment;
+use apiary_exec::error::{Error, Result};
+use apiary_exec::runtime::rewrites::{Allowed, Rewrites};
+use apiary_exec::runtime::{self, Account, Class, Profile, QueuePosition};
+use apiary_exec::wire::{Held, Message};
+use apiary_planner::sql::{self, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::frames::CallHeader;
 use super::link::{Handle, Link, Reply};
 use super::{Call, Context, MOST_RERUNS, Worker};
-use crate::error::{Error, Result};
-use crate::runtime::rewrites::{Allowed, Rewrites};
-use crate::runtime::{self, Account, Class, Profile, QueuePosition};
-use crate::sql::{self, Statement};
-use crate::wire::{Held, Message};
 
 /// One statement's dealings with the worker, over all attempts to run it. Clones share everything.
 #[derive(Debug, Clone)]

@@ -2,11 +2,11 @@
 
 use std::cell::Cell;
 
+use apiary_exec::error::{Error, ErrorKind};
+use apiary_exec::runtime::{self, Account, Fitting};
 use serde::{Deserialize, Serialize};
 
 use super::frames::Id;
-use crate::error::{Error, ErrorKind};
-use crate::runtime::{self, Account, Fitting};
 
 /// How often a statement is run again after deaths that were not its fault.
 pub(crate) const MOST_RERUNS: usize = 8;

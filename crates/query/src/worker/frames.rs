@@ -4,16 +4,15 @@
 
 use std::io;
 
+use apiary_exec::error::Failure;
+use apiary_exec::runtime::rewrites::Rewrite;
+use apiary_exec::runtime::{Fitting, Profile, User};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc;
-
-use crate::error::Failure;
-use crate::runtime::rewrites::Rewrite;
-use crate::runtime::{Fitting, Profile, User};
 
 /// Names a call, a statement or a held value. The node chooses even numbers, and the worker odd ones.
 pub(super) type Id = u64;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
+use apiary_exec::wire::{Message, Object};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, BufReader};
 use tokio::sync::{mpsc, oneshot};
@@ -11,7 +12,6 @@ use tokio::sync::{mpsc, oneshot};
 use super::Death;
 use super::frames::{CallHeader, Frame, Id, ReplyHeader, ToWorker, read_frame};
 use super::snapshots::Copies;
-use crate::wire::{Message, Object};
 
 #[derive(Debug)]
 pub(super) struct Link {

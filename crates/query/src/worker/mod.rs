@@ -6,7 +6,7 @@
 //! the lease, the ledgers, the pins, the jobs and every commit, and tells the worker what to do by
 //! making [calls](Call).
 //!
-//! A call's arguments and reply are plain data. What cannot travel, such as a plan, is [held](crate::wire::Held) in the
+//! A call's arguments and reply are plain data. What cannot travel, such as a plan, is [held](apiary_exec::wire::Held) in the
 //! worker, and the node has a handle to it. Dropping a call's future cancels it.
 //!
 //! When the worker dies the node starts another. The statement that was to blame is run once more, alone,
@@ -38,7 +38,7 @@ pub(crate) use self::server::{Context, Session};
 pub(crate) use self::server::{Handler, handler, serve};
 pub(crate) use self::supervisor::Worker;
 pub use self::supervisor::{Launcher, Process};
-use crate::error::Result;
+use apiary_exec::error::Result;
 
 /// Something that the node asks of the worker. The value holds the arguments.
 pub(crate) trait Call: Serialize + DeserializeOwned + Send + 'static {

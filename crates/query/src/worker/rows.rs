@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
+use apiary_exec::error::{Failure, Result};
+use apiary_exec::runtime::Rows;
+use apiary_exec::runtime::batches::weigh;
+use apiary_exec::wire::{Batch, Held};
 use arrow::array::RecordBatch;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::{Call, Client, Context};
-use crate::error::{Failure, Result};
-use crate::runtime::Rows;
-use crate::runtime::batches::weigh;
-use crate::wire::{Batch, Held};
 
 /// About the most that one reply holds, unless one row is longer. Other replies wait behind it.
 const PIECE_BYTES: usize = 1 << 20;

@@ -8,6 +8,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use apiary_bucket::Task;
+use apiary_dialect::time_zone::TimeZone;
+use apiary_exec::error::{Error, ErrorKind, Failure, Result};
+use apiary_exec::runtime::rewrites::Rewrites;
+use apiary_exec::runtime::{Account, Permit};
+use apiary_exec::wire::{Held, Message, Object};
+use apiary_planner::catalog::Catalog;
+use apiary_planner::resources::Resources;
 use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::execution::SessionState;
 use futures::FutureExt;
@@ -20,13 +27,6 @@ use tokio::sync::mpsc;
 use super::frames::{CallHeader, Frame, Id, ReplyHeader, ToWorker, read_frame, write_frames};
 use super::tables::Pinned;
 use super::{Call, Client};
-use crate::catalog::Catalog;
-use crate::dialect::time_zone::TimeZone;
-use crate::error::{Error, ErrorKind, Failure, Result};
-use crate::resources::Resources;
-use crate::runtime::rewrites::Rewrites;
-use crate::runtime::{Account, Permit};
-use crate::wire::{Held, Message, Object};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -313,12 +313,13 @@ impl Session {
         time_zone: TimeZone,
         client: &Client,
     ) -> Result<Session> {
-        Ok(Session { tables: catalog.send(client).await?, time_zone, start_time: None })
+        Ok(Session { tables: Pinned::send(catalog, client).await?, time_zone, start_time: None })
     }
 
     /// In the worker: a session that has these tables, within the memory of the call's permit.
     pub(crate) fn open(&self, cx: &Context) -> Result<SessionState> {
-        let mut state = cx.resources().session_with(&*cx.permit()?, crate::optimizer::add_rules);
+        let mut state =
+            cx.resources().session_with(&*cx.permit()?, apiary_planner::optimizer::add_rules);
         self.time_zone.apply_to(state.config_mut().options_mut());
         // Whole microseconds compare with stored times as they are.
         let start_time = self.start_time.unwrap_or(cx.store_time.trunc_subsecs(6));

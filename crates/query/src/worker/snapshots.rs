@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use apiary_bucket::Task;
+use apiary_exec::error::Result;
+use apiary_exec::wire::{Held, Json};
 use apiary_table::{Snapshot, SnapshotChanges, TableName};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{Call, Client, Context};
-use crate::error::Result;
-use crate::wire::{Held, Json};
 
 const MOST_TABLES: usize = 64;
 /// The most that the columns of those tables may take.

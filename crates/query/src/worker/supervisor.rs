@@ -5,6 +5,9 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use apiary_bucket::{Bucket, StoreView, Task, Usage};
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::Account;
+use apiary_planner::resources::{Load, Resources};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -16,9 +19,6 @@ use tokio::sync::{Notify, mpsc, watch};
 use super::frames::write_frames;
 use super::link::Link;
 use super::{Call, Client, Context, Death, Handler, server};
-use crate::error::{Error, ErrorKind, Result};
-use crate::resources::{Load, Resources};
-use crate::runtime::Account;
 
 /// How often a busy worker and its node tell each other how they are.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);

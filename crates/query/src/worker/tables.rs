@@ -4,6 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
+use apiary_exec::error::Result;
+use apiary_exec::wire::{Columns, Held};
+use apiary_planner::catalog::history::History;
+use apiary_planner::catalog::{Catalog, Listed, PinnedTable};
 use apiary_table::{Snapshot, TableName, Version};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::TableReference;
@@ -12,10 +16,6 @@ use datafusion::execution::SessionState;
 use serde::{Deserialize, Serialize};
 
 use super::{Call, Client, Context};
-use crate::catalog::history::History;
-use crate::catalog::{Catalog, Listed, PinnedTable};
-use crate::error::Result;
-use crate::wire::{Columns, Held};
 
 /// Listed tables are sent in groups of about so many columns, so that they are not all in memory twice.
 const COLUMNS_PER_CALL: usize = 4096;
@@ -28,14 +28,14 @@ pub(crate) struct Pinned {
     listed: Vec<Held<Vec<Listed>>>,
 }
 
-impl Catalog {
+impl Pinned {
     /// Gives the worker what it lacks of these tables. Call it once.
-    pub(crate) async fn send(&self, client: &Client) -> Result<Pinned> {
-        let mut pinned = Pinned { histories: self.histories.clone(), ..Pinned::default() };
-        for (name, (snapshot, _)) in &self.named {
+    pub(crate) async fn send(catalog: &Catalog, client: &Client) -> Result<Pinned> {
+        let mut pinned = Pinned { histories: catalog.histories.clone(), ..Pinned::default() };
+        for (name, (snapshot, _)) in &catalog.named {
             pinned.named.insert(name.clone(), client.copy_of(snapshot).await?);
         }
-        let mut listed = std::mem::take(&mut *self.listed.lock()).into_iter().peekable();
+        let mut listed = std::mem::take(&mut *catalog.listed.lock()).into_iter().peekable();
         while listed.peek().is_some() {
             let (mut group, mut columns) = (Vec::new(), 0);
             while let Some(table) = listed.next_if(|_| columns < COLUMNS_PER_CALL) {
@@ -46,9 +46,7 @@ impl Catalog {
         }
         Ok(pinned)
     }
-}
 
-impl Pinned {
     pub(crate) fn snapshots(&self) -> Result<Vec<Arc<Snapshot>>> {
         self.named.values().map(Held::get).collect()
     }

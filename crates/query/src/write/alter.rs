@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
+use apiary_exec::error::Result;
+use apiary_exec::wire::Json;
+use apiary_planner::sql::AlterTable;
 use apiary_table::{Ack, Alteration, Definition, Error as TableError, IdempotencyKey, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::defined;
 use crate::engine::Engine;
-use crate::error::Result;
-use crate::sql::AlterTable;
-use crate::wire::Json;
 use crate::worker::{Call, Context, Permit, Session};
 
 impl Engine {

@@ -8,6 +8,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use apiary_dialect::subqueries::has_correlation;
+use apiary_dialect::workarounds::statement_to_plan;
+use apiary_exec::error::{Error, Result};
+use apiary_planner::sql;
 use arrow::array::RecordBatch;
 use arrow::compute::cast;
 use arrow::datatypes::{Field, SchemaRef};
@@ -19,10 +23,6 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::sql::parser::Statement as Tree;
 
 use super::condition::{Where, answer_subqueries, compile, first_subquery, table_of};
-use crate::dialect::subqueries::has_correlation;
-use crate::dialect::workarounds::statement_to_plan;
-use crate::error::{Error, Result};
-use crate::sql;
 
 pub(super) struct Assignments {
     pub(super) condition: Arc<Where>,
@@ -33,7 +33,7 @@ pub(super) struct Assignments {
 }
 
 impl Assignments {
-    /// `tree` is the `INSERT` that [stands for](crate::sql) the statement.
+    /// `tree` is the `INSERT` that [stands for](apiary_planner::sql) the statement.
     pub(super) async fn plan(state: SessionState, tree: Tree) -> Result<Assignments> {
         let Assigned { columns, values, rows } = Assigned::plan(&state, tree).await?;
         let table = Arc::clone(table_of(&rows).ok_or_else(unsupported)?.schema());

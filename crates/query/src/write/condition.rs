@@ -7,6 +7,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use apiary_dialect::subqueries::{columns_of_row, has_correlation, names_outer_query};
+use apiary_dialect::workarounds::{
+    keep_unknowns, statement_to_plan, with_checks, with_one_zero, with_safe_constants,
+    with_short_circuits, with_varying_lists,
+};
+use apiary_exec::error::{Error, Result};
+use apiary_exec::scan::one_nan;
+use apiary_planner::catalog::PinnedTable;
+use apiary_planner::sql;
 use apiary_table::Snapshot;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{and, cast};
@@ -26,15 +35,6 @@ use datafusion::physical_plan::collect;
 use datafusion::sql::parser::Statement as Tree;
 
 use super::matches::Matches;
-use crate::catalog::PinnedTable;
-use crate::dialect::subqueries::{columns_of_row, has_correlation, names_outer_query};
-use crate::dialect::workarounds::{
-    keep_unknowns, statement_to_plan, with_checks, with_one_zero, with_safe_constants,
-    with_short_circuits, with_varying_lists,
-};
-use crate::error::{Error, Result};
-use crate::scan::one_nan;
-use crate::sql;
 
 /// A subquery's answer becomes a list of constants.
 const MOST_SUBQUERY_ROWS: usize = 100_000;

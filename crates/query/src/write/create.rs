@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
+use apiary_exec::error::Result;
+use apiary_exec::wire::Columns;
+use apiary_planner::sql::{self, CreateTable};
 use apiary_table::{Ack, Error as TableError, IdempotencyKey, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::defined;
 use crate::engine::Engine;
-use crate::error::Result;
-use crate::sql::{self, CreateTable};
-use crate::wire::Columns;
 use crate::worker::{Call, Context, Permit, Session};
 
 impl Engine {

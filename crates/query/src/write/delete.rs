@@ -2,6 +2,11 @@
 
 use std::sync::Arc;
 
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::Class;
+use apiary_exec::wire::Held;
+use apiary_planner::catalog::{Basis, Catalog};
+use apiary_planner::sql::{Source, Statement, Write};
 use apiary_table::{Ack, Condition, IdempotencyKey, TableName};
 use datafusion::sql::parser::Statement as Tree;
 use parking_lot::Mutex;
@@ -10,13 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::condition::Where;
 use super::remote::PlannedCondition;
 use super::{Versions, target};
-use crate::catalog::{Basis, Catalog};
 use crate::engine::Engine;
-use crate::error::{Error, ErrorKind, Result};
 use crate::request::Request;
-use crate::runtime::Class;
-use crate::sql::{Source, Statement, Write};
-use crate::wire::Held;
 use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
 
 impl Engine {

@@ -1,10 +1,10 @@
 //! `DROP TABLE`.
 
+use apiary_exec::error::Result;
 use apiary_table::{Ack, Error as TableError, IdempotencyKey, TableName, Transaction};
 
 use super::defined;
 use crate::engine::Engine;
-use crate::error::Result;
 
 impl Engine {
     pub(super) async fn drop_table(

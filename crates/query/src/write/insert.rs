@@ -1,5 +1,9 @@
 //! `INSERT`.
 
+use apiary_exec::error::Result;
+use apiary_exec::runtime::Class;
+use apiary_exec::runtime::rewrites::Rewrites;
+use apiary_planner::sql::{OnConflict, Source};
 use apiary_table::{
     Ack, Append, Error as TableError, IdempotencyKey, Snapshot, TableName, Workspace,
 };
@@ -9,11 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use super::{Versions, target};
 use crate::engine::Engine;
-use crate::error::Result;
 use crate::request::{Answer, Request};
-use crate::runtime::Class;
-use crate::runtime::rewrites::Rewrites;
-use crate::sql::{OnConflict, Source};
 use crate::worker::Permit;
 
 impl Engine {

@@ -9,6 +9,8 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use apiary_exec::error::{Error, Result};
+use apiary_exec::scan::one_nan;
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
@@ -20,9 +22,6 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::physical_plan::execute_stream;
 use futures::TryStreamExt;
-
-use crate::error::{Error, Result};
-use crate::scan::one_nan;
 
 /// What a map takes for an entry beyond its key and value, with its spare room and the allocator's.
 const ENTRY_BYTES: usize = 96;

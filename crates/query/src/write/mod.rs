@@ -27,12 +27,13 @@ pub(crate) use self::delete::PlanCondition;
 pub(crate) use self::on_conflict::{PlanConflictUpdate, ResolveConflicts};
 pub(crate) use self::remote::{FindCandidates, TestRows};
 pub(crate) use self::update::{Assign, PlanUpdate};
-use crate::catalog::Catalog;
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::rewrites::Rewrites;
+use apiary_planner::catalog::Catalog;
+use apiary_planner::sql::Write;
+
 use crate::engine::Engine;
-use crate::error::{Error, ErrorKind, Result};
 use crate::request::{Answer, Request};
-use crate::runtime::rewrites::Rewrites;
-use crate::sql::Write;
 use crate::worker::Permit;
 
 /// A version of each of some tables, by name.

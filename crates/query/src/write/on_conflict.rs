@@ -5,6 +5,10 @@
 
 use std::sync::{Arc, OnceLock};
 
+use apiary_exec::error::{Error, Result};
+use apiary_exec::scan::one_nan;
+use apiary_exec::wire::{Batch, Held};
+use apiary_planner::sql::{Needs, OnConflict, Target};
 use apiary_table::{Definition, Error as TableError, OnMatch, Resolver, TableName};
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, prep_null_mask_filter};
@@ -18,11 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::assignments::{Assigned, compile_all};
 use super::target;
 use crate::engine::Engine;
-use crate::error::{Error, Result};
 use crate::request::Request;
-use crate::scan::one_nan;
-use crate::sql::{Needs, OnConflict, Target};
-use crate::wire::{Batch, Held};
 use crate::worker::{BlockingCalls, Call, Client, Context, Permit, Session};
 
 /// An `ON CONFLICT` clause that has been planned, or the lack of one.

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use apiary_exec::error::Result;
+use apiary_exec::wire::{Batch, Held};
 use apiary_table::{Condition, DataFile, Snapshot};
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use serde::{Deserialize, Serialize};
 
 use super::condition::Where;
-use crate::error::Result;
-use crate::wire::{Batch, Held};
 use crate::worker::{BlockingCalls, Call, Context};
 
 /// A condition that the worker has planned.

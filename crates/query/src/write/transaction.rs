@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use apiary_exec::error::{Error, Result};
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_planner::sql::{Needs, Statement};
 use apiary_table::{Ack, AttemptError, Error as TableError, Snapshot, TableName, Transaction};
 use futures::future::try_join_all;
 
-use crate::error::{Error, Result};
 use crate::request::Request;
-use crate::runtime::rewrites::{Rewrite, Rewrites};
-use crate::sql::{Needs, Statement};
 
 impl Request {
     /// `statement`, reading the tables that this request's transaction has written as it sees them.

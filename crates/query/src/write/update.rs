@@ -7,6 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::Class;
+use apiary_exec::wire::{Batch, Held};
+use apiary_planner::sql::{Source, Statement, Write};
 use apiary_table::{Ack, Error as TableError, IdempotencyKey, TableName, Transaction};
 use datafusion::sql::parser::Statement as Tree;
 use futures::StreamExt;
@@ -17,11 +21,7 @@ use super::assignments::Assignments;
 use super::remote::PlannedCondition;
 use super::{Versions, target};
 use crate::engine::Engine;
-use crate::error::{Error, ErrorKind, Result};
 use crate::request::Request;
-use crate::runtime::Class;
-use crate::sql::{Source, Statement, Write};
-use crate::wire::{Batch, Held};
 use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
 
 /// Outside a transaction, an `UPDATE` starts again if another writer changes one of its rows first.

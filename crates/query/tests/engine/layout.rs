@@ -1,31 +1,15 @@
-//! The crate reads from the bottom up: each top-level module uses only those before it.
+//! Each crate of the query engine reads from the bottom up: each top-level module uses only those before it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 22] = [
-    "error",
-    "runtime",
-    "wire",
-    "buffers",
-    "scan",
-    "dialect",
-    "sql",
-    "request",
-    "catalog",
-    "summary",
-    "resources",
-    "optimizer",
-    "query",
-    "worker",
-    "plan",
-    "packer",
-    "distributed",
-    "engine",
-    "write",
-    "progress",
-    "pg_catalog",
-    "calls",
+const LAYERS: [(&str, &str); 3] = [
+    ("exec", "error runtime wire buffers scan"),
+    ("planner", "sql catalog summary resources optimizer"),
+    (
+        "query",
+        "request query worker plan packer distributed engine write progress pg_catalog calls",
+    ),
 ];
 
 fn files_under(path: &Path) -> Vec<PathBuf> {
@@ -51,15 +35,21 @@ fn modules_used(source: &str) -> Vec<String> {
 
 #[test]
 fn each_module_uses_only_those_before_it() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    for (name, layers) in LAYERS {
+        check_layers(name, &layers.split(' ').collect::<Vec<_>>());
+    }
+}
+
+fn check_layers(name: &str, layers: &[&str]) {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src");
     let mut breaches = Vec::new();
     for file in files_under(&root) {
         let path = file.strip_prefix(&root).unwrap().with_extension("");
         if path == Path::new("lib") || path.iter().any(|part| part == "tests") {
             continue;
         }
-        let layer = LAYERS.iter().position(|it| path.starts_with(it));
-        let allowed = &LAYERS[..=layer.unwrap_or_else(|| panic!("{path:?} is in no layer"))];
+        let layer = layers.iter().position(|it| path.starts_with(it));
+        let allowed = &layers[..=layer.unwrap_or_else(|| panic!("{path:?} is in no layer"))];
         let mut used = modules_used(&fs::read_to_string(&file).unwrap());
         used.retain(|module| !allowed.contains(&module.as_str()));
         breaches.extend(used.iter().map(|module| format!("{} uses {module}", path.display())));

@@ -18,7 +18,7 @@ use super::TaskId;
 use super::task::{Change, State};
 use super::view::View;
 use super::worker::back_off;
-use crate::lease::ROUND_TRIPS;
+use crate::membership::lease::ROUND_TRIPS;
 use crate::{Member, NodeId};
 
 /// How long a claimant has to name its task, round trips apart. A heartbeat that goes unanswered is

@@ -65,7 +65,7 @@ use self::job::{Job, Outcome};
 use self::keys::{JobKey, job_name};
 use self::view::View;
 use self::worker::Worker;
-use crate::fence::Fencer;
+use crate::membership::fence::Fencer;
 use crate::{Member, Node};
 
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};

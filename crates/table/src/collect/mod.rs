@@ -37,7 +37,7 @@ use crate::commit::ticket::{Operation, Request, Ticket};
 use crate::idempotency::index;
 use crate::ledger::{Ledger, State, dates};
 use crate::name::{boundary, leading_version};
-use crate::repair::given_up;
+use crate::recovery::repair::given_up;
 use crate::table::Table;
 use crate::{Error, Result, TableName, Tables, Version};
 

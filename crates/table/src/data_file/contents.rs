@@ -13,7 +13,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
 use super::{DataFile, checksums, pages};
-use crate::bulk::again_if_damaged;
+use crate::recovery::bulk::again_if_damaged;
 use crate::{Error, MAX_ROW_BYTES, Result};
 
 /// Rows are decoded in batches of about this size, since a merge holds one for each of its inputs.

@@ -18,7 +18,7 @@ use parquet::file::statistics::Statistics;
 
 use super::contents::{batch_rows, conform};
 use super::{Checksums, Contents, DataFile};
-use crate::bulk::again_if_damaged;
+use crate::recovery::bulk::again_if_damaged;
 use crate::{Error, Result};
 
 /// A file that is no larger is fetched whole, which saves a round trip.

@@ -25,8 +25,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::index::{Index, Segment};
 use super::runs::{Prefix, Prefixes, Run, Sealed, count_keys, prefix_of};
 use super::{KeyName, KeySizes, UsedKey};
-use crate::bulk::unless_damaged;
 use crate::ledger::State;
+use crate::recovery::bulk::unless_damaged;
 use crate::{Error, Result};
 
 const CONCURRENT_RUNS: usize = 64;

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::statement::slot_of;
 use super::{KeyName, digest};
 use crate::Result;
-use crate::bulk::map_within_memory;
+use crate::recovery::bulk::map_within_memory;
 
 const TREES: &str = "statement-trees";
 const TREE_EVERY_MS: u64 = 30 * 60 * 1_000;

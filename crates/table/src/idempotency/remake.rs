@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 
 use super::UsedKey;
 use super::runs::{Run, versions_in};
-use crate::bulk::unless_damaged;
 use crate::ledger::{Change, Ledger, State};
 use crate::name::leading_version;
+use crate::recovery::bulk::unless_damaged;
 use crate::{Result, TableName, Tables, Version};
 
 /// How many of the newest versions are looked at for refusals.

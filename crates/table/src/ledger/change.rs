@@ -13,7 +13,7 @@ use apiary_swarm::NodeId;
 use crate::delta::actions::{Action, Add, Domain, Protocol, Remove, Txn};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
-use crate::repair::given_up::RecordId;
+use crate::recovery::repair::given_up::RecordId;
 use crate::{Definition, Error, FORMAT, Result, Version};
 
 const LANE: &str = "apiary.lane.";

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, MOST_READ_AHEAD, State};
-use crate::bulk::again_if_damaged;
 use crate::delta::actions::Action;
 use crate::delta::checkpoint;
+use crate::recovery::bulk::again_if_damaged;
 use crate::{Error, Result, TableName, Version};
 
 const SHORTEST_INTERVAL: u64 = 100;

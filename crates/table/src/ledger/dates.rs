@@ -19,7 +19,7 @@ use std::time::Duration;
 use chrono::{DateTime, TimeDelta, Utc};
 
 use super::Ledger;
-use crate::bulk::unless_damaged;
+use crate::recovery::bulk::unless_damaged;
 use crate::{Error, Result, Version};
 
 const YEAR: Duration = Duration::from_secs(366 * 24 * 60 * 60);

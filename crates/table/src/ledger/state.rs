@@ -14,7 +14,7 @@ use crate::definition::{Bequest, DEFAULT_HISTORY, DEFAULT_KEY_RETENTION, Kept};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
 use crate::name::leading_version;
-use crate::repair::given_up::RecordId;
+use crate::recovery::repair::given_up::RecordId;
 use crate::{DataFile, Definition, Error, Result, TableName, Version};
 
 const HOUR: Duration = Duration::from_secs(60 * 60);

@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
-use crate::bulk::unless_damaged;
 use crate::commit::ticket::Reason;
 use crate::data_file::{FileBuilder, Handling, Incompressible};
 use crate::ledger::{Change, Ledger, dates};
+use crate::recovery::bulk::unless_damaged;
 use crate::{
     Contents, DataFile, Definition, Error, ErrorKind, Result, Shelved, Snapshot, Tables, Version,
 };

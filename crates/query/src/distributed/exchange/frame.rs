@@ -12,6 +12,7 @@ use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use apiary_exec::runtime::batches::{compact, without_slack};
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::buffer::Buffer;
 use arrow::datatypes::SchemaRef;
@@ -20,11 +21,9 @@ use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
 use datafusion::common::{Result, exec_datafusion_err, internal_datafusion_err};
-
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::distributed::proof::hash;
-use crate::runtime::batches::{compact, without_slack};
 
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 8;

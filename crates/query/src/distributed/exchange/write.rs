@@ -7,6 +7,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Task};
+use apiary_exec::runtime::batches;
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::SchemaRef;
@@ -27,7 +28,6 @@ use super::{from_bucket, hash_keys};
 use crate::distributed::Plan;
 use crate::distributed::output::{Object, object_key};
 use crate::distributed::sizes::Sizes;
-use crate::runtime::batches;
 
 /// The most rows in a frame, which is the size of batch that DataFusion works best with.
 const FRAME_ROWS: usize = 8192;

@@ -13,6 +13,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_planner::catalog::Basis;
 use apiary_swarm::jobs::{AnswerSlot, Handle};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -23,8 +25,6 @@ use serde::{Deserialize, Serialize};
 
 use super::kept::LongAnswer;
 use super::{Order, Swarm};
-use crate::catalog::Basis;
-use crate::error::{Error, ErrorKind, Result};
 use crate::request::{Answer, Request};
 
 /// The most that an answer may take as an Arrow stream, to be kept in the slot.

@@ -13,6 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
+use apiary_exec::buffers::Buffers;
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::{Rows, first_rows};
 use apiary_swarm::jobs::{AnswerSlot, Handle};
 use arrow::array::RecordBatch;
 use arrow::ipc::reader::StreamReader;
@@ -23,11 +26,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::buffers::Buffers;
 use crate::distributed::exchange::{Format, frames_of, weigh};
-use crate::error::{Error, ErrorKind, Result};
 use crate::request::Answer;
-use crate::runtime::{Rows, first_rows};
 
 /// About how much memory the rows of a part take.
 const PART_BYTES: usize = 1 << 20;

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
+use apiary_exec::error::Result;
+use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_swarm::jobs::Jobs;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 
 use super::Swarm;
-use crate::error::Result;
 use crate::request::Answer;
-use crate::runtime::rewrites::Rewrites;
 
 /// How long a last step goes on without its client, on a slow store.
 const GOES_ON_FOR: Duration = Duration::from_secs(60);

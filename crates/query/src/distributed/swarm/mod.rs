@@ -16,9 +16,7 @@ mod tasks;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_swarm::jobs::{
-    self, Failure, Handle, Input, Jobs, Kind, LastStep, LocalJob, Runner, Spec,
-};
+use apiary_swarm::jobs::{self, Handle, Input, Jobs, Kind, LastStep, LocalJob, Runner, Spec};
 use apiary_swarm::{Member, Node};
 use apiary_table::{AsOf, TableName, Tables, Version};
 use arrow::datatypes::SchemaRef;
@@ -35,15 +33,16 @@ use self::staging::Candidate;
 pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};
 use self::tasks::TaskRunner;
 pub(crate) use self::tasks::{OpenJob, RunTask};
-use crate::buffers::Buffers;
-use crate::catalog::{Basis, Catalog};
+use apiary_exec::buffers::Buffers;
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_exec::runtime::{Class, Rows, SwarmLane};
+use apiary_exec::wire::Columns;
+use apiary_planner::catalog::{Basis, Catalog};
+
 use crate::distributed::{Home, StagedPlan, scanning_nodes};
-use crate::error::{Error, ErrorKind, Result};
 use crate::plan::Planned;
 use crate::request::{Answer, Request};
-use crate::runtime::rewrites::{Rewrite, Rewrites};
-use crate::runtime::{Class, Rows, SwarmLane};
-use crate::wire::Columns;
 use crate::worker::{Client, Permit, Worker};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
@@ -375,28 +374,4 @@ async fn in_the_open(job: LocalJob, rows: impl Future<Output = Result<Rows>>) ->
         job.succeed();
     };
     Ok(rows.boxed())
-}
-
-impl From<jobs::Error> for Error {
-    fn from(error: jobs::Error) -> Error {
-        let (kind, message) = match &error {
-            jobs::Error::Failed(Failure::Refused { code, message }) => {
-                return Error::from_code(code, message);
-            }
-            jobs::Error::ResultLost => {
-                let mut lost = Error::new(ErrorKind::Unavailable, error.to_string());
-                lost.is_job_spoilt = true;
-                return lost;
-            }
-            jobs::Error::Swept => (ErrorKind::Unavailable, error.to_string()),
-            jobs::Error::Failed(Failure::Damaged(why)) => (ErrorKind::Damaged, why.clone()),
-            jobs::Error::Failed(why) => (ErrorKind::Internal, format!("the query failed: {why}")),
-            jobs::Error::Cancelled => (ErrorKind::Cancelled, "the query was cancelled".to_owned()),
-            jobs::Error::IdInUse => (ErrorKind::Conflict, error.to_string()),
-            jobs::Error::Busy => (ErrorKind::Overloaded, error.to_string()),
-            jobs::Error::Bucket(cause) => return cause.clone().into(),
-            jobs::Error::Unreadable(_) => (ErrorKind::Internal, error.to_string()),
-        };
-        Error::new(kind, message)
-    }
 }

@@ -5,16 +5,16 @@
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
+use apiary_exec::error::{Error, ErrorKind};
+use apiary_exec::runtime::{Account, Compute, Config, Runner};
+use apiary_exec::scan::Reader;
+use apiary_planner::resources::Resources;
 use apiary_swarm::jobs::{Assignment, Fault};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::tasks::Effort;
+use super::tasks::{Effort, run_task};
 use crate::distributed::StagedPlan;
-use crate::error::{Error, ErrorKind};
-use crate::resources::Resources;
-use crate::runtime::{Account, Compute, Config, Runner};
-use crate::scan::Reader;
 
 /// One task reads each file once, so a cache has only to hold what is being read.
 const CACHE_BYTES: u64 = 16 << 20;
@@ -50,8 +50,9 @@ pub async fn run_quarantined(
         .map_err(|error| Error::new(ErrorKind::Internal, format!("not an errand: {error}")))?;
     let runner = Arc::new(Runner::new(bucket.env().clone(), compute, config)?);
     let reader = Arc::new(Reader::new(bucket.object_store(), CACHE_BYTES));
-    let outcome = Resources::new(bucket, reader, runner)
-        .run_task(&Arc::new(staged), &assignment, &Account::default(), Effort::FIRST)
-        .await;
+    let resources = Resources::new(bucket, reader, runner);
+    let outcome =
+        run_task(&resources, &Arc::new(staged), &assignment, &Account::default(), Effort::FIRST)
+            .await;
     Ok(postcard::to_stdvec(&outcome).expect("an outcome is plain data"))
 }

@@ -3,6 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use apiary_exec::error::Result;
+use apiary_exec::runtime::batches::conform;
+use apiary_exec::runtime::rewrites::Rewrite;
+use apiary_exec::runtime::{Class, Permit};
+use apiary_exec::wire::{Columns, Held};
+use apiary_planner::optimizer::low_memory;
 use apiary_swarm::jobs::Results;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use futures::{StreamExt, stream};
@@ -10,13 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early};
 use crate::distributed::{Home, Joins, Spread, StagedPlan, is_worth_spreading};
-use crate::error::Result;
-use crate::optimizer::low_memory;
 use crate::query::Query;
-use crate::runtime::batches::conform;
-use crate::runtime::rewrites::Rewrite;
-use crate::runtime::{Class, Permit};
-use crate::wire::{Columns, Held};
 use crate::worker::{Call, Context, Piece};
 
 /// How long a query that may end early is tried here. It is about twice what a job's round trips take.

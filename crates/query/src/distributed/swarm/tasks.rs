@@ -3,6 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use apiary_exec::error::{Error, ErrorKind, cause, root_of};
+use apiary_exec::runtime::{Account, Class, Permit};
+use apiary_exec::wire::Held;
+use apiary_planner::resources::Resources;
 use apiary_swarm::jobs::{self, Assignment, Fault, Plan, Results, TaskId};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,10 +17,6 @@ use serde::{Deserialize, Serialize};
 use super::Order;
 use super::quarantine::{self, Quarantine};
 use crate::distributed::{Joins, PlannedDifferently, StagedPlan, Task};
-use crate::error::{Error, ErrorKind, cause, root_of};
-use crate::resources::Resources;
-use crate::runtime::{Account, Class, Permit};
-use crate::wire::Held;
 use crate::worker::{Call, Client, Context, MOST_RERUNS, Worker};
 
 /// A task that is too large for one node may not be for another. It is tried on two, which is enough if
@@ -39,61 +39,59 @@ impl Effort {
     const TRIES_PER_WORKER: usize = 100;
 }
 
-impl Resources {
-    /// A task that runs out of memory is run again with more, and at last with smaller batches and
-    /// with joins that can spill.
-    pub(super) async fn run_task(
-        &self,
-        staged: &Arc<StagedPlan>,
-        assignment: &Assignment,
-        account: &Account,
-        effort: Effort,
-    ) -> Result<Bytes, Fault> {
-        let has_joins = staged.stages()[assignment.task.stage].has_joins;
-        let Effort { mut class, mut joins, earlier_tries: mut tries } = effort;
-        loop {
-            tries += 1;
-            let permit = self.runner.admit(class, account).await.map_err(blame)?;
-            let fitting = account.fitting();
-            let error = match self.run_within(&permit, joins, tries, staged, assignment).await {
-                Ok(outcome) => return outcome.map_err(Fault::Node),
-                Err(error) => error,
-            };
-            if error.may_fit_alone {
-                class = permit.next_class();
-            } else if account.may_fit_now(&error, fitting) {
-                class = Class::Alone;
-            } else if error.kind() == ErrorKind::TooLarge && has_joins && joins == Joins::Hashed {
-                joins = Joins::Merged;
-            } else {
-                return Err(blame(error));
-            }
+/// A task that runs out of memory is run again with more, and at last with smaller batches and
+/// with joins that can spill.
+pub(super) async fn run_task(
+    resources: &Resources,
+    staged: &Arc<StagedPlan>,
+    assignment: &Assignment,
+    account: &Account,
+    effort: Effort,
+) -> Result<Bytes, Fault> {
+    let has_joins = staged.stages()[assignment.task.stage].has_joins;
+    let Effort { mut class, mut joins, earlier_tries: mut tries } = effort;
+    loop {
+        tries += 1;
+        let permit = resources.runner.admit(class, account).await.map_err(blame)?;
+        let fitting = account.fitting();
+        let error = match run_within(resources, &permit, joins, tries, staged, assignment).await {
+            Ok(outcome) => return outcome.map_err(Fault::Node),
+            Err(error) => error,
+        };
+        if error.may_fit_alone {
+            class = permit.next_class();
+        } else if account.may_fit_now(&error, fitting) {
+            class = Class::Alone;
+        } else if error.kind() == ErrorKind::TooLarge && has_joins && joins == Joins::Hashed {
+            joins = Joins::Merged;
+        } else {
+            return Err(blame(error));
         }
     }
+}
 
-    /// The inner error is this node's own trouble.
-    async fn run_within(
-        &self,
-        permit: &Permit,
-        joins: Joins,
-        tries: usize,
-        staged: &Arc<StagedPlan>,
-        assignment: &Assignment,
-    ) -> Result<Result<Bytes, String>, Error> {
-        let Assignment { task, inputs, output_prefix } = assignment.clone();
-        // What an earlier try was still uploading must not land on this one's.
-        let output_prefix = format!("{output_prefix}/try-{tries}");
-        let task = Task { stage: task.stage, index: task.index, output_prefix, joins };
-        let (staged, bucket) = (staged.clone(), self.bucket.giving_way());
-        let context = self.session(permit).task_ctx();
-        let run = permit.run(async move {
-            match staged.run_task(task, &inputs, &bucket, context).await {
-                Err(error) if is_this_nodes_fault(&error) => Ok(Err(error.message().into_owned())),
-                outcome => Ok(Ok(outcome?)),
-            }
-        });
-        run.await
-    }
+/// The inner error is this node's own trouble.
+async fn run_within(
+    resources: &Resources,
+    permit: &Permit,
+    joins: Joins,
+    tries: usize,
+    staged: &Arc<StagedPlan>,
+    assignment: &Assignment,
+) -> Result<Result<Bytes, String>, Error> {
+    let Assignment { task, inputs, output_prefix } = assignment.clone();
+    // What an earlier try was still uploading must not land on this one's.
+    let output_prefix = format!("{output_prefix}/try-{tries}");
+    let task = Task { stage: task.stage, index: task.index, output_prefix, joins };
+    let (staged, bucket) = (staged.clone(), resources.bucket.giving_way());
+    let context = resources.session(permit).task_ctx();
+    let run = permit.run(async move {
+        match staged.run_task(task, &inputs, &bucket, context).await {
+            Err(error) if is_this_nodes_fault(&error) => Ok(Err(error.message().into_owned())),
+            outcome => Ok(Ok(outcome?)),
+        }
+    });
+    run.await
 }
 
 /// The only local files are those of spilling, so an I/O error is a full or failing disk.
@@ -136,7 +134,7 @@ impl Call for RunTask {
         let (resources, account, staged) = (cx.resources(), cx.account(), self.staged.get()?);
         let time_for_others = || resources.runner.compute.time_for_others(account);
         let before = time_for_others();
-        let outcome = resources.run_task(&staged, &self.assignment, account, self.effort).await;
+        let outcome = run_task(resources, &staged, &self.assignment, account, self.effort).await;
         Ok((outcome, time_for_others().saturating_sub(before)))
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use apiary_dialect::workarounds::{ForgetBeforePadding, KeepFirstSightings, sound_physical_rules};
 use apiary_lab::queries::random;
 use datafusion::common::Result;
 use datafusion::datasource::MemTable;
@@ -14,7 +15,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::rig::{Rig, Rows, forced, rows};
-use crate::dialect::workarounds::{ForgetBeforePadding, KeepFirstSightings, sound_physical_rules};
 use crate::distributed::Joins;
 use crate::distributed::sizes::Sizes;
 

@@ -5,7 +5,11 @@ use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Profile, SimStore};
+use apiary_dialect::session;
+use apiary_exec::scan::Reader;
 use apiary_lab::Answer;
+use apiary_planner::catalog::PinnedTable;
+use apiary_planner::optimizer::Planning;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{Snapshot, TableName, Tables};
 use arrow::array::RecordBatch;
@@ -20,13 +24,9 @@ use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 
-use crate::catalog::PinnedTable;
-use crate::dialect::session;
 use crate::distributed::planner::{parse, plan_for_tasks};
 use crate::distributed::sizes::Sizes;
 use crate::distributed::{Joins, Outputs, Plan, Spread, StagedPlan, Task};
-use crate::optimizer::Planning;
-use crate::scan::Reader;
 
 pub(super) struct Rig {
     pub store: SimStore,

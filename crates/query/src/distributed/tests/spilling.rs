@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use apiary_bucket::Env;
+use apiary_exec::runtime::{Account, Class, Compute, Config, Runner};
 use apiary_lab::queries::random;
+use apiary_planner::optimizer::{bulk, fusion};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
@@ -17,11 +20,15 @@ use parking_lot::Mutex;
 use super::agreement::{ask, random_sizes, tables};
 use super::rig::{Rig, Rows, rows};
 use crate::distributed::Joins;
-use crate::optimizer::{bulk, fusion};
-use crate::runtime::tests::{light, runner};
 
 /// A pool also refuses what a real one would not, such as the room to spill. A query that fails for that is put to the next.
 const PERIODS: [usize; 3] = [3, 11, 47];
+
+fn runner() -> Runner {
+    let config =
+        Config { memory_bytes: 100 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
+    Runner::new(Env::system(), Compute::start(1).unwrap(), config).unwrap()
+}
 
 /// Refuses one request in every `period` of an operator that has something to spill.
 #[derive(Debug)]
@@ -111,7 +118,10 @@ async fn judge(
 }
 
 async fn agree(joins: Joins, operators: &[&str]) {
-    let (node, plain) = (light(&runner()).await.runtime(), tables().await.1);
+    let (node, plain) = (
+        runner().admit(Class::Light, &Account::default()).await.unwrap().runtime(),
+        tables().await.1,
+    );
     let mut rigs = Vec::new();
     for period in PERIODS {
         let mut rig = tables().await.0;

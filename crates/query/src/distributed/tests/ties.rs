@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::workarounds::statement_to_plan;
 use apiary_lab::peers::{DuckDb, Rows};
 use apiary_lab::queries::dialect::DUCKDB_SETUP;
 use apiary_lab::queries::{random, ties};
+use apiary_planner::optimizer::{add_rules, fusion};
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::SessionStateBuilder;
@@ -12,10 +14,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::agreement::{random_sizes, tables};
 use super::rig::Rig;
-use crate::dialect::workarounds::statement_to_plan;
 use crate::distributed::Joins;
 use crate::distributed::planner::parse;
-use crate::optimizer::{add_rules, fusion};
 
 /// Runs `sql` as one node would, with as many threads and as little room for joins as `seed` says.
 async fn alone(rig: &Rig, sql: &str, seed: u64) -> Result<Vec<RecordBatch>> {

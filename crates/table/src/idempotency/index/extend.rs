@@ -11,10 +11,10 @@ use apiary_bucket::Bucket;
 
 use super::segment::{Entry, Part, Segment, Spans, bounds_of};
 use super::{Index, is_worthwhile};
-use crate::bulk::unless_damaged;
 use crate::idempotency::KeySizes;
 use crate::idempotency::runs::{Prefix, Prefixes, Run, count_keys};
 use crate::ledger::State;
+use crate::recovery::bulk::unless_damaged;
 use crate::{Error, Result, TableName, Tables};
 
 /// One round takes in at most this many times [`KeySizes::unindexed_keys`]: 8 MiB of prefixes.

@@ -14,8 +14,8 @@ use apiary_bucket::Bucket;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::bulk::again_if_damaged;
 use crate::idempotency::runs::{Prefix, Run};
+use crate::recovery::bulk::again_if_damaged;
 use crate::{Error, Result, TableName};
 
 const WORD_BYTES: usize = 4;

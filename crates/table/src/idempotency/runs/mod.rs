@@ -25,10 +25,10 @@ use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
 use super::{Key, KeyName, KeySizes, STATEMENTS_KEPT_FOR, UsedKey};
-use crate::bulk::again_if_damaged;
 use crate::definition::Kept;
 use crate::ledger::{Change, Ledger, State, dates};
 use crate::name::leading_version;
+use crate::recovery::bulk::again_if_damaged;
 use crate::{Error, Result, TableName, Version};
 
 const PREFIX_BYTES: usize = 4;

@@ -1,0 +1,306 @@
+//! `apiary load`.
+//!
+//! A load has an id, and the key of each batch is that id with the batch's place in the load. So
+//! running a load again under its id sends every batch again, and commits only the missing ones.
+//!
+//! That holds only if the same rows get the same places. So a load first records its files and its
+//! batch size under its id, and is refused if that id has others. And it sends a batch at a time, so
+//! that the committed ones have no gap. If a file has changed, its first batch that differs is then
+//! refused, or else has nothing after it to overlap. A file that ends with a full batch, or has none, is closed by
+//! an empty one, so that it cannot become shorter unnoticed.
+//!
+//! Each batch is checked here before it is sent. Nothing after a bad row is then in the table, so
+//! the row can be mended or removed, which moves every later cut, and the load still be finished.
+//!
+//! Each file also has a [`LoadRecord`] under the hash of its contents. A later load of the same
+//! contents follows that record: it skips the batches that are committed, and sends the rest under
+//! the first load's keys.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use apiary_table::TableName;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use indicatif::ProgressBar;
+use tokio::sync::mpsc;
+
+use super::client::{Ack, Batch, Client, Nodes};
+use super::load_history::{History, chained};
+use super::split::{self, Part};
+use super::{count, progress_bar};
+use crate::formats::decode::{self, Decoder, Flaw, Format, Limits, MAX_BODY_BYTES, Position};
+use crate::load_record::LoadRecord;
+use crate::size;
+
+pub(super) const MOST_BATCH_BYTES: usize = MAX_BODY_BYTES / 2;
+
+/// What to load, and where.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// CSV, NDJSON, Parquet or Arrow files, of any size. Text may be .gz or .zst; - is standard input.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+
+    /// The table to append to. [default: each file's name, up to its first dot]
+    #[arg(long, short)]
+    table: Option<String>,
+
+    /// The format of the files. [default: by each file's extension]
+    #[arg(long, short)]
+    format: Option<Format>,
+
+    /// Finish the load that had this id: give the same files and --batch-size again.
+    #[arg(long)]
+    id: Option<String>,
+
+    /// Add a file's rows even if the same contents have been loaded into the table before.
+    #[arg(long)]
+    again: bool,
+
+    /// About how much to commit at a time.
+    #[arg(long, value_name = "SIZE", default_value = "16MiB", value_parser = size::parse)]
+    batch_size: usize,
+
+    #[command(flatten)]
+    nodes: Nodes,
+}
+
+#[derive(Clone)]
+struct Source {
+    path: PathBuf,
+    table: TableName,
+    format: Format,
+    bytes: u64,
+}
+
+#[derive(Default)]
+struct Totals {
+    rows: u64,
+    batches: u64,
+    version: u64,
+    skipped_files: u64,
+}
+
+struct Load<'a> {
+    client: &'a Client,
+    bar: &'a ProgressBar,
+    again: bool,
+    totals: Totals,
+}
+
+/// Loads the files, each batch exactly once.
+pub async fn run(options: Options) -> Result<()> {
+    ensure!(
+        (1..=MOST_BATCH_BYTES).contains(&options.batch_size),
+        "--batch-size may be up to 32MiB"
+    );
+    ensure!(options.id.as_deref() != Some(""), "--id is empty");
+    let sources = options.files.iter().map(|path| {
+        Source::new(path, &options).with_context(|| format!("cannot load {}", path.display()))
+    });
+    let sources = sources.collect::<Result<Vec<_>>>()?;
+    let client = Client::new(options.nodes)?;
+    let schemas = schemas_of(&sources, &client).await?;
+    let id = options.id.unwrap_or_else(|| client.fresh_id());
+    let mut histories = BTreeMap::new();
+    for table in schemas.keys() {
+        record_plan(&id, table, &sources, options.batch_size, &client).await?;
+        histories.insert(table, History::read(&client, table.as_str()).await?);
+    }
+    eprintln!("If this load is cut short, run it again with --id {id} to finish it.");
+
+    let bar = progress_bar("[{bar:40}] {bytes} of {total_bytes}, {eta} to go");
+    bar.set_length(sources.iter().map(|source| source.bytes).sum());
+    let (again, batch_bytes) = (options.again, options.batch_size);
+    let started = client.env().now();
+    let mut load = Load { client: &client, bar: &bar, again, totals: Totals::default() };
+    let outcome = async {
+        for (number, source) in sources.iter().enumerate() {
+            let record = LoadRecord {
+                file: source.path.file_name().unwrap_or_default().to_string_lossy().into(),
+                key_prefix: format!("load-{id}-{number}"),
+                batch_bytes,
+                ..LoadRecord::default()
+            };
+            let history = histories.get_mut(&source.table).expect("each table has one");
+            load.file(source, &schemas[&source.table], history, record).await?;
+        }
+        anyhow::Ok(())
+    };
+    let outcome = outcome.await;
+    bar.finish_and_clear();
+
+    let Totals { rows, batches, version, skipped_files } = load.totals;
+    let rows = count(rows, "row");
+    if outcome.is_err() && batches > 0 {
+        eprintln!("At least {rows} had been committed by then.");
+    }
+    outcome?;
+    let seconds = client.env().since(started).as_secs_f64();
+    let visible =
+        if batches > 0 { format!(", all visible from version {version}") } else { "".into() };
+    println!("Loaded {rows} in {seconds:.1} s{visible}.");
+    if skipped_files > 0 {
+        let files = count(skipped_files, "file");
+        println!("Skipped {files} that had been loaded already. --again adds the same rows again.");
+    }
+    Ok(())
+}
+
+impl Load<'_> {
+    /// Sends what the table lacks of `source`. `fresh` is its record if it has never been loaded.
+    async fn file(
+        &mut self,
+        source: &Source,
+        schema: &SchemaRef,
+        history: &mut History,
+        fresh: LoadRecord,
+    ) -> Result<()> {
+        let (path, name) = (source.path.clone(), source.path.display().to_string());
+        let hash = tokio::task::spawn_blocking(move || split::content_hash(&path)).await?;
+        let hash = hash.with_context(|| format!("cannot read {name}"))?;
+        let (hash, file) = (hash.as_deref(), (source.path.clone(), source.format));
+        let mut record = match hash {
+            Some(hash) if !self.again => {
+                history.record_of(hash, file, fresh).await.context(name.clone())?
+            }
+            _ => history.note(hash, &fresh).await.map(|()| fresh)?,
+        };
+        if record.rows > 0 {
+            let (rows, table, first) = (count(record.rows, "row"), &source.table, &record.file);
+            let which = if record.is_complete { "all" } else { "the first" };
+            let note =
+                format!("{name}: {which} {rows} were loaded into {table} before, as {first}.");
+            self.bar.suspend(|| eprintln!("{note}"));
+        }
+        if record.is_complete {
+            self.bar.inc(source.bytes);
+            self.totals.skipped_files += u64::from(record.rows > 0);
+            return Ok(());
+        }
+
+        let (sender, mut batches) = mpsc::channel(1);
+        let cutter = {
+            let (source, schema) = (source.clone(), schema.clone());
+            let (record, bar) = (record.clone(), self.bar.clone());
+            tokio::task::spawn_blocking(move || cut(&source, &schema, &record, &bar, &sender))
+        };
+        while let Some((batch, batches_hash)) = batches.recv().await {
+            let key = format!("{}-{}", record.key_prefix, record.batches);
+            let ack = self.client.write(source.table.as_str(), &key, &batch).await;
+            let Ack { version, rows } = ack.context(name.clone())?;
+            if rows > 0 {
+                self.totals.rows += rows;
+                self.totals.batches += 1;
+                self.totals.version = self.totals.version.max(version);
+            }
+            record.batches += 1;
+            record.rows += rows;
+            (record.batches_hash, record.version) = (batches_hash, record.version.max(version));
+            history.note(hash, &record).await?;
+        }
+        if let Err(error) = cutter.await? {
+            history.note_stop(&record).await?;
+            return Err(error);
+        }
+        record.is_complete = true;
+        history.note(hash, &record).await
+    }
+}
+
+impl Source {
+    fn new(path: &Path, options: &Options) -> Result<Source> {
+        let is_stdin = path == Path::new("-");
+        let bytes = if is_stdin { 0 } else { std::fs::metadata(path)?.len() };
+        let format = options.format.or_else(|| split::format_of(path));
+        let format = format.context("its name does not tell its format; give --format")?;
+        ensure!(!(is_stdin && format == Format::Parquet), "Parquet cannot be read from a pipe");
+        let named = path.file_prefix().and_then(|name| name.to_str()).filter(|_| !is_stdin);
+        let table = TableName::parse(options.table.as_deref().or(named).context("give --table")?)?;
+        Ok(Source { path: path.to_owned(), table, format, bytes })
+    }
+}
+
+async fn schemas_of(sources: &[Source], client: &Client) -> Result<BTreeMap<TableName, SchemaRef>> {
+    let mut schemas = BTreeMap::new();
+    for Source { table, .. } in sources {
+        if !schemas.contains_key(table) {
+            let no_rows = format!("SELECT * FROM \"{table}\" LIMIT 0");
+            let mut answer = client.sql(&no_rows, &client.fresh_id()).await?;
+            schemas.insert(table.clone(), answer.batches()?.schema());
+        }
+    }
+    Ok(schemas)
+}
+
+/// Runs a statement that adds no rows and whose text stands for the plan, since the swarm refuses an
+/// id that it has seen with another text.
+async fn record_plan(
+    id: &str,
+    table: &TableName,
+    sources: &[Source],
+    part_bytes: usize,
+    client: &Client,
+) -> Result<()> {
+    let mut plan = blake3::Hasher::new();
+    for (file_number, Source { path, format, .. }) in
+        sources.iter().enumerate().filter(|(_, source)| source.table == *table)
+    {
+        // A file may be reached by another path next time, so that counts only if its name will not do.
+        let namesakes = sources.iter().filter(|other| other.path.file_name() == path.file_name());
+        let name = path.file_name().filter(|_| namesakes.count() == 1).unwrap_or(path.as_os_str());
+        plan.update(format!("{part_bytes} {file_number} {} ", format.content_type()).as_bytes());
+        plan.update(name.as_encoded_bytes()).update(&[0]);
+    }
+    let plan = plan.finalize();
+    let sql = format!("INSERT INTO \"{table}\" SELECT * FROM \"{table}\" WHERE '{plan}' IS NULL");
+    let recorded = client.sql(&sql, &format!("load-{id}-{table}")).await;
+    recorded.map(drop).with_context(|| {
+        format!("nothing was sent (--id {id} needs the files and --batch-size that it first had)")
+    })
+}
+
+/// Hands `sender` each batch that `record` does not count as committed, with the hash of all so far, until it is closed.
+fn cut(
+    source: &Source,
+    schema: &SchemaRef,
+    record: &LoadRecord,
+    bar: &ProgressBar,
+    sender: &mpsc::Sender<(Batch, String)>,
+) -> Result<()> {
+    let (Source { path, format, .. }, part_bytes) = (source, record.batch_bytes);
+    let unreadable = || format!("cannot read {}", path.display());
+    let mut parts = split::parts(path, *format, part_bytes, bar).with_context(unreadable)?.fuse();
+    let (mut is_closed, mut hash) = (false, record.batches_hash.clone());
+    for number in 0.. {
+        let part = match parts.next() {
+            Some(part) => part.with_context(unreadable)?,
+            None if is_closed => break,
+            None => Part { format: Format::Ndjson, body: Bytes::new(), skipped: 0 },
+        };
+        is_closed = part.body.len() < part_bytes;
+        if number >= record.batches {
+            check(&part, schema).with_context(|| path.display().to_string())?;
+            hash = chained(&hash, &part.body);
+            if sender.blocking_send((Batch::new(part.format, &part.body)?, hash.clone())).is_err() {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Decodes a part as a node will.
+fn check(part: &Part, table: &SchemaRef) -> Result<(), decode::Error> {
+    let unlimited = Limits { working_bytes: usize::MAX, total_bytes: usize::MAX };
+    let mut decoder = Decoder::new(part.format, part.body.clone(), table.clone(), unlimited)?;
+    decoder.try_for_each(|batch| batch.map(drop)).map_err(|mut error| {
+        if let decode::Error::Invalid(Flaw { position: Some(position), .. }) = &mut error {
+            let (Position::Line(number) | Position::Row(number)) = position;
+            *number += part.skipped;
+        }
+        error
+    })
+}

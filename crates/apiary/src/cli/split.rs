@@ -1,0 +1,232 @@
+//! Cuts a file of any size into bodies that a node takes. Where a body ends depends on nothing that
+//! comes after it, which is what lets a load be resumed.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow::array::{RecordBatch, RecordBatchReader};
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::{FileReader, StreamReader};
+use bytes::Bytes;
+use indicatif::ProgressBar;
+
+use crate::formats::decode::child::open_parquet;
+use crate::formats::decode::{Format, MAX_BODY_BYTES, csv_record_len};
+use crate::formats::encode::{self, Encoder};
+
+/// Rows are added to an Arrow body this many at a time.
+const SLICE_ROWS: usize = 1024;
+/// Most records that straddle the end of a part end within this.
+const LOOKAHEAD_BYTES: usize = 4 << 10;
+
+/// Some rows of a file, as a body.
+pub(super) struct Part {
+    pub(super) format: Format,
+    pub(super) body: Bytes,
+    /// What to add to a line or row of the body to get that of the file.
+    pub(super) skipped: u64,
+}
+
+type Parts = Box<dyn Iterator<Item = Result<Part>>>;
+
+/// The format that a file's name suggests, looking past `.gz` and `.zst`.
+pub(super) fn format_of(path: &Path) -> Option<Format> {
+    let name = path.file_name()?.to_str()?.to_ascii_lowercase();
+    match name.trim_end_matches(".gz").trim_end_matches(".zst").rsplit_once('.')?.1 {
+        "csv" => Some(Format::Csv),
+        "ndjson" | "jsonl" | "json" => Some(Format::Ndjson),
+        "parquet" => Some(Format::Parquet),
+        "arrow" | "arrows" | "feather" | "ipc" => Some(Format::Arrow),
+        _ => None,
+    }
+}
+
+/// The parts of `path`, or of standard input if that is `-`, each of about `part_bytes`.
+/// `bar` is advanced by the bytes read.
+pub(super) fn parts(
+    path: &Path,
+    format: Format,
+    part_bytes: usize,
+    bar: &ProgressBar,
+) -> Result<Parts> {
+    if format == Format::Parquet {
+        return parquet_parts(File::open(path)?, part_bytes, bar.clone());
+    }
+    let mut input = BufReader::new(open(path, bar)?);
+    if format != Format::Arrow {
+        let mut text = Text { input, format, part_bytes, rest: Vec::new(), header: None, lines: 0 };
+        return Ok(Box::new(std::iter::from_fn(move || text.next_part().transpose())));
+    }
+    if input.fill_buf()?.starts_with(b"ARROW1") {
+        let reader = FileReader::try_new_buffered(bar.wrap_read(File::open(path)?), None)?;
+        return Ok(arrow_parts(reader.schema(), reader, part_bytes));
+    }
+    let mut reader = StreamReader::try_new(MustGoOn(input), None)?;
+    let schema = reader.schema();
+    let batches = std::iter::from_fn(move || {
+        reader.next().or_else(|| match reader.get_mut().0.fill_buf() {
+            Ok([]) => None,
+            Ok(_) => Some(Err(ArrowError::IpcError("the stream goes on after its end".into()))),
+            Err(error) => Some(Err(error.into())),
+        })
+    });
+    Ok(arrow_parts(schema, batches, part_bytes))
+}
+
+/// The hash of a file's contents once decompressed, or `None` for a pipe, which can be read only once.
+pub(super) fn content_hash(path: &Path) -> Result<Option<String>> {
+    if path == Path::new("-") || !path.is_file() {
+        return Ok(None);
+    }
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(open(path, &ProgressBar::hidden())?)?;
+    Ok(Some(hasher.finalize().to_string()))
+}
+
+fn open(path: &Path, bar: &ProgressBar) -> Result<Box<dyn Read>> {
+    if path == Path::new("-") {
+        return Ok(Box::new(bar.wrap_read(io::stdin())));
+    }
+    let file = bar.wrap_read(File::open(path)?);
+    Ok(match path.extension().and_then(|extension| extension.to_str()) {
+        Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
+        Some("zst") => Box::new(zstd::Decoder::new(file)?),
+        _ => Box::new(file),
+    })
+}
+
+/// Arrow's reader stops at a stream's end marker, but also takes the end of a cut-off file for one.
+pub(super) struct MustGoOn<R>(pub(super) R);
+
+impl<R: Read> Read for MustGoOn<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.0.read(buffer)? {
+            0 if !buffer.is_empty() => Err(io::Error::other("the stream is cut short")),
+            len => Ok(len),
+        }
+    }
+}
+
+/// Text is cut between records and sent as it is, so that the node alone says what it means.
+struct Text<R> {
+    input: R,
+    format: Format,
+    part_bytes: usize,
+    /// Read, but not yet in a part.
+    rest: Vec<u8>,
+    /// What every part after the first begins with.
+    header: Option<Vec<u8>>,
+    /// In the parts so far, not counting the header.
+    lines: u64,
+}
+
+impl<R: Read> Text<R> {
+    fn next_part(&mut self) -> Result<Option<Part>> {
+        let mut wanted_bytes = self.part_bytes + LOOKAHEAD_BYTES;
+        let len = loop {
+            let missing_bytes = wanted_bytes.saturating_sub(self.rest.len());
+            self.input.by_ref().take(missing_bytes as u64).read_to_end(&mut self.rest)?;
+            if let Some(len) = self.full_part_len() {
+                break len;
+            } else if self.rest.len() < wanted_bytes {
+                break self.rest.len();
+            }
+            ensure!(wanted_bytes < MAX_BODY_BYTES, "a row is too long, or a quote is never closed");
+            wanted_bytes *= 2;
+        };
+        if len == 0 {
+            return Ok(None);
+        }
+
+        let mut body = self.header.clone().unwrap_or_default();
+        body.extend(self.rest.drain(..len));
+        let header = self.header.get_or_insert_with(|| match self.format {
+            Format::Csv => body[..csv_record_len(&body).unwrap_or(len)].to_vec(),
+            _ => Vec::new(),
+        });
+        let lines = memchr::memchr_iter(b'\n', &body[header.len()..]).count() as u64;
+        let skipped = self.lines;
+        self.lines += lines;
+        Ok(Some(Part { format: self.format, body: body.into(), skipped }))
+    }
+
+    /// Up to the end of the record that fills a part, if that has been read.
+    fn full_part_len(&self) -> Option<usize> {
+        let mut len = 0;
+        while len < self.part_bytes {
+            len += match self.format {
+                Format::Csv => csv_record_len(&self.rest[len..])?,
+                _ => memchr::memchr(b'\n', &self.rest[len..])? + 1,
+            };
+        }
+        Some(len)
+    }
+}
+
+fn parquet_parts(file: File, part_bytes: usize, bar: ProgressBar) -> Result<Parts> {
+    let file_bytes = file.metadata()?.len();
+    let builder = open_parquet(file)?;
+    let row_bytes = file_bytes as f64 / builder.metadata().file_metadata().num_rows() as f64;
+    let reader = builder.with_batch_size(SLICE_ROWS).build()?;
+    let schema = reader.schema();
+    let batches = reader.inspect(move |batch| {
+        bar.inc((batch.as_ref().map_or(0, RecordBatch::num_rows) as f64 * row_bytes) as u64);
+    });
+    Ok(arrow_parts(schema, batches, part_bytes))
+}
+
+/// Columnar files are sent as Arrow streams.
+fn arrow_parts(
+    schema: SchemaRef,
+    batches: impl Iterator<Item = arrow::error::Result<RecordBatch>> + 'static,
+    part_bytes: usize,
+) -> Parts {
+    let slices = batches.flat_map(|batch| match batch {
+        Ok(batch) => (0..batch.num_rows())
+            .step_by(SLICE_ROWS)
+            .map(|first| Ok(batch.slice(first, SLICE_ROWS.min(batch.num_rows() - first))))
+            .collect(),
+        Err(error) => vec![Err(error)],
+    });
+    let (mut slices, mut rows) = (slices.fuse().peekable(), 0);
+    let mut next_part = move || {
+        if slices.peek().is_none() {
+            return Ok(None);
+        }
+        let mut encoder = Encoder::new(encode::Format::Arrow, &schema)?;
+        let (mut body, skipped) = (Vec::new(), rows);
+        while body.len() < part_bytes
+            && let Some(slice) = slices.next().transpose().context("the file is damaged")?
+        {
+            body.extend_from_slice(&encoder.encode(&slice)?);
+            rows += slice.num_rows() as u64;
+        }
+        body.extend_from_slice(&encoder.finish()?);
+        if body.len() > MAX_BODY_BYTES {
+            bail!("the rows from row {} on are too long to send", skipped + 1);
+        }
+        Ok(Some(Part { format: Format::Arrow, body: body.into(), skipped }))
+    };
+    Box::new(std::iter::from_fn(move || next_part().transpose()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn csv_is_cut_between_records_and_each_part_has_the_header() {
+        let input = &b"a,b\n1,\"x\ny\"\n2,z\n3,a much longer value\n4,w"[..];
+        let (format, rest) = (Format::Csv, Vec::new());
+        let mut text = Text { input, format, part_bytes: 6, rest, header: None, lines: 0 };
+        let parts: Vec<_> = std::iter::from_fn(|| text.next_part().unwrap())
+            .map(|part| (String::from_utf8(part.body.into()).unwrap(), part.skipped))
+            .collect();
+        let expected =
+            [("a,b\n1,\"x\ny\"\n", 0), ("a,b\n2,z\n3,a much longer value\n", 2), ("a,b\n4,w", 4)];
+        assert_eq!(parts, expected.map(|(body, skipped)| (body.to_owned(), skipped)));
+    }
+}

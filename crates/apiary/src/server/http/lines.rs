@@ -1,0 +1,104 @@
+//! `POST /api/v2/write` and `POST /write`, as the clients of InfluxDB 2 and 1 know them.
+
+use apiary_query::Scope;
+use axum::body::Body;
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+
+use super::Writing;
+use super::error::{ApiError, Code};
+use super::rows::{encoding, key};
+use super::upload::receive;
+use crate::formats::decode::MAX_BODY_BYTES;
+use crate::formats::decode::lines::{Envelope, Precision};
+use crate::server::Node;
+
+/// The path of InfluxDB 1.
+pub(super) const V1_PATH: &str = "/write";
+const REJECTED_HEADER: &str = "Apiary-Rejected-Lines";
+const MOST_BUCKET_BYTES: usize = 255;
+
+/// Clients also send an `org` or a `consistency`, which mean nothing here.
+#[derive(Deserialize)]
+pub(super) struct Parameters {
+    precision: Option<String>,
+    bucket: Option<String>,
+    db: Option<String>,
+    rp: Option<String>,
+}
+
+impl Parameters {
+    /// InfluxDB 1's database and retention policy make a bucket as they do in InfluxDB 1.8.
+    fn bucket(&self) -> Result<Option<String>, ApiError> {
+        let bucket = match (&self.bucket, &self.db, self.rp.as_deref()) {
+            (None, Some(db), None | Some("" | "autogen")) => Some(db.clone()),
+            (None, Some(db), Some(policy)) => Some(format!("{db}/{policy}")),
+            (bucket, ..) => bucket.clone(),
+        };
+        if bucket.as_ref().is_some_and(|name| name.len() > MOST_BUCKET_BYTES) {
+            let problem = format!("the name of a bucket has at most {MOST_BUCKET_BYTES} bytes");
+            return Err(ApiError::new(Code::InvalidRequest, problem));
+        }
+        Ok(bucket.filter(|name| !name.is_empty()))
+    }
+
+    fn precision(&self, is_v1: bool) -> Result<Precision, ApiError> {
+        let refuse =
+            |known| ApiError::new(Code::InvalidRequest, format!("precision must be {known}"));
+        Ok(match (self.precision.as_deref().unwrap_or_default(), is_v1) {
+            ("" | "ns", _) | ("n", true) => Precision::Nanosecond,
+            ("us", _) | ("u", true) => Precision::Microsecond,
+            ("ms", _) => Precision::Millisecond,
+            ("s", _) => Precision::Second,
+            ("m", true) => Precision::Minute,
+            ("h", true) => Precision::Hour,
+            (_, true) => return Err(refuse("n, u, ms, s, m or h")),
+            (_, false) => return Err(refuse("ns, us, ms or s")),
+        })
+    }
+}
+
+pub(super) async fn write(
+    Writing(node): Writing,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let committed = commit(&node, parameters, false, &headers, body).await;
+    committed.unwrap_or_else(ApiError::into_influx_response)
+}
+
+pub(super) async fn write_v1(
+    Writing(node): Writing,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let committed = commit(&node, parameters, true, &headers, body).await;
+    committed.unwrap_or_else(ApiError::into_influx_v1_response)
+}
+
+async fn commit(
+    node: &Node,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    is_v1: bool,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let Query(parameters) = parameters.map_err(|why| ApiError::new(Code::InvalidRequest, why))?;
+    let envelope = Envelope {
+        bucket: parameters.bucket()?.map(Into::into),
+        precision: parameters.precision(is_v1)?,
+        now_micros: node.member.bucket().store_time().timestamp_micros(),
+    };
+    let (encoding, key) = (encoding(headers)?, key(headers)?);
+    let (mut body, mut reservation) = receive(node, Scope::Write, body, MAX_BODY_BYTES).await?;
+    if let Some(encoding) = encoding {
+        body = node.ingest.inflate(encoding, body, &mut reservation).await?;
+    }
+    let rejected = node.ingest.write_lines(body, envelope, key.as_deref(), reservation).await?;
+    Ok((StatusCode::NO_CONTENT, [(REJECTED_HEADER, rejected.to_string())]).into_response())
+}

@@ -1,0 +1,61 @@
+//! `POST /v1/tables/{name}/rows`.
+
+use apiary_query::Scope;
+use apiary_table::TableName;
+use axum::Json;
+use axum::body::Body;
+use axum::extract::Path;
+use axum::extract::rejection::PathRejection;
+use axum::http::HeaderMap;
+use serde_json::{Value, json};
+
+use super::Writing;
+use super::error::{ApiError, Code};
+use super::upload::{header, receive};
+use crate::formats::decode::{Encoding, Format, MAX_BODY_BYTES};
+use crate::media;
+use crate::server::ingest::Batch;
+
+const LONGEST_KEY_BYTES: usize = 1024;
+
+pub(super) async fn append(
+    Writing(node): Writing,
+    name: Result<Path<String>, PathRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Value>, ApiError> {
+    let Path(name) = name.map_err(|problem| ApiError::new(Code::InvalidRequest, problem))?;
+    let table = TableName::parse(&name)?;
+    let (format, encoding, key) = (format(&headers)?, encoding(&headers)?, key(&headers)?);
+    let (body, reservation) = receive(&node, Scope::Write, body, MAX_BODY_BYTES).await?;
+    let ack = node.ingest.write(&table, Batch { format, encoding, key, body }, reservation).await?;
+    Ok(Json(json!({ "version": ack.version, "rows": ack.rows })))
+}
+
+fn format(headers: &HeaderMap) -> Result<Format, ApiError> {
+    header(headers, "Content-Type")?.and_then(Format::from_content_type).ok_or_else(|| {
+        let known = [media::NDJSON, media::CSV, media::ARROW, media::PARQUET].join(", ");
+        ApiError::new(Code::UnsupportedMediaType, format!("Content-Type must be one of {known}"))
+    })
+}
+
+pub(super) fn encoding(headers: &HeaderMap) -> Result<Option<Encoding>, ApiError> {
+    let name = header(headers, "Content-Encoding")?;
+    let Some(name) = name.filter(|name| !name.eq_ignore_ascii_case("identity")) else {
+        return Ok(None);
+    };
+    let unknown =
+        || ApiError::new(Code::UnsupportedMediaType, "Content-Encoding must be gzip or zstd");
+    Encoding::from_name(name).map(Some).ok_or_else(unknown)
+}
+
+/// An empty key is most likely a script's unset variable, which every batch would then share.
+pub(super) fn key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
+    match header(headers, "Idempotency-Key")? {
+        Some(key) if key.is_empty() || key.len() > LONGEST_KEY_BYTES => {
+            let message = format!("Idempotency-Key must have 1 to {LONGEST_KEY_BYTES} bytes");
+            Err(ApiError::new(Code::InvalidRequest, message))
+        }
+        key => Ok(key.map(str::to_owned)),
+    }
+}

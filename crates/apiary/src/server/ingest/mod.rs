@@ -1,0 +1,293 @@
+//! Takes a body that has arrived through decoding to its commit.
+//!
+//! Most bodies are a few sensors' readings, and are decoded in one go without waiting for anything.
+//! A body that is large, or turns out to expand, queues for workspace and is then streamed into the
+//! table a batch at a time. Either way nothing is visible until the commit, so a bad last row
+//! refuses the whole.
+
+mod points;
+mod rejected;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use apiary_bucket::{Env, Task};
+use apiary_query::Compute;
+use apiary_table::{
+    Ack, Append, Definition, IdempotencyKey, TableName, TableRoom, TableTurn, Tables, Workspace,
+};
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage};
+use crate::formats::decode::{self, Encoding, Format, Limits, Source};
+
+/// A body up to this size is first tried in one go, within these limits.
+const ONE_GO_BYTES: usize = 1 << 20;
+const ONE_GO_LIMITS: Limits = Limits { working_bytes: 8 << 20, total_bytes: 2 << 20 };
+/// Sorted readings in Parquet expand some twentyfold. A body that expands past both of these is
+/// taken for a bomb.
+const MOST_EXPANSION: usize = 100;
+const ALWAYS_ALLOWED_BYTES: usize = 256 << 20;
+/// A small body that needs a file does not queue for it, unless the table is so wide that a writer
+/// alone takes more than this.
+const SMALL_WRITER_BYTES: usize = 4 << 20;
+/// While the store is away, each turn to open a table takes long, and those who wait are told to come back.
+const LONGEST_WAIT_TO_OPEN: Duration = Duration::from_secs(15);
+
+fn most_decoded_bytes(body_bytes: usize) -> usize {
+    ALWAYS_ALLOWED_BYTES.max(body_bytes.saturating_mul(MOST_EXPANSION))
+}
+
+/// The body of a write, as it was sent.
+pub(super) struct Batch {
+    pub(super) format: Format,
+    pub(super) encoding: Option<Encoding>,
+    pub(super) key: Option<String>,
+    pub(super) body: Bytes,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Error {
+    #[error(transparent)]
+    Rows(#[from] decode::Error),
+    #[error(transparent)]
+    Memory(#[from] Shortage),
+    #[error(transparent)]
+    Table(#[from] apiary_table::Error),
+    #[error("some of the body's tables may have their lines; send it again, because {0}")]
+    Unfinished(String),
+}
+
+/// The memory that a write keeps until its commit is decided.
+struct Held<'a> {
+    reservation: &'a Mutex<Reservation>,
+    workspace: Option<Workspace>,
+}
+
+pub(super) struct Ingest {
+    tables: Tables,
+    env: Env,
+    compute: Compute,
+    memory: Arc<Memory>,
+    /// One for each thread that may be decoding.
+    turns: Arc<Semaphore>,
+    room: TableRoom,
+    rows_acknowledged: AtomicU64,
+    lines_rejected: AtomicU64,
+    /// Held while older rejected lines are deleted.
+    trimming: tokio::sync::Mutex<()>,
+}
+
+impl Ingest {
+    pub(super) fn new(
+        tables: Tables,
+        env: Env,
+        compute: Compute,
+        memory: Arc<Memory>,
+        threads: usize,
+    ) -> Ingest {
+        let turns = Arc::new(Semaphore::new(threads.min(4)));
+        let room = TableRoom::new(tables.memory());
+        let (rows_acknowledged, lines_rejected, trimming) = Default::default();
+        Ingest {
+            tables,
+            env,
+            compute,
+            memory,
+            turns,
+            room,
+            rows_acknowledged,
+            lines_rejected,
+            trimming,
+        }
+    }
+
+    pub(super) fn rows_acknowledged(&self) -> u64 {
+        self.rows_acknowledged.load(Relaxed)
+    }
+
+    pub(super) fn lines_rejected(&self) -> u64 {
+        self.lines_rejected.load(Relaxed)
+    }
+
+    /// Commits `batch`, whose body `reservation` covers.
+    pub(super) async fn write(
+        &self,
+        table: &TableName,
+        batch: Batch,
+        mut reservation: Reservation,
+    ) -> Result<Ack, Error> {
+        let Batch { format, encoding, key, mut body } = batch;
+        if let Some(encoding) = encoding {
+            body = self.inflate(encoding, body, &mut reservation).await?;
+        }
+        // The key covers the inflated body, since gzip stamps each compression with the time.
+        let key = match (key, body.clone()) {
+            (Some(key), body) => {
+                Some(self.run(move || IdempotencyKey::for_rows(&key, &body)).await)
+            }
+            (None, _) => None,
+        };
+        let _turn = self.open(table, 0).await?;
+        let (source, reservation) = (Source::Body(format, body), Mutex::new(reservation));
+        let (ack, _) = self.append(table, &source, |_| {}, key, &reservation).await?;
+        self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
+        Ok(ack)
+    }
+
+    /// Opens `table`, whose columns will take `least_bytes` or more, in its turn. However narrow a body is, its
+    /// table may be wide, and nothing tells that before it has been read.
+    async fn open(&self, table: &TableName, least_bytes: usize) -> Result<TableTurn<'_>, Error> {
+        if self.tables.columns_bytes(table) > 0 {
+            return Ok(TableTurn::default());
+        }
+        let turn = self.env.timeout(LONGEST_WAIT_TO_OPEN, self.room.enter(None)).await;
+        let mut turn = turn.ok_or(Shortage::ForNow)?;
+        self.tables.last_seen(table).await?;
+        turn.shrink_to(self.tables.columns_bytes(table).max(least_bytes));
+        Ok(turn)
+    }
+
+    /// Also returns whether `key` had been used for the same rows, so that nothing was applied.
+    async fn append(
+        &self,
+        table: &TableName,
+        source: &Source,
+        prepare: impl Fn(&mut Append),
+        key: Option<IdempotencyKey>,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<(Ack, bool), Error> {
+        let held = Mutex::new(Held { reservation, workspace: None });
+        let fill = |mut append: Append| {
+            prepare(&mut append);
+            self.fill(append, source, &held)
+        };
+        self.tables.ingest_noting_repeats(table, key, fill).await
+    }
+
+    /// Pushes every row of `source`. It is called again if the table turns out to have been replaced.
+    async fn fill<'a>(
+        &'a self,
+        mut append: Append,
+        source: &Source,
+        held: &Mutex<Held<'a>>,
+    ) -> Result<Append, Error> {
+        held.lock().workspace = None;
+        let (table, node) = (append.definition().clone(), self.tables.memory());
+        if let Source::Points(_) = source {
+            append.rely_on_time_column();
+        }
+        let overhead_bytes = table.writer_overhead_bytes();
+        if let Some(batches) = self.decode_in_one_go(source.clone(), table.clone()).await? {
+            let decoded_bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
+            held.lock().reservation.lock().grow_to(source.bytes() + decoded_bytes)?;
+            let is_small = decoded_bytes <= SMALL_BYTES && overhead_bytes <= SMALL_WRITER_BYTES;
+            if !is_small && !append.stays_inline_with(&batches) {
+                let workspace =
+                    node.workspace(&self.env, table.writer_bytes_for(decoded_bytes)).await;
+                held.lock().workspace = Some(workspace);
+            }
+            for batch in batches {
+                append.push(batch).await?;
+            }
+            return Ok(append);
+        }
+
+        let limits = self.limits_for(source);
+        let decoder_bytes = {
+            let source = source.clone();
+            self.run(move || source.memory_needed(limits)).await
+        };
+        let writer_bytes = node.writer_bytes().max(overhead_bytes);
+        let mut workspace = node.workspace(&self.env, decoder_bytes + writer_bytes).await;
+        append.keep_within(node.writer_bytes());
+        let decoded_bytes = self.stream(source.clone(), limits, &mut append).await?;
+        workspace.shrink_to(table.writer_bytes_for(decoded_bytes).min(writer_bytes));
+        held.lock().workspace = Some(workspace);
+        Ok(append)
+    }
+
+    fn limits_for(&self, source: &Source) -> Limits {
+        Limits {
+            working_bytes: self.memory.decoder_bytes(),
+            total_bytes: match source {
+                Source::Body(_, body) => most_decoded_bytes(body.len()),
+                // Their size was checked before any table was written.
+                Source::Points(_) => usize::MAX,
+            },
+        }
+    }
+
+    pub(super) async fn inflate(
+        &self,
+        encoding: Encoding,
+        body: Bytes,
+        reservation: &mut Reservation,
+    ) -> Result<Bytes, Error> {
+        let (len, body) = self.run(move || (encoding.inflated_len(&body), body)).await;
+        let (len, overhead_bytes) = (len?, reservation.bytes() - body.len());
+        reservation.resize(reservation.bytes() + len)?;
+        let inflated = self.run(move || encoding.inflate(&body, len)).await?;
+        reservation.resize(overhead_bytes + len)?;
+        Ok(inflated)
+    }
+
+    async fn decode_in_one_go(
+        &self,
+        source: Source,
+        table: Arc<Definition>,
+    ) -> Result<Option<Vec<RecordBatch>>, Error> {
+        if source.bytes() > ONE_GO_BYTES {
+            return Ok(None);
+        }
+        match self.run(move || source.decoder(&table, ONE_GO_LIMITS)?.collect()).await {
+            Ok(batches) => Ok(Some(batches)),
+            Err(decode::Error::TooLarge(_)) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the size of the rows that were pushed.
+    async fn stream(
+        &self,
+        source: Source,
+        limits: Limits,
+        append: &mut Append,
+    ) -> Result<usize, Error> {
+        let table = append.definition().clone();
+        let mut decoder = self.run(move || source.decoder(&table, limits)).await?;
+        let mut decoded: Option<RecordBatch> = None;
+        let mut decoded_bytes = 0;
+        loop {
+            // The next batch is decoded while the last is written.
+            let decode = async { Ok(self.run(move || (decoder.next(), decoder)).await) };
+            let push = async {
+                let Some(batch) = decoded else { return Ok(()) };
+                decoded_bytes += batch.get_array_memory_size();
+                append.push(batch).await
+            };
+            let next;
+            ((next, decoder), ()) = futures::try_join!(decode, push)?;
+            decoded = next.transpose()?;
+            if decoded.is_none() {
+                return Ok(decoded_bytes);
+            }
+        }
+    }
+
+    /// Runs `work` on a thread where it may block. Turns go round in order, so a small body waits
+    /// for one batch of a large one, not for all of it.
+    async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = self.turns.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let work = move || {
+            let _turn = turn;
+            work()
+        };
+        Task::from(self.compute.handle().spawn_blocking(work)).await
+    }
+}

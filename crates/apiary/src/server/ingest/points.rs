@@ -1,0 +1,349 @@
+//! Takes a body of line protocol to its commits, one for each table that it names.
+//!
+//! 1. **Plan.** For each table, leave out the lines that do not fit it, and find the columns that the others
+//!    need. A body that is refused has so far changed nothing.
+//! 2. **Prepare.** Create the table or add the columns. Any number of nodes may be doing the same, so
+//!    whoever loses a race plans again from what the winner made.
+//! 3. **Commit** the table's good lines, all or none. Each replaces the fields of the point that it names.
+//! 4. **Keep** the bad lines in [their table](super::rejected).
+//!
+//! There are no transactions across tables. If one commit fails and another does not, the client is told
+//! to send the body again, which is harmless.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use apiary_table::{
+    Alteration, Append, Definition, IdempotencyKey, LineNames, OlderTable, OnMatch, Snapshot,
+    TableName, TableTurn,
+};
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use super::{Error, Ingest, ONE_GO_LIMITS, most_decoded_bytes};
+use crate::formats::decode::lines::{self, Envelope, Measurement, Points, Rejected};
+use crate::formats::decode::{self, Source};
+use crate::server::memory::Reservation;
+
+type TableError = apiary_table::Error;
+
+const TABLES_AT_ONCE: usize = 32;
+/// A round is lost only to a node that changed the table, so few are needed.
+const MOST_ROUNDS: usize = 8;
+
+/// What must be done to a table before it can take its lines.
+enum Change {
+    Nothing,
+    Create(Schema, BTreeMap<String, String>, LineNames),
+    /// With the table's id. The snapshots of all the wide tables that a body may name would fill a node.
+    Alter(u128, Alteration),
+}
+
+struct Plan {
+    measurement: Measurement,
+    /// Those of its lines that are to be stored, if there are any.
+    good: Option<Points>,
+    rejected: Rejected,
+    /// Whether each of the good lines has been checked against the table, and not just assumed to fit.
+    is_sifted: bool,
+    change: Change,
+    decoded_bytes: usize,
+}
+
+/// One request on its way.
+struct Request<'a> {
+    key: Option<&'a str>,
+    reservation: Mutex<Reservation>,
+    /// What that covers apart from decoded rows.
+    held_bytes: usize,
+    /// The bad lines of the tables that are done with, and those of no table.
+    rejected: Mutex<Rejected>,
+}
+
+impl Ingest {
+    /// Commits the good lines of `body`, which `reservation` covers, and keeps the bad ones. Returns how
+    /// many were bad, or fails if all were. Lines that have no timestamp count once by `key`.
+    pub(in crate::server) async fn write_lines(
+        &self,
+        body: Bytes,
+        envelope: Envelope,
+        key: Option<&str>,
+        mut reservation: Reservation,
+    ) -> Result<usize, Error> {
+        let (survey_bytes, body) = self.run(move || (lines::survey_bytes(&body), body)).await;
+        let held_bytes = reservation.bytes() + survey_bytes;
+        reservation.resize(held_bytes)?;
+        let survey = move || (lines::survey(body.clone(), &envelope), body, envelope);
+        let (surveyed, body, envelope) = self.run(survey).await;
+        let (tables, rejected) = surveyed?;
+        let lines = rejected.count() + tables.iter().map(|it| it.points.count()).sum::<usize>();
+
+        let (reservation, rejected) = (Mutex::new(reservation), Mutex::new(rejected));
+        let request = Request { key, reservation, held_bytes, rejected };
+        self.write_tables(tables, &request).await?;
+
+        let rejected = request.rejected.into_inner();
+        let bad = rejected.count();
+        self.rows_acknowledged.fetch_add((lines - bad) as u64, Relaxed);
+        if bad == 0 {
+            return Ok(0);
+        }
+        let kept = self.keep_rejected(rejected, body, envelope, &request.reservation).await;
+        let first_flaw = kept.map_err(|error| error.unfinished_if(true))?;
+        if bad == lines { Err(decode::Error::Invalid(first_flaw).into()) } else { Ok(bad) }
+    }
+
+    async fn write_tables(
+        &self,
+        mut waiting: Vec<Measurement>,
+        request: &Request<'_>,
+    ) -> Result<(), Error> {
+        let tables = waiting.len();
+        for round in 0..MOST_ROUNDS {
+            let may_have_written = waiting.len() < tables;
+            let round = self.round(waiting, request, round == 0).await;
+            waiting = round.map_err(|error| error.unfinished_if(may_have_written))?;
+            if waiting.is_empty() {
+                return Ok(());
+            }
+        }
+        Err(Error::Unfinished("other writers keep changing its tables".to_owned()))
+    }
+
+    /// Returns the measurements that are still to be written, because a table was not as planned.
+    async fn round(
+        &self,
+        measurements: Vec<Measurement>,
+        request: &Request<'_>,
+        is_first: bool,
+    ) -> Result<Vec<Measurement>, Error> {
+        let plans = stream::iter(measurements).map(|it| self.plan(it, is_first));
+        let (mut plans, mut bad_lines) = (plans.buffered(TABLES_AT_ONCE), 0);
+        let mut planned = Vec::new();
+        while let Some(mut plan) = plans.try_next().await? {
+            plan.rejected.leave_room_for(bad_lines);
+            bad_lines += plan.rejected.count();
+            planned.push(plan);
+        }
+        let in_one_go = planned.iter().map(|it| it.decoded_bytes.min(ONE_GO_LIMITS.total_bytes));
+        request.reservation.lock().grow_to(request.held_bytes + in_one_go.sum::<usize>())?;
+
+        let is_one_of_several = planned.len() > 1;
+        let writes = stream::iter(planned).map(|plan| self.carry_out(plan, request));
+        let outcomes: Vec<_> = writes.buffered(TABLES_AT_ONCE).collect().await;
+        let waiting = outcomes.into_iter().filter_map(Result::transpose);
+        waiting.collect::<Result<_, _>>().map_err(|error| error.unfinished_if(is_one_of_several))
+    }
+
+    async fn open_for(&self, measurement: &Measurement) -> Result<TableTurn<'_>, Error> {
+        self.open(&measurement.table, measurement.columns_bytes).await
+    }
+
+    /// Most bodies fit the table as this node last saw it. So on the first try that is assumed, which costs
+    /// no reading of the ledger and has the lines decoded only once.
+    async fn plan(&self, mut measurement: Measurement, is_first: bool) -> Result<Plan, Error> {
+        let _turn = self.open_for(&measurement).await?;
+        let points = measurement.points.clone();
+        let most_bytes = most_decoded_bytes(points.bytes());
+        if is_first
+            && let Some(table) = self.tables.last_seen(&measurement.table).await?
+            && let decoded_bytes = points.decoded_bytes(&table.schema)
+            && decoded_bytes <= most_bytes
+        {
+            let (good, rejected) = (Some(points), Rejected::default());
+            return Ok(Plan {
+                measurement,
+                good,
+                rejected,
+                is_sifted: false,
+                change: Change::Nothing,
+                decoded_bytes,
+            });
+        }
+
+        let snapshot = self.table_for(&measurement.table).await?;
+        if let Some(snapshot) = &snapshot {
+            measurement.table = snapshot.name().clone();
+        }
+        let plan = self.run(move || Plan::new(measurement, snapshot)).await?;
+        decode::check_total(plan.decoded_bytes, most_bytes)?;
+        Ok(plan)
+    }
+
+    /// The table of that very name, or else the one that `CREATE TABLE` made of it: SQL folds a name
+    /// that is not quoted. A table that other lines made is another measurement's.
+    async fn table_for(&self, measurement: &TableName) -> Result<Option<Snapshot>, Error> {
+        let folded = TableName::parse(&measurement.as_str().to_ascii_lowercase())?;
+        match self.tables.snapshot(measurement).await {
+            Err(TableError::NotFound(_)) if folded != *measurement => {}
+            Err(TableError::NotFound(_)) => return Ok(None),
+            snapshot => return Ok(Some(snapshot?)),
+        }
+        match self.tables.snapshot(&folded).await {
+            Err(TableError::NotFound(_)) => Ok(None),
+            snapshot => Ok(Some(snapshot?).filter(|it| !it.definition().has_inferred_series())),
+        }
+    }
+
+    /// Returns the measurement if it has to be planned again.
+    async fn carry_out(
+        &self,
+        plan: Plan,
+        request: &Request<'_>,
+    ) -> Result<Option<Measurement>, Error> {
+        let Plan { measurement, good, mut rejected, is_sifted, change, .. } = plan;
+        if let Some(good) = good {
+            let _turn = self.open_for(&measurement).await?;
+            let is_creation = matches!(change, Change::Create(..));
+            let write = async {
+                self.prepare(&measurement.table, change).await?;
+                self.commit(&measurement.table, &good, request).await
+            };
+            match write.await {
+                Ok(()) => {}
+                // The bucket has no room for another table.
+                Err(Error::Table(full @ TableError::InvalidDefinition(_))) if is_creation => {
+                    rejected.merge(self.run(move || good.reject(&full.to_string())).await);
+                }
+                // Merged with its stored fields, one of the points would be too long for a row.
+                Err(Error::Table(long @ TableError::InvalidRows(_))) if is_sifted => {
+                    rejected.merge(self.run(move || good.reject(&long.to_string())).await);
+                }
+                // Another writer has changed the table, or the lines do not fit it as was assumed.
+                Err(
+                    Error::Table(
+                        TableError::AlreadyExists(_)
+                        | TableError::InvalidDefinition(_)
+                        | TableError::InvalidRows(_)
+                        | TableError::NotFound(_)
+                        | TableError::Dropped(_)
+                        | TableError::Conflicted(_),
+                    )
+                    | Error::Rows(_),
+                ) => return Ok(Some(measurement)),
+                Err(error) => return Err(error),
+            }
+        }
+        request.rejected.lock().merge(rejected);
+        Ok(None)
+    }
+
+    async fn prepare(&self, table: &TableName, change: Change) -> Result<(), TableError> {
+        match change {
+            Change::Nothing => Ok(()),
+            Change::Create(schema, options, names) => {
+                self.tables.create_inferred(table, &schema, &options, names).await.map(drop)
+            }
+            Change::Alter(id, alteration) => {
+                let snapshot = self.tables.snapshot(table).await?;
+                if snapshot.definition().id.as_u128() != id {
+                    return Err(TableError::Dropped(table.clone()));
+                }
+                self.tables.alter(&snapshot, alteration, None).await.map(drop)
+            }
+        }
+    }
+
+    /// Merges `points` into the table. If the very same ones have been committed before, a later line may
+    /// have corrected them, so only those that the table lacks are added.
+    async fn commit(
+        &self,
+        table: &TableName,
+        points: &Points,
+        request: &Request<'_>,
+    ) -> Result<(), Error> {
+        let (clients_key, of) = (request.key.map(str::to_owned), points.clone());
+        let (key, format_1_key) = self.run(move || resend_keys(&of, clients_key.as_deref())).await;
+        let (source, reservation) = (Source::Points(points.clone()), &request.reservation);
+        let prepare = |append: &mut Append| {
+            append.on_match(OnMatch::MergeFields);
+            if let Some(key) = format_1_key
+                && may_have_format_1_keys(append.definition(), points.received_micros() / 1_000)
+            {
+                append.also_repeats(key);
+            }
+        };
+        let (_, is_repeat) = self.append(table, &source, prepare, key, reservation).await?;
+        if !is_repeat {
+            return Ok(());
+        }
+        let mut again = points.clone();
+        if request.key.is_some() && again.untimed() > 0 {
+            again = self.run(move || again.timed()).await;
+        }
+        if again.count() > 0 {
+            let source = Source::Points(again);
+            self.append(table, &source, |it| it.on_match(OnMatch::KeepPoints), None, reservation)
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// What marks an exact resend of `points`. Also the key that format 1 gave them.
+fn resend_keys(
+    points: &Points,
+    clients_key: Option<&str>,
+) -> (Option<IdempotencyKey>, Option<IdempotencyKey>) {
+    if clients_key.is_none() && points.untimed() == points.count() {
+        return (None, None);
+    }
+    // An agent drops a batch that is refused, so a client's key that comes with other lines is another key.
+    // No client can send this name as a key of its own, since a header has no line breaks.
+    let digest = points.digest();
+    let name = serde_json::json!([points.bucket(), clients_key, digest.to_string()]);
+    let key = IdempotencyKey::for_rows(&format!("lines\n{name}"), &[]);
+
+    let format_1_key = match points.untimed() {
+        0 => {
+            let name = format!("1 lines {}", points.digest_of_first(1));
+            Some(IdempotencyKey::for_rows(&name, digest.as_bytes()))
+        }
+        _ => clients_key.map(|key| IdempotencyKey::for_rows(&format!("{key}\n{digest}"), &[])),
+    };
+    (Some(key), format_1_key)
+}
+
+fn may_have_format_1_keys(table: &Definition, now_ms: i64) -> bool {
+    table.line_names().and_then(|names| names.older).is_some_and(|older| {
+        now_ms.saturating_sub(older.at_ms).max(0) as u128 <= table.options.key_retention.as_millis()
+    })
+}
+
+impl Plan {
+    fn new(measurement: Measurement, table: Option<Snapshot>) -> Result<Plan, TableError> {
+        let (good, rejected) =
+            lines::sift(&measurement.points, table.as_ref().map(|it| &**it.definition()));
+        let mut plan = Plan {
+            measurement,
+            good: None,
+            rejected,
+            is_sifted: true,
+            change: Change::Nothing,
+            decoded_bytes: 0,
+        };
+        let Some((good, layout)) = good else { return Ok(plan) };
+        let schema = layout.schema();
+        plan.decoded_bytes = good.decoded_bytes(&schema);
+        plan.good = Some(good);
+        plan.change = match table {
+            None => Change::Create(schema, layout.options(), layout.new_names()),
+            Some(_) if layout.needs_no_change() => Change::Nothing,
+            Some(table) => {
+                let at_ms = plan.measurement.points.received_micros() / 1_000;
+                let older = OlderTable::of(&table, at_ms);
+                Change::Alter(table.definition().id.as_u128(), layout.alteration(older)?)
+            }
+        };
+        Ok(plan)
+    }
+}
+
+impl Error {
+    /// A refusal says that nothing was applied, which is untrue once another table has its lines.
+    fn unfinished_if(self, may_have_written: bool) -> Error {
+        if may_have_written { Error::Unfinished(self.to_string()) } else { self }
+    }
+}

@@ -1,0 +1,199 @@
+//! The messages of the extended protocol.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use pgwire::api::Type;
+use pgwire::messages::PgWireBackendMessage as Reply;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+    TARGET_TYPE_BYTE_STATEMENT,
+};
+
+use super::run::Portal;
+use super::{Session, asyncpg};
+use crate::server::memory::Reservation;
+use crate::server::postgres::columns::{Columns, Formats, parameter_type};
+use crate::server::postgres::error::{Error, Result, State};
+use crate::server::postgres::literal::{literal, specimen};
+use crate::server::postgres::statement::{Command, Hole, Statement};
+
+/// Drivers keep a hundred or so. They are held in the memory that requests share.
+const MOST_STATEMENTS: usize = 1024;
+const MAX_PREPARED_BYTES: usize = 2 << 20;
+
+pub(super) struct Prepared {
+    statement: Arc<Statement>,
+    /// Of each parameter, if the client has said or been told.
+    types: Vec<Option<Type>>,
+    /// Its columns, if the client has been told. It will decode and name values by these.
+    promised: Option<Columns>,
+    /// Those of the last of its portals to be described. JDBC goes by these, and asks no more.
+    last_described: Option<Columns>,
+    held: Reservation,
+}
+
+impl Session {
+    pub(super) async fn parse(&mut self, mut parse: Parse) -> Result<()> {
+        asyncpg::simplify(&mut parse);
+        let name = parse.name.unwrap_or_default();
+        if name.is_empty() {
+            self.statements.remove("");
+        } else if self.statements.contains_key(&name) {
+            return Err(Error::new(State::DUPLICATE_STATEMENT, format!("{name:?} exists")));
+        }
+        let Ok([statement]) = <[_; 1]>::try_from(self.split(parse.query).await?) else {
+            return Err(Error::new(State::SYNTAX_ERROR, "only one statement can be prepared"));
+        };
+        let known = |oid: &u32| Type::from_oid(*oid).filter(|kind| *kind != Type::UNKNOWN);
+        let mut types: Vec<_> = parse.type_oids.iter().map(known).collect();
+        types.resize(types.len().max(statement.parameters()), None);
+
+        let bytes = name.len() + statement.size_bytes() + size_of_val(&types[..]);
+        let held_bytes: usize = self.statements.values().map(|it| it.held.bytes()).sum();
+        if !name.is_empty()
+            && (self.statements.len() >= MOST_STATEMENTS || held_bytes + bytes > MAX_PREPARED_BYTES)
+        {
+            return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too much has been prepared"));
+        }
+        let (statement, held) = (Arc::new(statement), self.hold(bytes)?);
+        self.statements.insert(
+            name,
+            Prepared { statement, types, promised: None, last_described: None, held },
+        );
+        self.outbox.push(Reply::ParseComplete(ParseComplete::new()));
+        Ok(())
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.statement_name.unwrap_or_default();
+        let (values, formats) = (bind.parameters, Formats(bind.parameter_format_codes));
+        let types = &self.prepared(&name)?.types;
+        if values.len() != types.len() {
+            let message = format!("expected {} parameters, not {}", types.len(), values.len());
+            return Err(Error::new(State::PROTOCOL_VIOLATION, message));
+        }
+        formats.check(values.len())?;
+        if (0..values.len())
+            .any(|it| types[it].is_none() && values[it].is_some() && formats.is_binary(it))
+        {
+            self.infer_types(&name).await?;
+        }
+
+        let Prepared { statement, types, promised, last_described, .. } = self.prepared(&name)?;
+        let promised = promised.clone().or_else(|| last_described.clone());
+        let (statement, types) = (statement.clone(), types.clone());
+        let fill = move |hole: &Hole| {
+            let at = hole.parameter;
+            let kind = types[at].clone().unwrap_or_else(|| untyped(hole));
+            literal(&kind, values[at].as_deref(), formats.is_binary(at))
+        };
+        let (sql, statement) =
+            self.compute(0, move || Ok((statement.sql(fill)?, statement))).await?;
+        let mut portal = self.portal(&statement, sql)?;
+        (portal.formats, portal.promised) = (Formats(bind.result_column_format_codes), promised);
+        portal.source = Arc::downgrade(&statement);
+        self.keep(bind.portal_name.unwrap_or_default(), portal)?;
+        self.outbox.push(Reply::BindComplete(BindComplete::new()));
+        Ok(())
+    }
+
+    pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        let columns = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            self.describe_statement(&name).await?
+        } else {
+            // The query starts here, so that it is planned once and described as it really is.
+            let mut portal = self.take_portal(&name)?;
+            if let Some(source) = self.source_of(&portal) {
+                portal.promised.clone_from(&source.promised);
+            }
+            let columns = self.open(&mut portal).await?;
+            if let Some(source) = self.source_of(&portal) {
+                source.last_described.clone_from(&columns);
+            }
+            self.portals.insert(name, portal);
+            columns
+        };
+        self.outbox.push(columns.map_or(Reply::NoData(NoData::new()), |it| it.description()));
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let most_rows = usize::try_from(execute.max_rows).ok().filter(|rows| *rows > 0);
+        let mut portal = self.take_portal(&name)?;
+        self.open(&mut portal).await?;
+        self.run(&mut portal, most_rows.unwrap_or(usize::MAX)).await?;
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        match close.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => drop(self.statements.remove(&name)),
+            _ => drop(self.portals.remove(&name)),
+        }
+        self.outbox.push(Reply::CloseComplete(CloseComplete::new()));
+        Ok(())
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<Option<Columns>> {
+        let types = self.infer_types(name).await?;
+        let statement = self.prepared(name)?.statement.clone();
+        let schema = match &statement.command {
+            Command::Query => {
+                let sql = statement.sql(|hole| Ok(specimen(&types[hole.parameter])))?;
+                self.admit().await?;
+                let inspection = self.inspection(&statement);
+                Some(self.inspector().columns(sql, inspection).await?)
+            }
+            command => self.columns_of(command)?,
+        };
+        let columns = |schema: SchemaRef| Columns::new(&schema, &Formats::default());
+        let columns = schema.map(columns).transpose()?;
+        self.prepared(name)?.promised.clone_from(&columns);
+        let oids = types.iter().map(Type::oid).collect();
+        self.outbox.push(Reply::ParameterDescription(ParameterDescription::new(oids)));
+        Ok(columns)
+    }
+
+    /// Settles the types that the client left open: as the planner sees fit, or else as text.
+    async fn infer_types(&mut self, name: &str) -> Result<Vec<Type>> {
+        let Prepared { statement, types, .. } = self.prepared(name)?;
+        let (statement, mut types) = (statement.clone(), types.clone());
+        if statement.holes.iter().any(|hole| types[hole.parameter].is_none()) {
+            let sql = statement.sql(|hole| {
+                let open = || format!("${}", hole.parameter + 1);
+                Ok(types[hole.parameter].as_ref().map_or_else(open, specimen))
+            })?;
+            self.admit().await?;
+            let inspection = self.inspection(&statement);
+            let inferred = self.inspector().parameters(sql, inspection).await?;
+            for hole in &statement.holes {
+                let inferred = inferred.get(&format!("${}", hole.parameter + 1));
+                let inferred = inferred.map(parameter_type).transpose()?;
+                types[hole.parameter].get_or_insert(inferred.unwrap_or_else(|| untyped(hole)));
+            }
+        }
+        let types: Vec<_> = types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT)).collect();
+        self.prepared(name)?.types = types.iter().cloned().map(Some).collect();
+        Ok(types)
+    }
+
+    fn source_of(&mut self, portal: &Portal) -> Option<&mut Prepared> {
+        self.statements.values_mut().find(|it| Arc::as_ptr(&it.statement) == portal.source.as_ptr())
+    }
+
+    fn prepared(&mut self, name: &str) -> Result<&mut Prepared> {
+        let unknown =
+            || Error::new(State::INVALID_STATEMENT_NAME, format!("no statement {name:?}"));
+        self.statements.get_mut(name).ok_or_else(unknown)
+    }
+}
+
+fn untyped(hole: &Hole) -> Type {
+    if hole.is_array { Type::TEXT_ARRAY } else { Type::TEXT }
+}

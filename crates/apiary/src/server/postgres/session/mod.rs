@@ -1,0 +1,319 @@
+//! One client's messages, answered in order.
+//!
+//! A `Query` is text to run at once. In the extended protocol `Parse` makes a *statement*, `Bind`
+//! gives it parameters and so makes a *portal*, and `Execute` takes rows from that. After an error
+//! in one of those, messages are skipped until the next `Sync`. A cursor is a portal too.
+
+mod asyncpg;
+mod extended;
+mod run;
+mod write;
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::Task;
+use apiary_query::{Inspector, Scope, User};
+use pgwire::messages::response::ReadyForQuery;
+use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
+use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Message};
+use tokio_util::sync::CancellationToken;
+
+use self::extended::Prepared;
+use self::run::Portal;
+use self::write::Committing;
+use super::cancel::Seat;
+use super::error::{Error, Result, State};
+use super::settings::{Settings, Term};
+use super::statement::Statement;
+use super::transaction::Transaction;
+use super::unsettled::Unsettled;
+use super::wire::{self, Inbox, Outbox};
+use crate::server::Node;
+use crate::server::gate::Denial;
+use crate::server::server::Standing;
+
+/// How long a node that is leaving waits for a statement to refuse.
+const LAST_WORD_LIMIT: Duration = Duration::from_secs(1);
+
+/// How long an answer is held back for the commit of a write that was cut short to be decided.
+const SETTLE_LIMIT: Duration = Duration::from_secs(30);
+
+/// A client that has been let in.
+pub(super) struct Login {
+    pub(super) node: Arc<Node>,
+    /// It is checked again for each message, so that revoking it holds.
+    pub(super) token: Option<String>,
+    pub(super) scope: Scope,
+    pub(super) seat: Seat,
+    pub(super) settings: Settings,
+    pub(super) client: IpAddr,
+    pub(super) unsettled: Unsettled,
+    pub(super) idle_cursors: Arc<()>,
+}
+
+pub(super) struct Session {
+    login: Login,
+    standing: Standing,
+    outbox: Outbox,
+    inspector: Inspector,
+    transaction: Transaction,
+    /// The unnamed one of each is under the empty name.
+    statements: HashMap<String, Prepared>,
+    portals: HashMap<String, Portal>,
+    /// Whether the statement in hand is the last of its `Query`, or is followed by a `Sync`.
+    is_last: bool,
+    committing: Option<Committing>,
+    /// Locked while several tables are being committed. A client that hangs up does not interrupt that.
+    uninterrupted: Arc<tokio::sync::Mutex<()>>,
+}
+
+enum Ending {
+    ClientLeft,
+    /// While the client was silent.
+    Revoked,
+}
+
+impl Session {
+    pub(super) fn new(login: Login, standing: Standing, outbox: Outbox) -> Session {
+        Session {
+            inspector: Inspector::new(login.node.engine.clone(), login.node.tables.clone())
+                .asked_by(User::named(login.client)),
+            login,
+            standing,
+            outbox,
+            transaction: Transaction::default(),
+            statements: HashMap::new(),
+            portals: HashMap::new(),
+            is_last: false,
+            committing: None,
+            uninterrupted: Arc::default(),
+        }
+    }
+
+    pub(super) async fn serve(mut self, mut inbox: Inbox, draining: &CancellationToken) {
+        let ending = self.converse(&mut inbox, draining).await;
+        let Session {
+            login, standing, outbox, statements, portals, inspector, transaction, ..
+        } = self;
+        let env = login.node.env().clone();
+        drop((login, statements, portals, inspector, transaction));
+        standing.set(None);
+        let error = match ending {
+            Ok(Ending::ClientLeft) => return,
+            Ok(Ending::Revoked) => {
+                draining.run_until_cancelled(wire::until_spoken_to(&mut inbox)).await;
+                Denial::UnknownToken.into()
+            }
+            Err(error) => error,
+        };
+        wire::close(inbox, outbox, error, &env).await;
+    }
+
+    async fn converse(
+        &mut self,
+        inbox: &mut Inbox,
+        draining: &CancellationToken,
+    ) -> Result<Ending> {
+        self.welcome().await?;
+        let (mut is_idle, mut is_skipping) = (true, false);
+        loop {
+            let message = tokio::select! {
+                biased;
+                () = draining.cancelled(), if is_idle => {
+                    // libpq takes an error that comes on the heels of an answer for a mere notice.
+                    // As the answer to its next statement, it tells that this was not run.
+                    self.login.node.env().timeout(LAST_WORD_LIMIT, inbox.next()).await;
+                    return Err(Error::fatal(State::ADMIN_SHUTDOWN, "the node is leaving"));
+                }
+                message = inbox.next() => message?,
+                () = self.login.node.gate.until_refused(self.login.token.as_deref()) => {
+                    return Ok(Ending::Revoked);
+                }
+            };
+            is_skipping &= !matches!(message, Message::Sync(_));
+            is_idle = matches!(message, Message::Sync(_) | Message::Query(_)) && !is_skipping;
+            let outcome = match message {
+                Message::Terminate(_) => return Ok(Ending::ClientLeft),
+                Message::Flush(_) => self.outbox.flush().await,
+                _ if is_skipping => continue,
+                Message::Execute(_) => {
+                    // No answer is due before the client's next message, so waiting for it costs nothing.
+                    self.is_last = self.transaction.is_open() || inbox.is_sync_next().await?;
+                    self.answer_unless_stopped(message, inbox).await
+                }
+                message => self.answer_unless_stopped(message, inbox).await,
+            };
+            match outcome {
+                Ok(()) => {}
+                Err(error) if error.is_fatal => return Err(error),
+                Err(error) => {
+                    self.transaction.fail();
+                    if !self.transaction.is_open() {
+                        self.login.settings.end_implicit(false);
+                    }
+                    self.outbox.push(error.into_message());
+                    is_skipping = !is_idle;
+                }
+            }
+            if is_idle { self.ready().await? } else { self.outbox.flush_if_full().await? }
+        }
+    }
+
+    async fn welcome(&mut self) -> Result<()> {
+        self.outbox.push(Reply::Authentication(Authentication::Ok));
+        self.report_settings();
+        let (id, secret) = self.login.seat.key;
+        self.outbox.push(Reply::BackendKeyData(BackendKeyData::new(id, SecretKey::I32(secret))));
+        self.ready().await
+    }
+
+    fn report_settings(&mut self) {
+        for (name, value) in self.login.settings.take_news() {
+            self.outbox.push(Reply::ParameterStatus(ParameterStatus::new(name.to_owned(), value)));
+        }
+    }
+
+    /// Drops what lasts as long as a transaction, unless one is open.
+    fn tidy_after_transaction(&mut self) {
+        if !self.transaction.is_open() {
+            self.portals.clear();
+            self.inspector.look_within(None);
+            self.login.settings.end(Term::Transaction);
+        }
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        if !self.transaction.is_open() {
+            self.login.settings.end_implicit(true);
+        }
+        self.tidy_after_transaction();
+        self.report_settings();
+        self.outbox.push(Reply::ReadyForQuery(ReadyForQuery::new(self.transaction.status())));
+        self.outbox.flush().await
+    }
+
+    /// Dropping the answer stops its query, on this node or in the swarm.
+    async fn answer_unless_stopped(&mut self, message: Message, inbox: &mut Inbox) -> Result<()> {
+        let (cancelled, env) = (self.login.seat.cancelled(), self.login.node.env().clone());
+        let (began, limit) = (env.now(), self.login.settings.statement_timeout());
+        let uninterrupted = self.uninterrupted.clone();
+        let hung_up = async { (inbox.hung_up().await, drop(uninterrupted.lock().await)).0 };
+        let stopped = |why| Err(Error::new(State::QUERY_CANCELED, why));
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.answer(message) => outcome,
+            () = cancelled => stopped("the statement was cancelled"),
+            () = env.sleep(limit.unwrap_or_default()), if limit.is_some() => {
+                stopped("the statement was cancelled by statement_timeout")
+            }
+            error = hung_up => Err(error),
+        };
+        let was_writing = self.committing.is_some();
+        let outcome = match self.committing.take() {
+            Some(it) => outcome.map_err(|error| error.during_commit(&it.tables, it.committed)),
+            None => outcome,
+        };
+        let is_unknown = outcome.as_ref().is_err_and(Error::is_of_unknown_outcome);
+        if is_unknown || was_writing && outcome.as_ref().is_err_and(|error| error.is_fatal) {
+            self.login.unsettled.add(self.login.client);
+        }
+        if is_unknown && outcome.as_ref().is_err_and(|error| !error.is_fatal) {
+            // The client will look for its write, perhaps on a node that knows nothing of it. So it is
+            // not answered while that write can still land, unless only a repair could decide it.
+            let decided = async {
+                while self.settle().await.is_err()
+                    && !self.login.node.tables.has_met_damage_since(began)
+                {}
+            };
+            tokio::select! {
+                biased;
+                () = decided => {}
+                error = inbox.hung_up() => return Err(error),
+            }
+        }
+        outcome
+    }
+
+    /// Nothing is read or written for a client while a write that was cut short is on its way.
+    async fn settle(&mut self) -> Result<()> {
+        let Login { node, client, unsettled, .. } = &self.login;
+        let settled = unsettled.settle(*client, node.tables.until_abandoned_writes_are_decided());
+        node.env().timeout(SETTLE_LIMIT, settled).await.ok_or_else(|| {
+            Error::new(State::IO_ERROR, "an earlier write may yet be committed; try again")
+        })
+    }
+
+    async fn answer(&mut self, message: Message) -> Result<()> {
+        if !matches!(message, Message::Sync(_)) {
+            self.admit().await?;
+        }
+        match message {
+            Message::Query(query) => self.query(query.query).await,
+            Message::Parse(parse) => self.parse(parse).await,
+            Message::Bind(bind) => self.bind(bind).await,
+            Message::Describe(describe) => self.describe(describe).await,
+            Message::Execute(execute) => self.execute(execute).await,
+            Message::Close(close) => self.close(close),
+            Message::Sync(_) => self.commit().await,
+            _ => Err(Error::fatal(State::PROTOCOL_VIOLATION, "this message is out of place")),
+        }
+    }
+
+    async fn query(&mut self, sql: String) -> Result<()> {
+        let statements = self.split(sql).await?;
+        let held_bytes = statements.iter().map(Statement::size_bytes).sum();
+        let _held = self.hold(held_bytes)?;
+        let unbound = |_: &_| Err(Error::new(State::UNDEFINED_PARAMETER, "nothing was bound"));
+        // Nothing runs unless all of it can be parsed. The first statement is parsed as it runs.
+        let later = statements[1..].iter().filter(|it| it.command.is_for_engine());
+        let later = later.map(|it| Ok((it.sql(unbound)?, it.is_inspection)));
+        let later = later.collect::<Result<Vec<_>>>()?;
+        if !later.is_empty() {
+            self.inspector.check_syntax(later).await?;
+        }
+        let count = statements.len();
+        for (number, statement) in (1..).zip(statements) {
+            self.is_last = number == count;
+            let mut portal = self.portal(&statement, statement.sql(unbound)?)?;
+            if let Some(columns) = self.open(&mut portal).await? {
+                self.outbox.push(columns.description());
+            }
+            self.run(&mut portal, usize::MAX).await?;
+            self.outbox.flush_if_full().await?;
+        }
+        self.commit().await
+    }
+
+    /// At least one statement, which may be empty.
+    async fn split(&mut self, sql: String) -> Result<Vec<Statement>> {
+        let statements = self.compute(bytes_to_split(&sql), move || Statement::split(&sql)).await?;
+        Ok(if statements.is_empty() { vec![Statement::empty()] } else { statements })
+    }
+
+    /// Keeps work whose size the client chooses off the threads that send heartbeats, and starts it only if
+    /// the node has the `bytes` that it can take.
+    fn compute<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Task<Result<T>> {
+        let engine = self.login.node.engine.clone();
+        Task::from(self.login.node.compute.handle().spawn(async move {
+            let _buffer = engine.buffer(bytes).await?;
+            work()
+        }))
+    }
+}
+
+/// The most that the tokens of `sql` can take. A run of letters and digits is at most one token, and so is any other byte.
+fn bytes_to_split(sql: &str) -> usize {
+    const BYTES_PER_TOKEN: usize = 200;
+    let words = sql.as_bytes().chunk_by(|a, b| {
+        a.is_ascii_alphabetic() && b.is_ascii_alphanumeric()
+            || a.is_ascii_digit() && b.is_ascii_digit()
+    });
+    words.count() * BYTES_PER_TOKEN + 2 * sql.len()
+}

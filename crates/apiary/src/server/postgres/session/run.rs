@@ -1,0 +1,311 @@
+//! Running a statement that has its parameters.
+
+use std::sync::{Arc, Weak};
+
+use apiary_query::{Account, Inspection, Inspector, Request, Rows, Scope, User};
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::SchemaRef;
+use futures::{StreamExt, TryStreamExt, stream};
+use pgwire::messages::PgWireBackendMessage as Reply;
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+
+use super::{Login, Session};
+use crate::server::memory::Reservation;
+use crate::server::postgres::columns::{Columns, Formats};
+use crate::server::postgres::error::{Error, Result, State};
+use crate::server::postgres::settings::Term;
+use crate::server::postgres::statement::{Command, Statement};
+
+/// Each may hold a query that is part read.
+const MOST_PORTALS: usize = 16;
+/// The rows of a query that has ended wait in memory that is no longer counted. So a node that is short of
+/// memory begins no query while this many cursors of its clients are left part read.
+const MOST_IDLE_CURSORS: usize = 32;
+
+pub(super) struct Portal {
+    /// Once it has been carried out, it is [`Command::Empty`].
+    command: Command,
+    sql: String,
+    inspection: Option<Inspection>,
+    pub(super) formats: Formats,
+    /// The prepared statement that it was made from.
+    pub(super) source: Weak<Statement>,
+    /// The columns by which the client will read its rows.
+    pub(super) promised: Option<Columns>,
+    cursor: Option<Cursor>,
+    held: Reservation,
+}
+
+/// The rows that are still to be sent.
+struct Cursor {
+    schema: SchemaRef,
+    rest_of_batch: Option<RecordBatch>,
+    batches: Rows,
+    /// Counts it among the node's, while it has rows that nobody has asked for.
+    idle: Option<Weak<()>>,
+}
+
+impl Cursor {
+    fn new(schema: SchemaRef, batches: Rows) -> Cursor {
+        Cursor { schema, rest_of_batch: None, batches: batches.fuse().boxed(), idle: None }
+    }
+
+    async fn next(&mut self, most_rows: usize) -> Result<Option<RecordBatch>> {
+        let batch = match self.rest_of_batch.take() {
+            None => self.batches.try_next().await?,
+            rest => rest,
+        };
+        Ok(batch.map(|batch| {
+            let rows = batch.num_rows().min(most_rows);
+            let rest = batch.slice(rows, batch.num_rows() - rows);
+            self.rest_of_batch = Some(rest).filter(|rest| rest.num_rows() > 0);
+            batch.slice(0, rows)
+        }))
+    }
+}
+
+impl Session {
+    pub(super) fn portal(&self, statement: &Statement, sql: String) -> Result<Portal> {
+        Ok(Portal {
+            command: statement.command.clone(),
+            inspection: self.inspection(statement),
+            formats: Formats::default(),
+            source: Weak::new(),
+            promised: None,
+            cursor: None,
+            held: self.hold(sql.len() + statement.size_bytes())?,
+            sql,
+        })
+    }
+
+    pub(super) fn keep(&mut self, name: String, mut portal: Portal) -> Result<()> {
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(Error::new(State::DUPLICATE_CURSOR, format!("cursor {name:?} exists")));
+        } else if !name.is_empty() && self.portals.len() >= MOST_PORTALS {
+            return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too many cursors are open"));
+        }
+        let formats_bytes = size_of_val(&portal.formats.0[..]);
+        portal.held.resize(portal.held.bytes() + name.len() + formats_bytes)?;
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    /// A portal is put back only after success. One that was cut short may have lost some rows.
+    pub(super) fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        self.portals.remove(name).ok_or_else(|| no_cursor(name))
+    }
+
+    /// What this client may do, as of now.
+    pub(super) async fn admit(&mut self) -> Result<Scope> {
+        Ok(self.login.node.gate.admit(self.login.token.as_deref()).await?)
+    }
+
+    pub(super) fn hold(&self, bytes: usize) -> Result<Reservation> {
+        Ok(self.login.node.memory.admit(self.login.scope, bytes)?)
+    }
+
+    pub(super) fn inspection(&self, statement: &Statement) -> Option<Inspection> {
+        let settings = self.login.settings.all().map(|(name, value)| (name, value.to_owned()));
+        statement.is_inspection.then(|| Inspection {
+            settings: settings.map(|(name, value)| (name.to_owned(), value)).collect(),
+        })
+    }
+
+    /// The inspector, seeing the tables as the transaction does.
+    pub(super) fn inspector(&mut self) -> &mut Inspector {
+        self.inspector.look_within(self.transaction.held().cloned());
+        &mut self.inspector
+    }
+
+    /// The columns of a command that is not a query, if it has any.
+    pub(super) fn columns_of(&self, command: &Command) -> Result<Option<SchemaRef>> {
+        Ok(match command {
+            Command::Show(name) => Some(self.show(name)?.schema()),
+            Command::Fetch(name, _) => {
+                let cursor = self.portals.get(name).and_then(|portal| portal.cursor.as_ref());
+                Some(cursor.ok_or_else(|| no_cursor(name))?.schema.clone())
+            }
+            _ => None,
+        })
+    }
+
+    /// Starts `portal` if it only reads, and returns its columns if it has any.
+    pub(super) async fn open(&mut self, portal: &mut Portal) -> Result<Option<Columns>> {
+        if !matches!(&portal.command, Command::Transaction(step) if step.recovers()) {
+            self.transaction.check_not_failed()?;
+        }
+        if portal.cursor.is_none() {
+            portal.cursor = match &portal.command {
+                Command::Query => Some(self.ask(&portal.sql, portal.inspection.clone()).await?),
+                Command::Show(name) => {
+                    let row = self.show(name)?;
+                    Some(Cursor::new(row.schema(), stream::iter([Ok(row)]).boxed()))
+                }
+                _ => None,
+            };
+        }
+        let schema = match &portal.cursor {
+            Some(cursor) => Some(cursor.schema.clone()),
+            None => self.columns_of(&portal.command)?,
+        };
+        let columns = schema.map(|schema| Columns::new(&schema, &portal.formats)).transpose()?;
+        if let Some(told) = &portal.promised
+            && !columns.as_ref().is_some_and(|columns| columns.are_as(told))
+        {
+            return Err(Error::stale_statement());
+        }
+        Ok(columns)
+    }
+
+    /// Carries out a `portal` that has been opened, or sends up to `most_rows` more of it.
+    pub(super) async fn run(&mut self, portal: &mut Portal, most_rows: usize) -> Result<()> {
+        let tag = if let Some(cursor) = &mut portal.cursor {
+            let rows = self.send(cursor, &portal.formats, most_rows).await?;
+            if rows == most_rows {
+                self.outbox.push(Reply::PortalSuspended(PortalSuspended::new()));
+                return Ok(());
+            }
+            Some(format!("SELECT {rows}"))
+        } else {
+            let step = match &portal.command {
+                Command::Transaction(step) => Some(step.clone()),
+                _ => None,
+            };
+            let outcome = self.carry_out(portal).await;
+            // A `COMMIT` that fails ends its transaction too.
+            if let Some(step) = step.filter(|_| outcome.is_ok() || !self.transaction.is_open()) {
+                let is_kept = matches!(&outcome, Ok(Some(tag)) if tag != "ROLLBACK");
+                self.login.settings.follow(&step, is_kept);
+            }
+            outcome?
+        };
+        self.outbox.push(match tag {
+            Some(tag) => Reply::CommandComplete(CommandComplete::new(tag)),
+            None => Reply::EmptyQueryResponse(EmptyQueryResponse::new()),
+        });
+        Ok(())
+    }
+
+    /// Returns the tag of the answer, unless there was nothing to do.
+    async fn carry_out(&mut self, portal: &mut Portal) -> Result<Option<String>> {
+        let tag = match std::mem::replace(&mut portal.command, Command::Empty) {
+            Command::Empty | Command::Query | Command::Show(_) => return Ok(None),
+            Command::Write { tag, is_counted } => match self.write(&portal.sql).await? {
+                rows if is_counted => return Ok(Some(format!("{tag} {rows}"))),
+                _ => tag,
+            },
+            Command::Transaction(step) => {
+                let tag = self.transaction.take(step)?;
+                // The commit needs the id that `SET LOCAL` has given.
+                self.commit().await?;
+                self.tidy_after_transaction();
+                tag
+            }
+            Command::Needless(tag) => tag,
+            Command::Set(name, value, term) => {
+                self.login.settings.begin_implicit();
+                self.login.settings.set(&name, value.as_deref(), term).map(|()| "SET")?
+            }
+            Command::ResetAll => {
+                self.login.settings.end(Term::UntilReset);
+                "RESET"
+            }
+            Command::Declare(name) => {
+                self.declare(name, portal).await.map(|()| "DECLARE CURSOR")?
+            }
+            Command::Fetch(name, most_rows) => {
+                let mut fetched = self.take_portal(&name)?;
+                let cursor = fetched.cursor.as_mut().ok_or_else(|| no_cursor(&name))?;
+                let rows = self.send(cursor, &portal.formats, most_rows).await?;
+                self.portals.insert(name, fetched);
+                return Ok(Some(format!("FETCH {rows}")));
+            }
+            Command::Close(name) => {
+                self.portals.retain(|it, _| name.as_ref().is_some_and(|name| it != name));
+                "CLOSE CURSOR"
+            }
+            Command::Deallocate(name) => {
+                self.statements.retain(|it, _| name.as_ref().is_some_and(|name| it != name));
+                if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }
+            }
+            Command::DiscardAll => {
+                (self.statements, self.portals) = Default::default();
+                self.login.settings.end(Term::UntilReset);
+                "DISCARD ALL"
+            }
+        };
+        Ok(Some(tag.to_owned()))
+    }
+
+    /// It takes its turns with those that come from the same address, by whichever door.
+    pub(super) fn request(&self, sql: &str, scope: Scope) -> Request {
+        let account = Account::of(User::named(self.login.client));
+        let time_zone = self.login.settings.time_zone();
+        let transaction = self.transaction.held().cloned();
+        Request { sql: sql.into(), transaction, time_zone, scope, account, ..Request::default() }
+    }
+
+    /// What is not known to be a write gets no leave to be one, whatever the token.
+    async fn ask(&mut self, sql: &str, inspection: Option<Inspection>) -> Result<Cursor> {
+        self.admit().await?;
+        self.settle().await?;
+        let Login { node, idle_cursors, .. } = &self.login;
+        if Arc::weak_count(idle_cursors) >= MOST_IDLE_CURSORS
+            && !node.tables.memory().has_room_for(0)
+        {
+            let why = "this node has no memory for another query until some cursors are closed";
+            return Err(Error::new(State::INSUFFICIENT_RESOURCES, why));
+        }
+        let idle = Some(Arc::downgrade(idle_cursors));
+        let answer = match inspection {
+            Some(inspection) => self.inspector().ask(sql.to_owned(), inspection).await?,
+            None => self.login.node.engine.execute(self.request(sql, Scope::Read)).await?,
+        };
+        Ok(Cursor {
+            idle,
+            ..Cursor::new(answer.schema, crate::formats::encode::in_pieces(answer.stream))
+        })
+    }
+
+    async fn declare(&mut self, name: String, portal: &mut Portal) -> Result<()> {
+        if !self.transaction.is_open() {
+            return Err(Error::new(State::NO_ACTIVE_TRANSACTION, "cursors need a transaction"));
+        }
+        let cursor = self.ask(&portal.sql, portal.inspection.clone()).await?;
+        let blank = self.portal(&Statement::empty(), String::new())?;
+        self.keep(name, Portal { cursor: Some(cursor), ..blank })
+    }
+
+    fn show(&self, name: &str) -> Result<RecordBatch> {
+        let (name, value) = self.login.settings.get(name)?;
+        let column: ArrayRef = Arc::new(StringArray::from(vec![value]));
+        Ok(RecordBatch::try_from_iter([(name, column)])?)
+    }
+
+    /// Each batch is made when the last has been sent, so a slow client slows its query instead of
+    /// filling the node. Returns how many rows were sent.
+    async fn send(&mut self, cursor: &mut Cursor, formats: &Formats, most: usize) -> Result<usize> {
+        let (columns, mut rows) = (Columns::new(&cursor.schema, formats)?, 0);
+        let idle = cursor.idle.take();
+        while rows < most
+            && let Some(batch) = cursor.next(most - rows).await?
+        {
+            rows += batch.num_rows();
+            let columns = columns.clone();
+            let messages = self
+                .compute(crate::formats::encode::bytes_to_write(&batch), move || {
+                    columns.encode(&batch)
+                })
+                .await?;
+            self.outbox.push_encoded(messages);
+            self.outbox.flush_if_full().await?;
+        }
+        cursor.idle = idle.filter(|_| rows == most);
+        Ok(rows)
+    }
+}
+
+fn no_cursor(name: &str) -> Error {
+    Error::new(State::INVALID_CURSOR_NAME, format!("there is no cursor {name:?}"))
+}

@@ -1,0 +1,86 @@
+//! Writes, and the commit of those that a transaction holds.
+
+use apiary_query::Request;
+use apiary_table::TableName;
+use arrow::array::AsArray;
+use arrow::datatypes::UInt64Type;
+use futures::TryStreamExt;
+
+use super::Session;
+use crate::server::postgres::error::{Error, Result, State};
+use crate::server::postgres::transaction::Writes;
+
+/// A commit that is under way, whose outcome would be unknown if it were dropped.
+#[derive(Default)]
+pub(super) struct Committing {
+    /// Those of a transaction, in the order in which they are committed. A single statement has none.
+    pub(super) tables: Vec<TableName>,
+    pub(super) committed: usize,
+}
+
+impl Session {
+    /// Returns how many rows it inserted, updated or deleted.
+    pub(super) async fn write(&mut self, sql: &str) -> Result<u64> {
+        self.transaction.check_may_write()?;
+        if self.login.settings.is_read_only() {
+            return Err(Error::new(State::READ_ONLY_TRANSACTION, "this connection is read-only"));
+        }
+        let scope = self.admit().await?;
+        self.settle().await?;
+        let query_id = self.login.settings.query_id().map(str::to_owned);
+        // A transaction of one statement need not be held.
+        let is_alone =
+            self.is_last && !self.transaction.is_open() && self.transaction.held().is_none();
+        let request = if is_alone {
+            self.begin_commit(Vec::new()).await?;
+            Request { query_id, ..self.request(sql, scope) }
+        } else {
+            self.held_writes()?.set_id(query_id.as_deref());
+            self.request(sql, scope)
+        };
+        let count = self.login.node.engine.execute(request).await?.stream.try_next().await?;
+        self.committing = None;
+        self.transaction.account()?;
+        Ok(count.map_or(0, |count| count.column(0).as_primitive::<UInt64Type>().value(0)))
+    }
+
+    /// Commits the held writes, unless a block is open. However that ends, they are no longer held.
+    pub(super) async fn commit(&mut self) -> Result<()> {
+        let Some(mut writes) = self.transaction.take_finished() else { return Ok(()) };
+        writes.loss = Some("the COMMIT failed");
+        self.admit().await?;
+        self.settle().await?;
+        let (held, tables) = (writes.held.clone(), writes.held.written());
+        held.set_id(self.login.settings.query_id());
+        // Whatever can be known to fail does so before any table has changed.
+        for table in tables.iter().filter(|_| tables.len() > 1) {
+            held.prepare(table).await?;
+        }
+        self.begin_commit(tables.clone()).await?;
+        let uninterrupted = self.uninterrupted.clone();
+        let _until_the_last_table = (tables.len() > 1).then(|| uninterrupted.try_lock());
+        writes.loss = Some("the COMMIT failed or was interrupted; some may have been committed");
+        for table in &tables {
+            held.commit(table).await?;
+            self.committing.iter_mut().for_each(|it| it.committed += 1);
+        }
+        (self.committing, writes.loss) = (None, None);
+        Ok(())
+    }
+
+    async fn begin_commit(&mut self, tables: Vec<TableName>) -> Result<()> {
+        // A hang-up may be hidden behind a long pipeline of writes, and then shows only as we send.
+        self.outbox.flush().await?;
+        self.committing = Some(Committing { tables, committed: 0 });
+        Ok(())
+    }
+
+    fn held_writes(&mut self) -> Result<apiary_table::Transaction> {
+        if let Some(held) = self.transaction.held() {
+            return Ok(held.clone());
+        }
+        let held = self.login.node.tables.transaction();
+        self.transaction.begin_writing(Writes::new(held.clone(), self.hold(0)?, self.login.client));
+        Ok(held)
+    }
+}

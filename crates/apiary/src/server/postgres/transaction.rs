@@ -1,0 +1,213 @@
+//! The state of a connection's transaction.
+//!
+//! Writes are [held](apiary_table::Transaction) until the transaction ends. As in Postgres, it is either
+//! a *block*, from `BEGIN` to `COMMIT` or `ROLLBACK`, or *implicit*: the statements of one `Query`, or
+//! those up to a `Sync`. Reads are as in READ COMMITTED.
+
+use std::net::IpAddr;
+
+use apiary_table::Savepoint;
+use pgwire::messages::response::TransactionStatus;
+
+use super::error::{Error, Result, State};
+use crate::server::memory::Reservation;
+
+/// A savepoint shares all that it holds with the transaction, but for rows that are in no file yet.
+const SAVEPOINT_BYTES: usize = 64 << 10;
+const MOST_SAVEPOINTS: usize = 64;
+const MAX_NAME_BYTES: usize = 256;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Step {
+    Begin { is_read_only: bool },
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+}
+
+impl Step {
+    /// Whether it is a way out of a transaction that has failed.
+    pub(super) fn recovers(&self) -> bool {
+        matches!(self, Step::Commit | Step::Rollback | Step::RollbackTo(_))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Transaction {
+    block: Option<Block>,
+    /// From its first write on.
+    writes: Option<Writes>,
+}
+
+#[derive(Default)]
+struct Block {
+    is_read_only: bool,
+    has_failed: bool,
+    savepoints: Vec<(String, Savepoint)>,
+}
+
+/// Writes that have not been committed. Dropping them discards them, and logs that.
+pub(super) struct Writes {
+    pub(super) held: apiary_table::Transaction,
+    memory: Reservation,
+    client: IpAddr,
+    /// Why they are discarded, if they are dropped now.
+    pub(super) loss: Option<&'static str>,
+}
+
+impl Writes {
+    pub(super) fn new(
+        held: apiary_table::Transaction,
+        memory: Reservation,
+        client: IpAddr,
+    ) -> Writes {
+        Writes { held, memory, client, loss: Some("the connection ended without a COMMIT") }
+    }
+
+    fn log_discarded_since(&self, kept: &Savepoint, reason: &str) {
+        let statements = self.held.savepoint().statements() - kept.statements();
+        if statements > 0 {
+            let tables = Vec::from_iter(self.held.written().iter().map(ToString::to_string));
+            let (client, tables) = (self.client, tables.join(","));
+            tracing::warn!(%client, statements, tables, reason, "discarded uncommitted writes");
+        }
+    }
+}
+
+impl Drop for Writes {
+    fn drop(&mut self) {
+        if let Some(reason) = self.loss {
+            self.log_discarded_since(&Savepoint::default(), reason);
+        }
+    }
+}
+
+impl Transaction {
+    pub(super) fn status(&self) -> TransactionStatus {
+        match &self.block {
+            None => TransactionStatus::Idle,
+            Some(Block { has_failed: false, .. }) => TransactionStatus::Transaction,
+            Some(Block { has_failed: true, .. }) => TransactionStatus::Error,
+        }
+    }
+
+    /// Whether it is a block.
+    pub(super) fn is_open(&self) -> bool {
+        self.block.is_some()
+    }
+
+    pub(super) fn held(&self) -> Option<&apiary_table::Transaction> {
+        self.writes.as_ref().map(|writes| &writes.held)
+    }
+
+    pub(super) fn begin_writing(&mut self, writes: Writes) {
+        self.writes = Some(writes);
+    }
+
+    /// Sets aside memory for what it holds now.
+    pub(super) fn account(&mut self) -> Result<()> {
+        let Some(Writes { held, memory, .. }) = &mut self.writes else { return Ok(()) };
+        let savepoints = self.block.as_ref().map_or(0, |block| block.savepoints.len());
+        Ok(memory.resize(held.savepoint().size_bytes() + savepoints * SAVEPOINT_BYTES)?)
+    }
+
+    /// The writes that are to be committed now, because no block is open.
+    pub(super) fn take_finished(&mut self) -> Option<Writes> {
+        self.writes.take_if(|_| self.block.is_none())
+    }
+
+    /// A block keeps its writes, since it may yet go back to a savepoint.
+    pub(super) fn fail(&mut self) {
+        match &mut self.block {
+            Some(block) => block.has_failed = true,
+            None => self.discard("a statement failed"),
+        }
+    }
+
+    pub(super) fn check_not_failed(&self) -> Result<()> {
+        match self.block.as_ref().is_some_and(|block| block.has_failed) {
+            true => Err(Error::new(State::IN_FAILED_TRANSACTION, "this transaction has failed")),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn check_may_write(&self) -> Result<()> {
+        match self.block.as_ref().is_some_and(|block| block.is_read_only) {
+            true => Err(Error::new(State::READ_ONLY_TRANSACTION, "this transaction is read-only")),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the tag of the answer. After a `COMMIT`, the writes are [finished](Self::take_finished).
+    pub(super) fn take(&mut self, step: Step) -> Result<&'static str> {
+        match step {
+            Step::Begin { is_read_only } => {
+                self.block.get_or_insert_default().is_read_only |= is_read_only;
+                Ok("BEGIN")
+            }
+            Step::Commit if self.check_not_failed().is_ok() => {
+                self.block = None;
+                Ok("COMMIT")
+            }
+            Step::Commit | Step::Rollback => {
+                self.discard(if step == Step::Commit { "a statement failed" } else { "ROLLBACK" });
+                self.block = None;
+                Ok("ROLLBACK")
+            }
+            Step::Savepoint(name) => {
+                let savepoint = self.held().map(|held| held.savepoint()).unwrap_or_default();
+                let block = self.block()?;
+                // JDBC's `autosave` sets one name before each statement, and never releases it.
+                if block.savepoints.len() >= MOST_SAVEPOINTS
+                    && let Some(oldest) = block.savepoints.iter().position(|(it, _)| *it == name)
+                {
+                    block.savepoints.remove(oldest);
+                }
+                if block.savepoints.len() >= MOST_SAVEPOINTS {
+                    return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too many savepoints"));
+                } else if name.len() > MAX_NAME_BYTES {
+                    return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "the name is too long"));
+                }
+                block.savepoints.push((name, savepoint));
+                Ok("SAVEPOINT")
+            }
+            Step::Release(name) => {
+                let block = self.block()?;
+                block.savepoints.truncate(block.find(&name)?);
+                Ok("RELEASE")
+            }
+            Step::RollbackTo(name) => {
+                let block = self.block()?;
+                let index = block.find(&name)?;
+                block.savepoints.truncate(index + 1);
+                block.has_failed = false;
+                let savepoint = block.savepoints[index].1.clone();
+                if let Some(writes) = &self.writes {
+                    writes.log_discarded_since(&savepoint, "ROLLBACK TO SAVEPOINT");
+                    writes.held.roll_back_to(savepoint);
+                }
+                Ok("ROLLBACK")
+            }
+        }
+    }
+
+    fn discard(&mut self, reason: &'static str) {
+        if let Some(mut writes) = self.writes.take() {
+            writes.loss = Some(reason);
+        }
+    }
+
+    fn block(&mut self) -> Result<&mut Block> {
+        let idle = || Error::new(State::NO_ACTIVE_TRANSACTION, "savepoints need a transaction");
+        self.block.as_mut().ok_or_else(idle)
+    }
+}
+
+impl Block {
+    fn find(&self, name: &str) -> Result<usize> {
+        let unknown = || Error::new(State::INVALID_SAVEPOINT, format!("no savepoint {name:?}"));
+        self.savepoints.iter().rposition(|(it, _)| it == name).ok_or_else(unknown)
+    }
+}

@@ -1,0 +1,19 @@
+//! The SQL that Apiary speaks: DataFusion's dialect, with the answers of Postgres and DuckDB.
+//!
+//! [`functions`] is the registry of functions, [`workarounds`] steers round DataFusion's wrong
+//! answers, [`subqueries`] makes joins of correlated ones, [`time_series`] adds joins and aggregates
+//! over time, and [`session`] puts them into a session.
+
+#![allow(missing_docs, reason = "items are public only for the other crates of the query engine")]
+
+pub mod functions;
+mod hidden_columns;
+pub mod limits;
+mod rewrite;
+pub mod session;
+pub mod subqueries;
+pub mod text;
+pub mod time_series;
+pub mod time_zone;
+pub mod walk;
+pub mod workarounds;

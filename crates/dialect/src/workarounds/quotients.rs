@@ -1,0 +1,264 @@
+//! A quotient of integers drops its fraction only where Postgres would drop it. DuckDB never does.
+//!
+//! ```sql
+//! SELECT extract(minute FROM TIME '06:30') / 60, total / readings, 7 / 2
+//! FROM (SELECT sum(n) AS total, count(*) AS readings FROM (VALUES (CAST(1 AS BIGINT)), (2)) AS t(n)) AS u
+//! ----
+//! 0.5 1.5 3
+//! ```
+//!
+//! To Postgres a part of a time, a rounded number and a sum of `BIGINT`s are no integers. Here they keep
+//! their integer types, which are quick and which clients expect, and are divided as doubles.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::expr::Alias;
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Distinct, Expr, ExprSchemable, JoinConstraint, LogicalPlan, Operator,
+    TableScan, TryCast, cast,
+};
+
+use super::{multisets, using};
+use crate::rewrite;
+
+/// What Postgres takes a number for. Where two meet, the later one wins.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    /// Also whatever is no number.
+    #[default]
+    Int,
+    BigInt,
+    Numeric,
+}
+
+/// Must be given the plan as it was written, with no casts but its own. The types of its columns are
+/// left for [coercion](super::coercion) to work out again.
+pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let outer = outer_kinds(&plan)?;
+    plan.transform_up_with_subqueries(|node| {
+        if !rewrite::has_candidate(&node, is_quotient)? {
+            return Ok(Transformed::no(node));
+        }
+        let inputs = Inputs::of(&node, &outer);
+        rewrite::expressions(node, is_quotient, |expr, schema| {
+            expr.transform_up(|it| Ok(in_doubles(it, &inputs, schema)))
+        })
+    })
+}
+
+/// The kinds of the columns that subqueries refer to. Of two with one name the wider counts, which
+/// at worst gives DuckDB's answer where Postgres has another.
+type Outer = HashMap<Column, Kind>;
+
+fn outer_kinds(plan: &LogicalPlan) -> Result<Outer> {
+    let (mut named, mut has_quotient, mut outer) = (HashSet::new(), false, Outer::new());
+    plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            expr.apply(|part| {
+                has_quotient |= is_quotient(part);
+                if let Expr::OuterReferenceColumn(_, column) = part {
+                    named.insert(column.clone());
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    if !has_quotient || named.is_empty() {
+        return Ok(outer);
+    }
+    plan.apply_with_subqueries(|node| {
+        let columns = node.schema().columns();
+        let makes_names = matches!(
+            node,
+            LogicalPlan::TableScan(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_)
+        );
+        if makes_names && columns.iter().any(|it| named.contains(it)) {
+            for (column, kind) in columns.into_iter().zip(kinds(node, &outer)) {
+                outer.entry(column).and_modify(|it| *it = kind.max(*it)).or_insert(kind);
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(outer)
+}
+
+fn is_quotient(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, .. }))
+}
+
+fn in_doubles(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed<Expr> {
+    // A column of a `UNION` that begins with a NULL has no type yet.
+    let is_whole = |it: &Expr| match it.get_type(schema) {
+        Ok(DataType::Null) => inputs.kind(it) != Kind::Int,
+        other => other.is_ok_and(|it| it.is_integer()),
+    };
+    if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = &mut expr
+        && is_whole(left)
+        && is_whole(right)
+        && inputs.widest([&**left, &**right]) == Kind::Numeric
+    {
+        for operand in [left, right] {
+            **operand = cast(std::mem::take(operand), DataType::Float64);
+        }
+        return Transformed::yes(expr);
+    }
+    Transformed::no(expr)
+}
+
+/// The columns of each input of an operator, and their kinds.
+struct Inputs<'a>(Vec<(DFSchemaRef, Vec<Kind>)>, &'a Outer);
+
+impl<'a> Inputs<'a> {
+    fn of(node: &LogicalPlan, outer: &'a Outer) -> Inputs<'a> {
+        let inputs = node.inputs().into_iter();
+        Inputs(inputs.map(|it| (Arc::clone(it.schema()), kinds(it, outer))).collect(), outer)
+    }
+
+    /// That of the one column which `USING` makes of those with this `name`.
+    fn merged(&self, name: &str) -> Kind {
+        let columns = self.0.iter().flat_map(|(schema, kinds)| schema.fields().iter().zip(kinds));
+        columns.filter(|(it, _)| it.name() == name).map(|(_, it)| *it).max().unwrap_or_default()
+    }
+
+    fn column(&self, column: &Column) -> Option<Kind> {
+        self.0
+            .iter()
+            .find_map(|(schema, kinds)| kinds.get(schema.maybe_index_of_column(column)?))
+            .copied()
+    }
+
+    fn widest<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Kind {
+        exprs.into_iter().map(|it| self.kind(it)).max().unwrap_or_default()
+    }
+
+    fn kind(&self, expr: &Expr) -> Kind {
+        match expr {
+            Expr::Column(column) => self.column(column).unwrap_or_default(),
+            Expr::Literal(ScalarValue::Int64(Some(whole)), _) if i32::try_from(*whole).is_err() => {
+                Kind::BigInt
+            }
+            Expr::Literal(value, _) if !value.data_type().is_integer() => {
+                of_type(&value.data_type())
+            }
+            Expr::OuterReferenceColumn(_, column) => {
+                self.1.get(column).copied().unwrap_or_default()
+            }
+            Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => {
+                of_type(field.data_type())
+            }
+            Expr::Alias(Alias { expr, .. }) | Expr::Negative(expr) => self.kind(expr),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_numerical_operators() => {
+                self.widest([&**left, &**right])
+            }
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter().map(|(_, then)| &**then);
+                self.widest(results.chain(case.else_expr.as_deref()))
+            }
+            Expr::ScalarSubquery(query) => {
+                kinds(&query.subquery, self.1).first().copied().unwrap_or_default()
+            }
+            Expr::ScalarFunction(call) => self.of_call(call.name(), &call.args),
+            Expr::AggregateFunction(call) => self.of_call(call.func.name(), &call.params.args),
+            Expr::WindowFunction(call) => self.of_call(call.fun.name(), &call.params.args),
+            _ => Kind::Int,
+        }
+    }
+
+    fn of_call(&self, function: &str, arguments: &[Expr]) -> Kind {
+        match function {
+            "date_part" | "round" | "factorial" | "sign" => Kind::Numeric,
+            "count" | "row_number" | "rank" | "dense_rank" => Kind::BigInt,
+            "sum" if self.widest(arguments) == Kind::Int => Kind::BigInt,
+            "sum" => Kind::Numeric,
+            "coalesce" | "nullif" | "greatest" | "least" | "abs" | "gcd" | "lcm" => {
+                self.widest(arguments)
+            }
+            "lag" | "lead" => self.widest(arguments.iter().step_by(2)),
+            "min" | "max" | "first_value" | "last_value" | "nth_value" | "any_value" | "mode"
+            | "percentile_disc" => self.widest(arguments.first()),
+            // An array has the kind of its items.
+            "make_array" | "array_append" | "array_prepend" | "array_concat" => {
+                self.widest(arguments)
+            }
+            "array_agg" | "array_element" | "array_slice" => self.widest(arguments.first()),
+            _ => Kind::Int,
+        }
+    }
+}
+
+fn of_type(data_type: &DataType) -> Kind {
+    match data_type {
+        DataType::Int64 => Kind::BigInt,
+        other if other.is_decimal() || other.is_floating() => Kind::Numeric,
+        _ => Kind::Int,
+    }
+}
+
+/// Those of the columns of `plan`.
+fn kinds(plan: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
+    let (inputs, columns) = (Inputs::of(plan, outer), plan.schema());
+    let each = |exprs: &[Expr]| Vec::from_iter(exprs.iter().map(|it| inputs.kind(it)));
+    let passed_on = |it: &Column| inputs.column(it).unwrap_or_default();
+    let by_position = || {
+        let widest = |at: usize| inputs.0.iter().filter_map(|(_, it)| it.get(at)).max().copied();
+        (0..columns.fields().len()).map(|at| widest(at).unwrap_or_default()).collect()
+    };
+    let kinds: Vec<Kind> = match plan {
+        LogicalPlan::TableScan(scan) if has_declared_types(scan) => {
+            columns.fields().iter().map(|it| of_type(it.data_type())).collect()
+        }
+        LogicalPlan::Projection(select) => (columns.columns().iter().zip(&select.expr))
+            .map(|(column, expr)| match expr {
+                Expr::Alias(_) if using::is_merged(column) => inputs.merged(&column.name),
+                _ => inputs.kind(expr),
+            })
+            .collect(),
+        LogicalPlan::Join(join) if multisets::is_set_operation(join) => by_position(),
+        LogicalPlan::Join(join) if join.join_constraint == JoinConstraint::Using => {
+            let is_key = |it: &Column| {
+                join.on.iter().any(|(left, right)| left != right && left.try_as_col() == Some(it))
+            };
+            let kind = |it| if is_key(it) { inputs.merged(&it.name) } else { passed_on(it) };
+            columns.columns().iter().map(kind).collect()
+        }
+        LogicalPlan::Unnest(unnest) => (unnest.dependency_indices.iter())
+            .map(|&at| inputs.0[0].1.get(at).copied().unwrap_or_default())
+            .collect(),
+        LogicalPlan::Distinct(Distinct::On(on)) => each(&on.select_expr),
+        LogicalPlan::Aggregate(groups) => {
+            let keys = grouping_set_to_exprlist(&groups.group_expr).unwrap_or_default();
+            let mut kinds = Vec::from_iter(keys.into_iter().map(|it| inputs.kind(it)));
+            // Grouping sets have one more column, which tells them apart.
+            kinds.resize(columns.fields().len() - groups.aggr_expr.len(), Kind::Int);
+            [kinds, each(&groups.aggr_expr)].concat()
+        }
+        LogicalPlan::Window(window) => [&inputs.0[0].1[..], &each(&window.window_expr)].concat(),
+        LogicalPlan::Values(cells) => (0..columns.fields().len())
+            .map(|at| inputs.widest(cells.values.iter().map(|row| &row[at])))
+            .collect(),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
+            by_position()
+        }
+        LogicalPlan::Subquery(lateral) => kinds(&lateral.subquery, outer),
+        _ => columns.columns().iter().map(passed_on).collect(),
+    };
+    let is_fraction = |it: &DataType| of_type(it) == Kind::Numeric;
+    (kinds.into_iter().zip(columns.fields()))
+        .map(|(kind, field)| if is_fraction(field.data_type()) { Kind::Numeric } else { kind })
+        .collect()
+}
+
+/// A series or a recursion has `BIGINT`s where Postgres, as a rule, has `INT`s. The name of a series
+/// is its call.
+fn has_declared_types(scan: &TableScan) -> bool {
+    let name = scan.table_name.table();
+    (!name.ends_with(')') || name.contains(" AS Int64)"))
+        && !source_as_provider(&scan.source).is_ok_and(|it| it.is::<CteWorkTable>())
+}

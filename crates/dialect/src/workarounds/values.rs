@@ -1,0 +1,244 @@
+//! A guard against a bug in DataFusion 55 that inserts wrong values.
+//!
+//! ```sql
+//! CREATE TABLE whole (n INT);
+//! INSERT INTO whole SELECT x * 2 FROM (VALUES (1.5)) AS t(x);
+//! SELECT * FROM whole
+//! ----
+//! 3
+//! ```
+//!
+//! It gives every `VALUES` within an `INSERT` the columns of the table, and so makes a whole number
+//! of that 1.5 before it is doubled. So the rows are planned by themselves, [assigned](super::assignment)
+//! to their columns, and put in the place of a row of NULLs for which the `INSERT` was planned.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, FieldRef};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, Result, internal_err, plan_err};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, Union, Values};
+use datafusion::sql::parser::Statement as Tree;
+use datafusion::sql::sqlparser::ast::{
+    self, GroupByExpr, Query, SelectItem, SetExpr, Statement, UnaryOperator, Value,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+use super::assignment::Place;
+use super::coercion::choose_types;
+use super::{frame_offsets, literals, name_clashes};
+use crate::time_zone::{Meaning, for_columns, localize};
+
+/// Each such row is a query of its own.
+const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
+
+/// To be used instead of the session's own method of this name.
+pub async fn statement_to_plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
+    Ok(plan_with_meanings(state, tree).await?.0)
+}
+
+/// As [`statement_to_plan`], with what the times among a query's columns mean.
+pub async fn plan_with_meanings(
+    state: &SessionState,
+    mut tree: Tree,
+) -> Result<(LogicalPlan, Vec<Meaning>)> {
+    let Some(source) = inserted_query(&mut tree) else {
+        return with_our_types(state, tree).await;
+    };
+    let mut query = std::mem::replace(source, nulls(1)?);
+    let listed_width = join_rows(&mut query)?;
+    let written = written_numbers(&query);
+    let alone = Tree::Statement(Box::new(Statement::Query(query)));
+    let (rows, meanings) = with_our_types(state, alone).await?;
+
+    let width = listed_width.unwrap_or(rows.schema().fields().len());
+    *source = nulls(width)?;
+    let LogicalPlan::Dml(mut insert) = state.statement_to_plan(tree).await? else {
+        return internal_err!("an INSERT was planned as something else");
+    };
+    let LogicalPlan::Projection(into_table) = &*insert.input else {
+        return internal_err!("an INSERT does not put its columns in the table's order");
+    };
+    let columns = (0..width).map(|at| column_filled_by(at, into_table));
+    let columns = columns.collect::<Result<Vec<_>>>()?;
+    let rows = match for_columns((rows, &meanings), (&*insert.target, &columns), state)? {
+        LogicalPlan::Values(cells) if listed_width.is_some() => of_cells(cells, &written, &columns),
+        _ if listed_width.is_some() => internal_err!("VALUES were planned as something else"),
+        rows => of_query(rows, &written, &columns),
+    };
+    let into_table = Projection::try_new(into_table.expr.clone(), Arc::new(rows?))?;
+    insert.input = Arc::new(LogicalPlan::Projection(into_table));
+    Ok((LogicalPlan::Dml(insert), Vec::new()))
+}
+
+async fn with_our_types(
+    state: &SessionState,
+    mut tree: Tree,
+) -> Result<(LogicalPlan, Vec<Meaning>)> {
+    frame_offsets::work_out(state, &mut tree)?;
+    literals::mark(&mut tree);
+    let state = &literals::reading_decimals(state);
+    let plan = super::query_syntax::with_every_column(name_clashes::plan(state, tree).await?)?;
+    let (plan, meanings) = localize(plan, state)?;
+    Ok((choose_types(plan)?, meanings))
+}
+
+fn inserted_query(tree: &mut Tree) -> Option<&mut Box<Query>> {
+    let Tree::Statement(statement) = tree else { return None };
+    let Statement::Insert(insert) = &mut **statement else { return None };
+    insert.source.as_mut()
+}
+
+/// As DataFusion names the columns of `VALUES`.
+fn name_of(at: usize) -> String {
+    format!("column{}", at + 1)
+}
+
+fn nulls(width: usize) -> Result<Box<Query>> {
+    let values = format!("VALUES ({})", vec!["NULL"; width].join(", "));
+    Ok(Parser::new(&GenericDialect {}).try_with_sql(&values)?.parse_query()?)
+}
+
+/// The table's column that takes the source's column `at`.
+fn column_filled_by(at: usize, into_table: &Projection) -> Result<FieldRef> {
+    let name = name_of(at);
+    let is_filled = |value: &Expr| value.column_refs().iter().any(|it| it.name == name);
+    match into_table.expr.iter().position(is_filled) {
+        Some(index) => Ok(Arc::clone(&into_table.schema.fields()[index])),
+        None => internal_err!("an INSERT leaves out one of its columns"),
+    }
+}
+
+/// If `query` is plain `VALUES`, makes one long row of them and returns how wide they were. No value
+/// is then given the type of those above and below it.
+fn join_rows(query: &mut Query) -> Result<Option<usize>> {
+    let is_plain =
+        query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
+    let (SetExpr::Values(values), true) = (&mut *query.body, is_plain) else { return Ok(None) };
+    let Some(width) = values.rows.first().map(|row| row.content.len()) else { return Ok(None) };
+    for (row, mut cells) in (2..).zip(values.rows.split_off(1)) {
+        let count = cells.content.len();
+        if count != width {
+            return plan_err!("row {row} of VALUES has {count} values, and the first has {width}");
+        }
+        values.rows[0].content.append(&mut cells.content);
+    }
+    Ok(Some(width))
+}
+
+/// The digits of each of the query's first columns that is a number in every row.
+fn written_numbers(query: &Query) -> Vec<Option<String>> {
+    match &*query.body {
+        SetExpr::Values(values) if values.rows.len() == 1 => {
+            values.rows[0].content.iter().map(digits).collect()
+        }
+        // A grouping set can make NULL of a constant.
+        SetExpr::Select(select) if matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty()) =>
+        {
+            let numbers = select.projection.iter().map_while(|item| match item {
+                SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+                    Some(digits(expr))
+                }
+                _ => None,
+            });
+            numbers.collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn digits(number: &ast::Expr) -> Option<String> {
+    match number {
+        ast::Expr::Value(ast::ValueWithSpan { value: Value::Number(digits, _), .. }) => {
+            Some(digits.replace('_', ""))
+        }
+        ast::Expr::Nested(expr) | ast::Expr::UnaryOp { op: UnaryOperator::Plus, expr } => {
+            digits(expr)
+        }
+        ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+            digits(expr).filter(|it| !it.starts_with('-')).map(|it| format!("-{it}"))
+        }
+        _ => None,
+    }
+}
+
+pub(super) fn is_subquery(expr: &Expr) -> Result<bool> {
+    use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
+    Ok(matches!(expr, ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)))
+}
+
+fn of_query(
+    rows: LogicalPlan,
+    written: &[Option<String>],
+    columns: &[FieldRef],
+) -> Result<LogicalPlan> {
+    let rows = with_typed_parameters(rows, columns)?;
+    let assign = |(at, value): (usize, Expr)| {
+        let place = Place { column: Arc::clone(&columns[at]), row: None };
+        Ok(place.assign(value, written.get(at).and_then(Option::as_deref))?.alias(name_of(at)))
+    };
+    let values = rows.schema().iter().map(Expr::from).enumerate().map(assign);
+    let values = values.collect::<Result<_>>()?;
+    Ok(LogicalPlan::Projection(Projection::try_new(values, Arc::new(rows))?))
+}
+
+/// A parameter that is selected by itself takes the type of the column that it fills.
+fn with_typed_parameters(rows: LogicalPlan, columns: &[FieldRef]) -> Result<LogicalPlan> {
+    let LogicalPlan::Projection(mut select) = rows else { return Ok(rows) };
+    let mut has_changed = false;
+    for (mut value, column) in select.expr.iter_mut().zip(columns) {
+        if let Expr::Alias(alias) = value {
+            value = &mut *alias.expr;
+        }
+        if let Expr::Placeholder(open) = value {
+            open.field = Some(Field::new("", column.data_type().clone(), true).into());
+            has_changed = true;
+        }
+    }
+    if has_changed {
+        select = Projection::try_new(select.expr, select.input)?;
+    }
+    Ok(LogicalPlan::Projection(select))
+}
+
+fn of_cells(
+    cells: Values,
+    written: &[Option<String>],
+    columns: &[FieldRef],
+) -> Result<LogicalPlan> {
+    let mut rows = vec![Vec::new(); written.len() / columns.len()];
+    for (at, (cell, written)) in cells.values.into_iter().flatten().zip(written).enumerate() {
+        let (row, column) = (at / columns.len(), Arc::clone(&columns[at % columns.len()]));
+        rows[row].push(Place { column, row: Some(row + 1) }.assign(cell, written.as_deref())?);
+    }
+
+    // DataFusion cannot run a subquery within VALUES.
+    let (queries, constants): (Vec<_>, Vec<_>) = (rows.into_iter())
+        .partition(|row| row.iter().any(|cell| cell.exists(is_subquery).unwrap_or(false)));
+    if queries.len() > MOST_ROWS_WITH_SUBQUERIES {
+        return plan_err!("at most {MOST_ROWS_WITH_SUBQUERIES} rows of VALUES may have subqueries");
+    }
+    let mut parts = Vec::new();
+    for row in queries {
+        let named = row.into_iter().enumerate().map(|(at, cell)| cell.alias(name_of(at)));
+        parts.push(Arc::new(LogicalPlanBuilder::empty(true).project(named)?.build()?));
+    }
+    if !constants.is_empty() {
+        // NOT NULL is checked as the rows are written, where the column has its own name.
+        let fields = columns
+            .iter()
+            .enumerate()
+            .map(|(at, column)| column.as_ref().clone().with_name(name_of(at)).with_nullable(true));
+        let schema = DFSchema::from_unqualified_fields(fields.collect(), Default::default())?;
+        parts.push(Arc::new(LogicalPlan::Values(Values {
+            schema: Arc::new(schema),
+            values: constants,
+        })));
+    }
+    match parts.len() {
+        1 => Ok(Arc::unwrap_or_clone(parts.remove(0))),
+        _ => Ok(LogicalPlan::Union(Union::try_new_with_loose_types(parts)?)),
+    }
+}

@@ -1,0 +1,390 @@
+//! Why a statement failed, in words for its author and a kind for the caller.
+
+use std::any::Any;
+use std::fmt::Write;
+use std::sync::Arc;
+
+use apiary_swarm::jobs;
+use apiary_table::DataFile;
+use apiary_upkeep::packs::is_pack_key;
+use apiary_upkeep::partials::is_partial_key;
+use arrow::error::ArrowError;
+use datafusion::error::DataFusionError;
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::Location;
+
+const MAX_MESSAGE_BYTES: usize = 4096;
+
+/// The result of anything that the engine does.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// A data file that the ledger lists could not be fetched, or is not what the ledger says.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read data file {key}: {cause}")]
+pub struct UnreadableFile {
+    /// The file's key in the bucket.
+    pub key: Arc<str>,
+    /// An [`object_store::Error`] if the store failed; anything else means damage.
+    #[source]
+    pub cause: Box<dyn std::error::Error + Send + Sync>,
+}
+
+/// What a caller can do about an [`Error`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum ErrorKind {
+    /// The SQL is wrong, or fails on this data. Nothing was applied.
+    Invalid,
+    /// The SQL may be right, but Apiary does not do that. Nothing was applied.
+    Unsupported,
+    /// The statement is beyond its sender's scope. Nothing was applied.
+    Forbidden,
+    /// A table does not exist.
+    NotFound,
+    /// The table exists already, or the query's id was used for another statement.
+    Conflict,
+    /// The statement needs more memory than this node has, even when it runs alone.
+    TooLarge,
+    /// Somebody cancelled the statement. Nothing was applied.
+    Cancelled,
+    /// The node is busy. Try again later, or on another node.
+    Overloaded,
+    /// The store is away. A write may or may not have been applied: send it again with its id.
+    Unavailable,
+    /// A bug.
+    Internal,
+    /// An object in the bucket is damaged or lost, and the message names it.
+    Damaged,
+}
+
+/// A failed statement.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[error("{message}")]
+pub struct Error {
+    kind: ErrorKind,
+    message: String,
+    /// The statement failed only because its version of a table is no longer kept.
+    #[serde(skip)]
+    pub is_outlasted: bool,
+    /// Its job has lost a result, and another job on the same versions would do.
+    #[serde(skip)]
+    pub is_job_spoilt: bool,
+    /// The key of a summary that is missing or damaged. It failed on that, and could do without.
+    #[serde(skip)]
+    pub lost_summary: Option<Arc<str>>,
+    /// It arose in planning or in computing rows on this node, so another plan might not meet it.
+    #[serde(skip)]
+    pub(crate) may_be_of_the_plan: bool,
+    /// It ran out of memory beside other queries, and is worth running again without them.
+    #[serde(skip)]
+    pub may_fit_alone: bool,
+    /// It has had its time in the lane where it started, and must wait for its turn in the next.
+    #[serde(skip)]
+    pub is_cut_short: bool,
+    /// The worker that ran it has died, through no fault of its own.
+    #[serde(skip)]
+    pub is_worker_lost: bool,
+}
+
+/// An error on its way from the worker to the node. Unlike a stored one, it keeps all its fields.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Failure(#[serde(with = "AllFields")] pub Error);
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(remote = "Error")]
+struct AllFields {
+    kind: ErrorKind,
+    message: String,
+    is_outlasted: bool,
+    is_job_spoilt: bool,
+    lost_summary: Option<Arc<str>>,
+    may_be_of_the_plan: bool,
+    may_fit_alone: bool,
+    is_cut_short: bool,
+    is_worker_lost: bool,
+}
+
+impl Error {
+    /// An error that displays as `message`, or as its two ends if it is very long.
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Error {
+        Error {
+            kind,
+            message: shortened(message.into()),
+            is_outlasted: false,
+            is_job_spoilt: false,
+            lost_summary: None,
+            may_be_of_the_plan: false,
+            may_fit_alone: false,
+            is_cut_short: false,
+            is_worker_lost: false,
+        }
+    }
+
+    /// What can be done about it.
+    pub fn kind(&self) -> ErrorKind {
+        self.kind
+    }
+
+    pub fn invalid(message: impl Into<String>) -> Error {
+        Error::new(ErrorKind::Invalid, message)
+    }
+
+    pub fn unsupported(message: impl Into<String>) -> Error {
+        Error::new(ErrorKind::Unsupported, message)
+    }
+
+    pub fn outlasted(message: String) -> Error {
+        Error { is_outlasted: true, ..Error::new(ErrorKind::Unavailable, message) }
+    }
+
+    pub(crate) fn cut_short() -> Error {
+        let message = "the node is busy: the query must wait for its turn";
+        Error { is_cut_short: true, ..Error::new(ErrorKind::Overloaded, message) }
+    }
+
+    pub fn worker_lost(cause: &str) -> Error {
+        let message = format!("the node has had to start its query worker again: {cause}");
+        Error { is_worker_lost: true, ..Error::new(ErrorKind::Overloaded, message) }
+    }
+
+    pub fn crowded_out(may_fit_alone: bool) -> Error {
+        let message = "the node is busy: other work holds the memory that the query needs";
+        Error { may_fit_alone, ..Error::new(ErrorKind::Overloaded, message) }
+    }
+
+    pub fn stopped() -> Error {
+        let message = "the query was stopped, because the node was about to exceed its --memory";
+        Error::new(ErrorKind::TooLarge, message)
+    }
+
+    pub fn panicked(panic: &(dyn Any + Send)) -> Error {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
+        Error::of_the_plan(ErrorKind::Internal, format!("the query engine failed: {text}"))
+    }
+
+    pub fn of_the_plan(kind: ErrorKind, message: String) -> Error {
+        Error { may_be_of_the_plan: true, ..Error::new(kind, message) }
+    }
+
+    /// All but its message, for a task to tell the node that waits for it.
+    pub fn code(&self) -> String {
+        let code = (self.kind, &self.lost_summary, self.may_be_of_the_plan);
+        serde_json::to_string(&code).expect("it is plain data")
+    }
+
+    /// The reverse of [`Error::code`].
+    pub fn from_code(code: &str, message: &str) -> Error {
+        let (kind, lost_summary, may_be_of_the_plan) =
+            serde_json::from_str(code).unwrap_or((ErrorKind::Internal, None, false));
+        Error { lost_summary, may_be_of_the_plan, ..Error::new(kind, message) }
+    }
+
+    /// Adds a place in the SQL text, if it is known.
+    pub fn at(mut self, Location { line, column }: Location) -> Error {
+        if line > 0 {
+            let _ = write!(self.message, " (line {line}, column {column})");
+        }
+        self
+    }
+}
+
+/// A message can quote a value of many megabytes. It is then copied, sent and remembered where no memory is counted.
+fn shortened(message: String) -> String {
+    if message.len() <= MAX_MESSAGE_BYTES {
+        return message;
+    }
+    let head = message.floor_char_boundary(MAX_MESSAGE_BYTES / 2);
+    let tail = message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 4);
+    format!("{} [...] {}", &message[..head], &message[tail..])
+}
+
+impl apiary_table::AttemptError for Error {
+    fn is_refusal(&self) -> bool {
+        use ErrorKind::*;
+        match self.kind {
+            Invalid | Unsupported | Forbidden | NotFound | Conflict | TooLarge | Cancelled => true,
+            Overloaded | Unavailable | Internal | Damaged => false,
+        }
+    }
+
+    fn is_key_reused(&self) -> bool {
+        *self == Error::from(apiary_table::Error::KeyReused)
+    }
+}
+
+impl From<Error> for DataFusionError {
+    fn from(error: Error) -> DataFusionError {
+        DataFusionError::External(Box::new(error))
+    }
+}
+
+impl From<apiary_table::Error> for Error {
+    fn from(error: apiary_table::Error) -> Error {
+        let kind = match error.kind() {
+            _ if matches!(error, apiary_table::Error::Cancelled) => ErrorKind::Cancelled,
+            _ if matches!(error, apiary_table::Error::TooWide { .. }) => ErrorKind::TooLarge,
+            apiary_table::ErrorKind::Invalid => ErrorKind::Invalid,
+            apiary_table::ErrorKind::NotFound => ErrorKind::NotFound,
+            apiary_table::ErrorKind::Conflict => ErrorKind::Conflict,
+            apiary_table::ErrorKind::Overloaded => ErrorKind::Overloaded,
+            apiary_table::ErrorKind::Unavailable => ErrorKind::Unavailable,
+            apiary_table::ErrorKind::Damaged => ErrorKind::Damaged,
+            apiary_table::ErrorKind::Internal => ErrorKind::Internal,
+        };
+        Error::new(kind, error.to_string())
+    }
+}
+
+impl From<apiary_bucket::Error> for Error {
+    fn from(error: apiary_bucket::Error) -> Error {
+        apiary_table::Error::from(error).into()
+    }
+}
+
+impl From<jobs::Error> for Error {
+    fn from(error: jobs::Error) -> Error {
+        let (kind, message) = match &error {
+            jobs::Error::Failed(jobs::Failure::Refused { code, message }) => {
+                return Error::from_code(code, message);
+            }
+            jobs::Error::ResultLost => {
+                let mut lost = Error::new(ErrorKind::Unavailable, error.to_string());
+                lost.is_job_spoilt = true;
+                return lost;
+            }
+            jobs::Error::Swept => (ErrorKind::Unavailable, error.to_string()),
+            jobs::Error::Failed(jobs::Failure::Damaged(why)) => (ErrorKind::Damaged, why.clone()),
+            jobs::Error::Failed(why) => (ErrorKind::Internal, format!("the query failed: {why}")),
+            jobs::Error::Cancelled => (ErrorKind::Cancelled, "the query was cancelled".to_owned()),
+            jobs::Error::IdInUse => (ErrorKind::Conflict, error.to_string()),
+            jobs::Error::Busy => (ErrorKind::Overloaded, error.to_string()),
+            jobs::Error::Bucket(cause) => return cause.clone().into(),
+            jobs::Error::Unreadable(_) => (ErrorKind::Internal, error.to_string()),
+        };
+        Error::new(kind, message)
+    }
+}
+
+impl From<ArrowError> for Error {
+    fn from(error: ArrowError) -> Error {
+        DataFusionError::from(error).into()
+    }
+}
+
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Error {
+        let error = error.iter().next().unwrap_or(&error);
+        if let Some(ours) = cause::<Error>(error) {
+            return ours.clone();
+        }
+        let of_bucket = cause::<apiary_bucket::Error>(error);
+        if let Some(file) = cause::<UnreadableFile>(error) {
+            let is_summary = DataFile::is_summary_key(&file.key)
+                || is_pack_key(&file.key)
+                || is_partial_key(&file.key);
+            let away = of_bucket.is_some_and(|error| !error.is_damage());
+            let kind = if away { ErrorKind::Unavailable } else { ErrorKind::Damaged };
+            let lost_summary = (is_summary && !away).then(|| Arc::clone(&file.key));
+            return Error { lost_summary, ..Error::new(kind, file.to_string()) };
+        }
+        if let Some(error) = of_bucket {
+            return error.clone().into();
+        }
+        if let Some(error) = cause::<apiary_table::Error>(error) {
+            return error.clone().into();
+        }
+        let root = root_of(error);
+        let kind = match root {
+            DataFusionError::SQL(parser, _) => return Error::from((**parser).clone()),
+            DataFusionError::NotImplemented(_) => ErrorKind::Unsupported,
+            DataFusionError::ResourcesExhausted(_) => ErrorKind::TooLarge,
+            // The only local files are those of spilling: the disk is full or failing.
+            DataFusionError::IoError(_) => ErrorKind::Unavailable,
+            // This is how it says that a function does not take such arguments.
+            DataFusionError::Internal(why) if why.contains("failed to match any signature") => {
+                ErrorKind::Invalid
+            }
+            DataFusionError::Internal(why) if why.contains("expression did not compile") => {
+                ErrorKind::Invalid
+            }
+            DataFusionError::Internal(_) | DataFusionError::ExecutionJoin(_) => ErrorKind::Internal,
+            DataFusionError::ObjectStore(_) | DataFusionError::ParquetError(_) => {
+                ErrorKind::Internal
+            }
+            _ => ErrorKind::Invalid,
+        };
+        let message = root.message();
+        // DataFusion asks for internal errors to be reported to it; that is for us to do.
+        let message = message.split("\nThis issue was likely caused").next().unwrap_or_default();
+        let message = message.trim_end().trim_end_matches('.').replace('\n', " ");
+        let may_be_of_the_plan = !matches!(kind, ErrorKind::Unavailable | ErrorKind::TooLarge)
+            && !matches!(root, DataFusionError::ObjectStore(_) | DataFusionError::ParquetError(_));
+        let ours = Error { may_be_of_the_plan, ..Error::new(kind, message) };
+        match error.diagnostic().and_then(|diagnostic| diagnostic.span) {
+            Some(span) => ours.at(Location::new(span.start.line, span.start.column)),
+            None => ours,
+        }
+    }
+}
+
+impl From<ParserError> for Error {
+    fn from(error: ParserError) -> Error {
+        let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error
+        else {
+            return Error::invalid("the statement is nested too deeply");
+        };
+        Error::invalid(match message.rsplit_once(" at Line: ") {
+            Some((what, place)) => {
+                format!("syntax error: {what} (line {})", place.replace("Column:", "column"))
+            }
+            None => format!("syntax error: {message}"),
+        })
+    }
+}
+
+/// The error that began it all. Arrow wraps those of a spill file in a way that hides their source.
+pub fn root_of(error: &DataFusionError) -> &DataFusionError {
+    let root = error.find_root();
+    if let DataFusionError::ArrowError(arrow, _) = root
+        && let ArrowError::IoError(_, io) = &**arrow
+        && let Some(wrapped) = io.get_ref().and_then(|inner| inner.downcast_ref())
+    {
+        return root_of(wrapped);
+    }
+    root
+}
+
+/// The first error of type `T` in the chain of causes.
+pub fn cause<T: std::error::Error + 'static>(error: &DataFusionError) -> Option<&T> {
+    let first: &(dyn std::error::Error + 'static) = error;
+    std::iter::successors(Some(first), |error| error.source()).find_map(|it| it.downcast_ref())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use arrow::datatypes::Schema;
+    use arrow::ipc::writer::StreamWriter;
+
+    use super::*;
+
+    /// Fails as DataFusion's spill files do.
+    struct FullDisk;
+
+    impl io::Write for FullDisk {
+        fn write(&mut self, _: &[u8]) -> io::Result<usize> {
+            Err(DataFusionError::IoError(io::ErrorKind::StorageFull.into()).into())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_disk_that_fills_while_spilling_is_not_blamed_on_the_sql() {
+        let error = StreamWriter::try_new(FullDisk, &Schema::empty()).err().unwrap();
+        assert_eq!(Error::from(DataFusionError::from(error)).kind(), ErrorKind::Unavailable);
+    }
+}

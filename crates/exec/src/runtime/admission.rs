@@ -1,0 +1,455 @@
+//! Who may run now.
+//!
+//! There are three lanes. Every statement starts in the first, which only bounds how many are under way,
+//! and which none may stay in for long. The places of the second are [grants](super::memory) of memory.
+//! Queries for the swarm have the third, which keeps one node from filling the board. Beside those are a
+//! few places in the [express lane](super::express), and for queries that only wait for a slow client.
+//!
+//! Within a lane users take turns, and the one who holds the fewest places goes first. A user who is
+//! alone may have them all, and gives grants back when they are [owed](Admission::places_owed) to another.
+//! Each queue is bounded in length and in time; past either, the answer is "overloaded", and it goes to
+//! whoever has the most waiting.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Env, Moment};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::error::{Error, ErrorKind, Result};
+
+/// Light statements spend most of their time waiting for the store, so there are many places.
+const LIGHT_PLACES: usize = 32;
+const LIGHT_QUEUE: usize = 512;
+const HEAVY_QUEUE: usize = 64;
+const SWARM_PLACES: usize = 8;
+pub(super) const EXPRESS_PLACES: usize = 4;
+/// Such a query holds memory that it has not declared, and that no grant then stands for.
+const SLOW_READER_PLACES: usize = 2;
+
+/// Running work may take free places ahead of those who queue, until one of them has waited this long.
+const OVERTAKEN_FOR: Duration = Duration::from_secs(3);
+
+/// A client that has waited this long is better off asking another node.
+const MAX_WAIT: Duration = Duration::from_secs(60);
+
+/// How much memory a piece of work is sure of when it starts.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub enum Class {
+    /// None. It starts at once, and takes what is free as it needs it.
+    Light,
+    /// Enough for most work, which it may have to wait for. It too may take more.
+    Heavy,
+    /// All that there is.
+    Alone,
+}
+
+/// Whose work it is, as far as taking turns goes. The default is the node itself.
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub struct User(Arc<str>);
+
+impl User {
+    /// Requests with the same name share their turns.
+    pub fn named(name: impl ToString) -> User {
+        User(name.to_string().into())
+    }
+
+    pub(super) fn is_client(&self) -> bool {
+        !self.0.is_empty()
+    }
+}
+
+#[derive(Debug)]
+pub struct Admission {
+    light: Arc<Lane>,
+    memory: Arc<Lane>,
+    express: Arc<Lane>,
+    slow_readers: Arc<Lane>,
+}
+
+#[derive(Debug)]
+struct Lane {
+    env: Env,
+    places: usize,
+    queue_length: usize,
+    /// Which of one user's waiters goes first.
+    order: Order,
+    line: Mutex<Line>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Order {
+    OldestFirst,
+    NewestFirst,
+}
+
+#[derive(Debug, Default)]
+struct Line {
+    /// Those who hold or await a place.
+    users: BTreeMap<User, Standing>,
+    /// Rises with every arrival and every turn.
+    tick: u64,
+}
+
+#[derive(Debug)]
+struct Standing {
+    held: usize,
+    /// The tick of the user's last turn, or else of their arrival.
+    last_turn: u64,
+    waiting: VecDeque<Waiter>,
+}
+
+#[derive(Debug)]
+struct Waiter {
+    since: Moment,
+    ticket: u64,
+    places: usize,
+    /// Whether it is being tried in the express lane meanwhile.
+    is_running: bool,
+    /// Dropped unsent if the waiter is turned out of the queue.
+    call: oneshot::Sender<()>,
+}
+
+/// A place in the queue, and then among the running. Either is given up when it is dropped.
+#[derive(Debug)]
+pub struct Place {
+    lane: Arc<Lane>,
+    user: User,
+    since: Moment,
+    ticket: u64,
+    places: usize,
+    called: oneshot::Receiver<()>,
+    was_called: bool,
+}
+
+impl Admission {
+    pub(super) fn new(env: Env, memory_places: usize) -> Admission {
+        let lane = |places, queue_length, order| {
+            Arc::new(Lane { env: env.clone(), places, queue_length, order, line: Mutex::default() })
+        };
+        Admission {
+            light: lane(LIGHT_PLACES, LIGHT_QUEUE, Order::OldestFirst),
+            memory: lane(memory_places, HEAVY_QUEUE, Order::OldestFirst),
+            // All who wait for it are in the light lane too, which bounds them.
+            express: lane(EXPRESS_PLACES, usize::MAX, Order::NewestFirst),
+            slow_readers: lane(SLOW_READER_PLACES, 0, Order::OldestFirst),
+        }
+    }
+
+    /// Waits for leave to start without a grant of memory.
+    pub(super) async fn enter_light(&self, user: &User) -> Result<Place> {
+        self.queue_light(user).wait().await
+    }
+
+    /// Joins the queue for that.
+    pub(super) fn queue_light(&self, user: &User) -> Place {
+        self.light.join(user, 1)
+    }
+
+    pub(super) async fn enter_express(&self, user: &User) -> Result<Place> {
+        self.express.join(user, 1).wait().await
+    }
+
+    /// Leave to go on without a grant at the pace of a slow client, if it can be had now.
+    pub(super) fn slow_reader_place(&self, user: &User) -> Option<Place> {
+        let mut place = self.slow_readers.join(user, 1);
+        place.was_called = place.called.try_recv().is_ok();
+        place.was_called.then_some(place)
+    }
+
+    /// Waits for a grant of so many `places` of memory.
+    pub(super) async fn grant(&self, places: usize, user: &User) -> Result<Place> {
+        self.grant_since(self.memory.env.now(), places, user).await
+    }
+
+    /// The same for a query whose wait is counted from an earlier moment.
+    pub(super) async fn grant_since(
+        &self,
+        since: Moment,
+        places: usize,
+        user: &User,
+    ) -> Result<Place> {
+        let mut place = self.memory.join(user, places);
+        place.since = since;
+        place.wait().await
+    }
+
+    pub(super) fn is_grant_awaited(&self) -> bool {
+        self.memory.line.lock().queued() > 0
+    }
+
+    /// How many more places the next grant needs, if a client who holds none has long waited for one.
+    pub(super) fn places_owed(&self) -> Option<usize> {
+        let (lane, line) = (&self.memory, self.memory.line.lock());
+        let is_kept_out = |(user, standing): (&User, &Standing)| {
+            let has_waited = |it: &Waiter| lane.env.since(it.since) > OVERTAKEN_FOR;
+            user.is_client()
+                && standing.held == 0
+                && standing.waiting.front().is_some_and(has_waited)
+        };
+        line.users.iter().any(is_kept_out).then_some(())?;
+        let waiting = line.users.values().filter(|standing| !standing.waiting.is_empty());
+        let next = waiting.min_by_key(|standing| standing.turn())?.waiting.front()?;
+        Some((next.places + line.held()).saturating_sub(lane.places))
+    }
+
+    /// A grant of nothing, which can be [widened](Place::try_widen).
+    pub(super) fn empty_grant(&self, user: &User) -> Place {
+        let (lane, user, called) = (Arc::clone(&self.memory), user.clone(), oneshot::channel().1);
+        Place { since: lane.env.now(), lane, user, ticket: 0, places: 0, called, was_called: true }
+    }
+
+    pub fn queued(&self) -> usize {
+        self.light.idle_waiters() + self.memory.idle_waiters()
+    }
+}
+
+/// The lane of queries for the swarm. It is in the node, since a job outlives any worker.
+#[derive(Debug)]
+pub struct SwarmLane(Arc<Lane>);
+
+impl SwarmLane {
+    pub fn new(env: Env) -> SwarmLane {
+        let (places, queue_length, order) = (SWARM_PLACES, HEAVY_QUEUE, Order::OldestFirst);
+        SwarmLane(Arc::new(Lane { env, places, queue_length, order, line: Mutex::default() }))
+    }
+
+    /// Waits for leave to hand a query to the swarm, which lasts until the result is dropped.
+    pub async fn enter(&self, account: &super::Account) -> Result<Place> {
+        super::queueing(account, self.0.join(account.user(), 1).wait()).await
+    }
+
+    pub fn queued(&self) -> usize {
+        self.0.idle_waiters()
+    }
+}
+
+impl Place {
+    pub(super) async fn wait(mut self) -> Result<Place> {
+        self.until_called().await.map(|()| self)
+    }
+
+    /// It can be cancelled and awaited again, unless it has failed.
+    pub(super) async fn until_called(&mut self) -> Result<()> {
+        if self.was_called {
+            return Ok(());
+        }
+        let patience = MAX_WAIT.saturating_sub(self.lane.env.since(self.since));
+        let why = match self.lane.env.timeout(patience, &mut self.called).await {
+            Some(Ok(())) => {
+                self.was_called = true;
+                return Ok(());
+            }
+            Some(Err(_)) => "its queue of queries is full",
+            None => "the query's turn did not come",
+        };
+        Err(Error::new(ErrorKind::Overloaded, format!("the node is busy: {why}")))
+    }
+
+    /// Says whether its owner is running elsewhere while this waits, and so is not to be counted as queued.
+    pub(super) fn note_running(&self, is_running: bool) {
+        let mut line = self.lane.line.lock();
+        let mut waiting = line.users.get_mut(&self.user).into_iter().flat_map(|it| &mut it.waiting);
+        if let Some(waiter) = waiting.find(|waiter| waiter.ticket == self.ticket) {
+            waiter.is_running = is_running;
+        }
+    }
+
+    pub(super) fn places(&self) -> usize {
+        self.places
+    }
+
+    /// Makes this so many `places`, if they are free now and `spare` more are too.
+    ///
+    /// Work that holds some already may always do so, since only by ending does it free them.
+    pub(super) fn try_widen(&mut self, places: usize, spare: usize) -> bool {
+        let Some(more) = places.checked_sub(self.places).filter(|more| *more > 0) else {
+            return true;
+        };
+        let mut line = self.lane.line.lock();
+        let is_overdue = |waiter: &Waiter| self.lane.env.since(waiter.since) > OVERTAKEN_FOR;
+        let mut firsts = line.users.values().filter_map(|standing| standing.waiting.front());
+        if more.saturating_add(line.held() + spare) > self.lane.places
+            || self.places == 0 && firsts.any(is_overdue)
+        {
+            return false;
+        }
+        line.standing(&self.user).held += more;
+        self.places = places;
+        true
+    }
+}
+
+impl Lane {
+    fn idle_waiters(&self) -> usize {
+        let line = self.line.lock();
+        line.users.values().flat_map(|it| &it.waiting).filter(|it| !it.is_running).count()
+    }
+
+    fn join(self: &Arc<Self>, user: &User, places: usize) -> Place {
+        let (call, called) = oneshot::channel();
+        let mut line = self.line.lock();
+        line.tick += 1;
+        let ticket = line.tick;
+        line.standing(user).waiting.push_back(Waiter {
+            since: self.env.now(),
+            ticket,
+            places,
+            is_running: false,
+            call,
+        });
+        line.call_those_who_fit(self.places, self.order);
+        if line.queued() > self.queue_length {
+            let queues = line.users.values_mut().map(|standing| &mut standing.waiting);
+            let longest =
+                queues.max_by_key(|queue| (queue.len(), queue.back().map(|it| it.ticket)));
+            longest.expect("somebody is waiting").pop_back();
+        }
+        Place {
+            lane: Arc::clone(self),
+            user: user.clone(),
+            since: self.env.now(),
+            ticket,
+            places,
+            called,
+            was_called: false,
+        }
+    }
+}
+
+impl Standing {
+    /// The least goes first.
+    fn turn(&self) -> (usize, u64) {
+        (self.held, self.last_turn)
+    }
+}
+
+impl Line {
+    fn standing(&mut self, user: &User) -> &mut Standing {
+        let newcomer = Standing { held: 0, last_turn: self.tick, waiting: VecDeque::new() };
+        self.users.entry(user.clone()).or_insert(newcomer)
+    }
+
+    fn held(&self) -> usize {
+        self.users.values().map(|standing| standing.held).sum()
+    }
+
+    fn queued(&self) -> usize {
+        self.users.values().map(|standing| standing.waiting.len()).sum()
+    }
+
+    /// Stops at the first who does not fit, or work that must run alone would never start.
+    fn call_those_who_fit(&mut self, places: usize, order: Order) {
+        let mut free = places - self.held();
+        while let Some(next) = (self.users.values_mut())
+            .filter(|standing| !standing.waiting.is_empty())
+            .min_by_key(|standing| standing.turn())
+            && let Some(waiter) = match order {
+                Order::OldestFirst => next.waiting.pop_front_if(|waiter| waiter.places <= free),
+                Order::NewestFirst => next.waiting.pop_back_if(|waiter| waiter.places <= free),
+            }
+        {
+            self.tick += 1;
+            (next.held, next.last_turn) = (next.held + waiter.places, self.tick);
+            free -= waiter.places;
+            waiter.call.send(()).expect("a place leaves the queue before it is dropped");
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut line = self.lane.line.lock();
+        let Some(standing) = line.users.get_mut(&self.user) else { return };
+        if self.was_called || self.called.try_recv().is_ok() {
+            standing.held -= self.places;
+        } else {
+            standing.waiting.retain(|waiter| waiter.ticket != self.ticket);
+        }
+        if standing.held == 0 && standing.waiting.is_empty() {
+            line.users.remove(&self.user);
+        }
+        line.call_those_who_fit(self.lane.places, self.lane.order);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_heavy_work_is_refused_and_delays_no_light_work() {
+        let (admission, anyone) = (Admission::new(Env::simulated(1), 1), User::default());
+        let _running = admission.grant(1, &anyone).await.unwrap();
+        let mut waiting: Vec<_> =
+            (0..HEAVY_QUEUE).map(|_| admission.grant(1, &anyone).boxed()).collect();
+        assert!(waiting.iter_mut().all(|wait| wait.now_or_never().is_none()));
+        assert_eq!(admission.queued(), HEAVY_QUEUE);
+
+        let one_more = admission.grant(1, &anyone).now_or_never().unwrap();
+        assert_eq!(one_more.unwrap_err().kind(), ErrorKind::Overloaded);
+        assert!(admission.enter_light(&anyone).now_or_never().unwrap().is_ok());
+
+        for timed_out in join_all(waiting).await {
+            assert_eq!(timed_out.unwrap_err().kind(), ErrorKind::Overloaded);
+        }
+        assert_eq!(admission.queued(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_that_must_run_alone_is_not_overtaken() {
+        let (admission, anyone) = (Admission::new(Env::simulated(1), 3), User::default());
+        let running = admission.grant(1, &anyone).await.unwrap();
+        let mut alone = admission.grant(3, &anyone).boxed();
+        assert!((&mut alone).now_or_never().is_none());
+        assert!(admission.grant(1, &anyone).now_or_never().is_none());
+        drop(running);
+        assert!(alone.await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn running_work_takes_free_places_at_once_but_cannot_keep_a_waiter_out() {
+        let (env, anyone) = (Env::simulated(1), User::default());
+        let admission = Admission::new(env.clone(), 4);
+        let [mut first, mut second, mut third] = [(); 3].map(|()| admission.empty_grant(&anyone));
+        assert!(first.try_widen(1, 3) && !first.try_widen(2, 3));
+        let mut alone = admission.grant(4, &anyone).boxed();
+        assert!((&mut alone).now_or_never().is_none());
+        assert!(second.try_widen(1, 0) && !second.try_widen(4, 0));
+
+        env.sleep(OVERTAKEN_FOR * 2).await;
+        assert!(!third.try_widen(1, 0) && second.try_widen(3, 0));
+        drop((first, second));
+        assert!(alone.await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_user_who_fills_the_queue_keeps_nobody_out_and_goes_after_them() {
+        let admission = Admission::new(Env::simulated(1), 1);
+        let (greedy, modest) = (User::named("greedy"), User::named("modest"));
+        let running = admission.grant(1, &greedy).await.unwrap();
+        let mut flood: Vec<_> =
+            (0..HEAVY_QUEUE).map(|_| admission.grant(1, &greedy).boxed()).collect();
+        assert!(flood.iter_mut().all(|wait| wait.now_or_never().is_none()));
+
+        let mut one = admission.grant(1, &modest).boxed();
+        assert!((&mut one).now_or_never().is_none());
+        let turned_out = flood.pop().unwrap().now_or_never().unwrap();
+        assert_eq!(turned_out.unwrap_err().kind(), ErrorKind::Overloaded);
+
+        drop(running);
+        let _running = flood.remove(0).now_or_never().unwrap().unwrap();
+        drop(_running);
+        let _running = one.now_or_never().unwrap().unwrap();
+        assert!(flood.iter_mut().all(|wait| wait.now_or_never().is_none()));
+    }
+}

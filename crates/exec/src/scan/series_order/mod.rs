@@ -1,0 +1,270 @@
+//! A scan in **series order**: all rows with the same key are in one partition, and come in order
+//! of time. The rows of different keys interleave, in runs.
+//!
+//! That is less than `ORDER BY key, time`, and it is what the files give cheaply. A row group of a
+//! tidy file is a slice of time that holds every series, so a true order would need all row groups
+//! open at once. This needs only those that overlap at one instant.
+//!
+//! 1. The [`sweep`] goes through the row groups in order of their earliest time, and has them
+//!    decoded on all threads. Once it has reached some instant, it has seen every earlier row.
+//! 2. Each decoded batch is cut into [`runs`] of one key in order of time.
+//! 3. Each partition takes the runs whose key hashes to it, and [`merge`]s those of one key up to
+//!    the instant that the sweep has reached. Later rows wait.
+//!
+//! Only the bounds on time are believed, and those are checked. Nothing relies on a file being
+//! sorted: a file of late rows or a freshly written one just has shorter runs.
+//!
+//! The partitions advance together, so whatever reads them must not wait for one while it leaves
+//! another unread.
+
+mod merge;
+mod runs;
+mod stretches;
+mod sweep;
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use apiary_table::{DataFile, Definition, Snapshot};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::{DataType, Schema, TimeUnit, TimestampMicrosecondType};
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+
+use self::merge::Merge;
+use self::sweep::{Subscription, Sweep};
+use super::{ScanExec, ScanFile, Selection, Witness, estimate, skipping};
+
+/// Files that overlap in time so much that more than this would be decoded at once are better
+/// sorted by an operator that can spill.
+const MAX_OVERLAP_BYTES: u64 = 128 << 20;
+
+/// A row group of a tidy file may hold several slices of time if it has no more rows than this.
+const SMALL_ROW_GROUP_ROWS: u64 = 64 * 1024;
+
+/// Which way time runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forwards,
+    Backwards,
+}
+
+impl Direction {
+    /// A column of times without NULLs, as numbers that rise in this direction and are as far
+    /// apart as the times.
+    pub fn instants(self, times: &ArrayRef) -> ScalarBuffer<i64> {
+        let micros = times.as_primitive::<TimestampMicrosecondType>().values();
+        match self {
+            Direction::Forwards => micros.clone(),
+            Direction::Backwards => micros.iter().map(|time| !time).collect(),
+        }
+    }
+
+    /// The first of the [instants](Self::instants) of the times in `span`.
+    fn first_of(self, span: &RangeInclusive<i64>) -> i64 {
+        match self {
+            Direction::Forwards => *span.start(),
+            Direction::Backwards => !*span.end(),
+        }
+    }
+}
+
+/// The order of a scan, by the numbers of its output columns.
+#[derive(Clone, Debug)]
+pub(super) struct SeriesOrder {
+    keys: Vec<usize>,
+    time: usize,
+    direction: Direction,
+    share: Share,
+}
+
+/// One of several equal shares of the keys.
+#[derive(Clone, Copy, Debug)]
+struct Share {
+    index: usize,
+    of: usize,
+}
+
+impl SeriesOrder {
+    pub(super) fn describe(&self, schema: &Schema) -> String {
+        let name = |column: &usize| schema.field(*column).name().as_str();
+        let keys: Vec<_> = self.keys.iter().map(name).collect();
+        let way = if self.direction == Direction::Backwards { " DESC" } else { "" };
+        format!("series_order=[{}] by {}{way}", keys.join(", "), name(&self.time))
+    }
+}
+
+impl ScanExec {
+    /// This scan in `partitions` partitions and in series order, if `time` is the table's time
+    /// column and the files allow it. The key is those of `columns` that are series columns.
+    pub fn in_series_order(
+        &self,
+        columns: &[usize],
+        time: usize,
+        direction: Direction,
+        partitions: usize,
+    ) -> Option<ScanExec> {
+        let (snapshot, output_schema) =
+            (self.selection.snapshot.as_ref()?, &self.selection.output_schema);
+        let (table, field) = (snapshot.definition(), output_schema.field(time));
+        let is_time = table.options.time_column.as_ref() == Some(field.name())
+            && matches!(field.data_type(), DataType::Timestamp(TimeUnit::Microsecond, _));
+        if !is_time {
+            return None;
+        }
+        let files = self.files.iter().map(|file| snapshot.file(&file.key).map(|it| &**it));
+        let files: Vec<_> = files.collect::<Option<_>>()?;
+        let has_all_times = |file: &&DataFile| {
+            !field.is_nullable() || skipping::nulls(table, file, field.name()) == Some(0)
+        };
+        let row_bytes = estimate::row_bytes(output_schema) as u64;
+        let is_possible = files.iter().all(has_all_times)
+            && most_bytes_at_one_instant(table, &files, |_| row_bytes) <= MAX_OVERLAP_BYTES;
+        if !is_possible {
+            return None;
+        }
+        let is_key = |column: &usize| {
+            let field = output_schema.field(*column);
+            columns.contains(column)
+                && table.options.series.contains(field.name())
+                && !field.data_type().is_floating()
+        };
+        let keys = (0..output_schema.fields().len()).filter(is_key).collect();
+        let series_order =
+            Some(SeriesOrder { keys, time, direction, share: Share { index: 0, of: 1 } });
+        let selection = Selection { series_order, ..Selection::clone(&self.selection) };
+        let scan = ScanExec::of(Arc::new(selection), self.files.clone(), partitions);
+        Some(ScanExec { rows_skipped: self.rows_skipped, ..scan })
+    }
+
+    /// This scan, which is in series order, of only the share `index` of the keys out of `of`.
+    pub fn for_share_of_series(&self, index: usize, of: usize) -> ScanExec {
+        let mut selection = Selection::clone(&self.selection);
+        selection.series_order.iter_mut().for_each(|order| order.share = Share { index, of });
+        ScanExec::of(Arc::new(selection), self.files.clone(), self.partitions.len())
+    }
+
+    /// Whether rows that agree on all `columns` are in one partition, and in order of `time`.
+    pub fn has_series_order(&self, columns: &[usize], time: usize, direction: Direction) -> bool {
+        self.selection.series_order.as_ref().is_some_and(|order| {
+            (order.time, order.direction) == (time, direction)
+                && order.keys.iter().all(|key| columns.contains(key))
+        })
+    }
+
+    /// Whether it is in series order and has a key, so that its rows are not all in one partition.
+    pub fn is_shared_by_series(&self) -> bool {
+        self.selection.series_order.as_ref().is_some_and(|order| !order.keys.is_empty())
+    }
+
+    /// Whether its filter names a few series, or the table is all one.
+    pub fn is_of_few_series(&self) -> bool {
+        let Selection { snapshot, filter, .. } = &*self.selection;
+        snapshot.as_ref().map(Snapshot::definition).is_some_and(|table| {
+            table.options.series.is_empty()
+                || skipping::series_named(table, filter.as_ref()).is_some()
+        })
+    }
+
+    /// About how much it will hold in long texts at its worst, if it is in series order.
+    pub fn overlapping_text_bytes(&self) -> usize {
+        let Selection { snapshot, output_schema, series_order, .. } = &*self.selection;
+        let (Some(snapshot), Some(_)) = (snapshot, series_order) else { return 0 };
+        let files = self.files.iter().filter_map(|file| snapshot.file(&file.key).map(|it| &**it));
+        let text_bytes = |file: &DataFile| -> u64 {
+            let read =
+                file.long_values().filter(|it| output_schema.column_with_name(it.0).is_some());
+            read.map(|(_, sizes)| sizes.mean as u64).sum()
+        };
+        let files: Vec<_> = files.filter(|file| text_bytes(file) > 0).collect();
+        most_bytes_at_one_instant(snapshot.definition(), &files, text_bytes) as usize
+    }
+
+    /// If it is, then it cannot be cut into pieces of files.
+    pub fn is_in_series_order(&self) -> bool {
+        self.selection.series_order.is_some()
+    }
+}
+
+/// Bounds on the times in `file`, by the ledger.
+fn span(table: &Definition, file: &DataFile) -> RangeInclusive<i64> {
+    skipping::span(table, file).map_or(i64::MIN..=i64::MAX, |span| span.start..=span.end - 1)
+}
+
+fn span_of(snapshot: Option<&Snapshot>, file: &ScanFile) -> RangeInclusive<i64> {
+    let known = snapshot.and_then(|it| Some(span(it.definition(), it.file(&file.key)?)));
+    known.unwrap_or(i64::MIN..=i64::MAX)
+}
+
+/// About how much the sweep will hold at its worst.
+fn most_bytes_at_one_instant(
+    table: &Definition,
+    files: &[&DataFile],
+    row_bytes: impl Fn(&DataFile) -> u64,
+) -> u64 {
+    let mut changes = Vec::new();
+    for file in files {
+        let span = span(table, file);
+        let slice = (*span.start()..span.start().saturating_add(1)).into();
+        let rows = match file.shelved(table).and_then(|shelved| shelved.slice_minutes) {
+            Some(_) => skipping::rows_around(table, file, &slice).max(SMALL_ROW_GROUP_ROWS),
+            None => file.rows,
+        };
+        let bytes = (rows.min(file.rows) * row_bytes(file)) as i64;
+        changes.extend([(*span.start(), false, bytes), (*span.end(), true, -bytes)]);
+    }
+    changes.sort_unstable();
+    let held = changes.iter().scan(0, |held, (.., bytes)| {
+        *held += bytes;
+        Some(*held)
+    });
+    held.max().unwrap_or(0) as u64
+}
+
+/// The shares of the present sweep that no partition has asked for yet.
+#[derive(Default)]
+pub(super) struct Unclaimed(Mutex<Vec<Option<Subscription>>>);
+
+impl fmt::Debug for Unclaimed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Unclaimed")
+    }
+}
+
+/// One partition of `scan`. The first to be asked for starts the sweep, and its `witness` hears of
+/// the rows of all. Asking for a partition a second time starts another sweep.
+pub(super) fn read(
+    scan: &ScanExec,
+    order: &SeriesOrder,
+    partition: usize,
+    context: &TaskContext,
+    witness: Witness,
+) -> Result<BoxStream<'static, Result<RecordBatch>>> {
+    let mut unclaimed = scan.unclaimed.0.lock();
+    if unclaimed.get(partition).is_none_or(Option::is_none) {
+        let sweep = Sweep::new(scan, order, context, witness)?;
+        *unclaimed = sweep.start().into_iter().map(Some).collect();
+    }
+    let mut slices = unclaimed[partition].take().expect("the sweep is new if it was taken");
+    let batch_rows = context.session_config().batch_size();
+    let schema = Arc::clone(&scan.selection.output_schema);
+    let batches = async_stream::try_stream! {
+        let mut merge = Merge::new(schema, batch_rows);
+        loop {
+            let slice = slices.next().await?;
+            let is_last = slice.complete_before.is_none();
+            for batch in merge.advance(slice) {
+                yield batch?;
+            }
+            if is_last {
+                break;
+            }
+        }
+    };
+    Ok(batches.boxed())
+}

@@ -1,0 +1,58 @@
+//! A table that a statement can describe, but has not named.
+
+use std::sync::Arc;
+
+use apiary_exec::wire::Columns;
+use apiary_table::{Snapshot, TableName};
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::internal_err;
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use serde::{Deserialize, Serialize};
+
+use super::create_statement;
+
+/// All that `information_schema` says of a table, which is far less than its snapshot holds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: TableName,
+    pub columns: Columns,
+    pub create_statement: Box<str>,
+}
+
+impl Listed {
+    pub(super) fn new(snapshot: Snapshot) -> Listed {
+        Listed {
+            name: snapshot.name().clone(),
+            columns: Columns(Arc::clone(&snapshot.definition().schema)),
+            create_statement: create_statement(&snapshot).into(),
+        }
+    }
+}
+
+#[async_trait]
+impl TableProvider for Listed {
+    fn schema(&self) -> SchemaRef {
+        Arc::clone(&self.columns.0)
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn get_table_definition(&self) -> Option<&str> {
+        Some(&self.create_statement)
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        _: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        internal_err!("table {} is read, but the statement was not seen to name it", self.name)
+    }
+}

@@ -1,0 +1,542 @@
+//! The tables that one statement sees: each at one version, fixed before planning begins.
+
+pub mod history;
+mod listed;
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use apiary_table::{
+    Bound, ColumnStats, DataFile, Doubt, Pin, Snapshot, TableName, Tables, Version,
+    format_length_of_time,
+};
+use arrow::array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, StringViewArray, UInt64Array,
+};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use async_trait::async_trait;
+use chrono::{DateTime, Utc};
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::{Column, ScalarValue};
+use datafusion::datasource::DefaultTableSource;
+use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use datafusion::logical_expr::{
+    Expr, TableProviderFilterPushDown, TableScan, TableSource, TableType,
+};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
+use datafusion::physical_plan::ExecutionPlan;
+use futures::StreamExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+pub use self::listed::Listed;
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::Rows;
+use apiary_exec::scan::ranges::InRanges;
+use apiary_exec::scan::{self, Portions, ScanExec, ScanFile, Stretches};
+
+use crate::sql::{Needs, Past, Place};
+
+/// While it exists, the files of the versions that it reads stay in the bucket.
+#[derive(Debug)]
+pub struct Catalog {
+    tables: Tables,
+    /// What the statement reads, by the name that it uses.
+    pub named: BTreeMap<String, (Snapshot, Pin)>,
+    pub histories: BTreeMap<String, (TableName, Version)>,
+    /// Every table, if the statement reads `information_schema`.
+    /// They are given up as they are sent to the worker.
+    pub listed: Mutex<Vec<Listed>>,
+    pub doubts: Doubts,
+}
+
+/// What an earlier job of a query saw. Any later one with the same id sees the same, if it can.
+#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Basis {
+    /// By the names that the query uses.
+    pub snapshots: BTreeMap<String, Snapshot>,
+    /// What `now()` returns.
+    pub start_time: Option<DateTime<Utc>>,
+}
+
+impl Basis {
+    pub async fn explain(&self, tables: &Tables, error: Error) -> Error {
+        explain(tables, self.snapshots.values().collect(), error).await
+    }
+}
+
+/// What must be settled before anything that came of some snapshots leaves the node.
+#[derive(Debug, Clone, Default)]
+pub struct Doubts(Arc<Mutex<Vec<Doubt>>>);
+
+impl Doubts {
+    pub async fn settle(&self) -> Result<()> {
+        let doubts = std::mem::take(&mut *self.0.lock());
+        for doubt in doubts {
+            if !doubt.is_unfounded().await? {
+                return Err(Error::outlasted(
+                    "this node had fallen behind the table's history".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Catalog {
+    /// Each snapshot of a table's present has every write that was acknowledged before this call.
+    /// If there is a place for `doubts`, that is so only once they are settled. A table that is in `basis`
+    /// is read as it is there.
+    pub async fn pin(
+        tables: &Tables,
+        needs: &Needs,
+        basis: &Basis,
+        doubts: Option<&Doubts>,
+    ) -> Result<Catalog> {
+        let present = needs.tables.iter().map(|(name, &at)| async move {
+            let snapshot = match (basis.snapshots.get(name.as_str()), doubts) {
+                _ if let Some(held) = needs.held.get(name) => {
+                    held.clone().ok_or_else(|| apiary_table::Error::NotFound(name.clone()))
+                }
+                (Some(earlier), _) => Ok(earlier.clone()),
+                (None, Some(doubts)) => {
+                    tables.likely_snapshot(name).await.map(|(snapshot, doubt)| {
+                        doubts.0.lock().push(doubt);
+                        snapshot
+                    })
+                }
+                (None, None) => tables.snapshot(name).await,
+            };
+            let snapshot = snapshot.map_err(|error| placed(error, at))?;
+            let pin = tables.pin(&snapshot);
+            Ok((name.to_string(), (snapshot, pin)))
+        });
+        let listed = async {
+            if needs.information_schema {
+                list(tables, needs, Listed::new).await
+            } else {
+                Ok(Vec::new())
+            }
+        };
+        let (present, listed) = tokio::join!(join_all(present), listed);
+        let mut named: BTreeMap<_, _> = present.into_iter().collect::<Result<_>>()?;
+        let mut histories = BTreeMap::new();
+        for (name, (past, at)) in &needs.past {
+            let read = async {
+                let table = past.table();
+                match past {
+                    Past::Rows(..) if let Some(earlier) = basis.snapshots.get(name) => {
+                        named.insert(name.clone(), (earlier.clone(), tables.pin(earlier)));
+                    }
+                    Past::Rows(_, as_of) => {
+                        named.insert(name.clone(), tables.snapshot_as_of(table, *as_of).await?);
+                    }
+                    Past::History(_) => {
+                        let missing = || apiary_table::Error::NotFound(table.clone());
+                        let newest = tables.head(table).await?.ok_or_else(missing)?;
+                        histories.insert(name.clone(), (table.clone(), newest));
+                    }
+                }
+                Ok(())
+            };
+            read.await.map_err(|error| placed(error, *at))?;
+        }
+        let doubts = doubts.cloned().unwrap_or_default();
+        Ok(Catalog {
+            tables: tables.clone(),
+            named,
+            histories,
+            listed: Mutex::new(listed?),
+            doubts,
+        })
+    }
+
+    pub fn snapshot(&self, name: &TableName) -> Option<&Snapshot> {
+        self.named.get(name.as_str()).map(|(snapshot, _)| snapshot)
+    }
+
+    pub fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        self.named.values().map(|(snapshot, _)| snapshot)
+    }
+
+    /// What another attempt must read to give the same answer as one that started at `start_time`.
+    pub fn basis(&self, start_time: Option<DateTime<Utc>>) -> Basis {
+        let snapshots = self.named.iter().map(|(name, (it, _))| (name.clone(), it.clone()));
+        Basis { snapshots: snapshots.collect(), start_time }
+    }
+
+    /// The version of each table, or the newest of those that are read.
+    pub fn versions(&self) -> BTreeMap<String, u64> {
+        let mut versions = BTreeMap::new();
+        for snapshot in self.snapshots() {
+            let newest = versions.entry(snapshot.name().to_string()).or_default();
+            *newest = snapshot.version().0.max(*newest);
+        }
+        versions
+    }
+
+    /// How many rows the largest table has.
+    pub fn rows_of_largest(&self) -> u64 {
+        let rows = |snapshot: &Snapshot| snapshot.files().map(|file| file.rows).sum();
+        self.snapshots().map(rows).max().unwrap_or(0)
+    }
+
+    /// What a job must pin, to go on without this node.
+    pub fn pin_names(&self) -> Vec<String> {
+        self.snapshots().map(Snapshot::pin_name).collect()
+    }
+
+    pub async fn explain(&self, error: Error) -> Error {
+        explain(&self.tables, self.snapshots().collect(), error).await
+    }
+
+    /// `rows`, with the pins kept until they end.
+    pub fn guard(self, mut rows: Rows) -> Rows {
+        Box::pin(async_stream::stream! {
+            while let Some(batch) = rows.next().await {
+                match batch {
+                    Ok(batch) => yield Ok(batch),
+                    Err(error) => yield Err(self.explain(error).await),
+                }
+            }
+        })
+    }
+}
+
+/// What `keep` takes from each table that a statement with `needs` can see, in order of name.
+pub async fn list<T>(
+    tables: &Tables,
+    needs: &Needs,
+    keep: impl Fn(Snapshot) -> T,
+) -> apiary_table::Result<Vec<T>> {
+    let mut all = BTreeMap::from_iter(tables.list(|it| (it.name().clone(), keep(it))).await?);
+    for (name, held) in &needs.held {
+        match held {
+            Some(held) => all.insert(name.clone(), keep(held.clone())),
+            None => all.remove(name),
+        };
+    }
+    Ok(all.into_values().collect())
+}
+
+/// A file that cannot be read is no sign of damage if our pin came too late, or was lost.
+async fn explain(tables: &Tables, snapshots: Vec<&Snapshot>, error: Error) -> Error {
+    for snapshot in snapshots.into_iter().filter(|_| error.kind() == ErrorKind::Damaged) {
+        let (table, version) = (snapshot.name(), snapshot.version());
+        if !error.to_string().contains(&format!("/{table}/")) {
+            continue;
+        }
+        match tables.has_let_go_of(table, version).await {
+            Ok(true) => {
+                return Error::outlasted(format!(
+                    "version {version} of table {table} left its history while it was read: {error}"
+                ));
+            }
+            // The whole bucket may be away.
+            Err(outage) if !outage.is_damage() => return outage.into(),
+            _ => {}
+        }
+    }
+    error
+}
+
+/// Says where in the text a table that does not exist was named.
+fn placed(error: apiary_table::Error, Place(at): Place) -> Error {
+    match Error::from(error) {
+        error if error.kind() == ErrorKind::NotFound => error.at(at),
+        error => error,
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct PinnedTable {
+    pub snapshot: Snapshot,
+    /// The table's, with strings as views: those are read from Parquet without being copied.
+    schema: SchemaRef,
+    create_statement: String,
+    /// The files that are read, if not all of the snapshot's.
+    subset: Option<Vec<Arc<DataFile>>>,
+    portions: Option<Arc<Portions>>,
+}
+
+impl PinnedTable {
+    pub fn new(snapshot: Snapshot) -> PinnedTable {
+        let schema = Arc::new(transform_schema_to_view(&snapshot.definition().schema));
+        PinnedTable {
+            create_statement: create_statement(&snapshot),
+            schema,
+            snapshot,
+            subset: None,
+            portions: None,
+        }
+    }
+
+    /// The table that `scan` reads, if it is one of ours.
+    pub fn of(scan: &TableScan) -> Option<&PinnedTable> {
+        PinnedTable::of_source(&*scan.source)
+    }
+
+    pub(crate) fn of_source(source: &dyn TableSource) -> Option<&PinnedTable> {
+        source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.snapshot.files().map(|file| file.rows).sum()
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.subset.is_none()
+    }
+
+    /// The times of the rows of `file` that are read, if not all are.
+    pub(crate) fn portion_of(&self, file: &DataFile) -> Option<&Stretches> {
+        self.portions.as_ref()?.by_key.get(file.key.as_str())
+    }
+
+    /// The table as if it had only `files`, and of some only `portions`.
+    pub fn only(&self, files: &[ScanFile], portions: Portions) -> PinnedTable {
+        let file = |file: &ScanFile| {
+            self.snapshot.file(&file.key).expect("it is of this snapshot").clone()
+        };
+        let subset = Some(files.iter().map(file).collect());
+        PinnedTable { subset, portions: Some(Arc::new(portions)), ..self.clone() }
+    }
+
+    /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
+    pub fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&DataFile> {
+        let files: Vec<&DataFile> = match &self.subset {
+            Some(subset) => subset.iter().map(|file| &**file).collect(),
+            None => self.snapshot.files().map(|file| &**file).collect(),
+        };
+        let verdicts = filter.and_then(|filter| {
+            let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
+            // The ledger states no bounds where there is a NaN.
+            let all_columns: Vec<_> = (0..self.schema.fields().len()).collect();
+            let filter = scan::prune::trustworthy_given(filter, &self.schema, &all_columns)?;
+            let pruner = builder.try_build(filter).ok()?;
+            pruner.prune(&LedgerStatistics { table: self, files: &files }).ok()
+        });
+        let (table, times) = (self.snapshot.definition(), self.times_allowed_by(filter));
+        let is_in_time = |file| {
+            let span = times.as_ref().and_then(|_| scan::skipping::span(table, file));
+            times.as_ref().zip(span).is_none_or(|(times, span)| !times.within(&span).is_empty())
+        };
+        let wanted = |index: usize| {
+            verdicts.as_ref().is_none_or(|verdicts| verdicts[index]) && is_in_time(files[index])
+        };
+        let kept = files.iter().enumerate().filter(|(index, _)| wanted(*index));
+        kept.map(|(_, file)| *file).collect()
+    }
+
+    /// The times that `filter` lets through, if it tests them against a list of ranges.
+    fn times_allowed_by(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Option<Stretches> {
+        let time = self.snapshot.definition().options.time_column.as_ref()?;
+        let tests = InRanges::among(filter?).filter(|(_, columns)| columns[0] == time);
+        tests.map(|(test, _)| test.times.clone()).reduce(|all, times| all.shared_with(&times))
+    }
+
+    /// What there is to read of `files` for `filter`.
+    fn portions_for(
+        &self,
+        filter: Option<&Arc<dyn PhysicalExpr>>,
+        files: &[&DataFile],
+    ) -> Option<Arc<Portions>> {
+        let Some(times) = self.times_allowed_by(filter) else { return self.portions.clone() };
+        let table = self.snapshot.definition();
+        let portion = |file: &&DataFile| {
+            let times =
+                times.within(&scan::skipping::span(table, file).unwrap_or(Stretches::ALL_TIME));
+            let own = self.portions.as_ref().and_then(|it| it.by_key.get(file.key.as_str()));
+            (file.key.as_str().into(), own.map_or(times.clone(), |own| own.shared_with(&times)))
+        };
+        let time = self.schema.field_with_name(table.options.time_column.as_ref()?).ok()?.clone();
+        Some(Arc::new(Portions { time, by_key: files.iter().map(portion).collect() }))
+    }
+
+    /// Those of `columns` that are floats, and have no NaN in any of `files`.
+    fn without_nan(&self, columns: &[usize], files: &[&DataFile]) -> Vec<usize> {
+        let stored = &self.snapshot.definition().schema;
+        let has_no_nan = |&column: &usize| {
+            stored.field(column).data_type().is_floating()
+                && files.iter().all(|file| {
+                    let ColumnStats { min, max, null_count } = file.column_stats(stored, column);
+                    min.is_some() && max.is_some() || *null_count == Some(file.rows)
+                })
+        };
+        columns.iter().copied().filter(has_no_nan).collect()
+    }
+}
+
+#[async_trait]
+impl TableProvider for PinnedTable {
+    fn schema(&self) -> SchemaRef {
+        Arc::clone(&self.schema)
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn get_table_definition(&self) -> Option<&str> {
+        Some(&self.create_statement)
+    }
+
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> datafusion::common::Result<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        let filter = scan::predicate(session, self.schema(), filters)?;
+        let files = self.files_for(filter.as_ref());
+        let (table, portions) =
+            (self.snapshot.definition(), self.portions_for(filter.as_ref(), &files));
+        let skipped = scan::skipping::rows_skipped(
+            table,
+            &self.schema,
+            &files,
+            filter.as_ref(),
+            portions.as_deref(),
+        );
+        let all_columns = || (0..self.schema.fields().len()).collect();
+        let projection: Vec<_> = projection.cloned().unwrap_or_else(all_columns);
+        let no_nan = self.without_nan(&projection, &files);
+        let mut files: Vec<_> = files.into_iter().map(ScanFile::from).collect();
+        if let Some(limit) = limit.filter(|_| filters.is_empty() && portions.is_none()) {
+            let mut rows_before = 0;
+            files.retain(|file| {
+                rows_before += file.rows;
+                rows_before - file.rows < limit as u64
+            });
+        }
+        let partitions = scan::partitions_for(&files, session);
+        let name = self.snapshot.name().as_str();
+        let scan = ScanExec::try_new(name, self.schema(), projection, filter, files, partitions)?;
+        let scan = scan.without_nan_in(no_nan).in_portions(portions);
+        Ok(Arc::new(scan.of_snapshot(self.snapshot.clone()).skipping(skipped)))
+    }
+}
+
+/// What the ledger says of each file, in the shape that DataFusion prunes by. NULL is "unknown".
+struct LedgerStatistics<'a> {
+    table: &'a PinnedTable,
+    files: &'a [&'a DataFile],
+}
+
+impl LedgerStatistics<'_> {
+    fn of(&self, column: &Column) -> Option<(&DataType, impl Iterator<Item = &ColumnStats>)> {
+        let (index, field) = self.table.schema.column_with_name(column.name())?;
+        let stored = &self.table.snapshot.definition().schema;
+        Some((field.data_type(), self.files.iter().map(move |it| it.column_stats(stored, index))))
+    }
+
+    fn bounds(
+        &self,
+        column: &Column,
+        pick: fn(&ColumnStats) -> &Option<Bound>,
+    ) -> Option<ArrayRef> {
+        let (data_type, stats) = self.of(column)?;
+        let bounds = stats.map(pick);
+        if data_type.is_string() {
+            let texts = bounds.map(|bound| match bound {
+                Some(Bound::Text(text)) => Some(&**text),
+                _ => None,
+            });
+            return Some(Arc::new(StringViewArray::from_iter(texts)));
+        }
+        if *data_type == DataType::Float64 {
+            let floats = bounds.map(|bound| match bound {
+                Some(Bound::Float(float)) => Some(*float),
+                _ => None,
+            });
+            return Some(Arc::new(Float64Array::from_iter(floats)));
+        }
+        let integers = bounds.map(|bound| match bound {
+            Some(Bound::Int(integer)) => Some(*integer),
+            _ => None,
+        });
+        let counts_in_integers = data_type.is_integer() || data_type.is_temporal();
+        let integers = counts_in_integers.then(|| Int64Array::from_iter(integers))?;
+        cast(&integers, data_type).ok()
+    }
+}
+
+impl PruningStatistics for LedgerStatistics<'_> {
+    fn num_containers(&self) -> usize {
+        self.files.len()
+    }
+
+    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.bounds(column, |stats| &stats.min)
+    }
+
+    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.bounds(column, |stats| &stats.max)
+    }
+
+    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
+        Some(Arc::new(UInt64Array::from_iter(self.of(column)?.1.map(|stats| stats.null_count))))
+    }
+
+    fn row_counts(&self) -> Option<ArrayRef> {
+        Some(Arc::new(UInt64Array::from_iter_values(self.files.iter().map(|file| file.rows))))
+    }
+
+    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
+    }
+}
+
+/// For `SHOW CREATE TABLE`.
+fn create_statement(snapshot: &Snapshot) -> String {
+    let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+    let column = |field: &Field| {
+        let sql_type = match field.data_type() {
+            DataType::Int8 => "TINYINT".into(),
+            DataType::Int16 => "SMALLINT".into(),
+            DataType::Int32 => "INT".into(),
+            DataType::Int64 => "BIGINT".into(),
+            DataType::Float32 => "REAL".into(),
+            DataType::Float64 => "DOUBLE".into(),
+            DataType::Decimal128(digits, scale) => format!("DECIMAL({digits}, {scale})"),
+            DataType::Utf8 => "VARCHAR".into(),
+            DataType::Binary => "BYTEA".into(),
+            DataType::Date32 => "DATE".into(),
+            _ if snapshot.definition().has_time_zone(field.name()) => "TIMESTAMPTZ".into(),
+            DataType::Timestamp(..) => "TIMESTAMP".into(),
+            other => other.to_string().to_uppercase(),
+        };
+        let constraint = if field.is_nullable() { "" } else { " NOT NULL" };
+        format!("{} {sql_type}{constraint}", quoted(field.name()))
+    };
+    let definition = snapshot.definition();
+    let mut columns = Vec::from_iter(definition.schema.fields().iter().map(|field| column(field)));
+    let options = &definition.options;
+    if !options.primary_key.is_empty() {
+        let key = Vec::from_iter(options.primary_key.iter().map(|name| quoted(name)));
+        columns.push(format!("PRIMARY KEY ({})", key.join(", ")));
+    }
+    let options = [
+        ("time_column", options.time_column.clone().unwrap_or_default()),
+        ("series", options.series.join(",")),
+        ("retention", options.retention.map(format_length_of_time).unwrap_or_default()),
+        ("history", format_length_of_time(options.history)),
+        ("key_retention", format_length_of_time(options.key_retention)),
+    ];
+    let options: Vec<_> = (options.iter().filter(|(_, value)| !value.is_empty()))
+        .map(|(name, value)| format!("{name} = '{}'", value.replace('\'', "''")))
+        .collect();
+    let name = quoted(snapshot.name().as_str());
+    format!("CREATE TABLE {name} ({}) WITH ({})", columns.join(", "), options.join(", "))
+}

@@ -1,0 +1,199 @@
+//! Folding the operators above a scan into it, where columns are still dictionaries and runs.
+//!
+//! ```sql
+//! SELECT f.crop, date_trunc('day', r.ts), avg(r.moisture)
+//! FROM readings r JOIN fields f USING (field) WHERE r.moisture > 0 GROUP BY 1, 2
+//! ```
+//!
+//! ```text
+//! AggregateExec: mode=Partial, gby=[crop, date_trunc(day, ts)], aggr=[avg(moisture)]
+//!   HashJoinExec: on=[(field, field)]
+//!     ScanExec: table=fields
+//!     FilterExec: moisture > 0
+//!       ScanExec: table=readings, columns=[ts, field, moisture]
+//! ```
+//!
+//! becomes
+//!
+//! ```text
+//! RunAggregateExec: mode=Partial, gby=[crop, date_trunc(day, ts)], aggr=[avg(moisture)]
+//!   ScanExec: table=readings, columns=[ts, field, moisture], keep=[moisture > 0, found(field)],
+//!             yield=[crop(field), date_trunc(day, ts), moisture]
+//! ```
+//!
+//! Filters and projections are folded in here. A join to a small table becomes a [look-up](lookup),
+//! a partial [aggregate] works a run at a time, and a sort with a limit tells the scan [when to stop](top_k).
+//! All but the last also reach into a [union] of scans.
+//!
+//! This is done last of all, just before a plan or a task runs. So no other rule has to know of
+//! it, and only `EXPLAIN ANALYZE` shows it.
+
+mod aggregate;
+pub(super) mod grain;
+mod lookup;
+mod top_k;
+mod union;
+
+use std::sync::Arc;
+
+use apiary_dialect::limits::GuardExec;
+use apiary_dialect::workarounds::ForgetExec;
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_exec::scan::{Computation, ScanExec};
+use arrow::array::RecordBatch;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::{Column, DynamicFilterPhysicalExpr, LambdaExpr};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary as with_children};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+
+type Plan = Arc<dyn ExecutionPlan>;
+type Expr = Arc<dyn PhysicalExpr>;
+
+/// Folding one projection into another copies an expression for each use of it, which can double
+/// the size with each. So it stops at this many operators.
+const MOST_OPERATORS: usize = 256;
+
+/// `plan`, which is about to run in `context`. The small sides of its joins are run here.
+pub async fn fuse(plan: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
+    let fused = async {
+        let fused = fuse_all(Arc::clone(&plan), context).await?;
+        Ok::<_, datafusion::error::DataFusionError>((!Arc::ptr_eq(&fused, &plan)).then_some(fused))
+    };
+    let rewrites = Rewrites::of(context.session_config().options());
+    Ok(rewrites.apply_async(Rewrite::Fusion, fused).await?.unwrap_or(plan))
+}
+
+/// `plan` with its filters and projections folded in, which shows what its scans will fetch. Nothing
+/// is run, so `plan` can still be.
+pub fn with_filters_folded(plan: Plan) -> Result<Plan> {
+    let folded = plan.transform_up(|operator| {
+        let filter = operator.downcast_ref().and_then(fuse_filter);
+        let folded = filter.or_else(|| operator.downcast_ref().and_then(fuse_projection));
+        Ok(folded.map_or(Transformed::no(operator), Transformed::yes))
+    });
+    Ok(folded?.data)
+}
+
+/// All the rows of `plan`.
+pub async fn collect(plan: Plan, context: Arc<TaskContext>) -> Result<Vec<RecordBatch>> {
+    datafusion::physical_plan::collect(fuse(plan, &context).await?, context).await
+}
+
+fn fuse_all(operator: Plan, context: &Arc<TaskContext>) -> BoxFuture<'_, Result<Plan>> {
+    let fused = async move {
+        let inputs = operator.children().into_iter().map(|it| fuse_all(Arc::clone(it), context));
+        let inputs = try_join_all(Vec::from_iter(inputs)).await?;
+        let operator = with_children(operator, inputs)?;
+        let fused = if let Some(sort) = operator.downcast_ref() {
+            top_k::input_for(sort)
+                .map(|it| with_children(Arc::clone(&operator), vec![it]))
+                .transpose()?
+        } else {
+            let copies = union::for_each_branch(&operator)?;
+            let fused = match operator.is::<HashJoinExec>() {
+                true => lookup::fuse(&copies, context).await?,
+                false => copies.iter().map(fuse_one).collect::<Result<_>>()?,
+            };
+            fused.map(|it| union::in_place_of(&operator, it)).transpose()?
+        };
+        Ok(fused.unwrap_or(operator))
+    };
+    fused.boxed()
+}
+
+fn fuse_one(operator: &Plan) -> Result<Option<Plan>> {
+    Ok(if let Some(aggregate) = operator.downcast_ref() {
+        aggregate::fuse(aggregate)?
+    } else if let Some(filter) = operator.downcast_ref() {
+        fuse_filter(filter)
+    } else if let Some(projection) = operator.downcast_ref() {
+        fuse_projection(projection)
+    } else if operator.is::<ForgetExec>() {
+        Pipeline::of(operator.children()[0]).map(|it| it.in_place_of(&**operator))
+    } else {
+        // What it was there to interrupt has become part of a scan, which yields by itself.
+        let guard = operator.downcast_ref::<GuardExec>().filter(|it| it.only_yields());
+        guard.map(|it| Arc::clone(it.children()[0])).filter(|input| input.is::<ScanExec>())
+    })
+}
+
+fn fuse_filter(filter: &FilterExec) -> Option<Plan> {
+    let mut pipeline = Pipeline::of(filter.input()).filter(|_| filter.fetch().is_none())?;
+    pipeline.keep(filter.predicate())?;
+    pipeline.choose(filter.projection().as_deref());
+    Some(pipeline.in_place_of(filter))
+}
+
+fn fuse_projection(projection: &ProjectionExec) -> Option<Plan> {
+    let mut pipeline = Pipeline::of(projection.input())?;
+    pipeline.project(projection.expr().iter().map(|it| &it.expr))?;
+    Some(pipeline.in_place_of(projection))
+}
+
+/// A scan, and what has been folded into it so far.
+struct Pipeline<'a> {
+    scan: &'a ScanExec,
+    computation: Computation,
+}
+
+impl<'a> Pipeline<'a> {
+    fn of(input: &'a Plan) -> Option<Pipeline<'a>> {
+        let scan = input.downcast_ref::<ScanExec>().filter(|it| it.can_compute())?;
+        let computation = Computation { grain_of: grain::grain_of, ..scan.computation().clone() };
+        Some(Pipeline { scan, computation })
+    }
+
+    /// `expr`, which is over the outputs so far, over the columns that the scan reads. `None` if
+    /// it has to be evaluated once for each row, or would grow too large.
+    fn over_columns(&self, expr: &Expr) -> Option<Expr> {
+        let is_unfit = |it: &Expr| {
+            Ok(it.is_volatile_node()
+                || it.is::<LambdaExpr>()
+                || it.is::<DynamicFilterPhysicalExpr>())
+        };
+        (!expr.exists(is_unfit).ok()?).then_some(())?;
+        let inlined = Arc::clone(expr).transform_up(|expr| {
+            Ok(match expr.downcast_ref::<Column>() {
+                Some(it) => Transformed::yes(Arc::clone(&self.computation.outputs[it.index()])),
+                None => Transformed::no(expr),
+            })
+        });
+        let (inlined, mut operators) = (inlined.ok()?.data, 0);
+        let is_too_large = inlined.exists(|expr| {
+            operators += usize::from(!expr.children().is_empty());
+            Ok(operators > MOST_OPERATORS)
+        });
+        (!is_too_large.ok()?).then_some(inlined)
+    }
+
+    fn keep(&mut self, condition: &Expr) -> Option<()> {
+        self.over_columns(condition).map(|it| self.computation.conditions.push(it))
+    }
+
+    fn project<'e>(&mut self, outputs: impl Iterator<Item = &'e Expr>) -> Option<()> {
+        self.computation.outputs =
+            outputs.map(|it| self.over_columns(it)).collect::<Option<_>>()?;
+        Some(())
+    }
+
+    fn choose(&mut self, columns: Option<&[usize]>) {
+        if let Some(columns) = columns {
+            let outputs = &mut self.computation.outputs;
+            *outputs = columns.iter().map(|&column| Arc::clone(&outputs[column])).collect();
+        }
+    }
+
+    fn in_place_of(self, operator: &dyn ExecutionPlan) -> Plan {
+        Arc::new(self.scan.computing(self.computation, operator.properties()))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,157 @@
+//! Exact aggregates of very many different values, in little memory.
+//!
+//! `median` and `count(DISTINCT ...)` keep each different value of a group in one thread's memory.
+//! For a sensor's readings, which repeat, nothing is quicker. For a billion timestamps it cannot be
+//! done, so these aggregates have a second plan, which reads its input more than once instead:
+//!
+//! - a [`quantile`] is first bracketed, and then only the values inside the bracket are told apart;
+//! - [`distinct`] values become groups, which are spread over nodes and spill like any others.
+//!
+//! Both plans give the same answer, so a wrong guess at which is needed costs only time or a refusal.
+
+mod bracket;
+mod distinct;
+mod quantile;
+
+use std::sync::Arc;
+
+use apiary_dialect::session;
+use apiary_exec::scan::{Reader, ScanFile};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder};
+use parquet::arrow::parquet_column;
+use parquet::basic::Encoding;
+
+use super::repeatable::{has_subquery, is_repeatable};
+use crate::catalog::PinnedTable;
+
+type Rule<'a> = &'a dyn Fn(&Aggregate) -> Result<Option<LogicalPlan>>;
+
+/// A group of fewer values than this is left to keep them all.
+pub const LARGE_GROUP_ROWS: u64 = 50_000;
+
+/// A column's values repeat if its dictionary takes less than a byte for this many rows.
+const ROWS_PER_DICTIONARY_BYTE: i64 = 8;
+
+/// The optimised `plan` with its aggregates in their frugal forms, if any has one.
+pub fn rewrite(
+    state: &SessionState,
+    plan: &LogicalPlan,
+    large_group_rows: u64,
+) -> Result<Option<LogicalPlan>> {
+    let mut plan = Transformed::no(plan.clone());
+    let rules: [Rule; 2] =
+        [&distinct::rewrite, &|aggregate| quantile::rewrite(aggregate, large_group_rows)];
+    for rule in rules {
+        let apply = |node: LogicalPlan| {
+            let rewritten = match &node {
+                LogicalPlan::Aggregate(it) if can_read_again(it)? => rule(it)?,
+                _ => None,
+            };
+            Ok(rewritten.map_or(Transformed::no(node), Transformed::yes))
+        };
+        plan = plan.transform_data(|plan| plan.transform_up_with_subqueries(apply))?;
+    }
+    if !plan.transformed {
+        return Ok(None);
+    }
+    let refreshed = |node: LogicalPlan| node.recompute_schema().map(Transformed::yes);
+    session::optimize_again(state, plan.data.transform_up(refreshed)?.data).map(Some)
+}
+
+/// Whether some aggregate of `plan` keeps values that are not known to repeat.
+pub async fn is_called_for(state: &SessionState, plan: &LogicalPlan) -> Result<bool> {
+    let mut kept = Vec::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Aggregate(Aggregate { aggr_expr, input, .. }) = node {
+            let keeps = |it: &&AggregateFunction| it.params.distinct || quantile::is_one(it);
+            let calls = aggr_expr.iter().filter_map(call).filter(keeps);
+            kept.extend(calls.filter_map(|it| it.params.args.first()).map(|it| sample(it, input)));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let reader = Reader::of(&state.task_ctx())?;
+    for sample in kept {
+        match sample {
+            Some((file, column)) if repeats(&reader, &file, &column).await == Some(true) => {}
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
+/// The one column that `values` are made from, and the largest file of its table. That is the same
+/// file from query to query, so its footer is at hand.
+fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
+    let [Column { name, .. }] = Vec::from_iter(values.column_refs())[..] else { return None };
+    let mut file = None;
+    let visited = input.apply(|node| {
+        if let LogicalPlan::TableScan(scan) = node
+            && scan.projected_schema.has_column_with_unqualified_name(name)
+            && let Some(table) = PinnedTable::of(scan)
+        {
+            let largest = table.snapshot.files().max_by_key(|file| file.rows);
+            file = file.take().into_iter().chain(largest.cloned()).max_by_key(|file| file.rows);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    Some((ScanFile::from(&*visited.ok().and(file)?), name.clone()))
+}
+
+async fn repeats(reader: &Reader, file: &ScanFile, column: &str) -> Option<bool> {
+    let footer = reader.footer(file).await?;
+    let (leaf, _) = parquet_column(footer.parquet_schema(), footer.schema(), column)?;
+    let row_group = footer.metadata().row_groups().iter().max_by_key(|it| it.num_rows())?;
+    let chunk = row_group.column(leaf);
+    let dictionary_bytes = chunk.data_page_offset() - chunk.dictionary_page_offset()?;
+    // One that overflowed holds only the first values, and if they are regular it compresses well.
+    let holds_all = chunk.page_encoding_stats_mask()?.is_only(Encoding::RLE_DICTIONARY);
+    Some(holds_all && dictionary_bytes * ROWS_PER_DICTIONARY_BYTE < row_group.num_rows())
+}
+
+fn call(expr: &Expr) -> Option<&AggregateFunction> {
+    match expr {
+        Expr::Alias(alias) => call(&alias.expr),
+        Expr::AggregateFunction(call) => Some(call),
+        _ => None,
+    }
+}
+
+/// Whether `aggregate` has one set of groups, and would see the same rows if it were run twice.
+fn can_read_again(aggregate: &Aggregate) -> Result<bool> {
+    let is_odd = |it: &Expr| {
+        Ok(it.is_volatile_node() || matches!(it, Expr::ScalarSubquery(_) | Expr::GroupingSet(_)))
+    };
+    let mut own = aggregate.group_expr.iter().chain(&aggregate.aggr_expr);
+    Ok(own.all(|it| it.exists(is_odd).is_ok_and(|found| !found))
+        && is_repeatable(&aggregate.input)?
+        && !has_subquery(&aggregate.input)?)
+}
+
+fn key_name(number: usize) -> String {
+    format!("__key_{number}")
+}
+
+fn column(name: String) -> Expr {
+    Expr::Column(Column::new_unqualified(name))
+}
+
+/// The keys of `aggregate`, under names that can clash with nothing.
+fn keys(aggregate: &Aggregate) -> Vec<Expr> {
+    let keys = aggregate.group_expr.iter().enumerate();
+    keys.map(|(number, key)| key.clone().unalias().alias(key_name(number))).collect()
+}
+
+/// `plan`, with its columns named like those of `schema`.
+fn named_like(plan: LogicalPlanBuilder, schema: &Arc<DFSchema>) -> Result<LogicalPlan> {
+    let columns = plan.schema().columns().into_iter().zip(schema.columns());
+    let columns =
+        columns.map(|(it, name)| Expr::from(it).alias_qualified(name.relation, name.name));
+    plan.project(Vec::from_iter(columns))?.build()
+}
+
+#[cfg(test)]
+mod tests;

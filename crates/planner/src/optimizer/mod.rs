@@ -1,0 +1,27 @@
+//! Rewrites that make a query read less or need less memory. A query is right without any of them.
+
+mod as_of;
+pub mod batch_size;
+pub mod bulk;
+pub mod explain;
+pub mod facts;
+mod first_of_key;
+pub mod fusion;
+mod group_constants;
+pub mod interval_join;
+pub mod low_memory;
+pub mod merge_joins;
+mod planning;
+pub(crate) mod pre_evaluation;
+mod ranked_limit;
+mod repeatable;
+pub mod series_order;
+mod session;
+mod single_value;
+pub mod summaries;
+mod time_differences;
+mod window_limits;
+mod window_totals;
+
+pub use self::planning::{Planning, Refined};
+pub use self::session::add_rules;

@@ -1,0 +1,261 @@
+//! The rows that one partition of the operator holds, and when it answers them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_exec::scan::Gather;
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{partition, take};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
+use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
+use datafusion::physical_plan::aggregates::order::GroupOrdering;
+
+use super::Window;
+use super::functions::{Evaluator, Needed};
+use super::rows::{Partition, Rows, Series, break_ties};
+
+/// Kept rows are copied whenever their series is answered. New rows wait until there is one for so
+/// many kept ones, or a long frame would cost its length for every batch.
+const KEPT_ROWS_PER_NEW_ROW: usize = 6;
+
+/// A batch that is charged to the query while it is held.
+struct Held {
+    batch: RecordBatch,
+    _memory: MemoryReservation,
+}
+
+/// Some rows of one series.
+struct Run {
+    held: Arc<Held>,
+    rows: Range<usize>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Rows that later frames may reach. They have only the columns that the functions read.
+    answered: Option<Run>,
+    /// Rows whose frames were not yet complete when the series was last answered.
+    unanswered: Option<Run>,
+    new: Vec<Run>,
+}
+
+impl State {
+    fn kept_rows(&self) -> usize {
+        self.answered.iter().chain(&self.unanswered).map(|kept| kept.rows.len()).sum()
+    }
+}
+
+pub(super) struct Buffer {
+    window: Arc<Window>,
+    input_schema: SchemaRef,
+    batch_rows: usize,
+    /// Gives each series its number. `None` if there is only one.
+    numbers: Option<Box<dyn GroupValues>>,
+    states: Vec<State>,
+    /// The series that have new rows, how many those are, and how many rows those series have kept.
+    waiting: VecDeque<usize>,
+    new_rows: usize,
+    kept_rows: usize,
+    has_ended: bool,
+    evaluators: Vec<Evaluator>,
+    memory: MemoryReservation,
+}
+
+impl Buffer {
+    pub(super) fn new(
+        window: &Arc<Window>,
+        input_schema: SchemaRef,
+        partition: usize,
+        context: &TaskContext,
+    ) -> Result<Buffer> {
+        let keys = window.series.iter().map(|key| key.return_field(&input_schema));
+        let keys = keys.map(|key| Ok(Arc::unwrap_or_clone(key?).with_nullable(true)));
+        let keys = Arc::new(Schema::new(keys.collect::<Result<Vec<_>>>()?));
+        let numbers =
+            (!window.series.is_empty()).then(|| new_group_values(keys, &GroupOrdering::None));
+        Ok(Buffer {
+            window: Arc::clone(window),
+            input_schema,
+            batch_rows: context.session_config().batch_size(),
+            numbers: numbers.transpose()?,
+            states: Vec::new(),
+            waiting: VecDeque::new(),
+            new_rows: 0,
+            kept_rows: 0,
+            has_ended: false,
+            evaluators: window.calls.iter().map(|_| Evaluator::default()).collect(),
+            memory: MemoryConsumer::new(format!("Window[{partition}]"))
+                .register(context.memory_pool()),
+        })
+    }
+
+    pub(super) fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        if batch.num_rows() == 0 {
+            return Ok(());
+        }
+        let (mut runs, mut numbers) =
+            (Vec::from_iter(std::iter::once(0..batch.num_rows())), vec![0]);
+        if let Some(known) = &mut self.numbers {
+            let keys = evaluate_expressions_to_arrays(&self.window.series, &batch)?;
+            runs = partition(&keys)?.ranges();
+            let firsts = UInt32Array::from_iter_values(runs.iter().map(|rows| rows.start as u32));
+            let keys = keys.iter().map(|key| take(key, &firsts, None));
+            known.intern(&keys.collect::<Result<Vec<_>, _>>()?, &mut numbers)?;
+        }
+        self.states.resize_with(self.numbers.as_ref().map_or(1, |it| it.len()), State::default);
+        self.new_rows += batch.num_rows();
+        let held = self.hold(batch, runs.len())?;
+        for (number, rows) in numbers.into_iter().zip(runs) {
+            let state = &mut self.states[number];
+            if state.new.is_empty() {
+                self.waiting.push_back(number);
+                self.kept_rows += state.kept_rows();
+            }
+            state.new.push(Run { held: Arc::clone(&held), rows });
+        }
+        if self.new_rows * KEPT_ROWS_PER_NEW_ROW >= self.kept_rows {
+            (self.new_rows, self.kept_rows) = (0, 0);
+        }
+        let evaluators = self.evaluators.iter().map(Evaluator::size).sum::<usize>();
+        let numbers = self.numbers.as_ref().map_or(0, |it| it.size());
+        self.memory.try_resize(evaluators + numbers + self.states.capacity() * size_of::<State>())
+    }
+
+    /// Notes that the input has ended, so that every row is due.
+    pub(super) fn close(&mut self) {
+        let is_unfinished = |state: &State| !state.new.is_empty() || state.unanswered.is_some();
+        self.waiting =
+            (0..self.states.len()).filter(|&it| is_unfinished(&self.states[it])).collect();
+        (self.has_ended, self.new_rows) = (true, 0);
+    }
+
+    /// Output for some of the series, which may have no rows. `None` if more input is needed.
+    pub(super) fn answer_some(&mut self) -> Result<Option<RecordBatch>> {
+        if self.new_rows > 0 || self.waiting.is_empty() {
+            return Ok(None);
+        }
+        let (unanswered, rows, series) = self.take_some()?;
+        let partitions = rows.partitions(&self.window, &series, self.has_ended)?;
+        let due: Vec<_> = partitions.iter().filter(|it| !it.due.is_empty()).collect();
+        let needs_last_answered =
+            |it: &&Partition| Needed { from: it.due.end - 1, earlier: Vec::new() };
+        let mut needed: Vec<_> =
+            due.iter().filter(|it| it.is_open).map(needs_last_answered).collect();
+
+        let mut output = RecordBatch::new_empty(Arc::clone(&self.window.schema));
+        if !due.is_empty() {
+            let mut answered = Gather::default();
+            due.iter()
+                .for_each(|it| answered.push(&unanswered, it.among_unanswered(it.due.clone())));
+            let mut columns = answered.finish(&self.input_schema)?.columns().to_vec();
+            for (evaluator, call) in self.evaluators.iter_mut().zip(&self.window.calls) {
+                columns.push(evaluator.evaluate(call, &rows, &due, &mut needed)?);
+            }
+            output = RecordBatch::try_new(output.schema(), columns)?;
+        }
+        self.keep((&unanswered, &rows.batch), &partitions, needed)?;
+        Ok(Some(output))
+    }
+
+    /// The unanswered rows of the next few series that are waiting, and all of their rows as the
+    /// functions see them.
+    fn take_some(&mut self) -> Result<(RecordBatch, Rows, Vec<Series>)> {
+        let (mut states, mut series) = (Vec::new(), Vec::new());
+        let (mut end, mut answered_rows) = (0, 0);
+        while end < 2 * self.batch_rows
+            && let Some(number) = self.waiting.pop_front()
+        {
+            let state = std::mem::take(&mut self.states[number]);
+            let (start, answered) = (end, state.answered.as_ref().map_or(0, |it| it.rows.len()));
+            end += state.kept_rows() + state.new.iter().map(|run| run.rows.len()).sum::<usize>();
+            answered_rows += answered;
+            series.push(Series {
+                number,
+                rows: start..end,
+                first_unanswered: start + answered,
+                answered_rows,
+            });
+            states.push(state);
+        }
+        let mut unanswered = Gather::default();
+        for run in states.iter().flat_map(|state| state.unanswered.iter().chain(&state.new)) {
+            unanswered.push(&run.held.batch, run.rows.clone());
+        }
+        let unanswered = break_ties(&self.window, unanswered.finish(&self.input_schema)?, &series)?;
+
+        let (operands, mut all) = (self.window.operands_of(&unanswered)?, Gather::default());
+        for (state, series) in states.iter().zip(&series) {
+            state.answered.iter().for_each(|run| all.push(&run.held.batch, run.rows.clone()));
+            all.push(&operands, series.unanswered());
+        }
+        let rows = Rows::new(&self.window, all.finish(&operands.schema())?, &series)?;
+        Ok((unanswered, rows, series))
+    }
+
+    /// Keeps the rows of the open `partitions` that are not due, and those that are `needed` of each
+    /// that had some due.
+    fn keep(
+        &mut self,
+        (unanswered, operands): (&RecordBatch, &RecordBatch),
+        partitions: &[Partition],
+        needed: Vec<Needed>,
+    ) -> Result<()> {
+        let (mut behind, mut ahead) = (Gather::default(), Gather::default());
+        let (mut kept, mut needed) = (Vec::new(), needed.into_iter());
+        for partition in partitions.iter().filter(|it| it.is_open) {
+            let all = Needed { from: partition.rows.start, earlier: Vec::new() };
+            let Needed { from, mut earlier } =
+                (!partition.due.is_empty()).then(|| needed.next()).flatten().unwrap_or(all);
+            earlier.retain(|&row| row < from);
+            earlier.sort_unstable();
+            earlier.dedup();
+            let starts = (behind.rows(), ahead.rows());
+            earlier.iter().for_each(|&row| behind.push(operands, row..row + 1));
+            behind.push(operands, from..partition.due.end);
+            ahead.push(
+                unanswered,
+                partition.among_unanswered(partition.due.end..partition.rows.end),
+            );
+            kept.push((partition.series, starts.0..behind.rows(), starts.1..ahead.rows()));
+        }
+        // Copies of their own, or a series that has gone silent would hold on to a whole batch.
+        let behind = self.hold(compact(&behind.finish(&operands.schema())?)?, 0)?;
+        let ahead = self.hold(compact(&ahead.finish(&unanswered.schema())?)?, 0)?;
+        let run = |held, rows: Range<usize>| {
+            (!rows.is_empty()).then(|| Run { held: Arc::clone(held), rows })
+        };
+        for (number, answered, unanswered) in kept {
+            let (answered, unanswered) = (run(&behind, answered), run(&ahead, unanswered));
+            self.states[number] = State { answered, unanswered, new: Vec::new() };
+        }
+        Ok(())
+    }
+
+    fn hold(&self, batch: RecordBatch, runs: usize) -> Result<Arc<Held>> {
+        let memory = self.memory.new_empty();
+        memory.try_grow(batch.get_array_memory_size() + runs * size_of::<Run>())?;
+        Ok(Arc::new(Held { batch, _memory: memory }))
+    }
+}
+
+/// The same values, in buffers that hold nothing else.
+fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().map(compact_column).collect::<Result<_>>()?;
+    Ok(RecordBatch::try_new(batch.schema(), columns)?)
+}
+
+fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match column.data_type() {
+        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        _ if column.get_buffer_memory_size() > 2 * column.to_data().get_slice_memory_size()? => {
+            take(column, &UInt32Array::from_iter_values(0..column.len() as u32), None)?
+        }
+        _ => Arc::clone(column),
+    })
+}

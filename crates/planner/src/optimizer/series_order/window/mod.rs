@@ -1,0 +1,281 @@
+//! Window functions in order of time, for input in [`series`] order or [`sorted`].
+//!
+//! An operator holds for each series only the rows that a frame can still reach and those that wait for
+//! their successors ([`buffer`]). A batch of new rows is put behind those, series by series, and
+//! then each function ([`call`]) is evaluated for the whole batch at once, over its [`frame`]s.
+//!
+//! A key of `PARTITION BY` that rises with time, such as the day, is called a *period* here. It needs
+//! no state of its own, because a series is done with one period when it begins the next.
+
+mod buffer;
+mod call;
+mod filter;
+mod frame;
+mod functions;
+mod rows;
+mod seams;
+mod series;
+mod sorted;
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, new_null_array};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use datafusion::common::Result;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr, ScalarFunctionExpr};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, RecordOutput};
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowExpr};
+use datafusion::physical_plan::{ExecutionPlanProperties, InputOrderMode, Partitioning};
+use futures::TryStreamExt;
+
+use self::buffer::Buffer;
+use self::call::Call;
+pub use self::filter::FilterWindowArguments;
+pub use self::seams::Seams;
+pub use self::series::SeriesWindowExec;
+pub use self::sorted::{EvaluateSortedWindows, SortedWindowExec};
+use apiary_dialect::functions::time::is_utc;
+use apiary_dialect::limits::restrained_window;
+use apiary_exec::runtime::meter::Meter;
+use apiary_exec::scan::Direction;
+
+use super::Plan;
+
+type Expr = Arc<dyn PhysicalExpr>;
+
+/// The order in which rows come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Input {
+    /// No time is NULL.
+    InSeriesOrder,
+    /// By all the keys of the window.
+    Sorted { nulls_first: bool },
+}
+
+/// Functions that share a `PARTITION BY` and an `ORDER BY`.
+#[derive(Debug)]
+struct Window {
+    input: Input,
+    /// The keys of `PARTITION BY` that tell series apart.
+    series: Vec<Expr>,
+    /// The others, which never fall as time rises.
+    periods: Vec<Expr>,
+    /// The number of the time column.
+    time: usize,
+    direction: Direction,
+    /// What orders rows of equal time.
+    tie_breaks: Vec<PhysicalSortExpr>,
+    calls: Vec<Call>,
+    /// That of the input, with each column that is only passed on given the type `Null`.
+    operands: SchemaRef,
+    /// The same as DataFusion has them.
+    originals: Vec<Arc<dyn WindowExpr>>,
+    schema: SchemaRef,
+}
+
+impl Window {
+    /// That of `operator`, if it is in order of the column `time` and all that it asks for is supported.
+    fn of(operator: &Plan, time: usize, input: Input) -> Option<Window> {
+        let (originals, columns) = (calls_of(operator)?, operator.children()[0].schema());
+        Window::of_calls(originals, &columns, operator.schema(), time, input)
+    }
+
+    /// The same for functions that take rows of these `columns` and yield those of `schema`.
+    fn of_calls(
+        originals: &[Arc<dyn WindowExpr>],
+        columns: &Schema,
+        schema: SchemaRef,
+        time: usize,
+        input: Input,
+    ) -> Option<Window> {
+        let DataType::Timestamp(TimeUnit::Microsecond, zone) = columns.field(time).data_type()
+        else {
+            return None;
+        };
+        let first = originals.first().filter(|_| zone.as_deref().is_none_or(is_utc))?;
+        let (keys, order) = (first.partition_by(), first.order_by());
+        let is_time = |expr: &Expr| expr.downcast_ref().map(Column::index) == Some(time);
+        let (periods, series): (Vec<_>, Vec<_>) = keys
+            .iter()
+            .cloned()
+            .partition(|key| input != Input::InSeriesOrder || rises_with(key, time));
+        let (direction, tie_breaks) = match order {
+            [by, rest @ ..] if is_time(&by.expr) && by.options.descending => {
+                (Direction::Backwards, rest)
+            }
+            [by, rest @ ..] if is_time(&by.expr) => (Direction::Forwards, rest),
+            _ if keys.iter().any(is_time) || order.is_empty() && !periods.is_empty() => {
+                (Direction::Forwards, order)
+            }
+            _ => return None,
+        };
+        // There is state for each different key, and such keys differ in most rows.
+        let has_few_values = |key: &Expr| {
+            key.data_type(columns)
+                .is_ok_and(|it| !it.is_floating() && !it.is_nested() && it != DataType::Null)
+        };
+        let is_comparable = |key: &Expr| key.data_type(columns).is_ok_and(|it| !it.is_nested());
+        let is_alike =
+            |it: &Arc<dyn WindowExpr>| it.partition_by() == keys && it.order_by() == order;
+        // Rows that are kept are evaluated again.
+        let mut exprs = originals.iter().flat_map(|it| it.expressions());
+        let is_steady = !exprs.any(|it| is_volatile(&it))
+            && !keys.iter().chain(order.iter().map(|it| &it.expr)).any(is_volatile);
+        let is_supported = is_steady
+            && series.iter().all(has_few_values)
+            && periods.iter().chain(tie_breaks.iter().map(|it| &it.expr)).all(is_comparable)
+            && originals.iter().all(is_alike);
+        let calls = originals.iter().map(|it| Call::of(it.as_ref(), columns, time));
+        let calls: Vec<_> = calls.collect::<Option<_>>().filter(|_| is_supported)?;
+        if periods.is_empty() && calls.iter().any(Call::waits_for_the_last_row) {
+            return None;
+        }
+        let (tie_breaks, originals) = (tie_breaks.to_vec(), originals.to_vec());
+        let read = calls.iter().flat_map(|call| &call.arguments).chain(&periods);
+        let operands = only(columns, time, read.chain(tie_breaks.iter().map(|key| &key.expr)));
+        Some(Window {
+            operands,
+            input,
+            series,
+            periods,
+            time,
+            direction,
+            tie_breaks,
+            calls,
+            originals,
+            schema,
+        })
+    }
+
+    /// The same rows by way of a sort, which can spill and needs no order of `input`. Rows that tie
+    /// are put in order of `last_key`.
+    fn after_a_sort(&self, input: Plan, last_key: Option<PhysicalSortExpr>) -> Result<Plan> {
+        let calls = self.originals.clone();
+        let keys = calls[0].partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
+        let order = keys.chain(calls[0].order_by().to_vec()).chain(last_key);
+        let order = LexOrdering::new(order).expect("one of them has the time");
+        let partitions = input.output_partitioning().partition_count();
+        let dealt: Plan = match calls[0].partition_by() {
+            [] => Arc::new(CoalescePartitionsExec::new(input)),
+            keys => {
+                let by_keys = Partitioning::Hash(keys.to_vec(), partitions);
+                Arc::new(RepartitionExec::try_new(input, by_keys)?)
+            }
+        };
+        let sorted = Arc::new(SortExec::new(order, dealt).with_preserve_partitioning(true));
+        let window: Plan = match calls.iter().all(|call| call.uses_bounded_memory()) {
+            true => Arc::new(BoundedWindowAggExec::try_new(
+                calls,
+                sorted,
+                InputOrderMode::Sorted,
+                true,
+            )?),
+            false => Arc::new(WindowAggExec::try_new(calls, sorted, true)?),
+        };
+        let ours = SortedWindowExec::in_place_of(&window);
+        let window = ours.or_else(|| restrained_window(&window)).unwrap_or(window);
+        if window.output_partitioning().partition_count() == partitions {
+            return Ok(window);
+        }
+        Ok(Arc::new(RepartitionExec::try_new(window, Partitioning::RoundRobinBatch(partitions))?))
+    }
+
+    /// Whether it is left to put the rows of equal time in order.
+    fn breaks_ties(&self) -> bool {
+        self.input == Input::InSeriesOrder && !self.tie_breaks.is_empty()
+    }
+
+    fn operands_of(&self, input: &RecordBatch) -> Result<RecordBatch> {
+        let columns = input.columns().iter().zip(self.operands.fields());
+        let columns = columns.map(|(column, field)| match field.data_type() {
+            DataType::Null => new_null_array(&DataType::Null, column.len()),
+            _ => Arc::clone(column),
+        });
+        Ok(RecordBatch::try_new(Arc::clone(&self.operands), columns.collect())?)
+    }
+
+    fn execute(
+        self: &Arc<Self>,
+        input: &Plan,
+        partition: usize,
+        context: Arc<TaskContext>,
+        metrics: &ExecutionPlanMetricsSet,
+    ) -> Result<SendableRecordBatchStream> {
+        let mut buffer = Buffer::new(self, input.schema(), partition, &context)?;
+        let meter = Meter::new(partition, &context);
+        let metrics = BaselineMetrics::new(metrics, partition);
+        let batch_rows = context.session_config().batch_size();
+        let mut input = input.execute(partition, context)?;
+        let batches = async_stream::try_stream! {
+            let mut has_ended = false;
+            while !has_ended {
+                let batch = input.try_next().await?;
+                has_ended = batch.is_none();
+                let mut timer = metrics.elapsed_compute().timer();
+                match batch {
+                    Some(batch) => buffer.push(batch)?,
+                    None => buffer.close(),
+                }
+                while let Some(batch) = meter.during(|| buffer.answer_some())? {
+                    timer.stop();
+                    for first in (0..batch.num_rows()).step_by(2 * batch_rows) {
+                        let rows = (batch.num_rows() - first).min(2 * batch_rows);
+                        yield batch.slice(first, rows).record_output(&metrics);
+                    }
+                    meter.reset();
+                    tokio::task::coop::consume_budget().await;
+                    timer.restart();
+                }
+            }
+        };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&self.schema), batches)))
+    }
+}
+
+impl fmt::Display for Window {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let names: Vec<_> = self.originals.iter().map(|call| call.name()).collect();
+        write!(f, "[{}]", names.join(", "))
+    }
+}
+
+/// `schema` with the type `Null` for all columns but `time` and those in `exprs`.
+fn only<'a>(schema: &Schema, time: usize, exprs: impl Iterator<Item = &'a Expr>) -> SchemaRef {
+    let read: Vec<_> = exprs.flat_map(collect_columns).map(|it| it.index()).chain([time]).collect();
+    let fields =
+        schema.fields().iter().enumerate().map(|(index, field)| match read.contains(&index) {
+            true => Arc::clone(field),
+            false => Arc::new(Field::new(field.name(), DataType::Null, true)),
+        });
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// The functions of `operator`, if it is one of DataFusion's windows.
+fn calls_of(operator: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
+    let bounded = operator.downcast_ref().map(BoundedWindowAggExec::window_expr);
+    bounded.or(operator.downcast_ref().map(WindowAggExec::window_expr))
+}
+
+/// Whether `expr` is a function of the column `time` that never falls as it rises. A local day or
+/// hour can fall, when the clocks go back.
+fn rises_with(expr: &Expr, time: usize) -> bool {
+    let Some(call) = expr.downcast_ref::<ScalarFunctionExpr>() else {
+        return expr.downcast_ref().map(Column::index) == Some(time);
+    };
+    match (call.name(), call.args()) {
+        ("date_of" | seams::STRETCH_OF, [it]) => rises_with(it, time),
+        ("date_trunc" | "date_bin" | "time_bucket", [width, it]) => {
+            width.is::<Literal>() && rises_with(it, time)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,193 @@
+//! Evaluating a window on each stretch of time by itself, and mending the rows at their seams.
+//!
+//! If no frame reaches more than a few rows, all rows of a series in a stretch get the right answer
+//! but for the first few and the last few. Those are *unfinished*. With the rows that their frames
+//! reach, they are the *seams*. The seams of all stretches have, for each unfinished row, the same
+//! neighbours as the whole table has, so the same window over just the seams finishes them.
+//!
+//! ```text
+//! lag(x), one series    | 1 2 3 4 5 | 6 7 8 9 |
+//! finished              |   2 3 4 5 |   7 8 9 |
+//! seams                 | 1       5 | 6     9 |      of which 1 and 6 are unfinished
+//! ```
+
+use std::sync::Arc;
+
+use apiary_dialect::functions::window::row_number;
+use apiary_dialect::workarounds::ForgetExec;
+use arrow::array::{AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::functions_window::lead_lag::lead_udwf;
+use datafusion::logical_expr::{ColumnarValue, Volatility, WindowFrame, WindowUDF, create_udf};
+use datafusion::physical_expr::expressions::{Column, lit};
+use datafusion::physical_expr::window::{SlidingAggregateWindowExpr, StandardWindowExpr};
+use datafusion::physical_expr::{PhysicalSortExpr, ScalarFunctionExpr};
+use datafusion::physical_plan::filter::FilterExecBuilder;
+use datafusion::physical_plan::windows::{WindowExpr, create_udwf_window_expr};
+
+use super::call::Function;
+use super::frame::{Bound, Frame};
+use super::{Expr, Input, Plan, SeriesWindowExec, Window};
+
+/// The name of the function that gives the number of a time's stretch.
+pub(super) const STRETCH_OF: &str = "stretch_of";
+
+/// With longer frames the seams would be much of the table.
+const MOST_ROWS_REACHED: i64 = 64;
+
+/// How a window is evaluated by stretches.
+#[derive(Debug, Clone)]
+pub struct Seams {
+    window: Arc<Window>,
+    /// How many rows the frames reach back, and ahead.
+    before: i64,
+    after: i64,
+}
+
+impl Seams {
+    /// `None` unless each function looks only at a few neighbouring rows.
+    pub(super) fn of(window: &Arc<Window>) -> Option<Seams> {
+        let (mut before, mut after) = (0, 0);
+        for call in &window.calls {
+            let Frame { start: Bound::Rows(start), end: Bound::Rows(end) } = call.frame else {
+                return None;
+            };
+            if matches!(call.function, Function::Number(_)) {
+                return None;
+            }
+            (before, after) = (before.max(-start).max(-end), after.max(start).max(end));
+        }
+        let suits = window.periods.is_empty() && before + after <= MOST_ROWS_REACHED;
+        suits.then(|| Seams { window: Arc::clone(window), before, after })
+    }
+
+    /// The columns of the window's input.
+    fn input_fields(&self) -> &[Arc<Field>] {
+        &self.window.schema.fields()[..self.window.operands.fields().len()]
+    }
+
+    /// That of the seams: the input's columns, each row's number in its series and stretch, and
+    /// whether it is unfinished.
+    pub fn schema(&self) -> SchemaRef {
+        let own = [("__row_number", DataType::Int64), ("__is_unfinished", DataType::Boolean)];
+        let own = own.map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
+        Arc::new(Schema::new([self.input_fields(), &own].concat()))
+    }
+
+    /// What tells series apart.
+    pub fn keys(&self) -> Vec<Expr> {
+        match &self.window.series[..] {
+            [] => vec![lit(0)],
+            keys => keys.to_vec(),
+        }
+    }
+
+    /// The window over `input` in each of the stretches that begin at `starts`, which ascend. Its
+    /// batches are for [`Seams::split`].
+    pub fn by_stretches(&self, input: Plan, starts: Vec<i64>) -> Result<Plan> {
+        let (Window { series, time, originals, .. }, columns) = (&*self.window, input.schema());
+        let times: Expr = Arc::new(Column::new(columns.field(*time).name(), *time));
+        let keys = [&series[..], &[stretch_of(&times, &columns, starts)?]].concat();
+        let marker = |function: Arc<WindowUDF>, arguments: &[Expr], name: &str| {
+            let call = create_udwf_window_expr(&function, arguments, &columns, name.into(), false)?;
+            let (order, frame) = (originals[0].order_by(), Arc::new(WindowFrame::new(Some(true))));
+            Result::<_>::Ok(Arc::new(StandardWindowExpr::new(call, &keys, order, frame)) as _)
+        };
+        let calls = originals.iter().map(|call| partitioned_by(&**call, &keys));
+        let mut calls = calls.collect::<Result<Vec<_>>>()?;
+        calls.push(marker(row_number(), &[], "row_number")?);
+        // No time is NULL, so these are just if there is no such row.
+        for rows in self.rows_looked_ahead() {
+            let arguments = [Arc::clone(&times), lit(rows)];
+            calls.push(marker(lead_udwf(), &arguments, &format!("lead({rows})"))?);
+        }
+        let fields = calls.iter().map(|call| call.field()).collect::<Result<Vec<_>>>()?;
+        let schema = Arc::new(Schema::new([self.input_fields(), &fields].concat()));
+        let window = Window::of_calls(&calls, &columns, schema, *time, Input::InSeriesOrder);
+        let window = window.ok_or_else(|| internal_datafusion_err!("a window has changed"))?;
+        Ok(SeriesWindowExec::above(input, Arc::new(window)))
+    }
+
+    /// A row is unfinished if it lacks the first of these, and in a seam if it lacks the last.
+    fn rows_looked_ahead(&self) -> impl Iterator<Item = i64> {
+        let Seams { before, after, .. } = *self;
+        [(after > 0).then_some(after), (before > 0).then_some(before + after)].into_iter().flatten()
+    }
+
+    /// The finished rows of `batch`, as the window yields them, and its seams.
+    pub fn split(&self, batch: &RecordBatch) -> Result<(RecordBatch, RecordBatch)> {
+        let Seams { before, after, .. } = *self;
+        let (output, markers) = batch.columns().split_at(self.window.schema.fields().len());
+        let (numbers, rows) = (markers[0].as_primitive::<Int64Type>().values(), batch.num_rows());
+        let first = |count| BooleanBuffer::collect_bool(rows, |row| numbers[row] <= count);
+        let lacks = |marker: usize| match markers[marker].nulls() {
+            Some(nulls) => !nulls.inner(),
+            None => BooleanBuffer::new_unset(rows),
+        };
+        let is_unfinished = if after > 0 { &first(before) | &lacks(1) } else { first(before) };
+        let mut is_seam = is_unfinished.clone();
+        if after > 0 {
+            is_seam |= &first(before + after);
+        }
+        if before > 0 {
+            is_seam |= &lacks(markers.len() - 1);
+        }
+
+        let is_finished = BooleanArray::from(!&is_unfinished);
+        let own = [Arc::clone(&markers[0]), Arc::new(BooleanArray::from(is_unfinished))];
+        let seams = [&output[..self.input_fields().len()], &own].concat();
+        let output = RecordBatch::try_new(Arc::clone(&self.window.schema), output.to_vec())?;
+        Ok((
+            filter_record_batch(&output, &is_finished)?,
+            filter_record_batch(&RecordBatch::try_new(self.schema(), seams)?, &is_seam.into())?,
+        ))
+    }
+
+    /// The window's rows that were unfinished, given all `seams` of their series in any order.
+    pub fn mend(&self, seams: Plan) -> Result<Plan> {
+        let (inputs, schema) = (self.input_fields().len(), self.schema());
+        let column = |index| Arc::new(Column::new(schema.field(index).name(), index)) as Expr;
+        // Rows that tie must come in the order in which their stretch had them.
+        let as_before = PhysicalSortExpr::new_default(column(inputs));
+        let window = self.window.after_a_sort(seams, Some(as_before))?;
+        let columns = (0..inputs).chain(schema.fields().len()..window.schema().fields().len());
+        let unfinished = FilterExecBuilder::new(column(inputs + 1), window);
+        let unfinished = unfinished.apply_projection(Some(columns.collect()))?.build()?;
+        Ok(ForgetExec::above(Arc::new(unfinished)))
+    }
+}
+
+/// `call`, which has a frame of a few rows, with these `keys` as its `PARTITION BY`.
+fn partitioned_by(call: &dyn WindowExpr, keys: &[Expr]) -> Result<Arc<dyn WindowExpr>> {
+    let (order, frame) = (call.order_by(), Arc::clone(call.get_window_frame()));
+    if let Some(standard) = call.as_any().downcast_ref::<StandardWindowExpr>() {
+        let function = Arc::clone(standard.get_standard_func_expr());
+        return Ok(Arc::new(StandardWindowExpr::new(function, keys, order, frame)));
+    }
+    let moving = (call.as_any().downcast_ref::<SlidingAggregateWindowExpr>())
+        .ok_or_else(|| internal_datafusion_err!("{} has no moving frame", call.name()))?;
+    let function = Arc::new(moving.get_aggregate_expr().clone());
+    Ok(Arc::new(SlidingAggregateWindowExpr::new(function, keys, order, frame, None)))
+}
+
+/// How many of `starts` are no later than `time`.
+fn stretch_of(time: &Expr, columns: &Schema, starts: Vec<i64>) -> Result<Expr> {
+    let number = move |arguments: &[ColumnarValue]| {
+        let times = &ColumnarValue::values_to_arrays(arguments)?[0];
+        let times = times.as_primitive::<TimestampMicrosecondType>().values();
+        let of = |time: i64| starts.partition_point(|&start| start <= time) as i64;
+        let (least, greatest) =
+            times.iter().fold((i64::MAX, i64::MIN), |(a, b), &time| (a.min(time), b.max(time)));
+        Ok(ColumnarValue::Array(Arc::new(match of(least) {
+            number if number == of(greatest) => Int64Array::from_value(number, times.len()),
+            _ => Int64Array::from_iter_values(times.iter().map(|&time| of(time))),
+        })))
+    };
+    let (types, immutable) = (vec![time.data_type(columns)?], Volatility::Immutable);
+    let function = create_udf(STRETCH_OF, types, DataType::Int64, immutable, Arc::new(number));
+    let arguments = vec![Arc::clone(time)];
+    Ok(Arc::new(ScalarFunctionExpr::try_new(function.into(), arguments, columns, Arc::default())?))
+}

@@ -1,0 +1,136 @@
+//! The operator for input in series order.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{TreeNodeIterator, TreeNodeRecursion};
+use datafusion::common::{Result, Statistics};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::execution_plan::InvariantLevel;
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
+use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+
+use super::{Expr, Input, Plan, Seams, Window, calls_of};
+use crate::optimizer::series_order::requirement::{self, Requirement, Scans, copied_column};
+
+/// Yields the rows of its input with a column for each function, still in series order.
+#[derive(Debug)]
+pub struct SeriesWindowExec {
+    window: Arc<Window>,
+    input: Plan,
+    properties: Arc<PlanProperties>,
+    metrics: ExecutionPlanMetricsSet,
+}
+
+impl SeriesWindowExec {
+    /// The same rows as `operator`, if it is a window whose input can be had in series order.
+    pub(in crate::optimizer::series_order) fn in_place_of(
+        operator: &Plan,
+        scans: Scans,
+    ) -> Result<Option<Plan>> {
+        let Some(input) = calls_of(operator).and(operator.children().pop()) else {
+            return Ok(None);
+        };
+        let columns = 0..input.schema().fields().len();
+        for window in columns.filter_map(|time| Window::of(operator, time, Input::InSeriesOrder)) {
+            let keys = window.series.iter().filter_map(|key| copied_column(key, input)).collect();
+            let requirement = Requirement { keys, time: window.time, direction: window.direction };
+            let window = Arc::new(window);
+            let scans = Scans { may_be_shared_by_time: Seams::of(&window).is_some(), ..scans };
+            if let Some(input) = requirement.meet(input, scans)? {
+                return Ok(Some(Self::above(input, window)));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn above(input: Plan, window: Arc<Window>) -> Plan {
+        let (properties, metrics) =
+            (requirement::properties(&window.schema, &input), ExecutionPlanMetricsSet::new());
+        Arc::new(Self { window, input, properties, metrics })
+    }
+
+    /// The same rows by way of a sort, which can spill and needs no order of its input.
+    pub(in crate::optimizer::series_order) fn with_sort(&self) -> Result<Plan> {
+        self.window.after_a_sort(Arc::clone(&self.input), None)
+    }
+
+    pub(in crate::optimizer::series_order) fn seams(&self) -> Option<Seams> {
+        Seams::of(&self.window)
+    }
+
+    /// Its rows stay in order only within each of its own series.
+    pub(in crate::optimizer::series_order) fn meets(&self, requirement: &Requirement) -> bool {
+        let Window { series, time, direction, .. } = &*self.window;
+        let is_among_keys =
+            |key| copied_column(key, &self.input).is_some_and(|it| requirement.keys.contains(&it));
+        (requirement.time, requirement.direction) == (*time, *direction)
+            && series.iter().all(is_among_keys)
+    }
+}
+
+impl DisplayAs for SeriesWindowExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.name(), self.window)
+    }
+}
+
+impl ExecutionPlan for SeriesWindowExec {
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        self.window.execute(&self.input, partition, context, &self.metrics)
+    }
+
+    fn name(&self) -> &str {
+        "SeriesWindowExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn check_invariants(&self, _: InvariantLevel) -> Result<()> {
+        requirement::check_is_still_met(&self.input)
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn benefits_from_input_partitioning(&self) -> Vec<bool> {
+        vec![false]
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(Self::above(children.swap_remove(0), Arc::clone(&self.window)))
+    }
+
+    fn apply_expressions(
+        &self,
+        visit: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        let calls = self.window.originals.iter().map(|call| call.all_expressions());
+        let all = calls.flat_map(|it| [it.args, it.partition_by_exprs, it.order_by_exprs]);
+        all.flatten().apply_until_stop(|expr| visit(&expr))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.metrics.clone_inner())
+    }
+
+    fn child_stats_requests(&self, partition: Option<usize>) -> Vec<ChildStats> {
+        vec![ChildStats::At(partition)]
+    }
+
+    fn statistics_from_inputs(
+        &self,
+        inputs: &[Arc<Statistics>],
+        _: &StatisticsArgs,
+    ) -> Result<Arc<Statistics>> {
+        Ok(Arc::new(Statistics::new_unknown(&self.schema()).with_num_rows(inputs[0].num_rows)))
+    }
+}

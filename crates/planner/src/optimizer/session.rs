@@ -1,0 +1,32 @@
+//! The rules of this folder that run among DataFusion's own.
+
+use std::sync::Arc;
+
+use apiary_dialect::time_zone::Declarations;
+use datafusion::execution::SessionStateBuilder;
+
+use super::series_order::{
+    EvaluateSortedWindows, FilterWindowArguments, SortBeforeMerging, UseSeriesOrder,
+};
+use super::window_limits::LimitWindows;
+use crate::catalog::PinnedTable;
+
+/// Adds them to the [dialect's session](apiary_dialect::session::builder), and tells that how columns were declared.
+pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
+    let declarations = Declarations(|table, column| {
+        Some(PinnedTable::of_source(table)?.snapshot.definition().has_time_zone(column))
+    });
+    builder.config().as_mut().expect("the dialect sets it").set_extension(Arc::new(declarations));
+    let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;
+    let hides_orders = rules.iter().position(|it| it.name() == "sort_afresh");
+    rules.insert(
+        hides_orders.expect("the dialect has that rule"),
+        Arc::new(UseSeriesOrder { is_for_tasks: false }),
+    );
+    let mends_windows = rules.iter().position(|it| it.name() == "wait_for_peers");
+    let mends_windows = mends_windows.expect("the dialect has that rule");
+    rules.insert(mends_windows, Arc::new(EvaluateSortedWindows));
+    rules.insert(mends_windows, Arc::new(LimitWindows));
+    rules.push(Arc::new(SortBeforeMerging));
+    builder.with_analyzer_rule(Arc::new(FilterWindowArguments))
+}

@@ -1,0 +1,116 @@
+//! Finding the range of time that a condition comes to, however it is put.
+//!
+//! Statistics can rule a file out for `ts > '10:00'`, but not for `now() - ts < INTERVAL '5 minutes'`
+//! or for a local date. Nothing is solved for `ts` here. The condition is [tried](super::probe) on
+//! the days that the table has rows in, then on the hours and minutes of those that were ragged, and
+//! a plain range around all that may pass is added to it.
+
+use std::ops::Range;
+
+use apiary_exec::scan::ranges::InRanges;
+use apiary_exec::scan::{Stretches, skipping};
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, Result, ScalarValue};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator, binary_expr, lit};
+
+use super::Planner;
+use super::lineage::Trace;
+use super::needs::Needs;
+use super::probe::Prober;
+use crate::summary::Grain;
+
+/// `plan`, if it is a scan, with plain bounds on its time that drop no row that was wanted.
+pub(super) fn add(planner: &Planner, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !matches!(&plan, LogicalPlan::TableScan(scan) if !scan.filters.is_empty()) {
+        return Ok(Transformed::no(plan));
+    }
+    let Some((trace, mut needs)) = planner.trace(&plan)? else { return Ok(Transformed::no(plan)) };
+    // A condition that cannot be tried is left to the query.
+    let Ok(Some((all, passing))) = passing(planner, &trace, &mut needs) else {
+        return Ok(Transformed::no(plan));
+    };
+
+    let mut scan = trace.scan;
+    let time = || Expr::from(Column::new(Some(scan.table_name.clone()), &needs.time));
+    let at = |micros| ScalarValue::from(micros).cast_to(needs.time_field().data_type()).map(lit);
+    let mut bounds = Vec::new();
+    if passing.start > all.start {
+        bounds.push(time().gt_eq(at(passing.start)?));
+    }
+    if passing.end < all.end {
+        bounds.push(time().lt(at(passing.end)?));
+    }
+    let is_read = scan.projected_schema.has_column_with_unqualified_name(&needs.time);
+    let Some(filter) = conjunction(bounds.clone()).filter(|_| is_read) else {
+        return Ok(Transformed::no(plan));
+    };
+    scan.filters.extend(bounds);
+    let filter = Filter::try_new(filter, LogicalPlan::TableScan(scan).into())?;
+    Ok(Transformed::yes(LogicalPlan::Filter(filter)))
+}
+
+/// The range that the scan would read, and the range in which its conditions on time may hold.
+fn passing(
+    planner: &Planner,
+    trace: &Trace,
+    needs: &mut Needs,
+) -> Result<Option<(Range<i64>, Range<i64>)>> {
+    let filters = trace.scan_filters()?;
+    let tests = filters.iter().filter(|filter| is_roundabout(filter, needs)).cloned();
+    let Some(test) = conjunction(tests).map(as_inequalities) else { return Ok(None) };
+    needs.steady(&test)?;
+    let (None, Some(times)) = (&needs.obstacle, times_of(planner, trace, &needs.time)?) else {
+        return Ok(None);
+    };
+    let times = times.within(&needs.range_allowed_by(&filters));
+    let Some(all) = times.hull() else { return Ok(None) };
+
+    let prober = Prober::new(planner.session, needs)?;
+    let test = prober.compile(planner.session, &test)?;
+    if prober.may_pass_without_a_time(&*test) {
+        return Ok(None);
+    }
+    let (mut passing, mut unsure) = (times.widened(Grain::DAY.micros()), times);
+    for grain in [Grain::DAY, Grain::HOUR, Grain::MINUTE] {
+        let Some(ragged) = prober.ragged(grain, &unsure) else { break };
+        let clean = unsure.widened(grain.micros()).without(&ragged);
+        passing = passing.without(&prober.failing(&*test, grain, &clean));
+        unsure = ragged;
+    }
+    Ok(Some((all.clone(), passing.hull().unwrap_or(all.end..all.end))))
+}
+
+/// Whether `filter` is about time alone, and not in a form that statistics can decide.
+fn is_roundabout(filter: &Expr, needs: &Needs) -> bool {
+    let is_plain = match filter {
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => {
+            needs.is_time(left) && right.as_literal().is_some()
+        }
+        Expr::IsNull(tested) | Expr::IsNotNull(tested) => needs.is_time(tested),
+        Expr::ScalarFunction(call) => InRanges::of(&call.func).is_some(),
+        _ => false,
+    };
+    !is_plain && Vec::from_iter(filter.column_refs().iter().map(|it| &it.name)) == [&needs.time]
+}
+
+/// `date_trunc('minute', ts) = x` is ragged in every day, but `<=` and `>=` in only one.
+fn as_inequalities(test: Expr) -> Expr {
+    match test {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
+            left.clone().gt_eq(*right.clone()).and(left.lt_eq(*right))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
+            binary_expr(as_inequalities(*left), op, as_inequalities(*right))
+        }
+        other => other,
+    }
+}
+
+/// All the times in the files that the scan would read, if the ledger knows them.
+fn times_of(planner: &Planner, trace: &Trace, time: &str) -> Result<Option<Stretches>> {
+    let table = trace.table.snapshot.definition();
+    let files = trace.files(planner.session)?.into_iter();
+    let files = files.filter(|file| skipping::nulls(table, file, time) != Some(file.rows));
+    Ok(files.map(|file| skipping::span(table, file)).collect())
+}

@@ -1,0 +1,374 @@
+//! Covering each file with summaries where that is exact, and with its raw rows where it is not.
+//!
+//! Time is handed down a ladder. A rollup takes the [clean](super::probe) buckets of the time that
+//! it is offered, and offers the ragged ones to the next rung: from a pack to its members, from a
+//! coarse rollup or histogram to a finer one, and at last to the raw rows. Each instant of each file is taken by
+//! exactly one rung, so each row is counted exactly once. Costs only choose among ladders.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_exec::scan::{Portions, ScanFile, Stretches, skipping};
+use apiary_table::{DataFile, Snapshot};
+use arrow::datatypes::Field;
+use datafusion::common::Result;
+
+use super::cells::Form;
+use super::lineage::Trace;
+use super::needs::Needs;
+use super::probe::Prober;
+use super::readings::Chooser;
+use super::report::Tally;
+use super::{Planner, Report};
+use crate::summary::packs::{Member, Pack};
+use crate::summary::state::State;
+use crate::summary::{Grain, Rollup, Summarised};
+
+/// Costs are in raw rows. Merging a cell is worth a few, and one more object many.
+const CELL_COST: u64 = 2;
+const OBJECT_COST: u64 = 5_000;
+/// A pack's rollup with more ragged buckets than the ends of a range and a change of the clocks
+/// account for is the wrong one.
+const MOST_RAGGED_IN_A_PACK: u64 = 4;
+/// A large pack is read only for at least one part in this many of its span.
+const LEAST_PART_OF_A_PACK: u64 = 4;
+
+/// Which summaries and files are read.
+pub(super) struct Cover<S = Reads> {
+    pub(super) summaries: S,
+    pub(super) raw: Reads,
+    pub(super) report: Report,
+}
+
+pub(super) struct Reads {
+    pub(super) files: Vec<ScanFile>,
+    pub(super) portions: Portions,
+}
+
+/// A file that the query would read, or a pack that holds and has some.
+enum Unit<'a> {
+    File(&'a DataFile),
+    Pack(Box<Summarised<'a>>, Vec<Unit<'a>>),
+}
+
+/// The time that a rung is offered.
+#[derive(Clone)]
+struct Offer {
+    times: Stretches,
+    /// They are ragged buckets of this grain, unless they are all time.
+    left_by: Option<Grain>,
+}
+
+/// A rollup or a histogram, and how it is to be read.
+type Rung = (Rollup, Form);
+
+/// A way to cover what one file is offered.
+struct Ladder {
+    cost: u64,
+    /// From the finest to the coarsest, each with what it is offered and what it leaves.
+    rungs: Vec<(Rung, Offer, Offer)>,
+}
+
+pub(super) struct Coverer<'a> {
+    snapshot: &'a Snapshot,
+    needs: &'a Needs<'a>,
+    prober: Prober,
+    /// The range that the query's filters allow. It bears only on costs.
+    asked: Range<i64>,
+    summaries: BTreeMap<Form, Reads>,
+    raw: Reads,
+    tally: Tally,
+}
+
+impl<'a> Coverer<'a> {
+    /// Covers the files of `trace` with rollups and histograms that can give these `states`.
+    pub(super) fn with_rollups(
+        planner: &'a Planner,
+        trace: &'a Trace,
+        needs: &'a Needs,
+        states: &BTreeSet<State>,
+    ) -> Result<Cover<BTreeMap<Form, Reads>>> {
+        let everything = Offer { times: Stretches::ALL_TIME.into(), left_by: None };
+        let snapshot = &trace.table.snapshot;
+        let may_use_histograms =
+            Rewrites::of(planner.session.config_options()).allows(Rewrite::Histograms);
+        let chooser = Chooser {
+            session: planner.session,
+            snapshot,
+            filters: trace.scan_filters()?,
+            needs,
+            states,
+            may_use_histograms,
+        };
+        Coverer::cover(planner, trace, needs, |this, unit| {
+            this.roll_up(unit, &chooser, &everything)
+        })
+    }
+
+    /// Covers the files of `trace` with their latest rows.
+    pub(super) fn with_latest(
+        planner: &'a Planner,
+        trace: &'a Trace,
+        needs: &'a Needs,
+    ) -> Result<Cover> {
+        let Cover { mut summaries, raw, report } =
+            Coverer::cover(planner, trace, needs, Coverer::take_latest)?;
+        let summaries = summaries.remove(&Form::PLAIN);
+        Ok(Cover {
+            summaries: summaries.unwrap_or(Reads::nothing(needs.time_field())),
+            raw,
+            report,
+        })
+    }
+
+    fn cover(
+        planner: &'a Planner,
+        trace: &'a Trace,
+        needs: &'a Needs,
+        cover_unit: impl Fn(&mut Self, &Unit<'a>),
+    ) -> Result<Cover<BTreeMap<Form, Reads>>> {
+        let (snapshot, files) = (&trace.table.snapshot, trace.files(planner.session)?);
+        let mut this = Coverer {
+            snapshot,
+            needs,
+            prober: Prober::new(planner.session, needs)?,
+            asked: needs.range_allowed_by(&trace.filters),
+            summaries: BTreeMap::new(),
+            raw: Reads::nothing(needs.time_field()),
+            tally: Tally::of(&files),
+        };
+        let mut loose = files.iter().map(|&file| (file.key.as_str(), file)).collect();
+        let packs = planner.packs.get(snapshot.name()).into_iter().flat_map(|index| &index.0);
+        let mut units: Vec<_> = packs.flat_map(|pack| this.arrange(pack, &mut loose)).collect();
+        units.extend(loose.into_values().map(Unit::File));
+        units.iter().for_each(|unit| cover_unit(&mut this, unit));
+        let Coverer { summaries, raw, tally, .. } = this;
+        Ok(Cover { summaries, raw, report: tally.report(snapshot.name()) })
+    }
+
+    /// Takes the files of `pack` out of `loose`. Any others of its files have no row that passes the
+    /// query's filters, so it does no harm that their cells are read.
+    fn arrange(&self, pack: &'a Pack, loose: &mut BTreeMap<&str, &'a DataFile>) -> Vec<Unit<'a>> {
+        let members = pack.members.iter().flat_map(|member| match member {
+            Member::File(key) => Vec::from_iter(loose.remove(key.as_str()).map(Unit::File)),
+            Member::Pack(pack) => self.arrange(pack, loose),
+        });
+        let members: Vec<_> = members.collect();
+        match Summarised::pack(pack, self.snapshot.definition()) {
+            Some(summarised) if !members.is_empty() && pack.holds_for(self.snapshot) => {
+                vec![Unit::Pack(Box::new(summarised), members)]
+            }
+            _ => members,
+        }
+    }
+
+    fn take_latest(&mut self, unit: &Unit) {
+        let latest_of = |source: &Summarised| -> Result<ScanFile, String> {
+            self.check_columns(source)?;
+            let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
+            let is_clean = self.prober.is_clean(&source.span);
+            is_clean.then(|| source.scan(latest)).ok_or("the query divides its span of time".into())
+        };
+        let latest = match unit {
+            Unit::File(file) => {
+                Summarised::file(file, self.snapshot.definition()).and_then(|it| latest_of(&it))
+            }
+            Unit::Pack(pack, _) => latest_of(pack),
+        };
+        match (latest, unit) {
+            (Ok(latest), _) => {
+                self.tally.whole(
+                    format!("latest rows{}", unit.packed()),
+                    unit.files(),
+                    latest.rows,
+                );
+                self.reads_of(&Form::PLAIN).files.push(latest);
+            }
+            (Err(why), Unit::File(file)) => {
+                self.tally.raw(&why, file.rows);
+                self.raw.files.push(ScanFile::from(*file));
+            }
+            (Err(_), Unit::Pack(_, members)) => members.iter().for_each(|it| self.take_latest(it)),
+        }
+    }
+
+    fn roll_up(&mut self, unit: &Unit, chooser: &Chooser, offer: &Offer) {
+        match unit {
+            Unit::Pack(pack, _) if offer.times.within(&pack.span).is_empty() => {}
+            Unit::Pack(pack, members) => {
+                let rung = rungs(chooser, pack).unwrap_or_default().into_iter().find_map(|rung| {
+                    let rest = self.ragged(pack, rung.0, offer)?;
+                    self.suits(pack, rung.0, unit.files(), offer, &rest).then_some((rung, rest))
+                });
+                if let Some((rung, rest)) = &rung {
+                    self.read_cells(unit, pack, rung, offer, rest);
+                }
+                let rest = rung.as_ref().map_or(offer, |(_, rest)| rest);
+                members.iter().for_each(|member| self.roll_up(member, chooser, rest));
+            }
+            Unit::File(file) => match Summarised::file(file, self.snapshot.definition()) {
+                Err(why) => self.read_rows(file, offer, &why),
+                Ok(source) if offer.times.within(&source.span).is_empty() => {}
+                Ok(source) => {
+                    let (rollups, why) = match rungs(chooser, &source) {
+                        Ok(rollups) => (rollups, "it has no rollup fine enough".to_owned()),
+                        Err(why) => (Vec::new(), why),
+                    };
+                    let Ladder { rungs, .. } = self.cheapest(file, &source, &rollups, offer);
+                    for (rung, offer, rest) in rungs.iter().rev() {
+                        self.read_cells(unit, &source, rung, offer, rest);
+                    }
+                    self.read_rows(file, rungs.first().map_or(offer, |(.., rest)| rest), &why);
+                }
+            },
+        }
+    }
+
+    fn check_columns(&self, source: &Summarised) -> Result<(), String> {
+        source.manifest.width_for(&self.needs.dimensions)?;
+        let lacking = self.needs.complete.iter().find(|it| !source.is_complete(self.snapshot, it));
+        lacking.map_or(Ok(()), |column| Err(format!("{column} is NULL in some rows")))
+    }
+
+    /// What `rollup` would leave of `offer`. Its buckets must not straddle the offer's edges.
+    fn ragged(&self, source: &Summarised, rollup: Rollup, offer: &Offer) -> Option<Offer> {
+        if offer.left_by.is_some_and(|coarser| rollup.grain > coarser) {
+            return None;
+        }
+        // On the beat, a cell's rows all have the cell's own time, and nothing can tell them apart.
+        let times = match source.manifest.beat >= Some(rollup.grain) {
+            true => Stretches::default(),
+            false => {
+                let times = offer.times.within(&source.span);
+                self.prober.ragged_before(source.span.end, rollup.grain, &times)?
+            }
+        };
+        Some(Offer { times, left_by: Some(rollup.grain) })
+    }
+
+    /// Whether to read a pack's `rollup`, rather than a summary of each of that many `files`.
+    fn suits(
+        &self,
+        pack: &Summarised,
+        rollup: Rollup,
+        files: usize,
+        offer: &Offer,
+        rest: &Offer,
+    ) -> bool {
+        let taken =
+            offer.times.without(&rest.times).within(&pack.span).within(&self.asked).micros();
+        let is_small = rollup.part.rows * CELL_COST <= files as u64 * OBJECT_COST;
+        rest.times.micros() <= MOST_RAGGED_IN_A_PACK * rollup.grain.micros() as u64
+            && taken > rest.times.within(&pack.span).within(&self.asked).micros()
+            && (is_small || taken * LEAST_PART_OF_A_PACK >= pack.span.end.abs_diff(pack.span.start))
+    }
+
+    fn cheapest(
+        &self,
+        file: &DataFile,
+        source: &Summarised,
+        rollups: &[Rung],
+        offer: &Offer,
+    ) -> Ladder {
+        let raw_cost = self.raw_rows(file, offer);
+        let mut best = Ladder { cost: raw_cost, rungs: Vec::new() };
+        for (index, rung @ (rollup, _)) in rollups.iter().enumerate() {
+            let cost = OBJECT_COST + rollup.part.rows * CELL_COST;
+            if cost < best.cost
+                && let Some(rest) = self.ragged(source, *rollup, offer)
+                && self.raw_rows(file, &rest) < raw_cost
+                && let mut below = self.cheapest(file, source, &rollups[index + 1..], &rest)
+                && cost + below.cost < best.cost
+            {
+                below.rungs.push((rung.clone(), offer.clone(), rest));
+                best = Ladder { cost: cost + below.cost, rungs: below.rungs };
+            }
+        }
+        best
+    }
+
+    fn raw_rows(&self, file: &DataFile, offer: &Offer) -> u64 {
+        skipping::rows_around(self.snapshot.definition(), file, &offer.times.within(&self.asked))
+    }
+
+    fn read_cells(
+        &mut self,
+        unit: &Unit,
+        source: &Summarised,
+        (rollup, form): &Rung,
+        offer: &Offer,
+        rest: &Offer,
+    ) {
+        let dimensions = source.manifest.dimensions[..rollup.dimensions].join(", ");
+        let values = match form {
+            Form::Histogram(reading) => format!(" with the histogram of {reading}"),
+            Form::Rollup { .. } => String::new(),
+        };
+        let what = format!("rollup by {} [{dimensions}]{values}{}", rollup.grain, unit.packed());
+        match offer.left_by {
+            None => self.tally.whole(what, unit.files(), rollup.part.rows),
+            Some(grain) => {
+                self.tally.part(what, unit.files(), rollup.part.rows, grain, &offer.times)
+            }
+        }
+        self.reads_of(form).add(source.scan(rollup.part), offer.times.without(&rest.times));
+    }
+
+    fn reads_of(&mut self, form: &Form) -> &mut Reads {
+        self.summaries
+            .entry(form.clone())
+            .or_insert_with(|| Reads::nothing(self.needs.time_field()))
+    }
+
+    fn read_rows(&mut self, file: &DataFile, offer: &Offer, why: &str) {
+        let rows = self.raw_rows(file, offer);
+        match offer.left_by {
+            _ if offer.times.is_empty() => return,
+            None => self.tally.raw(why, file.rows),
+            Some(grain) => self.tally.raw_part(rows, grain, &offer.times),
+        }
+        self.raw.add(file.into(), offer.times.clone());
+    }
+}
+
+/// The smallest summary of each grain that has all that is needed, from coarse to fine.
+fn rungs(chooser: &Chooser, source: &Summarised) -> Result<Vec<Rung>, String> {
+    let mut rungs = chooser.adequate(source)?;
+    rungs.sort_by_key(|(rollup, _)| (rollup.grain, rollup.part.rows));
+    // A histogram of days may well be larger than a rollup of hours.
+    rungs.dedup_by(|(next, _), (kept, _)| {
+        next.part.rows > kept.part.rows || next.grain == kept.grain
+    });
+    rungs.reverse();
+    Ok(rungs)
+}
+
+impl Reads {
+    pub(super) fn nothing(time: &Field) -> Reads {
+        Reads {
+            files: Vec::new(),
+            portions: Portions { time: time.clone(), by_key: BTreeMap::new() },
+        }
+    }
+
+    pub(super) fn add(&mut self, file: ScanFile, times: Stretches) {
+        if !times.is_all_time() {
+            self.portions.by_key.insert(file.key.clone(), times);
+        }
+        self.files.push(file);
+    }
+}
+
+impl Unit<'_> {
+    fn files(&self) -> usize {
+        match self {
+            Unit::File(_) => 1,
+            Unit::Pack(_, members) => members.iter().map(Unit::files).sum(),
+        }
+    }
+
+    fn packed(&self) -> &'static str {
+        if matches!(self, Unit::Pack(..)) { ", packed" } else { "" }
+    }
+}

@@ -1,0 +1,177 @@
+//! Rewriting a logical plan to read summaries.
+//!
+//! For each operator that needs less than every row, we [trace](lineage) a table's columns up to
+//! it, work out what it [needs](needs) of a summary, and [cover](cover) each file with the cheapest
+//! summary that meets those needs. Whatever is not understood is left alone, and reads raw rows.
+//!
+//! Some rules need to know when certain rows are. A first draft of the plan only notes those
+//! [searches](ends). If there are any, they are run, and the plan is drafted again.
+
+mod affine;
+mod aggregates;
+mod bounds;
+mod cells;
+mod cover;
+mod ends;
+mod existence;
+mod extremes;
+mod latest;
+mod lineage;
+mod needs;
+pub mod partials;
+mod probe;
+mod ranks;
+mod readings;
+mod records;
+mod report;
+mod rising;
+mod windows;
+
+use std::cell::RefCell;
+
+use arrow::datatypes::DataType;
+use datafusion::catalog::TableProvider;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+use futures::future::try_join_all;
+
+use self::ends::{Found, Search};
+use self::lineage::{TABLE, Trace};
+use self::needs::Needs;
+pub use self::report::{RawScan, Report};
+use crate::optimizer::Planning;
+use crate::optimizer::pre_evaluation::TIME_LIMIT;
+use crate::summary::packs::Indexes;
+
+/// A plan in place of another, and what it reads.
+type Rewritten = Result<Option<(LogicalPlan, Report)>>;
+
+struct Planner<'a> {
+    session: &'a SessionState,
+    packs: &'a Indexes,
+    /// The searches that have been run, and those that would help.
+    found: &'a [(Search, Found)],
+    wanted: RefCell<Vec<Search>>,
+}
+
+struct Draft {
+    plan: Transformed<LogicalPlan>,
+    report: Report,
+    wanted: Vec<Search>,
+}
+
+/// The optimised `plan`, reading summaries where it can; `None` if nothing could be changed. Either
+/// way, `report` is told why.
+pub async fn rewrite(
+    planning: &Planning,
+    packs: &Indexes,
+    plan: &LogicalPlan,
+    report: &mut Report,
+) -> Result<Option<LogicalPlan>> {
+    let (session, narrowed) = (&planning.state, extremes::rewrite(planning, packs, plan).await?);
+    let (plan, is_narrowed) = match narrowed {
+        Some((plan, read)) => {
+            report.add(read);
+            (plan, true)
+        }
+        None => (plan.clone(), false),
+    };
+    let mut draft = Planner::new(session, packs, &[]).draft(plan.clone())?;
+    let searches = std::mem::take(&mut draft.wanted).into_iter().map(|search| async move {
+        let run = async {
+            planning.env.timeout(TIME_LIMIT, search.run(planning, packs)).await.unwrap_or(Ok(None))
+        };
+        let found = planning.learn(&search.to_string(), run).await?;
+        Result::<_>::Ok(found.map(|found| (search, found)))
+    });
+    let found: Vec<_> = try_join_all(searches).await?.into_iter().flatten().collect();
+    if !found.is_empty() {
+        draft = Planner::new(session, packs, &found).draft(plan.clone())?;
+    }
+    report.add(std::mem::take(&mut draft.report));
+    (is_narrowed || draft.plan.transformed).then(|| draft.finish(session)).transpose()
+}
+
+impl Draft {
+    fn finish(self, session: &SessionState) -> Result<LogicalPlan> {
+        let refresh = |node: LogicalPlan| node.recompute_schema().map(Transformed::yes);
+        let plan = self.plan.data.transform_up_with_subqueries(refresh).data()?;
+        apiary_dialect::session::optimize_again(session, plan)
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn new(session: &'a SessionState, packs: &'a Indexes, found: &'a [(Search, Found)]) -> Self {
+        Planner { session, packs, found, wanted: RefCell::default() }
+    }
+
+    fn draft(self, plan: LogicalPlan) -> Result<Draft> {
+        let mut report = Report::default();
+        let bounded = plan.transform_up_with_subqueries(|node| bounds::add(&self, node))?;
+        // From the top, so that a join sees the aggregate below it before that is rewritten.
+        let plan = bounded.transform_data(|plan| {
+            plan.transform_down_with_subqueries(|node| {
+                Ok(self
+                    .rewrite(&node, &mut report)?
+                    .map_or(Transformed::no(node), Transformed::yes))
+            })
+        })?;
+        Ok(Draft { plan, report, wanted: self.wanted.into_inner() })
+    }
+
+    /// A plan for the rows that `search` has found. If it has not been run, it is noted.
+    fn rows_found_by(&self, search: Search) -> Result<Option<(LogicalPlanBuilder, Report)>> {
+        const MOST_SEARCHES: usize = 4;
+        if let Some((_, found)) = self.found.iter().find(|(known, _)| *known == search) {
+            return search.rows(self.session, found).map(Some);
+        }
+        let mut wanted = self.wanted.borrow_mut();
+        if wanted.len() < MOST_SEARCHES && !wanted.contains(&search) {
+            wanted.push(search);
+        }
+        Ok(None)
+    }
+
+    fn rewrite(&self, plan: &LogicalPlan, report: &mut Report) -> Result<Option<LogicalPlan>> {
+        if matches!(plan, LogicalPlan::Aggregate(aggregate) if aggregates::is_rewritten(aggregate))
+        {
+            return Ok(None);
+        }
+        let pickers = [latest::rewrite, windows::rewrite, extremes::among_records];
+        for rule in pickers.into_iter().chain([existence::rewrite, ranks::rewrite]) {
+            if let Some((rewritten, covered)) = rule(self, plan)? {
+                report.add(covered);
+                return Ok(Some(rewritten));
+            }
+        }
+        let LogicalPlan::Aggregate(aggregate) = plan else { return Ok(None) };
+        let Some((trace, needs)) = self.trace(&aggregate.input)? else { return Ok(None) };
+        let (rewritten, covered) = match aggregates::rewrite(self, aggregate, &trace, needs)? {
+            (None, why_not) => aggregates::inlined(self, plan, aggregate)?
+                .map_or((None, why_not), |(plan, covered)| (Some(plan), covered)),
+            rewritten => rewritten,
+        };
+        report.add(covered);
+        Ok(rewritten)
+    }
+
+    /// The trace up to `plan` of a table that can have summaries, with no needs as yet.
+    fn trace(&self, plan: &LogicalPlan) -> Result<Option<(Trace, Needs<'a>)>> {
+        Trace::of(plan)?.map_or(Ok(None), |trace| self.with_needs(trace))
+    }
+
+    fn with_needs(&self, trace: Trace) -> Result<Option<(Trace, Needs<'a>)>> {
+        let schema = trace.table.schema();
+        let time = trace.table.snapshot.definition().options.time_column.as_ref();
+        let time = time.and_then(|time| schema.field_with_name(time).ok());
+        let Some(time) = time.filter(|time| matches!(time.data_type(), DataType::Timestamp(..)))
+        else {
+            return Ok(None);
+        };
+        let columns = DFSchema::try_from_qualified_schema(TableReference::bare(TABLE), &schema)?;
+        let needs = Needs::new(self.session, columns, time.name().clone());
+        Ok(Some((trace, needs)))
+    }
+}

@@ -1,0 +1,144 @@
+//! Trying a query's probes on real buckets.
+//!
+//! A bucket is *clean* if every probe is equal at its two ends, and *ragged* otherwise. A file
+//! that ends within a bucket is judged only up to its end.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_exec::scan::Stretches;
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, TimestampMicrosecondArray as Times};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::cmp::eq;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::Expr;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+
+use super::lineage::TABLE;
+use super::needs::Needs;
+use crate::summary::Grain;
+
+/// Whatever spans more buckets than this has a stray date in it.
+const MOST_BUCKETS: u64 = 50_000;
+
+pub(super) struct Prober {
+    time_schema: SchemaRef,
+    probes: Vec<Arc<dyn PhysicalExpr>>,
+}
+
+impl Prober {
+    pub(super) fn new(session: &SessionState, needs: &Needs) -> Result<Prober> {
+        let time_schema =
+            Arc::new(Schema::new(vec![Field::clone(needs.time_field()).with_nullable(true)]));
+        let this = Prober { time_schema, probes: Vec::new() };
+        let probes = needs.probes.iter().map(|probe| this.compile(session, probe));
+        Ok(Prober { probes: probes.collect::<Result<_>>()?, ..this })
+    }
+
+    /// `expr` must be of time alone.
+    pub(super) fn compile(
+        &self,
+        session: &SessionState,
+        expr: &Expr,
+    ) -> Result<Arc<dyn PhysicalExpr>> {
+        let columns =
+            DFSchema::try_from_qualified_schema(TableReference::bare(TABLE), &self.time_schema)?;
+        // The session would rewrite it a second time, and undo the casts that coercion has added.
+        let expr = expr.clone().rewrite(&mut TypeCoercionRewriter::new(&columns))?.data;
+        create_physical_expr(&expr, &columns, session.execution_props(), &Default::default())
+    }
+
+    /// A zone's offset is the same again after two changes of the clocks, so a long `span` is tried
+    /// a week at a time.
+    pub(super) fn is_clean(&self, span: &Range<i64>) -> bool {
+        let week = 7 * Grain::DAY.micros();
+        if self.probes.is_empty() || span.end.abs_diff(span.start) / week as u64 > MOST_BUCKETS {
+            return self.probes.is_empty();
+        }
+        let firsts: Vec<_> = span.clone().step_by(week as usize).collect();
+        let lasts = firsts.iter().skip(1).copied().chain([span.end - 1]).collect();
+        let clean = self.clean(firsts, lasts);
+        clean.count_set_bits() == clean.len()
+    }
+
+    /// The ragged buckets among those that `times` touches, unless they are too many to try.
+    pub(super) fn ragged(&self, grain: Grain, times: &Stretches) -> Option<Stretches> {
+        self.ragged_before(i64::MAX, grain, times)
+    }
+
+    /// The same for rows that are all before `end`. It is no help to know when they begin, since a
+    /// cell has the time at which its bucket does.
+    pub(super) fn ragged_before(
+        &self,
+        end: i64,
+        grain: Grain,
+        times: &Stretches,
+    ) -> Option<Stretches> {
+        let (length, buckets) = (grain.micros(), times.widened(grain.micros()));
+        if buckets.micros() / length as u64 > MOST_BUCKETS {
+            return None;
+        }
+        let starts = starts_of(&buckets, grain);
+        let lasts = starts.iter().map(|start| start.saturating_add(length).min(end) - 1).collect();
+        Some(chosen(&starts, grain, &!&self.clean(starts.clone(), lasts)))
+    }
+
+    /// Those of some `clean` buckets in which `test`, whose probes these are, is false.
+    pub(super) fn failing(
+        &self,
+        test: &dyn PhysicalExpr,
+        grain: Grain,
+        clean: &Stretches,
+    ) -> Stretches {
+        let starts = starts_of(clean, grain);
+        let Ok(verdicts) = self.evaluate(test, starts.clone().into()) else {
+            return Stretches::default();
+        };
+        let is_false = verdicts.as_boolean().iter().map(|verdict| verdict == Some(false));
+        chosen(&starts, grain, &is_false.collect())
+    }
+
+    pub(super) fn may_pass_without_a_time(&self, test: &dyn PhysicalExpr) -> bool {
+        let verdict = self.evaluate(test, Times::new_null(1));
+        verdict.map_or(true, |it| it.as_boolean_opt().is_none_or(|it| it.true_count() > 0))
+    }
+
+    /// For each pair, whether every probe is equal at both. A probe that fails or is NULL is not.
+    fn clean(&self, firsts: Vec<i64>, lasts: Vec<i64>) -> BooleanBuffer {
+        let (pairs, times) = (firsts.len(), Times::from([firsts, lasts].concat()));
+        let compare = || -> Result<BooleanBuffer> {
+            let mut clean = BooleanBuffer::new_set(pairs);
+            for probe in &self.probes {
+                let values = self.evaluate(&**probe, times.clone())?;
+                let equal = eq(&values.slice(0, pairs), &values.slice(pairs, pairs))?;
+                clean = &clean & equal.values();
+                if let Some(nulls) = equal.nulls() {
+                    clean = &clean & nulls.inner();
+                }
+            }
+            Ok(clean)
+        };
+        compare().unwrap_or_else(|_| BooleanBuffer::new_unset(pairs))
+    }
+
+    fn evaluate(&self, expr: &dyn PhysicalExpr, times: Times) -> Result<ArrayRef> {
+        let times = Arc::new(times.with_data_type(self.time_schema.field(0).data_type().clone()));
+        let times = RecordBatch::try_new(Arc::clone(&self.time_schema), vec![times])?;
+        expr.evaluate(&times)?.into_array(times.num_rows())
+    }
+}
+
+fn starts_of(buckets: &Stretches, grain: Grain) -> Vec<i64> {
+    buckets.ranges().iter().flat_map(|it| it.clone().step_by(grain.micros() as usize)).collect()
+}
+
+fn chosen(starts: &[i64], grain: Grain, which: &BooleanBuffer) -> Stretches {
+    which
+        .set_indices()
+        .map(|index| starts[index]..starts[index].saturating_add(grain.micros()))
+        .collect()
+}

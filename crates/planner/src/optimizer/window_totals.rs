@@ -1,0 +1,189 @@
+//! An aggregate over a whole series, or over all series in a bucket of time, as a join.
+//!
+//! ```sql
+//! SELECT ts, moisture - avg(moisture) OVER (PARTITION BY sensor) FROM readings
+//! ```
+//!
+//! ```text
+//! Window: avg(moisture) PARTITION BY sensor      =>      Join: sensor IS NOT DISTINCT FROM key
+//!   TableScan: readings                                    Aggregate: sensor AS key, avg(moisture)
+//!                                                            TableScan: readings
+//!                                                          TableScan: readings
+//! ```
+//!
+//! The first row's answer depends on the last row, so the window would sort all rows and then hold
+//! them. Reading them twice costs far less, and the aggregate can often be had from summaries.
+
+use apiary_dialect::session::optimize_again;
+use apiary_dialect::time_series;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, JoinType, NullEquality, Result};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, Window, WindowFunctionDefinition,
+};
+
+use super::fusion::grain::grain_of;
+use crate::catalog::PinnedTable;
+
+/// A table with fewer rows is sorted in less time than it takes to plan again.
+const LEAST_ROWS: u64 = 20_000;
+
+/// Shorter buckets may be too many for a hash join.
+const SHORTEST_BUCKET_MICROS: i64 = 60_000_000;
+
+/// `plan`, which is optimised, with every such window replaced, if it has any.
+pub(super) fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    if !plan.exists(|node| Ok(matches!(node, LogicalPlan::Window(_))))? {
+        return Ok(None);
+    }
+    let rewritten = with_joins(state, plan.clone(), false)?;
+    rewritten.transformed.then(|| optimize_again(state, rewritten.data)).transpose()
+}
+
+/// `is_narrowed` says whether an operator above `plan` may keep only some of its rows.
+fn with_joins(
+    state: &SessionState,
+    plan: LogicalPlan,
+    is_narrowed: bool,
+) -> Result<Transformed<LogicalPlan>> {
+    let narrows = matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_));
+    let inputs = plan.map_children(|input| with_joins(state, input, is_narrowed || narrows))?;
+    inputs.transform_data(|plan| match &plan {
+        LogicalPlan::Window(window) => {
+            Ok(as_join(state, window, is_narrowed)?.map_or(Transformed::no(plan), Transformed::yes))
+        }
+        _ => Ok(Transformed::no(plan)),
+    })
+}
+
+fn as_join(
+    state: &SessionState,
+    window: &Window,
+    is_narrowed: bool,
+) -> Result<Option<LogicalPlan>> {
+    let calls = window.window_expr.iter().map(|call| match call.clone().unalias_nested().data {
+        Expr::WindowFunction(call) if !call.params.args.iter().any(Expr::is_volatile) => {
+            Some(*call)
+        }
+        _ => None,
+    });
+    let Some(calls) = calls.collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let Some(keys) = calls.first().map(|call| &call.params.partition_by) else { return Ok(None) };
+    let is_bucket = |key: &Expr| {
+        let key = state.create_physical_expr(key.clone(), window.input.schema());
+        key.ok().and_then(|it| grain_of(&it)).is_some_and(|it| it.micros >= SHORTEST_BUCKET_MICROS)
+    };
+    // With both series and buckets, the stored order serves the window as it is.
+    let series = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<Vec<_>>>();
+    let Some(series) = series.or_else(|| keys.iter().all(is_bucket).then(Vec::new)) else {
+        return Ok(None);
+    };
+    // `x = max(x) OVER (...)` asks for the rows at an extreme, which summaries find as it stands.
+    let is_extreme = |call: &WindowFunction| matches!(call.fun.name(), "min" | "max");
+    if is_narrowed && calls.iter().all(is_extreme) || !reads_series(&window.input, series)? {
+        return Ok(None);
+    }
+    let total = |call: &WindowFunction| {
+        (call.params.partition_by == calls[0].params.partition_by).then(|| as_aggregate(call))?
+    };
+    let Some(totals) = calls.iter().map(total).collect::<Option<Vec<_>>>() else { return Ok(None) };
+
+    let (input, input_columns) =
+        (LogicalPlan::clone(&window.input), window.input.schema().columns());
+    // The number of input columns tells this window's names from those of one below it.
+    let name = |what, index| format!("__window_{}_{what}_{index}", input_columns.len());
+    let names =
+        |what, count| (0..count).map(|it| Column::from_name(name(what, it))).collect::<Vec<_>>();
+    let (key_names, total_names) = (names("key", keys.len()), names("total", totals.len()));
+    let named = |(expr, column): (Expr, &Column)| expr.alias(column.name());
+    let groups = keys.iter().cloned().zip(&key_names).map(named);
+    let totals = totals.into_iter().zip(&total_names).map(named);
+    let totals = LogicalPlanBuilder::from(input.clone()).aggregate(groups, totals)?;
+    let joined = match keys.is_empty() {
+        true => totals.cross_join(input)?,
+        false => {
+            let nulls = NullEquality::NullEqualsNull;
+            let (mut own_keys, mut buckets) = (names("own", keys.len()), Vec::new());
+            for (key, own) in keys.iter().zip(&mut own_keys) {
+                match key.try_as_col() {
+                    Some(column) => own.clone_from(column),
+                    None => buckets.push(named((key.clone(), &*own))),
+                }
+            }
+            let columns = input_columns.iter().cloned().map(Expr::Column).chain(buckets);
+            let input = LogicalPlanBuilder::from(input).project(columns)?.build()?;
+            totals.join_detailed(input, JoinType::Inner, (key_names, own_keys), None, nulls)?
+        }
+    };
+    let results = total_names.into_iter().zip(&window.schema.fields()[input_columns.len()..]);
+    let results = results.map(|(total, field)| Expr::Column(total).alias(field.name()));
+    joined
+        .project(input_columns.iter().cloned().map(Expr::Column).chain(results))?
+        .build()
+        .map(Some)
+}
+
+/// The aggregate that `call` is in every row of a partition, if it is the same in all.
+fn as_aggregate(call: &WindowFunction) -> Option<Expr> {
+    let WindowFunctionDefinition::AggregateUDF(function) = &call.fun else { return None };
+    // These are made for frames: as plain aggregates they are spelt otherwise before they get here.
+    if time_series::aggregates().any(|it| it.name() == function.name()) {
+        return None;
+    }
+    let (params, frame) = (call.params.clone(), &call.params.window_frame);
+    let is_whole = params.order_by.is_empty()
+        && frame.start_bound.is_unbounded()
+        && frame.end_bound.is_unbounded();
+    let is_steady = !params.filter.as_deref().is_some_and(Expr::is_volatile);
+    let call = AggregateFunction::new_udf(
+        function.clone(),
+        params.args,
+        params.distinct,
+        params.filter,
+        Vec::new(),
+        params.null_treatment,
+    );
+    (is_whole && is_steady).then_some(Expr::AggregateFunction(call))
+}
+
+/// Whether `plan` reads a large table, gives the same rows each time, and has series columns for
+/// `keys`, of which there are few enough values for a hash join.
+fn reads_series(plan: &LogicalPlan, keys: Vec<Column>) -> Result<bool> {
+    let may_vary = |it: &Expr| {
+        let is_subquery =
+            matches!(it, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_));
+        Ok(is_subquery || it.is_volatile_node())
+    };
+    for expr in plan.expressions() {
+        if expr.exists(may_vary)? {
+            return Ok(false);
+        }
+    }
+    let positions = keys.iter().map(|key| plan.schema().maybe_index_of_column(key));
+    let (input, sources): (_, Option<Vec<Column>>) = match plan {
+        LogicalPlan::Filter(filter) => (&filter.input, Some(keys)),
+        LogicalPlan::SubqueryAlias(alias) => {
+            let source = |position| alias.input.schema().qualified_field(position).into();
+            (&alias.input, positions.map(|it| it.map(source)).collect())
+        }
+        LogicalPlan::Projection(projection) => {
+            let source =
+                |position: usize| projection.expr[position].clone().unalias().try_as_col().cloned();
+            (&projection.input, positions.map(|it| it.and_then(source)).collect())
+        }
+        LogicalPlan::TableScan(scan) if scan.fetch.is_none() => {
+            let Some(table) = PinnedTable::of(scan) else { return Ok(false) };
+            let definition = table.snapshot.definition();
+            let is_series = |key: &Column| {
+                let field = definition.schema.field_with_name(key.name());
+                definition.options.series.contains(&key.name)
+                    && field.is_ok_and(|it| !it.data_type().is_floating())
+            };
+            return Ok(table.rows() >= LEAST_ROWS && keys.iter().all(is_series));
+        }
+        _ => return Ok(false),
+    };
+    sources.map_or(Ok(false), |keys| reads_series(input, keys))
+}

@@ -1,0 +1,402 @@
+//! From text to a statement that Apiary is willing to run.
+//!
+//! What is allowed is listed here, and everything else is refused by name. That list is also the
+//! sandbox: the statements through which DataFusion reaches files, URLs and its own settings
+//! (`COPY`, `CREATE EXTERNAL TABLE`, `SET`) never get as far as its planner.
+
+mod alter;
+mod clauses;
+mod create;
+mod limits;
+mod on_conflict;
+mod past;
+mod primary_key;
+mod rehearsal;
+pub mod scope;
+mod survey;
+mod update;
+
+use std::collections::BTreeMap;
+
+use apiary_table::{IfAbsent, Snapshot, TableName};
+use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
+use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+pub use self::alter::AlterTable;
+pub use self::create::{Columns, CreateTable};
+pub use self::on_conflict::{OnConflict, Target};
+pub use self::past::Past;
+use self::survey::{Named, resolve};
+pub use apiary_dialect::limits::expansion::check_expansion;
+use apiary_dialect::limits::parsing;
+use apiary_dialect::time_series::as_of;
+use apiary_dialect::workarounds::{Grammar, query_syntax, respell, respell_tokens};
+use apiary_exec::error::{Error, Result};
+use apiary_exec::wire::Held;
+
+use crate::sql::scope::Scope;
+
+/// DataFusion's own `SHOW TABLES` also lists the views of `information_schema`.
+const SHOW_TABLES: &str =
+    "SELECT * FROM information_schema.tables WHERE table_schema = 'public' ORDER BY table_name";
+
+#[derive(serde::Serialize, serde::Deserialize)]
+pub enum Statement {
+    /// Anything that only reads.
+    Query(Source),
+    Write(Write),
+}
+
+/// A statement that changes one table.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub enum Write {
+    Insert {
+        table: TableName,
+        source: Source,
+        on_conflict: Option<OnConflict>,
+    },
+    /// Its source is a query of the rows that are to go.
+    Delete {
+        table: TableName,
+        source: Source,
+    },
+    /// Its source is the [`INSERT`](update) of the new values.
+    Update {
+        table: TableName,
+        source: Source,
+    },
+    CreateTable(CreateTable),
+    AlterTable(AlterTable),
+    DropTable {
+        table: TableName,
+        if_exists: bool,
+    },
+}
+
+impl Statement {
+    /// What DataFusion plans for it, unless it only defines a table.
+    pub fn source_mut(&mut self) -> Option<&mut Source> {
+        match self {
+            Statement::Query(source)
+            | Statement::Write(
+                Write::Insert { source, .. }
+                | Write::Delete { source, .. }
+                | Write::Update { source, .. },
+            ) => Some(source),
+            Statement::Write(_) => None,
+        }
+    }
+
+    /// The least that its sender must have.
+    pub fn scope(&self) -> Scope {
+        match self {
+            Statement::Query(_) => Scope::Read,
+            Statement::Write(Write::Insert { .. }) => Scope::Write,
+            Statement::Write(_) => Scope::Admin,
+        }
+    }
+}
+
+impl Write {
+    pub fn table(&self) -> &TableName {
+        match self {
+            Write::Insert { table, .. }
+            | Write::Delete { table, .. }
+            | Write::Update { table, .. }
+            | Write::CreateTable(CreateTable { table, .. })
+            | Write::AlterTable(AlterTable { table, .. })
+            | Write::DropTable { table, .. } => table,
+        }
+    }
+
+    pub fn if_absent(&self) -> IfAbsent {
+        match self {
+            Write::CreateTable(_) => IfAbsent::Create,
+            Write::AlterTable(AlterTable { if_exists: true, .. })
+            | Write::DropTable { if_exists: true, .. } => IfAbsent::Skip,
+            _ => IfAbsent::Refuse,
+        }
+    }
+}
+
+/// A statement for DataFusion to plan, and what must be known of the tables before it can.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Source {
+    pub tree: Held<Tree>,
+    pub needs: Needs,
+}
+
+impl Source {
+    fn new(tree: Tree, needs: Needs) -> Source {
+        Source { tree: Held::new(tree), needs }
+    }
+}
+
+/// A place in the text of a statement.
+#[derive(Debug, Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub struct Place(#[serde(with = "LineAndColumn")] pub Location);
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(remote = "Location")]
+struct LineAndColumn {
+    line: u64,
+    column: u64,
+}
+
+#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Needs {
+    /// The tables to pin, and where each is first named.
+    pub tables: BTreeMap<TableName, Place>,
+    /// Earlier versions and histories, by the name under which the planner will ask for them.
+    pub past: BTreeMap<String, (Past, Place)>,
+    /// Whether the definitions of all tables are needed too.
+    pub information_schema: bool,
+    /// The one of `tables` that is only inserted into, so that none of its rows is read.
+    pub unread: Option<TableName>,
+    /// The tables that the statement's transaction has written, as it sees them. `None` is one that it has dropped.
+    #[serde(skip)]
+    pub held: BTreeMap<TableName, Option<Snapshot>>,
+}
+
+/// A table's name, and where it stands in the text.
+#[derive(Debug, Clone)]
+struct Mention {
+    name: TableName,
+    at: Location,
+}
+
+impl Mention {
+    /// For statements that can name only a real table.
+    fn of(name: &ast::ObjectName) -> Result<Mention> {
+        match resolve(name)? {
+            Named::Table(mention) => Ok(mention),
+            Named::Past { at, .. } => Err(Error::invalid("a table's past is read-only").at(at)),
+            Named::InformationSchema => Err(Error::invalid("information_schema is read-only")),
+        }
+    }
+}
+
+/// Recurses as deep as `sql` is nested, so call it on a query thread.
+pub fn parse(sql: &str) -> Result<Statement> {
+    let tokens = tokens_within_limits(&Grammar, sql)?;
+    let first_words = first_words(&tokens);
+    if let Some(query) = past::describe_history(&tokens) {
+        return parse(&query);
+    }
+
+    let end = tokens.last().map_or(Location::empty(), |last| last.span.end);
+    clauses::check_tokens(&tokens)?;
+    let (folded, places) = past::fold_clauses(&tokens);
+    let respelled = as_of::syntax::respell(&folded).or((!places.is_empty()).then_some(folded));
+    let respelled = respell_tokens(respelled.as_ref().unwrap_or(&tokens)).or(respelled);
+    let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
+    let mut tree = parsing::within_time(tokens.len(), || parse_one(input, end))??;
+    move_with_into_insert(&mut tree);
+    let is_update = update::read_as_insert(&mut tree)?;
+    past::check_folded(&tree, places)?;
+    let on_conflict = on_conflict::read(&tree)?;
+    let mut needs = survey::survey(&mut tree)?;
+    on_conflict::remove(&mut tree);
+    respell(&mut tree)?;
+    if is_query(&tree) {
+        return Ok(Statement::Query(Source::new(tree, needs)));
+    }
+    let refusal = || Error::unsupported(format!("{first_words} is not supported"));
+    let Tree::Statement(statement) = &tree else { return Err(refusal()) };
+    let described = match &**statement {
+        ast::Statement::Insert(insert) => {
+            let TableObject::TableName(table) = &insert.table else { return Err(refusal()) };
+            let table = Mention::of(table)?;
+            needs.unread = Some(table.name.clone()).filter(|it| !needs.tables.contains_key(it));
+            needs.add(Named::Table(table.clone()));
+            let (table, source) = (table.name, Source::new(tree, needs));
+            return Ok(Statement::Write(match is_update {
+                true => Write::Update { table, source },
+                false => Write::Insert { table, source, on_conflict },
+            }));
+        }
+        ast::Statement::Delete(delete) => {
+            let (FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from)) = &delete.from;
+            let table = match &from[..] {
+                [
+                    ast::TableWithJoins {
+                        relation: TableFactor::Table { name, alias, args: None, version: None, .. },
+                        joins,
+                    },
+                ] if joins.is_empty() && alias.iter().all(|it| it.columns.is_empty()) => {
+                    Mention::of(name)?
+                }
+                _ => return Err(Error::unsupported("DELETE takes one table, as it is now")),
+            };
+            // DataFusion's own plan of a DELETE takes no notice of an alias.
+            let doomed = query_syntax::rows_of(from.clone(), delete.selection.clone());
+            let tree = Tree::Statement(Box::new(ast::Statement::Query(Box::new(doomed))));
+            let source = Source::new(tree, needs);
+            return Ok(Statement::Write(Write::Delete { table: table.name, source }));
+        }
+        ast::Statement::AlterTable(alter) => {
+            return AlterTable::check(alter).map(Write::AlterTable).map(Statement::Write);
+        }
+        ast::Statement::CreateTable(create) => {
+            return CreateTable::check(create).map(Write::CreateTable).map(Statement::Write);
+        }
+        ast::Statement::Drop {
+            object_type: ObjectType::Table,
+            if_exists,
+            names,
+            purge: false,
+            temporary: false,
+            ..
+        } => {
+            let [name] = &names[..] else {
+                return Err(Error::unsupported("DROP TABLE takes one table at a time"));
+            };
+            let table = Mention::of(name)?.name;
+            return Ok(Statement::Write(Write::DropTable { table, if_exists: *if_exists }));
+        }
+        ast::Statement::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => {
+            return parse(SHOW_TABLES);
+        }
+        ast::Statement::ShowTables { .. } => {
+            return Err(Error::unsupported(
+                "SHOW TABLES takes no options; use information_schema.tables",
+            ));
+        }
+        ast::Statement::ShowFunctions { .. } => None,
+        ast::Statement::ExplainTable { table_name, .. } => Some(table_name),
+        ast::Statement::ShowCreate { obj_type: ast::ShowCreateObject::Table, obj_name } => {
+            Some(obj_name)
+        }
+        ast::Statement::ShowColumns { show_options, .. } => {
+            show_options.show_in.as_ref().and_then(|within| within.parent_name.as_ref())
+        }
+        _ => return Err(refusal()),
+    };
+    if let Some(name) = described {
+        needs.add(resolve(name)?);
+    }
+    Ok(Statement::Query(Source::new(tree, needs)))
+}
+
+/// As [`parse`], and within the same limits, for one query that `parser` reads in Postgres's dialect.
+pub fn parse_postgres_query(
+    sql: &str,
+    parser: impl FnOnce(&str) -> Result<Vec<ast::Statement>>,
+) -> Result<Source> {
+    rehearsal::check_parsing_ends(&tokens_within_limits(&PostgreSqlDialect {}, sql)?)?;
+    let parsed = parser(sql)?;
+    let tree = <[_; 1]>::try_from(parsed).map(|[statement]| Tree::Statement(Box::new(statement)));
+    match tree {
+        Ok(mut tree) if is_query(&tree) => {
+            let needs = survey::survey(&mut tree)?;
+            respell(&mut tree)?;
+            Ok(Source::new(tree, needs))
+        }
+        _ => Err(Error::unsupported("pg_catalog can only be queried")),
+    }
+}
+
+/// Adds to `tokens` those of `sql`, as far as it can be read. Whoever cuts a script into statements
+/// must agree with the engine on what is a comment and what is in quotes.
+pub fn tokenize(sql: &str, tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
+    let outcome = Tokenizer::new(&Grammar, sql).tokenize_with_location_into_buf(tokens);
+    Ok(outcome.map_err(ParserError::from)?)
+}
+
+/// The first word of a write, in lower case, if `tokens` are of one. They have no white space. A `WITH`
+/// in front is passed over.
+pub fn verb_of_write(tokens: &[&Token]) -> Option<&'static str> {
+    let keyword = |token: &Token| match token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
+    };
+    let verb = |token: &Token| match keyword(token) {
+        Keyword::INSERT => Some("insert"),
+        Keyword::UPDATE => Some("update"),
+        Keyword::DELETE => Some("delete"),
+        Keyword::CREATE => Some("create"),
+        Keyword::ALTER => Some("alter"),
+        Keyword::DROP => Some("drop"),
+        _ => None,
+    };
+    if keyword(tokens.first()?) != Keyword::WITH {
+        return verb(tokens[0]);
+    }
+    // The statement itself follows the first outermost bracket that has neither a comma nor `AS` after it.
+    let mut depth = 0;
+    let ends_with = |pair: &&[&Token]| {
+        depth += i32::from(*pair[0] == Token::LParen) - i32::from(*pair[0] == Token::RParen);
+        (depth, pair[0]) == (0, &Token::RParen)
+            && *pair[1] != Token::Comma
+            && keyword(pair[1]) != Keyword::AS
+    };
+    verb(tokens.windows(2).find(ends_with)?[1])
+}
+
+/// Makes `INSERT INTO t WITH ...` of `WITH ... INSERT INTO t`, which the parser takes for a query.
+fn move_with_into_insert(tree: &mut Tree) {
+    if let Tree::Statement(statement) = tree
+        && let ast::Statement::Query(query) = &mut **statement
+        && let ast::SetExpr::Insert(ast::Statement::Insert(insert)) = &mut *query.body
+        && query.with.is_some()
+        && let Some(source) = insert.source.as_mut().filter(|it| it.with.is_none())
+    {
+        source.with = query.with.take();
+        **statement = ast::Statement::Insert(insert.clone());
+    }
+}
+
+fn tokens_within_limits(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
+    limits::check_length(sql)?;
+    let tokens = Tokenizer::new(dialect, sql).tokenize_with_location();
+    let mut tokens = tokens.map_err(ParserError::from)?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    limits::check_depth(&tokens)?;
+    Ok(tokens)
+}
+
+fn parse_one(sql: ParserInput, end: Location) -> Result<Tree> {
+    let parsed = DFParserBuilder::new(sql)
+        .with_dialect(&Grammar)
+        .build()
+        .and_then(|mut it| it.parse_statements());
+    let mut trees = parsed.map_err(|error| match Error::from(error) {
+        error if error.to_string().ends_with("EOF") => error.at(end),
+        error => error,
+    })?;
+    match (trees.pop_front(), trees.is_empty()) {
+        (Some(tree), true) => Ok(tree),
+        (Some(_), false) => Err(Error::unsupported("send one statement at a time")),
+        (None, _) => Err(Error::invalid("the request holds no SQL statement")),
+    }
+}
+
+fn is_query(tree: &Tree) -> bool {
+    match tree {
+        Tree::Explain(explain) => is_query(&explain.statement),
+        Tree::Statement(statement) => match &**statement {
+            ast::Statement::Explain { statement, .. } => {
+                matches!(**statement, ast::Statement::Query(_))
+            }
+            statement => matches!(statement, ast::Statement::Query(_)),
+        },
+        _ => false,
+    }
+}
+
+/// Names a kind of statement, such as `CREATE VIEW` or `COPY`.
+fn first_words(tokens: &[TokenWithSpan]) -> String {
+    let words: Vec<_> =
+        tokens.iter().take(2).map(|it| it.token.to_string().to_uppercase()).collect();
+    match words.first().map(String::as_str) {
+        Some("ALTER" | "CREATE" | "DROP" | "SHOW") => {
+            format!("{} ...", words.join(" "))
+        }
+        Some("EXPLAIN") => "EXPLAIN of anything but a query".to_owned(),
+        first => first.unwrap_or_default().to_owned(),
+    }
+}

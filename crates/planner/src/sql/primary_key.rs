@@ -1,0 +1,61 @@
+//! `PRIMARY KEY`, as `CREATE TABLE` and `ALTER TABLE` declare it.
+
+use apiary_exec::error::{Error, Result};
+use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::sqlparser::ast::{
+    self, ColumnDef, ColumnOption, Expr, IndexColumn, PrimaryKeyConstraint, TableConstraint,
+};
+
+/// The table option under which the key is stored.
+pub(super) const OPTION: &str = "primary_key";
+
+/// Takes the primary key out of `create`, and returns its columns.
+pub(super) fn take_from(create: &mut ast::CreateTable) -> Result<Option<Vec<String>>> {
+    let mut keys = Vec::new();
+    for ColumnDef { name, options, .. } in &mut create.columns {
+        for option in options.extract_if(.., |it| matches!(it.option, ColumnOption::PrimaryKey(_)))
+        {
+            if let ColumnOption::PrimaryKey(key) = option.option {
+                keys.push(PrimaryKeyConstraint { columns: vec![name.clone().into()], ..key });
+            }
+        }
+    }
+    for constraint in std::mem::take(&mut create.constraints) {
+        match constraint {
+            TableConstraint::PrimaryKey(key) => keys.push(key),
+            other => create.constraints.push(other),
+        }
+    }
+    match &keys[..] {
+        [] => Ok(None),
+        [key] => columns_of(key).map(Some),
+        _ => Err(Error::invalid("a table can have only one primary key")),
+    }
+}
+
+/// The names of the columns of `key`. The constraint's own name is not kept.
+pub(super) fn columns_of(key: &PrimaryKeyConstraint) -> Result<Vec<String>> {
+    let refusal = || Error::unsupported("PRIMARY KEY takes a list of columns, and no options");
+    let PrimaryKeyConstraint {
+        name: _,
+        index_name: None,
+        index_type: None,
+        columns,
+        index_options,
+        characteristics: None,
+    } = key
+    else {
+        return Err(refusal());
+    };
+    let name = |column: &IndexColumn| match &column.column.expr {
+        Expr::Identifier(name)
+            if index_options.is_empty()
+                && column.to_string() == name.to_string()
+                && !name.value.contains(',') =>
+        {
+            Ok(IdentNormalizer::default().normalize(name.clone()))
+        }
+        _ => Err(refusal()),
+    };
+    columns.iter().map(name).collect()
+}

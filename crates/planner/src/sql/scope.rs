@@ -1,0 +1,50 @@
+//! What the sender of a statement may do.
+
+use std::fmt;
+
+use apiary_exec::error::{Error, ErrorKind, Result};
+
+/// Each scope includes those before it.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Scope {
+    /// Ask questions.
+    Read,
+    /// Add rows, but take none away: this is what a board in an unlocked shed carries.
+    Write,
+    /// Update and delete rows, and create, alter and drop tables.
+    #[default]
+    Admin,
+}
+
+impl Scope {
+    /// Fails unless this scope includes `needed`.
+    pub fn require(self, needed: Scope) -> Result<()> {
+        if self >= needed {
+            return Ok(());
+        }
+        let message = format!("that takes a token of {needed} scope, and this one has {self}");
+        Err(Error::new(ErrorKind::Forbidden, message))
+    }
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Scope::Read => "read",
+            Scope::Write => "write",
+            Scope::Admin => "admin",
+        })
+    }
+}

@@ -1,0 +1,257 @@
+//! Building the summaries of one data file.
+//!
+//! Some of its columns are read to see [which rollups would pay](shape). Then all are, a batch at a
+//! time, to [roll it up](rollups) and to find its [latest rows](latest). Last, each column
+//! that repeats is read once more for its [histograms]. Nothing here depends on the
+//! order of its rows for being right, only for being quick and worth it.
+
+mod census;
+mod combinations;
+mod histograms;
+mod latest;
+mod measure;
+mod rollups;
+mod shape;
+mod tally;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_table::{Definition, ParquetWriter, Summaries, Summariser, encodings, row_bytes};
+use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use bytes::Bytes;
+use datafusion::common::Result;
+use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::properties::{BloomFilterPosition, EnabledStatistics};
+use parquet::schema::types::ColumnPath;
+
+use self::census::Banding;
+pub(super) use self::combinations::{Combinations, Run};
+use self::histograms::{Histograms, Layout};
+use self::latest::Latest;
+use self::rollups::Rollups;
+pub(super) use self::rollups::sorted;
+use self::shape::Shape;
+pub(super) use self::tally::{Entry, MOST_ENTRIES, Tally, encode};
+use super::state::State;
+use super::{Manifest, Part, Rollup};
+
+/// A smaller file is read raw in a millisecond.
+const LEAST_ROWS: i64 = 20_000;
+const BATCH_ROWS: usize = 8_192;
+/// Rows that are wide, or have long text, are read fewer at a time.
+const BATCH_BYTES: usize = 2 << 20;
+/// Small pages, so that a question about one field decodes little else.
+const PAGE_ROWS: usize = 2_048;
+/// And small row groups, so that it fetches little else.
+const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
+/// A question about one series reads this share of the row groups that lack it.
+const BLOOM_FALSE_POSITIVES: f64 = 0.01;
+/// Each has a context of its own, and a rollup has five columns for each of the table's.
+const MOST_ZSTD_COLUMNS: usize = 1_024;
+/// Only so many columns get bands and histograms, which each take a pass and room in the ledger.
+const MOST_READINGS: usize = 32;
+
+/// Summarises the files that this node's compactions write.
+#[derive(Debug)]
+pub struct Builder;
+
+impl Summariser for Builder {
+    /// A file without summaries is only slower to ask about, so a failure does not hold it up.
+    fn summarise(&self, definition: &Definition, file: Bytes) -> Option<Summaries> {
+        build(definition, file)
+            .inspect_err(|error| tracing::warn!(%error, "cannot summarise a file"))
+            .ok()?
+    }
+}
+
+/// A data file in memory.
+struct Source {
+    bytes: Bytes,
+    metadata: ArrowReaderMetadata,
+    time: usize,
+}
+
+impl Source {
+    fn reader(&self) -> ParquetRecordBatchReaderBuilder<Bytes> {
+        ParquetRecordBatchReaderBuilder::new_with_metadata(
+            self.bytes.clone(),
+            self.metadata.clone(),
+        )
+        .with_batch_size((BATCH_BYTES / row_bytes(self.metadata.metadata())).clamp(1, BATCH_ROWS))
+    }
+
+    fn schema(&self) -> &Schema {
+        self.metadata.schema()
+    }
+
+    fn rows(&self) -> u64 {
+        self.metadata.metadata().file_metadata().num_rows() as u64
+    }
+
+    /// The time column of a `batch` that has all the file's columns.
+    fn times<'a>(&self, batch: &'a RecordBatch) -> &'a TimestampMicrosecondArray {
+        batch.column(self.time).as_primitive()
+    }
+
+    fn name(&self, column: usize) -> String {
+        self.schema().field(column).name().clone()
+    }
+}
+
+/// Summarises `file`, a Parquet file of the table `definition`, unless nothing would be gained.
+fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
+    let stored = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let views =
+        ArrowReaderOptions::new().with_schema(Arc::new(transform_schema_to_view(stored.schema())));
+    let metadata = ArrowReaderMetadata::try_new(Arc::clone(stored.metadata()), views)?;
+    let position = |name: &String| metadata.schema().index_of(name).ok();
+    let series: Vec<_> = definition.options.series.iter().filter_map(position).collect();
+    let time = definition.options.time_column.as_ref().and_then(position);
+    let Some(time) = time.filter(|&time| {
+        matches!(metadata.schema().field(time).data_type(), DataType::Timestamp(..))
+    }) else {
+        return Ok(None);
+    };
+    if metadata.metadata().file_metadata().num_rows() < LEAST_ROWS {
+        return Ok(None);
+    }
+    let source = Source { bytes: file, metadata, time };
+    let type_of = |column: usize| source.schema().field(column).data_type();
+    let (unmeasured, measures): (Vec<_>, Vec<_>) = (0..source.schema().fields().len())
+        .filter(|&column| type_of(column).is_numeric())
+        .partition(|column| series.contains(column));
+    let readings = &measures[..measures.len().min(MOST_READINGS)];
+    // Constants are compared with bands as doubles, which decimals are not.
+    let banded = Vec::from_iter(readings.iter().copied().filter(|&it| !type_of(it).is_decimal()));
+    let Some((shape, banding)) = Shape::survey(&source, &series, &banded)? else { return Ok(None) };
+
+    let mut manifest = Manifest {
+        time_column: source.name(time),
+        dimensions: shape.dimensions.iter().map(|&column| source.name(column)).collect(),
+        unmeasured: unmeasured.into_iter().map(|column| source.name(column)).collect(),
+        beat: shape.beat,
+        rollups: Vec::new(),
+        latest: None,
+        knows_values: true,
+        bands: banding.0.iter().map(|(it, bands)| (source.name(*it), bands.clone())).collect(),
+        histograms: BTreeMap::new(),
+    };
+    let mut parts = Vec::new();
+    let Reading { rollups, latest, layout, combinations } =
+        read(&source, (&shape, &banding), &measures)?;
+    for (&(grain, dimensions), cells) in shape.rollups.iter().zip(rollups) {
+        manifest.rollups.push(Rollup { grain, dimensions, part: cells.finish(&mut parts)? });
+    }
+    manifest.latest = latest.map(|it| it.finish(&mut parts)).transpose()?;
+
+    let histograms = Histograms::new(&source, layout, &combinations, (&shape.dimensions, &series));
+    let varying = readings.iter().filter(|it| !shape.dimensions.contains(it));
+    for &column in varying.filter(|&&it| tally::can_tally(type_of(it))) {
+        let name = source.name(column);
+        let of_column = histograms.of(column, manifest.bands.get(&name), &mut parts)?;
+        manifest.histograms.extend((!of_column.is_empty()).then_some((name, of_column)));
+    }
+    let description = serde_json::to_string(&manifest).expect("a manifest is plain data");
+    Ok((!parts.is_empty()).then_some(Summaries { description, parts }))
+}
+
+/// What comes of reading all the columns of a file.
+struct Reading {
+    /// Each of the shape's.
+    rollups: Vec<PartWriter>,
+    /// If they are worth keeping.
+    latest: Option<PartWriter>,
+    layout: Layout,
+    combinations: Combinations,
+}
+
+fn read(
+    source: &Source,
+    (shape, banding): (&Shape, &Banding),
+    measures: &[usize],
+) -> Result<Reading> {
+    let mut combinations = Combinations::new(source.schema(), &shape.dimensions)?;
+    let (mut rollups, mut latest) = (Rollups::new(source, shape, measures)?, Latest::new(source));
+    let mut layout = Layout::default();
+    for batch in source.reader().build()? {
+        let batch = batch?;
+        let runs = combinations.runs(&batch)?;
+        rollups.add(&batch, (&runs, &banding.outliers(&batch)?), &combinations)?;
+        latest.add(&batch, &runs);
+        layout.add(source.times(&batch), &runs);
+    }
+    let (rollups, latest) = (rollups.finish(&combinations)?, latest.finish(&mut combinations)?);
+    Ok(Reading { rollups, latest, layout, combinations })
+}
+
+/// One summary, while it is being written.
+#[derive(Default)]
+pub(super) struct PartWriter {
+    parquet: Option<ParquetWriter>,
+    rows: u64,
+}
+
+impl PartWriter {
+    /// Adds a row group, or several if it is large.
+    pub(super) fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+        let parquet = match &mut self.parquet {
+            Some(parquet) => parquet,
+            empty => empty.insert(parquet_writer(batch.schema())?),
+        };
+        self.rows += batch.num_rows() as u64;
+        Ok(parquet.write_row_groups(batch)?)
+    }
+
+    /// Adds it to `parts`, and describes it.
+    pub(super) fn finish(self, parts: &mut Vec<Bytes>) -> Result<Part> {
+        let bytes = Bytes::from(self.parquet.expect("a summary has rows").seal()?);
+        let part = Part { index: parts.len(), rows: self.rows, bytes: bytes.len() as u64 };
+        parts.push(bytes);
+        Ok(part)
+    }
+}
+
+fn parquet_writer(schema: SchemaRef) -> Result<ParquetWriter> {
+    let compression = match schema.fields().len() > MOST_ZSTD_COLUMNS {
+        true => Compression::LZ4_RAW,
+        false => Compression::ZSTD(ZstdLevel::default()),
+    };
+    let mut properties = encodings(&schema)
+        .set_compression(compression)
+        .set_statistics_enabled(EnabledStatistics::Page)
+        .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
+        .set_data_page_row_count_limit(PAGE_ROWS)
+        .set_write_batch_size(PAGE_ROWS)
+        .set_bloom_filter_position(BloomFilterPosition::End);
+    // A rollup's columns are its dimensions, its time and its states. It is in order of the first.
+    let keys = schema.index_of(&State::Rows.name()).unwrap_or(0);
+    for dimension in schema.fields().iter().take(keys.saturating_sub(1)).skip(1) {
+        let column = ColumnPath::new(vec![dimension.name().clone()]);
+        properties = properties.set_column_bloom_filter_fpp(column, BLOOM_FALSE_POSITIVES);
+    }
+    for field in schema.fields() {
+        let column = ColumnPath::new(vec![field.name().clone()]);
+        // Nothing is ever pruned by a state.
+        if field.name().ends_with('}') {
+            properties =
+                properties.set_column_statistics_enabled(column.clone(), EnabledStatistics::None);
+        }
+        // The first times of a cell's entries lie close together, in no order.
+        if field.name().ends_with('}') && matches!(field.data_type(), DataType::Timestamp(..)) {
+            properties =
+                properties.set_column_encoding(column.clone(), Encoding::BYTE_STREAM_SPLIT);
+        }
+        if field.name().starts_with("total{") || field.name().starts_with("m2{") {
+            properties = properties.set_column_dictionary_enabled(column, false);
+        }
+    }
+    Ok(ParquetWriter::new(Vec::new(), schema, properties.build())?)
+}

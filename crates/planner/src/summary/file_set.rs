@@ -1,0 +1,73 @@
+//! A scan of summaries that have already been chosen.
+
+use std::sync::Arc;
+
+use apiary_exec::scan::{self, Portions, ScanExec, ScanFile};
+use arrow::datatypes::{Schema, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::{Result, TableReference};
+use datafusion::datasource::{DefaultTableSource, provider_as_source};
+use datafusion::logical_expr::{
+    Expr, LogicalPlanBuilder, TableProviderFilterPushDown, TableScan, TableType,
+};
+use datafusion::physical_plan::ExecutionPlan;
+
+#[derive(Debug)]
+struct FileSet {
+    name: String,
+    schema: SchemaRef,
+    files: Vec<ScanFile>,
+    portions: Option<Arc<Portions>>,
+}
+
+/// A plan that reads the columns `schema` of `files`, and is called `name` in `EXPLAIN`.
+pub(crate) fn scan_of(
+    name: &str,
+    schema: Schema,
+    files: Vec<ScanFile>,
+    portions: Option<Portions>,
+) -> Result<LogicalPlanBuilder> {
+    // DataFusion compares scans by name, and works out only one of two subqueries that compare equal.
+    // Kept results replace the very conditions that would have told those apart.
+    let keys = Vec::from_iter(files.iter().map(|file| &file.key));
+    let read = format!("{keys:?} {:?}", portions.as_ref().map(|it| &it.by_key));
+    let table =
+        TableReference::bare(format!("{name} {:.32}", blake3::hash(read.as_bytes()).to_hex()));
+    let (schema, portions) = (Arc::new(schema), portions.map(Arc::new));
+    let files = FileSet { name: name.to_owned(), schema, files, portions };
+    LogicalPlanBuilder::scan(table, provider_as_source(Arc::new(files)), None)
+}
+
+pub(crate) fn is_read_by(scan: &TableScan) -> bool {
+    let source = scan.source.downcast_ref::<DefaultTableSource>();
+    source.is_some_and(|it| it.table_provider.is::<FileSet>())
+}
+
+#[async_trait]
+impl TableProvider for FileSet {
+    fn schema(&self) -> SchemaRef {
+        Arc::clone(&self.schema)
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(&self, all: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; all.len()])
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        _limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let (table, files) = ((&*self.name, self.schema()), self.files.clone());
+        let partitions = scan::partitions_for(&files, session);
+        let scan = ScanExec::as_asked(session, table, projection, filters, files, partitions)?;
+        Ok(Arc::new(scan.in_portions(self.portions.clone())))
+    }
+}

@@ -1,0 +1,244 @@
+//! Summaries: small files that answer most questions about a large one, exactly.
+//!
+//! When compaction writes a data file it also [builds](build) that file's summaries, and the same
+//! commit names them. A summary describes one immutable file, so it is never stale and there is
+//! nothing to refresh: rows that are new, late or rewritten are simply in other files.
+//!
+//! There are three kinds:
+//!
+//! - A **rollup** has a row, called a *cell*, for each bucket of time and each combination of some
+//!   *dimensions* (the series, and other columns that seldom change). A cell holds the mergeable
+//!   [states](state) of every numeric column. A file has several, from fine to coarse. Values
+//!   that are far from the rest, such as error codes, are kept in cells of their own: see [bands].
+//! - A **histogram** is a rollup with one reading as a further dimension. Its rows, called *entries*,
+//!   say how many rows of a cell have each value. A column has them only if its values repeat.
+//! - The **latest rows** are those of the file that are the last of their dimensions.
+//!
+//! The [planner](plan) swaps files for their summaries wherever that cannot change the answer, and
+//! reads the rest raw. For long ranges there are [packs], which merge the summaries of many files.
+
+pub(crate) mod bands;
+pub mod build;
+pub(crate) mod file_set;
+pub(crate) mod overflow;
+pub mod packs;
+pub mod restorer;
+pub mod state;
+pub(crate) mod variance;
+pub(crate) mod weighted;
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use apiary_table::{DataFile, Definition, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use self::bands::Bands;
+pub use self::build::Builder;
+use apiary_exec::scan::{ScanFile, skipping};
+
+use self::packs::Pack;
+
+/// What summaries one data file or pack has.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub time_column: String,
+    /// As a rule from the fewest values to the most. A rollup has some prefix of these.
+    pub(crate) dimensions: Vec<String>,
+    /// Numeric columns that have no states, because they name the series.
+    pub(crate) unmeasured: Vec<String>,
+    /// Every time is the start of a bucket of this grain, as when meters report on the quarter hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) beat: Option<Grain>,
+    pub(crate) rollups: Vec<Rollup>,
+    pub(crate) latest: Option<Part>,
+    /// False if it was made by a build that had neither of the next two, or has passed through one.
+    #[serde(default)]
+    pub knows_values: bool,
+    /// By column. Nothing is known of one that is not here, as in what older builds wrote.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) bands: BTreeMap<String, Bands>,
+    /// By column. Their parts come after all others, where older builds do not look.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) histograms: BTreeMap<String, Vec<Histogram>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Histogram {
+    #[serde(flatten)]
+    pub(crate) rollup: Rollup,
+    #[serde(default, skip_serializing_if = "Omitted::is_empty")]
+    pub(crate) omitted: Omitted,
+}
+
+/// The series that a histogram leaves out because their readings do not repeat, as the counters of
+/// a narrow table do not. For some of its dimensions, the values of those, as text. It may have some
+/// of their rows or none, so it is only for queries that want none.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Omitted(pub BTreeMap<String, BTreeSet<String>>);
+
+impl Omitted {
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.0.iter().flat_map(|(dimension, values)| values.iter().map(move |it| (dimension, it)))
+    }
+
+    fn add(&mut self, dimension: &str, value: &str) {
+        self.0.entry(dimension.to_owned()).or_default().insert(value.to_owned());
+    }
+
+    fn is_within(&self, other: &Omitted) -> bool {
+        self.iter()
+            .all(|(dimension, value)| other.0.get(dimension).is_some_and(|it| it.contains(value)))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Rollup {
+    pub(crate) grain: Grain,
+    /// How many of the manifest's dimensions it has.
+    pub(crate) dimensions: usize,
+    #[serde(flatten)]
+    pub part: Part,
+}
+
+/// One of the Parquet files that go with a data file or a pack.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub index: usize,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+impl Manifest {
+    /// How many of its dimensions it takes to have all those `needed`, or why none will do.
+    pub(crate) fn width_for<'a>(
+        &self,
+        needed: impl IntoIterator<Item = &'a String>,
+    ) -> Result<usize, String> {
+        needed.into_iter().try_fold(0, |width, name| {
+            let position = self.dimensions.iter().position(|dimension| dimension == name);
+            Ok(width.max(1 + position.ok_or_else(|| format!("{name} varies from row to row"))?))
+        })
+    }
+
+    pub(crate) fn rollups_with<'a>(
+        &self,
+        needed: impl IntoIterator<Item = &'a String>,
+    ) -> impl Iterator<Item = Rollup> {
+        let width = self.width_for(needed).unwrap_or(usize::MAX);
+        self.rollups.iter().copied().filter(move |rollup| rollup.dimensions >= width)
+    }
+
+    pub(crate) fn histograms_with<'a, 'n>(
+        &'a self,
+        column: &str,
+        needed: impl IntoIterator<Item = &'n String>,
+    ) -> impl Iterator<Item = &'a Histogram> {
+        let width = self.width_for(needed).unwrap_or(usize::MAX);
+        let all = self.histograms.get(column).into_iter().flatten();
+        all.filter(move |histogram| histogram.rollup.dimensions >= width)
+    }
+}
+
+/// A data file that has summaries, or a pack.
+pub struct Summarised<'a> {
+    pub manifest: Cow<'a, Manifest>,
+    /// All the times of its rows.
+    pub span: Range<i64>,
+    pub(crate) owner: Owner<'a>,
+}
+
+pub enum Owner<'a> {
+    File(&'a DataFile),
+    Pack(&'a Pack),
+}
+
+impl<'a> Summarised<'a> {
+    /// The summaries of `file`, or why it has none that suit the `table` as it is now.
+    pub fn file(file: &'a DataFile, table: &Definition) -> Result<Self, String> {
+        let manifest =
+            file.summaries().and_then(|text| serde_json::from_str::<Manifest>(text).ok());
+        let manifest =
+            manifest.filter(|it| table.options.time_column.as_ref() == Some(&it.time_column));
+        Ok(Summarised {
+            manifest: Cow::Owned(manifest.ok_or("new or small, so not summarised")?),
+            span: skipping::span(table, file).ok_or("its span of time is unknown")?,
+            owner: Owner::File(file),
+        })
+    }
+
+    pub fn pack(pack: &'a Pack, table: &Definition) -> Option<Self> {
+        let Pack { manifest, span, .. } = pack;
+        (table.options.time_column.as_ref() == Some(&manifest.time_column)).then(|| Summarised {
+            manifest: Cow::Borrowed(manifest),
+            span: span.clone(),
+            owner: Owner::Pack(pack),
+        })
+    }
+
+    /// Whether the ledger shows that each of its rows has a value in `column`.
+    pub(crate) fn is_complete(&self, snapshot: &Snapshot, column: &str) -> bool {
+        let has_no_null =
+            |file: &DataFile| skipping::nulls(snapshot.definition(), file, column) == Some(0);
+        match self.owner {
+            Owner::File(file) => has_no_null(file),
+            Owner::Pack(pack) => {
+                pack.files().all(|key| snapshot.file(key).is_some_and(|it| has_no_null(it)))
+            }
+        }
+    }
+
+    pub fn scan(&self, part: Part) -> ScanFile {
+        let (key, checksum) = match self.owner {
+            Owner::File(file) => {
+                (file.summary_key(part.index), file.summary_checksum(part.index, part.bytes))
+            }
+            Owner::Pack(pack) => (
+                pack.key(part.index),
+                pack.checksum(part.index).map(apiary_table::FileChecksum::OfEnd),
+            ),
+        };
+        ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows, checksum }
+    }
+}
+
+/// The length of a rollup's buckets, in seconds. They are counted from 1970 in UTC.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Grain(u32);
+
+impl Grain {
+    pub(crate) const MINUTE: Grain = Grain(60);
+    pub(crate) const HOUR: Grain = Grain(3_600);
+    pub(crate) const DAY: Grain = Grain(86_400);
+    /// Each divides the next. Every time zone in use is a whole number of quarters from UTC.
+    pub const ALL: [Grain; 5] = [Grain::MINUTE, Grain(300), Grain(900), Grain::HOUR, Grain::DAY];
+    /// In a shorter bucket, too few readings repeat.
+    const OF_HISTOGRAMS: [Grain; 2] = [Grain::HOUR, Grain::DAY];
+
+    pub(crate) fn of_minutes(minutes: u32) -> Grain {
+        Grain(minutes * 60)
+    }
+
+    pub(crate) fn micros(self) -> i64 {
+        i64::from(self.0) * 1_000_000
+    }
+
+    /// Whether a rollup of this grain and so many `cells` makes another, with no more dimensions,
+    /// not worth keeping: it answers whatever that can, and is not much larger, or is tiny.
+    pub(crate) fn does_for(self, cells: u64, other: Grain, other_cells: u64) -> bool {
+        const STEP: u64 = 3;
+        const TINY: u64 = 2_048;
+        self <= other && cells < (other_cells * STEP).max(TINY)
+    }
+}
+
+impl std::fmt::Display for Grain {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        humantime::format_duration(std::time::Duration::from_secs(self.0.into())).fmt(formatter)
+    }
+}

@@ -1,0 +1,367 @@
+//! A lease, as others see it: watching a node, and fencing it if it falls silent.
+//!
+//! A watcher reads the slot of the node's next heartbeat directly; listings play no part. It fences
+//! only after a whole lease time in which that slot stayed empty *and its own requests were
+//! answered promptly*. Otherwise an outage, or the watcher's own pause, would end with everybody
+//! burying everybody. Such a trouble stops the count and does not undo it, or frequent troubles would
+//! keep the dead alive. Being wrong costs the node its id and some work, never an answer.
+//!
+//! A node of an older format is fenced whether or not it is silent. It is only given the time to hear
+//! that the format has been raised, and to exit.
+//!
+//! Every step of a fencing can be repeated, and the chain says which step is next, so whoever
+//! watches next finishes what a dead fencer began. A fence in a deleted slot stops nothing, so no
+//! step is believed until the [floors](crate::floors) have been read after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Claim, Error, FORMAT, Result, Slot};
+use async_trait::async_trait;
+use futures::{StreamExt, TryFutureExt, stream};
+use parking_lot::Mutex;
+
+use crate::floors::{ENDED, FloorChain};
+use crate::membership::lease::{self, Beat, Entry, LONGEST_REST, ROUND_TRIPS};
+use crate::membership::pace::{FASTEST_IDLE, FASTEST_URGENT};
+use crate::{Holding, NodeId, NodeState};
+
+/// A node may hold thousands of tables, and each takes memory while it is being closed.
+const CLOSED_AT_ONCE: usize = 64;
+const FIRST_POLL: Duration = Duration::from_millis(250);
+/// How far two nodes' estimates of the store's time may differ. They only steer the polling.
+const CLOCK_ERROR: Duration = Duration::from_secs(2);
+const SLOWEST_POLL: Duration = Duration::from_secs(5);
+/// A node that said it would be long may have taken up work since, and died at it.
+const LONGEST_SLEEP: Duration = Duration::from_secs(45);
+/// A node whose beat is overdue needs no more time than this to get it through.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(50);
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(15);
+const RETRY: Duration = Duration::from_secs(1);
+/// How long a node takes to exit after the heartbeat that tells it of a new format, requests apart.
+const TIME_TO_EXIT: Duration = Duration::from_secs(1);
+/// Cursors are only a saving, so a full table is simply emptied.
+const MOST_CURSORS: usize = 4_096;
+
+/// What passes between the watch of a node and whoever keeps it. All of it is hints.
+pub(crate) trait Watcher: Sync {
+    /// Is told whether the node looks late.
+    fn note_overdue(&self, _is_overdue: bool) {}
+
+    /// Whether the node may be given work at any time, and so beat sooner than it said.
+    fn expects_work(&self) -> bool {
+        true
+    }
+}
+
+impl Watcher for () {}
+
+/// Shuts a node out of one kind of holding.
+#[async_trait]
+pub trait Closer: Send + Sync + 'static {
+    /// Fills the slot that `node` would need next in the chain called `name`, so that nothing it
+    /// writes there from now on can count. May be called many times, by many nodes at once, and by
+    /// `node` itself when it leaves. After an error it is called again.
+    async fn close(&self, node: NodeId, name: &str) -> Result<()>;
+
+    /// Every name of this kind that a node could have held before the call. They are all closed to
+    /// a node whose last heartbeat is damaged. A kind whose names cannot be listed gives none.
+    async fn possible_names(&self) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+}
+
+pub(crate) struct Fencer {
+    bucket: Bucket,
+    floors: Arc<FloorChain>,
+    closers: Mutex<BTreeMap<String, Arc<dyn Closer>>>,
+    /// A filled slot of each lease that was watched before.
+    cursors: Mutex<BTreeMap<NodeId, Slot>>,
+}
+
+impl Fencer {
+    pub(crate) fn new(bucket: Bucket, floors: Arc<FloorChain>) -> Fencer {
+        Fencer { bucket, floors, closers: Mutex::default(), cursors: Mutex::default() }
+    }
+
+    pub(crate) fn register(&self, kind: &str, closer: Arc<dyn Closer>) {
+        self.closers.lock().insert(kind.to_owned(), closer);
+    }
+
+    /// Follows `node`'s lease to its end, fencing it if need be.
+    pub(crate) async fn watch(&self, node: NodeId, watcher: &impl Watcher) -> NodeState {
+        let env = self.bucket.env();
+        loop {
+            match self.follow(node, watcher).await {
+                Ok(Some(state)) => return state,
+                Ok(None) => continue,
+                Err(error) => tracing::debug!(%node, %error, "cannot watch"),
+            }
+            env.sleep(env.jitter(RETRY)).await;
+        }
+    }
+
+    /// The newest beat of `node`, which names every hold that was granted before the call. None, if
+    /// it has been fenced.
+    pub(crate) async fn last_beat(&self, node: NodeId) -> Result<Option<Beat>> {
+        loop {
+            let Some((from, head)) = self.head(node).await? else { return Ok(None) };
+            if self.floors.read().await?.lease(node) <= from {
+                return Ok(match head {
+                    Some((_, Entry::Beat(beat))) => Some(beat),
+                    Some((slot, Entry::Damaged)) => Some(self.guess_beat(node, slot).await?),
+                    _ => None,
+                });
+            }
+        }
+    }
+
+    /// The format that the last entry of `node`'s lease states, if that is a beat.
+    pub(crate) async fn format_of(&self, node: NodeId) -> Result<Option<u64>> {
+        Ok(match self.head(node).await? {
+            Some((_, Some((_, Entry::Beat(beat))))) => Some(beat.format),
+            _ => None,
+        })
+    }
+
+    /// Where the search for the head of `node`'s lease began, and what it found. `None` if the
+    /// lease is known to have been closed and deleted.
+    async fn head(&self, node: NodeId) -> Result<Option<(Slot, Option<(Slot, Entry)>)>> {
+        let floor = self.floors.recent().await?.lease(node);
+        if floor == ENDED {
+            return Ok(None);
+        }
+        let from = self.cursors.lock().get(&node).copied().unwrap_or_default().max(floor);
+        let head = lease::chain(&self.bucket, node).head(from).await?;
+        if let Some((slot, _)) = head {
+            self.remember(node, slot);
+        }
+        Ok(Some((from, head)))
+    }
+
+    /// How the lease ended, or `None` if we have strayed into its deleted part.
+    async fn follow(&self, node: NodeId, watcher: &impl Watcher) -> Result<Option<NodeState>> {
+        let chain = lease::chain(&self.bucket, node);
+        let (mut next, mut entry) = match self.head(node).await? {
+            None => return Ok(Some(NodeState::Expired)),
+            Some((_, Some((slot, entry)))) => (slot.next(), entry),
+            Some((from, None)) => (from, Entry::Beat(self.unborn())),
+        };
+        let mut has_had_notice = false;
+        loop {
+            // The entry is from the slot before `next`.
+            if !matches!(entry, Entry::Beat(_)) && self.floors.read().await?.lease(node) >= next {
+                return Ok(None);
+            }
+            let ours = match entry {
+                Entry::Beat(beat) if beat.format < FORMAT => {
+                    if !std::mem::replace(&mut has_had_notice, true) {
+                        self.give_notice(node, next, &beat).await?;
+                    }
+                    Entry::Fence { holdings: beat.holdings, floors_read: beat.floors_read }
+                }
+                Entry::Beat(beat) => match self.await_beat(node, next, &beat, watcher).await? {
+                    Some((slot, newer)) => {
+                        (next, entry) = (slot.next(), newer);
+                        self.remember(node, slot);
+                        continue;
+                    }
+                    None => Entry::Fence { holdings: beat.holdings, floors_read: beat.floors_read },
+                },
+                Entry::Fence { mut holdings, floors_read } => {
+                    tracing::info!(%node, "fencing a silent node");
+                    // This fence may be a ghost. If so the holder has stopped, but with more than it names.
+                    if self.floors.recent().await?.may_be_too_low(floors_read) {
+                        holdings.extend(self.possible_holdings().await?);
+                    }
+                    self.close_all(node, &holdings).await;
+                    Entry::Closed(NodeState::Expired)
+                }
+                Entry::Closed(state) => return Ok(Some(state)),
+                Entry::Damaged => {
+                    let mut beat = self.guess_beat(node, Slot(next.0 - 1)).await?;
+                    // The damaged beat may have been the first to name any of them.
+                    beat.holdings.extend(self.possible_holdings().await?);
+                    entry = Entry::Beat(beat);
+                    continue;
+                }
+            };
+            entry = match chain.claim(next, &ours).await? {
+                Claim::Won => ours,
+                Claim::Lost(theirs) => theirs,
+            };
+            self.remember(node, next);
+            next = next.next();
+        }
+    }
+
+    /// Waits until an older node has written the beat in `next`, with which it hears of the new format,
+    /// or until that beat is overdue. Fencing it sooner is as safe, but its clients would get errors.
+    async fn give_notice(&self, node: NodeId, next: Slot, last: &Beat) -> Result<()> {
+        let (env, chain) = (self.bucket.env(), lease::chain(&self.bucket, node));
+        let age = (self.bucket.store_time() - last.at).to_std().unwrap_or_default();
+        let due_in = (last.interval() + CLOCK_ERROR).saturating_sub(age);
+        let until = env.now() + due_in.min(LONGEST_SLEEP);
+        while env.now() < until {
+            env.sleep(env.jitter(RETRY).max(self.bucket.slow_poll())).await;
+            if self.bucket.has(&chain.key(next)).await? {
+                env.sleep(TIME_TO_EXIT + self.bucket.round_trip() * ROUND_TRIPS).await;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// A newer entry once `next` is filled, or `None` after a lease time of witnessed
+    /// silence.
+    async fn await_beat(
+        &self,
+        node: NodeId,
+        next: Slot,
+        last: &Beat,
+        watcher: &impl Watcher,
+    ) -> Result<Option<(Slot, Entry)>> {
+        let (env, chain) = (self.bucket.env(), lease::chain(&self.bucket, node));
+        let step = (last.interval() / 8).clamp(FIRST_POLL * 2, SLOWEST_POLL);
+        let age = (self.bucket.store_time() - last.at).to_std().unwrap_or_default();
+        let expected = env.now() + last.interval().saturating_sub(age);
+        let is_overdue =
+            || age > last.interval() + CLOCK_ERROR || env.since(expected) > CLOCK_ERROR;
+        let give_up_at = || {
+            (env.now() + last.lease_time(&self.bucket))
+                .min(env.now().max(expected) + LONGEST_PATIENCE)
+        };
+
+        // Looking a little late finds the beat with one GET. One long overdue may have many after it.
+        let (is_behind, margin) = (is_overdue(), step.min(CLOCK_ERROR));
+        let (mut deadline, mut pause, mut looked_at) = (give_up_at(), FIRST_POLL, env.now());
+        let mut was_answered = true;
+        // Watchers that began together must not all look together.
+        let mut longest_sleep = if last.may_rest {
+            LONGEST_SLEEP.mul_f64(env.random_fraction())
+        } else {
+            LONGEST_SLEEP
+        };
+        // After a trouble, a node that rests is in no hurry.
+        let mut excused_until = None;
+        loop {
+            // In an outage every node is late, and each watcher would take on ever more of them.
+            if was_answered && excused_until.is_none_or(|until| until < env.now()) {
+                watcher.note_overdue(is_overdue());
+            }
+            // The store may have become slow since the deadline was set.
+            let fence_at = deadline + self.bucket.slowness().unwrap_or_default() * ROUND_TRIPS;
+            let due = match env.now() < expected {
+                true => {
+                    let (late, soon) =
+                        (expected + margin.max(self.bucket.slow_poll()), env.now() + longest_sleep);
+                    longest_sleep = LONGEST_SLEEP;
+                    if soon < late && watcher.expects_work() { soon } else { late }
+                }
+                false => fence_at.min(env.now() + pause.max(self.bucket.slow_poll())),
+            };
+            env.sleep_until(due).await;
+            let read = chain.read(next).map_ok(|entry| Some((next, entry?)));
+            let newer = match is_behind {
+                // Its watchers rest too, and few of them are at it when an outage ends.
+                false if last.may_rest => (env.timeout(lease::short_try(&self.bucket), read).await)
+                    .unwrap_or_else(|| Err(Error::Unavailable("no prompt answer".into()))),
+                false => read.await,
+                true => chain.head(next).await,
+            };
+            pause = step.min(pause * 2);
+            was_answered = newer.is_ok();
+            // Nobody waits for the idle nodes of a large swarm, whose watchers would all come back at once.
+            if !was_answered && last.interval() > FASTEST_IDLE {
+                env.sleep(env.jitter(REST_AFTER_FAILURE)).await;
+            }
+            match newer {
+                Ok(Some(newer)) => return Ok(Some(newer)),
+                Err(error) if !error.is_transient() => return Err(error),
+                Ok(None) if env.since(due) <= self.request_limit() => {
+                    if due >= fence_at {
+                        return Ok(None);
+                    }
+                }
+                // The time since the last look does not count, and a node that was kept from the
+                // store in it needs a while to get through.
+                Ok(None) | Err(_) => {
+                    let at_least = env.now() + last.grace(&self.bucket);
+                    deadline = (deadline + env.since(looked_at)).max(at_least).min(give_up_at());
+                    pause = if last.may_rest { step } else { FIRST_POLL };
+                    excused_until = last.may_rest.then(|| env.now() + LONGEST_REST);
+                }
+            }
+            looked_at = env.now();
+        }
+    }
+
+    /// How long a request may take before the store counts as having been away.
+    fn request_limit(&self) -> Duration {
+        Duration::from_secs(2) + self.bucket.round_trip() * 10
+    }
+
+    /// Closes each of `holdings` to `node`, however long it takes.
+    pub(crate) async fn close_all(&self, node: NodeId, holdings: &BTreeSet<Holding>) {
+        let env = self.bucket.env();
+        let closings = Vec::from_iter(holdings.iter().map(|holding| async move {
+            loop {
+                let closer = self.closers.lock().get(&holding.kind).cloned();
+                match closer {
+                    Some(closer) => match closer.close(node, &holding.name).await {
+                        Ok(()) => return,
+                        Err(error) => tracing::warn!(%node, ?holding, %error, "cannot fence"),
+                    },
+                    None => tracing::debug!(%node, ?holding, "no closer for this kind yet"),
+                }
+                env.sleep(env.jitter(RETRY)).await;
+            }
+        }));
+        stream::iter(closings).buffer_unordered(CLOSED_AT_ONCE).collect().await
+    }
+
+    /// Takes the `damaged` entry for a beat like the one before it. If the node is alive its next
+    /// beat will say more, and if not, it is fenced after the damage.
+    async fn guess_beat(&self, node: NodeId, damaged: Slot) -> Result<Beat> {
+        let before = Slot(damaged.0.saturating_sub(1));
+        Ok(match lease::chain(&self.bucket, node).read(before).await? {
+            Some(Entry::Beat(beat)) => Beat { at: self.bucket.store_time(), ..beat },
+            Some(Entry::Fence { holdings, .. }) => Beat { holdings, ..self.unborn() },
+            _ => self.unborn(),
+        })
+    }
+
+    async fn possible_holdings(&self) -> Result<Vec<Holding>> {
+        let closers = self.closers.lock().clone();
+        let mut holdings = Vec::new();
+        for (kind, closer) in closers {
+            let names = closer.possible_names().await?;
+            holdings.extend(names.into_iter().map(|name| Holding { kind: kind.clone(), name }));
+        }
+        Ok(holdings)
+    }
+
+    /// Stands for the beat before the first, of a node that has made its id known but has no lease.
+    fn unborn(&self) -> Beat {
+        let (at, next_in_ms) = (self.bucket.store_time(), FASTEST_URGENT.as_millis() as u64);
+        let (holdings, floors_read) = (BTreeSet::new(), Slot::FIRST);
+        Beat {
+            format: FORMAT,
+            at,
+            next_in_ms,
+            holdings,
+            floors_read,
+            monthly: None,
+            may_rest: false,
+        }
+    }
+
+    fn remember(&self, node: NodeId, filled: Slot) {
+        let mut cursors = self.cursors.lock();
+        if cursors.len() >= MOST_CURSORS {
+            cursors.clear();
+        }
+        cursors.insert(node, filled);
+    }
+}

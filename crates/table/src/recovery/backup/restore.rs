@@ -1,0 +1,89 @@
+//! Turning a backup into a bucket again.
+
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Object, Slot};
+
+use super::archive::Stored;
+use super::{Archive, Manifest, Progress};
+use crate::catalog::Catalog;
+use crate::ledger::{Ledger, State, rebase};
+use crate::recovery::bulk::map_within_memory;
+use crate::{Error, Result};
+
+impl Archive {
+    /// Writes the tables of `manifest` into `bucket`, which holds nothing else and has no nodes.
+    /// Every step can be repeated, so an interrupted restore is finished by calling this again.
+    ///
+    /// `age` is how old the backup was when this restore first began. Versions skip a stride for each second
+    /// of it, so that a later restore uses none of the numbers that this one gives out.
+    ///
+    /// Returns the damage that it met in the archive. The objects concerned are left out.
+    pub async fn restore(
+        &self,
+        manifest: &Manifest,
+        bucket: &Bucket,
+        age: Duration,
+        progress: Progress<'_>,
+    ) -> Result<Vec<Error>> {
+        let copy = async |(key, &stored): (&String, &Stored)| {
+            let is_intact = |found: Object| Stored::of(&found.bytes, stored.copied_by) == stored;
+            if !bucket.get(key).await?.is_some_and(is_intact) {
+                match self.fetch(key, stored).await {
+                    Ok(bytes) => bucket.put(key, bytes).await?,
+                    Err(error) if error.is_damage() => return Ok(Some(error)),
+                    Err(error) => return Err(error),
+                }
+            }
+            progress(stored.size_bytes);
+            Ok(None)
+        };
+        let copies = map_within_memory(&manifest.objects, |(_, it)| it.size_bytes, copy).await?;
+        let mut damage: Vec<_> = copies.into_iter().flatten().collect();
+
+        let put = async |(key, text): (&String, &String)| {
+            Ok(bucket.put(key, text.clone().into()).await?)
+        };
+        map_within_memory(&manifest.statements, |_| 0, put).await?;
+
+        let catalog = Catalog::new(bucket.clone());
+        for name in manifest.tables.keys() {
+            catalog.enter(name, usize::MAX).await?;
+            let state = match self.state(manifest, name).await {
+                Ok(Some(state)) => state,
+                Ok(None) => continue,
+                Err(error) if error.is_damage() => {
+                    damage.push(error);
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            // What repairs gave up can only come back to the bucket that lost it.
+            let mut state = State::clone(&state);
+            state.given_up = None;
+            let ledger = Ledger::new(bucket.clone(), name.clone());
+            let version = rebase::version_after_restore(state.next, age);
+            if !ledger.rebase(&state, version, []).await? {
+                let why = format!("table {name} was written by something else during the restore");
+                return Err(Error::Recovery(why));
+            }
+            ledger.floor.raise(Slot(version.0)).await?;
+        }
+        Ok(damage)
+    }
+
+    /// Reads all that restoring `manifest` would, and returns the damage that it would meet.
+    pub async fn verify(&self, manifest: &Manifest, progress: Progress<'_>) -> Result<Vec<Error>> {
+        let read = async |(name, stored): (String, Stored)| {
+            let outcome = self.fetch(&name, stored).await;
+            progress(stored.size_bytes);
+            match outcome {
+                Err(error) if error.is_damage() => Ok(Some(error)),
+                outcome => outcome.map(|_| None),
+            }
+        };
+        let contents = manifest.contents();
+        let outcomes = map_within_memory(contents, |(_, stored)| stored.size_bytes, read).await?;
+        Ok(outcomes.into_iter().flatten().collect())
+    }
+}

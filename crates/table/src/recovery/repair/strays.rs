@@ -1,0 +1,323 @@
+//! The data files that no readable version names, and whether their rows are in the table.
+//!
+//! Such a *stray* may have been appended by a lost version. It may as well be the output of a lost
+//! compaction, or the upload of a committer that lost its race, and then its rows are in other
+//! files too. Its name does not say which, so its rows are hashed and looked for in the table.
+//!
+//! Strays are judged newest first, and each that is unique counts as part of the table for those
+//! after it. So the output of a rewrite is preferred to its inputs.
+//!
+//! Where rows have a key, a stray may hold an earlier or a later version of a row. So its keys are looked for too.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_bucket::Listed;
+use arrow::array::RecordBatch;
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+use super::files::Inspector;
+use super::{LostFile, Overlap};
+use crate::data_file::{checksums, row_hashes};
+use crate::delta::actions::Add;
+use crate::delta::stats::Collector;
+use crate::name::leading_version;
+use crate::recovery::check::log::Log;
+use crate::recovery::check::replay::Replay;
+use crate::recovery::needed::Needed;
+use crate::{
+    Alteration, Contents, DEFAULT_TIME_COLUMN, DataFile, Definition, Error, NANOS_COLUMN, Result,
+    TableName, Version,
+};
+
+/// Up to this many rows of strays are all looked for. Of more, a sample of each file is.
+const MOST_SOUGHT_ROWS: usize = 8 << 20;
+const LEAST_SAMPLE_ROWS: usize = 64;
+/// How many live files are looked at for columns that the table has lost.
+const NEWEST_FILES: usize = 8;
+
+/// A stray, and what was found out about it.
+#[derive(Debug)]
+pub(super) struct Stray {
+    /// `None` if it cannot be read as a file of this table.
+    pub(super) file: Option<Arc<DataFile>>,
+    pub(super) description: LostFile,
+    pub(super) overlap: Overlap,
+}
+
+/// The strays of the table, in the order in which they are to be judged.
+pub(super) fn candidates<'a>(log: &'a Log, replay: &Replay) -> Vec<&'a Listed> {
+    let (table, last_lost) = (&log.ledger.table, replay.last_loss());
+    let is_stray = |line: &&Listed| {
+        let Some(path) = TableName::file_path_of(&line.key) else { return false };
+        line.key == table.file_key(&path)
+            && !replay.named.contains_key(path.as_str())
+            && !replay.deleted_unseen.contains(&path)
+            // No lost version can have added a file from before the horizon.
+            && (replay.has_lost_its_base(log)
+                || leading_version(&path) >= Some(replay.horizon_before_loss))
+    };
+    let mut strays: Vec<_> = log.files.iter().filter(is_stray).collect();
+    // A rewrite begins after its inputs were committed, so its outputs have a later basis.
+    strays.sort_by_key(|line| (leading_version(&line.key) > last_lost, Reverse(&line.key)));
+    strays
+}
+
+/// Whether one of the lost versions could have added the file at `key`.
+pub(super) fn may_have_been_added(key: &str, replay: &Replay) -> bool {
+    let basis = leading_version(key).unwrap_or(Version(u64::MAX));
+    replay.last_loss().is_some_and(|last| basis <= last)
+}
+
+/// A table with the columns of the first of `strays` that is sound.
+pub(super) async fn infer_definition(
+    inspector: &Inspector,
+    strays: &[&Listed],
+) -> Result<Option<Arc<Definition>>> {
+    for line in strays {
+        let Some(object) = inspector.bucket.get(&line.key).await? else { continue };
+        if let Some(schema) = visible_schema(object.bytes)
+            && let Ok(table) = Definition::new(&schema, &BTreeMap::new(), inspector.bucket.env())
+        {
+            return Ok(Some(Arc::new(table)));
+        }
+    }
+    Ok(None)
+}
+
+/// Gives the table the columns that its newest files have and it lacks, which lost versions must have added.
+/// Otherwise a column of that name could be added again with another type, and those files be unreadable.
+pub(super) async fn restore_columns(inspector: &Inspector, replay: &mut Replay) -> Result<()> {
+    let first_lost = replay.lost.first().map(|lost| *lost.start());
+    let is_later = |file: &&Arc<DataFile>| leading_version(&file.key) > first_lost;
+    for file in replay.state.files.values().rev().take(NEWEST_FILES).filter(is_later) {
+        let Some(table) = &mut replay.state.definition else { break };
+        let bytes = inspector.bytes(&Needed::rows(file)).await?;
+        let Some(stored) = bytes.and_then(visible_schema) else { continue };
+        let is_new = |field: &&FieldRef| table.schema.index_of(field.name()).is_err();
+        let new = Vec::from_iter(stored.fields().iter().filter(is_new));
+        let alteration =
+            new.iter().try_fold(Alteration::default(), |it, field| it.add_column(field));
+        if !new.is_empty()
+            && let Ok(wider) = alteration.and_then(|it| table.altered(&it))
+        {
+            *table = Arc::new(wider);
+        }
+    }
+    Ok(())
+}
+
+/// The file at `path`, as a version would add it. `None` if it is gone, or cannot be read as a file of `table`.
+pub(super) async fn describe(
+    log: &Log,
+    table: &Definition,
+    path: &str,
+) -> Result<Option<Arc<DataFile>>> {
+    let key = log.ledger.table.file_key(path);
+    let line = log.files.iter().find(|line| line.key == key);
+    let Some((line, object)) = line.zip(log.ledger.bucket.get(&key).await?) else {
+        return Ok(None);
+    };
+    Ok(read_stray(&log.ledger.table, line, table, object.bytes).map(|(file, _)| file))
+}
+
+/// Looks for the rows of each of `strays` in the files of `replay`.
+pub(super) async fn judge(
+    inspector: &Inspector,
+    replay: &Replay,
+    lines: &[&Listed],
+) -> Result<Vec<Stray>> {
+    let (bucket, state) = (&inspector.bucket, &replay.state);
+    let key = state.definition.as_deref().map(key_columns).unwrap_or_default();
+    let samples = lines.len().max(1) * if key.is_empty() { 1 } else { 2 };
+    let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / samples);
+    let (mut strays, mut sought) = (Vec::new(), Search { key, ..Search::default() });
+    for &line in lines {
+        let Some(object) = bucket.get(&line.key).await? else { continue };
+        let (table, line, definition) =
+            (state.table.clone(), line.clone(), state.definition.clone());
+        let read = move || {
+            let read =
+                definition.as_ref().and_then(|it| read_stray(&table, &line, it, object.bytes));
+            let Some((file, mut hashes)) = read else {
+                let description = LostFile { key: line.key, rows: 0, times: None };
+                return (
+                    Stray { file: None, description, overlap: Overlap::Unknown },
+                    Hashes::default(),
+                );
+            };
+            for hashes in [&mut hashes.rows, &mut hashes.keys] {
+                hashes.sort_unstable();
+                hashes.dedup();
+                hashes.truncate(sample_rows);
+            }
+            let description = LostFile::of(&file, definition.as_deref());
+            (Stray { file: Some(file), description, overlap: Overlap::None }, hashes)
+        };
+        let (stray, sample) = bucket.env().compute(read).await;
+        sought.rows.add(sample.rows);
+        sought.keys.add(sample.keys);
+        strays.push(stray);
+    }
+    let Some(definition) = &state.definition else { return Ok(strays) };
+    sought.rows.rows.sort_unstable();
+    sought.keys.rows.sort_unstable();
+
+    let overlaps_in_time = |file: &DataFile| {
+        let Some((first, last)) = LostFile::of(file, Some(definition)).times else { return true };
+        let mut times = strays.iter().filter(|it| it.file.is_some()).map(|it| it.description.times);
+        times.any(|times| times.is_none_or(|(from, to)| from <= last && first <= to))
+    };
+    for file in state.files.values().filter(|file| overlaps_in_time(file)) {
+        sought.look_in(inspector, file, &definition.schema).await?;
+    }
+    for (index, stray) in strays.iter_mut().enumerate() {
+        let Some(file) = &stray.file else { continue };
+        stray.overlap = sought.overlap(index);
+        if stray.overlap == Overlap::None {
+            sought.look_in(inspector, file, &definition.schema).await?;
+        }
+    }
+    Ok(strays)
+}
+
+/// The columns in which two versions of one row agree. There are none if the table's rows have no key.
+fn key_columns(table: &Definition) -> Vec<usize> {
+    let names = match table.tags() {
+        Some(tags) if table.options.primary_key.is_empty() => {
+            let time = table.options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
+            Vec::from_iter(tags.iter().map(String::as_str).chain([time]))
+        }
+        _ => Vec::from_iter(table.options.primary_key.iter().map(String::as_str)),
+    };
+    names.into_iter().filter_map(|name| table.schema.index_of(name).ok()).collect()
+}
+
+/// The hashes of some rows, and of their keys if they have any.
+#[derive(Default)]
+struct Hashes {
+    rows: Vec<u64>,
+    keys: Vec<u64>,
+}
+
+impl Hashes {
+    fn push(&mut self, batch: &RecordBatch, key: &[usize]) -> Result<()> {
+        self.rows.extend(row_hashes(batch));
+        if !key.is_empty() {
+            self.keys.extend(row_hashes(&batch.project(key).map_err(Error::internal)?));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Search {
+    key: Vec<usize>,
+    rows: Sought,
+    keys: Sought,
+}
+
+impl Search {
+    async fn look_in(
+        &mut self,
+        inspector: &Inspector,
+        file: &Arc<DataFile>,
+        schema: &SchemaRef,
+    ) -> Result<()> {
+        let Some(bytes) = inspector.bytes(&Needed::rows(file)).await? else { return Ok(()) };
+        for batch in Contents::check(file.clone(), bytes)?.batches(schema.clone())? {
+            let mut hashes = Hashes::default();
+            hashes.push(&batch?, &self.key)?;
+            self.rows.find(hashes.rows);
+            self.keys.find(hashes.keys);
+        }
+        Ok(())
+    }
+
+    fn overlap(&self, stray: usize) -> Overlap {
+        match (self.rows.counts[stray], self.keys.counts[stray]) {
+            ((sought, found), _) if found == sought => Overlap::All,
+            ((_, 0), (_, 0)) => Overlap::None,
+            _ => Overlap::Some,
+        }
+    }
+}
+
+/// The sampled rows, or keys, of all the strays.
+#[derive(Default)]
+struct Sought {
+    /// The hash of a row, the index of its stray, and whether it has been found. In order of hash.
+    rows: Vec<(u64, u32, bool)>,
+    /// For each stray, how many rows are sought and how many of them have been found.
+    counts: Vec<(usize, usize)>,
+}
+
+impl Sought {
+    fn add(&mut self, sample: Vec<u64>) {
+        let stray = self.counts.len() as u32;
+        self.counts.push((sample.len(), 0));
+        self.rows.extend(sample.into_iter().map(|hash| (hash, stray, false)));
+    }
+
+    fn find(&mut self, hashes: Vec<u64>) {
+        for hash in hashes {
+            let start = self.rows.partition_point(|row| row.0 < hash);
+            let equal = self.rows[start..].iter_mut().take_while(|row| row.0 == hash);
+            for (_, stray, is_found) in equal {
+                self.counts[*stray as usize].1 += usize::from(!*is_found);
+                *is_found = true;
+            }
+        }
+    }
+}
+
+/// The columns of a file that its table shows.
+fn visible_schema(bytes: Bytes) -> Option<SchemaRef> {
+    if !checksums::matches_its_footer(&bytes) {
+        return None;
+    }
+    let stored = ParquetRecordBatchReaderBuilder::try_new(bytes).ok()?.schema().clone();
+    let visible = stored.fields().iter().filter(|field| field.name() != NANOS_COLUMN);
+    Some(Arc::new(Schema::new(Vec::from_iter(visible.cloned()))))
+}
+
+/// The file as a version would add it, and the hashes of its rows.
+fn read_stray(
+    table: &TableName,
+    line: &Listed,
+    definition: &Definition,
+    bytes: Bytes,
+) -> Option<(Arc<DataFile>, Hashes)> {
+    let schema = &definition.schema;
+    // Columns are only ever added at the end.
+    let stored = visible_schema(bytes.clone())?;
+    let mut pairs = stored.fields().iter().zip(schema.fields());
+    if stored.fields().len() > schema.fields().len() || pairs.any(|(a, b)| a.name() != b.name()) {
+        return None;
+    }
+    let mut stats = Collector::new(schema.clone());
+    let mut add = Add {
+        path: TableName::file_path_of(&line.key)?,
+        partition_values: BTreeMap::new(),
+        size: bytes.len() as u64,
+        modification_time: line.last_modified.timestamp_millis(),
+        data_change: true,
+        stats: stats.finish(),
+        tags: BTreeMap::from([checksums::file_tag(&bytes)]),
+    };
+    let read = || {
+        let unread = Arc::new(DataFile::new(table, add.clone())?);
+        let (mut hashes, key) = (Hashes::default(), key_columns(definition));
+        for batch in Contents::check(unread, bytes)?.batches(schema.clone())? {
+            let batch = batch?;
+            stats.push(&batch);
+            hashes.push(&batch, &key)?;
+        }
+        add.stats = stats.finish();
+        Ok::<_, Error>((Arc::new(DataFile::new(table, add)?), hashes))
+    };
+    read().ok()
+}
