@@ -12,7 +12,7 @@ Once a dropped table has nothing left to collect and has stood still for five mi
 on a ledger that has been trimmed adds an entry to the catalog, which every node polls anyway, and the stewards then look again. So does one whose node wins a version.
 
 **Test.** `names_whose_tables_are_gone_do_not_keep_a_new_table_from_being_declared` in `crates/table/tests/ledger/definitions.rs`;
-`a_table_that_was_dropped_long_ago_is_no_longer_polled` and `a_table_that_is_made_again_long_after_its_drop_is_tended_again` in `crates/upkeep/tests/rewrites/stewards.rs`.
+`a_table_that_was_dropped_long_ago_is_no_longer_polled` and `a_table_that_is_made_again_long_after_its_drop_is_tended_again` in `crates/upkeep/tests/rewrites/upkeep_owners.rs`.
 
 **Cost.** Past 10,000 names, each new one has a node read ledgers until it has found enough dropped tables, which can be slow. Names stay in the catalog.
 A table that is gone still gets a round for late uploads: once a day among four tables, and proportionally less often among more. Such litter therefore stays longer than it did.

@@ -8,6 +8,6 @@
 
 **Fix.** If an input fails, the ledger can then be read, and the input fails again, it is left out of merges for 30 s.
 
-**Test.** `a_file_that_the_store_withholds_holds_up_no_other_and_is_merged_later` in `crates/upkeep/tests/rewrites/stewards.rs`.
+**Test.** `a_file_that_the_store_withholds_holds_up_no_other_and_is_merged_later` in `crates/upkeep/tests/rewrites/upkeep_owners.rs`.
 
 **Cost.** While the file is withheld, one merge fails for it every half minute.

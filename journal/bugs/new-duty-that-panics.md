@@ -8,6 +8,6 @@
 
 **Fix.** A panic in a round is caught, and counts as a failed round.
 
-**Test.** `a_duty_that_panics_is_run_again` in `crates/upkeep/tests/rewrites/stewards.rs`.
+**Test.** `a_duty_that_panics_is_run_again` in `crates/upkeep/tests/rewrites/upkeep_owners.rs`.
 
 **Cost.** None.

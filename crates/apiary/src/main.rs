@@ -60,7 +60,7 @@ enum Command {
     QueryWorker(server::worker::Settings),
     #[command(name = server::quarantine::SUBCOMMAND, hide = true)]
     RunTask {
-        errand_bytes: usize,
+        worker_request_bytes: usize,
         #[command(flatten)]
         child: server::quarantine::Child,
     },
@@ -87,7 +87,9 @@ pub(crate) fn run(build: Build) -> ExitCode {
         Command::BucketId(options) => cli::block_on(bucket_id::run(options)),
         Command::Demo(options) => cli::block_on(demo::run(options)),
         Command::QueryWorker(settings) => server::worker::main(settings),
-        Command::RunTask { errand_bytes, child } => server::quarantine::main(errand_bytes, child),
+        Command::RunTask { worker_request_bytes, child } => {
+            server::quarantine::main(worker_request_bytes, child)
+        }
         Command::ReadParquet { file_bytes, working_bytes } => {
             return decode::child::main(file_bytes, working_bytes);
         }

@@ -19,6 +19,7 @@ use crate::adapter::Adapter;
 use crate::backend::{
     Backend, Condition, Directory, Download, PAGE_KEYS, S3, Span, Written, clamp,
 };
+use crate::backpressure::Backpressure;
 use crate::hedge::{self, Timings};
 use crate::identity::Identity;
 use crate::listing::Listing;
@@ -26,7 +27,6 @@ use crate::measured::Pooled;
 use crate::probe::is_probe_key;
 use crate::race::Evidence;
 use crate::store_clock::{SecondClock, StoreClock, machine_time};
-use crate::strain::Strain;
 use crate::{Env, Error, Listed, Location, Moment, Object, Result, Task, Usage, Verb, checksum};
 
 /// How long the body of an answer may stand still before it is asked for again.
@@ -86,7 +86,7 @@ struct Shared {
     /// busy with a query cannot stall a connection that a heartbeat needs next.
     runtime: Handle,
     timings: Mutex<Timings>,
-    strain: Strain,
+    backpressure: Backpressure,
     usage: Mutex<Usage>,
     identity: OnceLock<Identity>,
     evidence: Evidence,
@@ -124,7 +124,7 @@ impl Bucket {
     pub(crate) fn new(backend: impl Backend, clock: StoreClock) -> Bucket {
         let shared = Shared {
             backend: Box::new(backend),
-            strain: Strain::new(clock.env().clone()),
+            backpressure: Backpressure::new(clock.env().clone()),
             clock,
             runtime: Handle::current(),
             timings: Mutex::default(),
@@ -196,7 +196,7 @@ impl Bucket {
 
     /// How long a small request takes just now, if that is longer than any healthy store does.
     pub fn slowness(&self) -> Option<Duration> {
-        self.0.strain.slowness()
+        self.0.backpressure.slowness()
     }
 
     /// The least time to leave between two polls, which is none unless the store is slow.
@@ -214,8 +214,8 @@ impl Bucket {
         *self.0.idle_connections.lock()
     }
 
-    pub(crate) fn strain(&self) -> &Strain {
-        &self.0.strain
+    pub(crate) fn backpressure(&self) -> &Backpressure {
+        &self.0.backpressure
     }
 
     /// Counts requests that another process has made for this node.
@@ -503,7 +503,8 @@ impl Bucket {
         let shared = self.0.clone();
         let send = async move {
             // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
-            let timing = (verb == Verb::Get && body_bytes == 0).then(|| shared.strain.time_read());
+            let timing =
+                (verb == Verb::Get && body_bytes == 0).then(|| shared.backpressure.time_read());
             let schedule = shared.timings.lock().schedule(verb, body_bytes);
             let counted_attempt = || {
                 let mut usage = shared.usage.lock();
@@ -511,7 +512,7 @@ impl Bucket {
                 usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
                 attempt(shared.clone())
             };
-            let (env, slowness) = (shared.clock.env(), || shared.strain.slowness());
+            let (env, slowness) = (shared.clock.env(), || shared.backpressure.slowness());
             let answer = hedge::persist(env, schedule, slowness, counted_attempt).await;
             if let Some(timing) = timing {
                 timing.finish();
@@ -528,7 +529,7 @@ impl Bucket {
         let Bucket(shared, precedence, _) = self.clone();
         self.spawn(async move {
             let turn = match (precedence, verb) {
-                (Precedence::GivesWay, Verb::Get) => shared.strain.give_way().await,
+                (Precedence::GivesWay, Verb::Get) => shared.backpressure.give_way().await,
                 _ => None,
             };
             let Some(turn) = turn else { return send.await };

@@ -176,7 +176,7 @@ impl Env {
     /// Like [`Env::compute`], for work that nobody waits on. If it goes on for long, it gets about a
     /// tenth of a core that something else wants too. Short steps run at full speed, or on a busy
     /// machine the small merges that keep queries quick would never be done.
-    pub async fn compute_meekly<T: Send + 'static>(
+    pub async fn compute_at_low_priority<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
@@ -186,7 +186,7 @@ impl Env {
             return work();
         }
         let (started, progress) = mpsc::channel();
-        let meekly = move || {
+        let at_low_priority = move || {
             let until_done = started;
             if let Some(thread) = linux_thread_id() {
                 until_done.send(thread).ok();
@@ -196,21 +196,21 @@ impl Env {
         // A thread cannot raise its priority again, so the pool's own are left as they are.
         let thread = std::thread::Builder::new().name("upkeep".into()).stack_size(STACK_BYTES);
         let supervise = move || {
-            let thread = thread.spawn(meekly).expect("a thread can be started");
+            let thread = thread.spawn(at_low_priority).expect("a thread can be started");
             demote_if_slow(&progress);
             thread.join()
         };
         self.compute(supervise).await.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    /// Like [`Env::compute_meekly`], for a step of something long. It gives way from the start, and
+    /// Like [`Env::compute_at_low_priority`], for a step of something long. It gives way from the start, and
     /// so do the threads that it starts.
     pub async fn compute_in_background<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let has_own_thread = matches!(self.clock, Clock::System);
-        self.compute_meekly(move || {
+        self.compute_at_low_priority(move || {
             linux_thread_id().filter(|_| has_own_thread).into_iter().for_each(demote);
             work()
         })

@@ -1,7 +1,7 @@
 //! Floors, which make it safe to delete the start of a chain.
 //!
 //! A deleted slot looks like one that was never written. A node that slept through the deletion
-//! would take it for the head, or win it again and leave a *ghost* for other sleepers to believe.
+//! would take it for the head, or win it again and leave a *stale write* for other sleepers to believe.
 //! So there are two rules:
 //!
 //! 1. Whoever deletes slots first raises the chain's floor above them.

@@ -21,7 +21,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 /// Bounds on the wait for a first answer: a timer's noise, and what an outage might teach.
 const SHORTEST_HEDGE: Duration = Duration::from_millis(40);
 pub(crate) const LONGEST_HEDGE: Duration = Duration::from_secs(2);
-/// A reply may be lost on a [slow](crate::strain) store too.
+/// A reply may be lost on a [slow](crate::backpressure) store too.
 const SLOWEST_COPY: Duration = Duration::from_secs(10);
 /// Uploads from this size on are ruled by bandwidth rather than latency.
 const LARGE_UPLOAD_BYTES: usize = 64 << 10;

@@ -14,6 +14,7 @@
 
 mod adapter;
 mod backend;
+mod backpressure;
 mod bucket;
 mod chain;
 pub mod checksum;
@@ -30,7 +31,6 @@ mod probe;
 mod race;
 pub mod sim;
 mod store_clock;
-mod strain;
 mod survey;
 mod usage;
 mod view;

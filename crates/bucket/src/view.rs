@@ -24,7 +24,7 @@ impl Bucket {
 
     /// Goes by `view` as well as by what this handle sees for itself.
     pub fn adopt(&self, view: StoreView) {
-        self.strain().note_reported(view.slowness);
+        self.backpressure().note_reported(view.slowness);
         view.landmark.into_iter().for_each(|landmark| self.identify_by(landmark));
         if let Some(count) = view.idle_connections.filter(|&it| Some(it) != self.idle_connections())
         {

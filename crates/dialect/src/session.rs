@@ -15,7 +15,7 @@ use datafusion::prelude::SessionConfig;
 use crate::functions;
 use crate::functions::grouping_sets::NameGroupingKeys;
 use crate::hidden_columns::OrderHiddenKeys;
-use crate::limits::{LimitCalls, NoViewsInWindows, Restrain};
+use crate::limits::{ApplyLimits, LimitCalls, NoViewsInWindows};
 use crate::subqueries::{
     ChooseAlike, Decorrelate, FoldConstantTotals, MendValueSubqueries, ShareTotals,
 };
@@ -179,6 +179,6 @@ fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     rules.insert(0, Arc::new(SkipBeforeChoosing));
     rules.push(Arc::new(KeepFirstSightings));
     rules.push(Arc::new(WaitForPeers));
-    rules.push(Arc::new(Restrain));
+    rules.push(Arc::new(ApplyLimits));
     rules
 }

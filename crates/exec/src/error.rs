@@ -77,7 +77,7 @@ pub struct Error {
     /// It ran out of memory beside other queries, and is worth running again without them.
     #[serde(skip)]
     pub may_fit_alone: bool,
-    /// It has had its time in the lane where it started, and must wait for its turn in the next.
+    /// It has had its time in the admission class where it started, and must wait for its turn in the next.
     #[serde(skip)]
     pub is_cut_short: bool,
     /// The worker that ran it has died, through no fault of its own.

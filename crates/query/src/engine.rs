@@ -10,7 +10,7 @@ use apiary_exec::buffers::{Buffer, Buffers};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{self, Account, Class};
-use apiary_planner::catalog::{Basis, Catalog, Doubts};
+use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot};
 use apiary_planner::optimizer::summaries::partials::Keeping;
 use apiary_planner::resources::{Load, Resources};
 use apiary_planner::sql::{Source, Statement};
@@ -262,12 +262,13 @@ impl Engine {
                     let Some(id) = id else { return Ok(()) };
                     Ok(self.tables.take_id_for_query(id).await?)
                 };
-                let basis = planned
-                    .as_ref()
-                    .map_or(Basis::default(), |(catalog, query)| catalog.basis(query.start_time));
+                let read_snapshot =
+                    planned.as_ref().map_or(ReadSnapshot::default(), |(catalog, query)| {
+                        catalog.read_snapshot(query.start_time)
+                    });
                 let outcome = self.run(request, rewrites, earlier, planned, permit, take_id).await;
                 let answer = doubts.settle().await.and(outcome)?;
-                self.settle(request, rewrites, answer, basis).await
+                self.settle(request, rewrites, answer, read_snapshot).await
             }
             Statement::Write(write) => self.write(request, rewrites, write, permit).await,
         }
@@ -280,16 +281,16 @@ impl Engine {
         request: &Request,
         rewrites: &Rewrites,
         answer: Answer,
-        planned: Basis,
+        planned: ReadSnapshot,
     ) -> Result<Answer> {
         let (Some(swarm), Some(_)) = (&self.swarm, &request.query_id) else { return Ok(answer) };
-        let basis = async {
+        let read_snapshot = async {
             match rewrites.is_posted() {
-                true => swarm.basis(&as_a_job(request, rewrites)).await,
+                true => swarm.read_snapshot(&as_a_job(request, rewrites)).await,
                 false => Ok(planned),
             }
         };
-        let settled = swarm.settle(request, answer, basis);
+        let settled = swarm.settle(request, answer, read_snapshot);
         request.account.time(|profile| &mut profile.swarm, settled).await?.ok_or_else(|| {
             rewrites.abandon_versions();
             Error::outlasted("this id has been answered with other versions".into())
@@ -356,21 +357,23 @@ impl Engine {
         is_query: bool,
     ) -> Result<(Catalog, Planned)> {
         // Somebody may have had the answer of the first job, and the id must not give another.
-        let basis = match &self.swarm {
+        let read_snapshot = match &self.swarm {
             Some(swarm) if rewrites.abandoned_jobs() == 0 => {
                 // A write has one outcome by its ledger.
                 match is_query && !rewrites.has_abandoned_versions() {
-                    true => swarm.basis_of_another_build(request, &self.tables).await?,
-                    false => Basis::default(),
+                    true => swarm.read_snapshot_of_another_build(request, &self.tables).await?,
+                    false => ReadSnapshot::default(),
                 }
             }
-            Some(swarm) if rewrites.has_abandoned_versions() => swarm.later_basis(request).await?,
-            Some(swarm) => swarm.basis(request).await?,
-            None => Basis::default(),
+            Some(swarm) if rewrites.has_abandoned_versions() => {
+                swarm.later_read_snapshot(request).await?
+            }
+            Some(swarm) => swarm.read_snapshot(request).await?,
+            None => ReadSnapshot::default(),
         };
         let pin = async {
             let anticipate = permit.call(Anticipate(source.needs.tables.keys().cloned().collect()));
-            let pin = Catalog::pin(&self.tables, &source.needs, &basis, doubts);
+            let pin = Catalog::pin(&self.tables, &source.needs, &read_snapshot, doubts);
             let catalog = tokio::try_join!(pin, anticipate)?.0;
             let session =
                 Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
@@ -378,7 +381,7 @@ impl Engine {
         };
         let (catalog, session) = request.account.time(|profile| &mut profile.ledger, pin).await?;
         let plan = Plan {
-            session: Session { start_time: basis.start_time, ..session },
+            session: Session { start_time: read_snapshot.start_time, ..session },
             tree: source.tree,
             without_summaries: request.without_summaries,
             keeping: self.keeping,
@@ -422,8 +425,8 @@ impl Engine {
                 Err(error)
                     if error.kind() == ErrorKind::Damaged && error.lost_summary.is_none() =>
                 {
-                    let basis = swarm.basis(&as_a_job(request, rewrites)).await?;
-                    Err(noted(basis.explain(&self.tables, error).await))
+                    let read_snapshot = swarm.read_snapshot(&as_a_job(request, rewrites)).await?;
+                    Err(noted(read_snapshot.explain(&self.tables, error).await))
                 }
                 outcome => outcome,
             };

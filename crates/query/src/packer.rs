@@ -6,7 +6,7 @@ use apiary_bucket::Bucket;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::{Account, Class};
 use apiary_exec::wire::{Held, Json};
-use apiary_planner::summary::packs::{Member, Recipe};
+use apiary_planner::summary::packs::{Member, QuerySpec};
 use apiary_planner::summary::{Manifest, Summarised};
 use apiary_table::{DataFile, Snapshot, Tables};
 use apiary_upkeep::is_in_a_cell;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::worker::{Call, Client, Context, Worker};
 
-/// The duty of packing a table's summaries.
+/// The upkeep task of packing a table's summaries.
 pub type Packer = packs::Packer<Rollups>;
 
 /// A file this many times smaller than most has too few rollups to share a pack with them.
@@ -109,10 +109,10 @@ impl Call for Merge {
         let (snapshot, permit) = (self.snapshot.get()?, cx.permit()?);
         let members =
             self.members.0.iter().map(|it| summarised(&snapshot, it).expect("it has a span"));
-        let recipe =
-            Recipe::new(snapshot.definition(), &Vec::from_iter(members), permit.memory_bytes());
+        let query_spec =
+            QuerySpec::new(snapshot.definition(), &Vec::from_iter(members), permit.memory_bytes());
         let session = cx.resources().session(&permit);
-        let (manifest, parts) = permit.run(async { Ok(recipe.follow(session).await?) }).await?;
+        let (manifest, parts) = permit.run(async { Ok(query_spec.follow(session).await?) }).await?;
         Ok((Json(manifest), parts))
     }
 }

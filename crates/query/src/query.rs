@@ -102,9 +102,9 @@ impl Query {
                 if needs_one_thread {
                     state.config_mut().options_mut().execution.target_partitions = 1;
                 }
-                let frugal = || low_memory::rewrite(&state, &logical, low_memory::LARGE_GROUP_ROWS);
-                match rewrites.apply(Rewrite::LowMemoryAggregates, frugal)? {
-                    Some(frugal) => logical = frugal,
+                let low_memory = || low_memory::rewrite(&state, &logical, low_memory::LARGE_GROUP_ROWS);
+                match rewrites.apply(Rewrite::LowMemoryAggregates, low_memory)? {
+                    Some(low_memory) => logical = low_memory,
                     None => {
                         joins = Joins::Merged;
                         take_small_batches(state.config_mut().options_mut(), &logical)?;

@@ -49,7 +49,7 @@ enum Case {
 struct Farm {
     store: SimStore,
     nodes: Vec<Tables>,
-    /// Of data files or their key ranges. Compaction's count too, since its node may also be the carrier.
+    /// Of data files or their key ranges. Compaction's count too, since its node may also be the committer.
     reads: Arc<AtomicU64>,
     _upkeep: Vec<Upkeep>,
 }

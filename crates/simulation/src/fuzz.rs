@@ -66,17 +66,17 @@ pub(crate) async fn mutate_objects(world: &Arc<World>) {
     env.timeout(WARM_UP, check::table(&bucket, &table(), check::Depth::Contents)).await;
 }
 
-/// An object whose JSON was damaged before its checksum was taken. The tickets' own tests damage the
-/// rows that follow a ticket's line of JSON.
+/// An object whose JSON was damaged before its checksum was taken. The commit requests' own tests damage the
+/// rows that follow a commit request's line of JSON.
 fn mutate_beneath_checksum(dice: &Env, key: &str, object: &[u8], other: &[u8]) -> Option<Vec<u8>> {
     if checksum::is_present(object) {
         let mutant = mutate(dice, object.trim_ascii_start(), other.trim_ascii_start());
         return Some(checksum::prepend(key, &mutant).into());
     }
-    let (ticket, other) = (zstd::decode_all(object).ok()?, zstd::decode_all(other).ok()?);
-    let (ticket, other) = (ticket.trim_ascii_start(), other.trim_ascii_start());
+    let (commit_request, other) = (zstd::decode_all(object).ok()?, zstd::decode_all(other).ok()?);
+    let (commit_request, other) = (commit_request.trim_ascii_start(), other.trim_ascii_start());
     let line = |plain: &[u8]| plain.iter().position(|&byte| byte == b'\n');
-    let (header, rows) = ticket.split_at(line(ticket)?);
+    let (header, rows) = commit_request.split_at(line(commit_request)?);
     let header = mutate(dice, header, &other[..line(other)?]);
     zstd::bulk::compress(&checksum::prepend(key, &[&header, rows].concat()), 1).ok()
 }

@@ -30,7 +30,7 @@ pub(crate) const KEYED_TABLE: &str = "points";
 /// Those that the table is created with.
 const COLUMNS: usize = 5;
 const SENSORS: u64 = 4;
-/// Makes a write too large for a ticket.
+/// Makes a write too large for a commit request.
 const LONG_NOTE_BYTES: usize = 66 << 10;
 
 /// A sensor, a time and its nanoseconds, which are 0 under a primary key.

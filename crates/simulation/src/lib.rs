@@ -58,7 +58,7 @@ pub struct Outcome {
     /// How many versions the ledger gained.
     pub versions: u64,
     /// How many writes landed in a slot that had been deleted.
-    pub ghosts: u64,
+    pub stale_writes: u64,
     /// How many reads of packs were made for clients.
     pub packs_read: u64,
     /// And how many of kept partial results.

@@ -69,7 +69,7 @@ fn main() -> ExitCode {
     summarise("requests", |it| it.requests);
     summarise("faults", |it| it.faults);
     summarise("versions", |it| it.versions);
-    summarise("ghosts", |it| it.ghosts);
+    summarise("ghosts", |it| it.stale_writes);
     summarise("packs", |it| it.packs_read);
     summarise("partials", |it| it.partials_read);
     summarise("key index", |it| it.key_index_reads);

@@ -11,7 +11,9 @@ use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{IdempotencyKey, Result, Tables, Version};
 use apiary_upkeep::packs::{Packer, Packs};
 use apiary_upkeep::partials::Partials;
-use apiary_upkeep::{Collector, Compactor, Duty, KeyIndexer, Merger, OnCall, Retention, Upkeep};
+use apiary_upkeep::{
+    Collector, Compactor, KeyIndexer, Merger, OnCall, Retention, Upkeep, UpkeepTask,
+};
 use parking_lot::Mutex;
 
 use crate::packs::{Copies, Digests};
@@ -71,7 +73,7 @@ impl Node {
             (Kind::Upkeep, Arc::new(merger.clone())),
         ];
         let jobs = Jobs::start(member.clone(), SEATS, BTreeMap::from(runners));
-        let mut duties: Vec<Arc<dyn Duty>> = vec![
+        let mut upkeep_tasks: Vec<Arc<dyn UpkeepTask>> = vec![
             Arc::new(Compactor::new(member.clone(), merger, jobs.clone())),
             Arc::new(Retention::new(tables.clone(), bucket.clone())),
             Arc::new(Collector(tables.clone())),
@@ -82,13 +84,13 @@ impl Node {
             })),
         ];
         let partials = scenario.partials().map(|limits| Partials::new(bucket.clone(), limits));
-        duties.extend(partials.as_ref().map(|it| Arc::new(it.expiry(tables.clone())) as _));
+        upkeep_tasks.extend(partials.as_ref().map(|it| Arc::new(it.expiry(tables.clone())) as _));
         let packs = scenario.packing.map(|pace| {
             let maker = Digests(bucket.clone());
-            duties.push(Arc::new(Packer::new(tables.clone(), bucket.clone(), maker, pace)));
+            upkeep_tasks.push(Arc::new(Packer::new(tables.clone(), bucket.clone(), maker, pace)));
             Packs::new(bucket, pace)
         });
-        let upkeep = Upkeep::start(member.clone(), tables.clone(), duties)
+        let upkeep = Upkeep::start(member.clone(), tables.clone(), upkeep_tasks)
             .sweeping(member.clone(), scenario.sweep);
         let health = Mutex::new(Health::Running);
         Arc::new(Node {

@@ -1,5 +1,5 @@
 //! The end of a run. With all healed and no more clients, the swarm must bury its dead and collect
-//! its litter, and a reader that knows nothing must find the table whole.
+//! its garbage, and a reader that knows nothing must find the table whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -65,7 +65,7 @@ fn is_at_rest(world: &World) -> Checked {
     }
     let packs = packs_in_use(&record.stored, &record.ledger)?;
     let is_live = |key: &str| record.ledger.is_live(key) || record.keyed.is_live(key);
-    let is_litter = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
+    let is_garbage = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
         ["nodes", node, _] => !alive.contains(node),
         ["tables", _, "data", _] => !is_live(key),
         ["summaries", table, name] => {
@@ -78,7 +78,7 @@ fn is_at_rest(world: &World) -> Checked {
         ["lanes" | "jobs" | "notices" | "partials", ..] => true,
         _ => false,
     };
-    match record.stored.keys().find(is_litter) {
+    match record.stored.keys().find(is_garbage) {
         Some(key) => broken!(S3, "{key} is never collected"),
         None => Ok(()),
     }

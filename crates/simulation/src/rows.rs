@@ -19,7 +19,7 @@ pub(crate) const TABLE: &str = "readings";
 /// Those that the table is created with. Any that are added later hold numbers.
 pub(crate) const COLUMNS: usize = 3;
 pub(crate) const BATCH_ROWS: i64 = 4;
-/// Makes a batch too large for a ticket, so that its writer uploads a file.
+/// Makes a batch too large for a commit request, so that its writer uploads a file.
 const LONG_NOTE_BYTES: usize = 66 << 10;
 
 pub(crate) fn table() -> TableName {

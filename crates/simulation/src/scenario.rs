@@ -76,7 +76,7 @@ impl Scenario {
     }
 
     /// In half of the runs, likewise, a few dozen keys fill several runs and both segments of an
-    /// index. In half of those, a carrier soon has no room for them.
+    /// index. In half of those, a committer soon has no room for them.
     pub(crate) fn key_sizes(&self) -> KeySizes {
         let cached_keys = match self.nodes % 4 {
             1 => usize::MAX,

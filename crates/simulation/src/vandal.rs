@@ -27,7 +27,7 @@ const ACTS: usize = 16;
 const LEAST_FAULTS: u64 = 5;
 /// An idle node looks back at its heartbeats at least this often.
 const NOTICE_ABSENCE_WITHIN: Duration = Duration::from_secs(90);
-/// A carrier that is running has learnt by now that another has taken over.
+/// A committer that is running has learnt by now that another has taken over.
 const TAKEOVER_KNOWN_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy)]
@@ -38,8 +38,8 @@ enum Act {
     Borrow(&'static str),
     /// Harms a version, and later puts it back.
     BorrowVersion,
-    /// Harms the next few tickets as they are written.
-    SpoilTickets,
+    /// Harms the next few commit requests as they are written.
+    SpoilCommitRequests,
     /// One node's store says "no such key" to everything, or is another bucket.
     Divert,
 }
@@ -64,11 +64,11 @@ pub(crate) async fn found_bucket(store: &SimStore, id: &str) {
 
 /// Returns once all that needs repair has been put back.
 pub(crate) async fn vandalise(world: &Arc<World>) {
-    use Act::{Borrow, BorrowVersion, Divert, Spoil, SpoilTickets};
+    use Act::{Borrow, BorrowVersion, Divert, Spoil, SpoilCommitRequests};
     let env = world.env();
     let acts = [
         [Spoil("hints/"), Spoil("nodes/"), Spoil("roster/"), Spoil("board/")],
-        [Spoil("jobs/"), Spoil("floors/_swarm/"), Spoil("lanes/"), SpoilTickets],
+        [Spoil("jobs/"), Spoil("floors/_swarm/"), Spoil("lanes/"), SpoilCommitRequests],
         [Borrow("keys/"), Borrow("keys/"), Borrow("floors/readings/"), Borrow("catalog/")],
         [Borrow("statements/"), Borrow("tables/readings/_delta_log/_last"), Divert, BorrowVersion],
         [BorrowVersion; 4],
@@ -93,7 +93,7 @@ pub(crate) async fn vandalise(world: &Arc<World>) {
             }
             Borrow(folder) => borrow(world, recent_key(world, folder), harm).await,
             BorrowVersion => borrow_version(world, harm).await,
-            SpoilTickets => spoil_tickets(world, harm),
+            SpoilCommitRequests => spoil_commit_requests(world, harm),
             Divert => divert(world, world.any_node()).await,
         }
     }
@@ -183,7 +183,7 @@ async fn borrow_version(world: &World, harm: Harm) {
     tokio::join!(biased; borrow(world, key, harm), wake);
 }
 
-fn spoil_tickets(world: &World, harm: Harm) {
+fn spoil_commit_requests(world: &World, harm: Harm) {
     let (dice, record) = (world.env().fork(), world.record.clone());
     let mut count = dice.roll(1..=6);
     world.count_fault();

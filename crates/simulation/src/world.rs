@@ -89,7 +89,7 @@ impl World {
             requests: usage.gets + usage.puts + usage.lists + usage.deletes,
             faults: self.faults(),
             versions: record.ledger.next(),
-            ghosts: record.ghosts,
+            stale_writes: record.stale_writes,
             packs_read: record.packs_read,
             partials_read: record.partials_read,
             key_index_reads: record.key_index_reads,

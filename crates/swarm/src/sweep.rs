@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
 use crate::floors::{ENDED, Floors};
-use crate::jobs::litter;
+use crate::jobs::garbage;
 use crate::membership::lease::{self, Entry};
 use crate::{Member, NodeId, keys};
 
@@ -108,23 +108,23 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
     let (leases, rosters, jobs) = futures::try_join!(
         Leases::survey(member, &before, old),
         bucket.list(keys::ROSTER),
-        litter::survey(member, measured.before(now, age)),
+        garbage::survey(member, measured.before(now, age)),
     )?;
     let after = Floors {
         next: before.next,
         roster: next_floor(bucket, keys::ROSTER, &rosters, before.roster, old).await?,
-        board: next_floor(bucket, litter::BOARD, &jobs.boards, before.board, old).await?,
+        board: next_floor(bucket, garbage::BOARD, &jobs.boards, before.board, old).await?,
         leases: leases.floors,
         jobs: jobs.nonces,
         settings: before.settings,
         rebuilt: before.rebuilt,
         stands_in: false,
     };
-    let mut litter = jobs.keys;
-    litter.extend(below(keys::ROSTER, rosters, after.roster));
-    litter.extend(below(litter::BOARD, jobs.boards, after.board));
+    let mut garbage = jobs.keys;
+    garbage.extend(below(keys::ROSTER, rosters, after.roster));
+    garbage.extend(below(garbage::BOARD, jobs.boards, after.board));
     for (node, lines) in leases.lines {
-        litter.extend(below(&keys::lease(node), lines, after.lease(node)));
+        garbage.extend(below(&keys::lease(node), lines, after.lease(node)));
     }
     if !member.floors().raise(&before, after).await? {
         return Ok(Vec::new());
@@ -133,7 +133,7 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
     for folder in [keys::NOTICES, PROBES] {
         let lines = bucket.list(folder).await?.into_iter();
         let old_keys = lines.filter(|line| line.last_modified < old).map(|line| line.key);
-        litter
+        garbage
             .extend(old_keys.filter(|key| is_probe_key(key) || keys::parse_notice(key).is_some()));
     }
     // An id that goes too soon can let its statement apply twice, so two clocks must agree.
@@ -142,11 +142,11 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         measured.between(date_ms, now_ms) > STATEMENTS_KEPT_FOR
             && now_ms - date_ms <= (STATEMENTS_KEPT_FOR + LONGEST_SILENCE).as_millis() as i64
     };
-    litter.extend(old_statements(bucket, before.next, has_expired).await?);
-    bucket.delete(&litter).await?;
+    garbage.extend(old_statements(bucket, before.next, has_expired).await?);
+    bucket.delete(&garbage).await?;
     bucket.tidy(keys::LEASES, age).await?;
-    bucket.tidy(litter::FOLDER, age).await?;
-    tracing::debug!(objects = litter.len(), "swept");
+    bucket.tidy(garbage::FOLDER, age).await?;
+    tracing::debug!(objects = garbage.len(), "swept");
     let roster = member.roster();
     Ok(leases.silent.into_iter().filter(|&node| roster.alive().all(|it| it.id != node)).collect())
 }
@@ -226,7 +226,7 @@ impl Leases {
 }
 
 /// Where the `floor` of the chain in `folder` can go. A listing only proposes that, since a floor
-/// beyond the chain's end would have all of it deleted. A ghost lies below the floor, and cannot move it.
+/// beyond the chain's end would have all of it deleted. A stale write lies below the floor, and cannot move it.
 async fn next_floor(
     bucket: &Bucket,
     folder: &str,

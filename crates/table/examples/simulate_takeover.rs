@@ -1,4 +1,4 @@
-//! What it costs to replace a carrier, and to send a batch again, as a table's keys grow.
+//! What it costs to replace a committer, and to send a batch again, as a table's keys grow.
 //!
 //!     cargo run --release -p apiary-table --example simulate_takeover [WORD]...
 //!
@@ -86,7 +86,7 @@ async fn run(runs: usize, rate: u32, is_indexed: bool) -> Result<()> {
         retried.map_or(f64::NAN, |it| it.as_secs_f64())
     );
 
-    // That node is now the carrier. It takes no clients, so that none die with it.
+    // That node is now the committer. It takes no clients, so that none die with it.
     let (began, first_write) = (env.now(), RefCell::new(None));
     let (killed, at_kill) = (began + BEFORE_KILL, RefCell::new(store.usage()));
     let write = async |number: u32| {
@@ -109,8 +109,8 @@ async fn run(runs: usize, rate: u32, is_indexed: bool) -> Result<()> {
         env.sleep_until(killed).await;
         let log = store.contents("tables/readings/_delta_log/0");
         let last = log.iter().rfind(|(key, _)| key.ends_with(".json")).expect("a version").1;
-        let carrier = format!(r#""carrier":"{}""#, nodes[0].0.member().lease().node());
-        assert!(String::from_utf8_lossy(last).contains(&carrier), "another node has taken over");
+        let committer = format!(r#""carrier":"{}""#, nodes[0].0.member().lease().node());
+        assert!(String::from_utf8_lossy(last).contains(&committer), "another node has taken over");
         nodes[0].1.pause();
         at_kill.replace(store.usage());
         let mut gets = Vec::new();

@@ -7,7 +7,7 @@ use apiary_bucket::Bucket;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 
-use crate::commit::ticket::{TimeColumn, batch_bytes};
+use crate::commit::commit_request::{TimeColumn, batch_bytes};
 use crate::commit::{Decision, Writer};
 use crate::data_file::{FileBuilder, conform};
 use crate::rewrite::Upload;
@@ -19,8 +19,8 @@ use crate::upsert::ranges::KeyRanges;
 use crate::upsert::write::{Identity, Proposed, Write};
 use crate::{Definition, Error, IdempotencyKey, OnMatch, Result, TableName, Version};
 
-/// Up to this many bytes travel in the ticket, and share a file with other writers' rows. More
-/// would have the carrier's uplink do what every writer's can do side by side.
+/// Up to this many bytes travel in the commit request, and share a file with other writers' rows. More
+/// would have the committer's uplink do what every writer's can do side by side.
 pub(crate) const MOST_INLINE_BYTES: usize = 64 << 10;
 /// Rows with keys are compared with each other this many at a time before they are encoded.
 const KEYED_CHUNK_BYTES: usize = 2 << 20;
@@ -165,7 +165,7 @@ impl Append {
         self.large_file_bytes = Some(FULL_FILE_BYTES.min(memory_bytes * 2 / 5));
     }
 
-    /// Whether `batches` would still travel in the ticket, which takes no memory for a file.
+    /// Whether `batches` would still travel in the commit request, which takes no memory for a file.
     pub fn stays_inline_with(&self, batches: &[RecordBatch]) -> bool {
         let bytes: usize = self.pending.iter().chain(batches).map(batch_bytes).sum();
         !self.has_files() && bytes <= MOST_INLINE_BYTES
@@ -258,7 +258,7 @@ impl Append {
         Ok((decision, ack))
     }
 
-    /// Uploads the rows, unless they can travel in a ticket.
+    /// Uploads the rows, unless they can travel in a commit request.
     pub(crate) async fn finish(mut self) -> Result<Write> {
         self.check_whole()?;
         let (is_inline, had_files) = (self.stays_inline_with(&[]), self.has_files());

@@ -144,7 +144,7 @@ impl Kept {
 
 /// How long those are kept, whatever the options of the present table say.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Bequest {
+pub(crate) struct InheritedRetention {
     /// The last version before the present table was created.
     pub(crate) last: Version,
     pub(crate) kept_for: Duration,
@@ -158,7 +158,7 @@ fn no_such_option(name: &str) -> Error {
 /// A change to a table that leaves its rows as they are.
 ///
 /// Columns are only ever added, at the end, and may be NULL. So whatever was written for an earlier
-/// definition, in a file, a ticket or another node's memory, fits every later one.
+/// definition, in a file, a commit request or another node's memory, fits every later one.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Alteration {
     /// Each as a Delta schema.
@@ -178,7 +178,7 @@ pub struct Alteration {
     more_tags: Option<Vec<String>>,
     #[serde(default)]
     more_line_names: Option<LineNames>,
-    /// The new primary key, which the carrier admits only once it has found the rows to be unique.
+    /// The new primary key, which the committer admits only once it has found the rows to be unique.
     #[serde(default)]
     pub(crate) primary_key: Option<Vec<String>>,
 }
@@ -315,12 +315,13 @@ impl Definition {
         self.with_time_zone.contains(column)
     }
 
-    pub(crate) fn inherit(&mut self, what: Kept, bequest: Bequest) {
-        let bequest = serde_json::to_string(&bequest).expect("it is plain data");
-        self.metadata.configuration.insert(what.property().to_owned(), bequest);
+    pub(crate) fn inherit(&mut self, what: Kept, inherited_retention: InheritedRetention) {
+        let inherited_retention =
+            serde_json::to_string(&inherited_retention).expect("it is plain data");
+        self.metadata.configuration.insert(what.property().to_owned(), inherited_retention);
     }
 
-    pub(crate) fn bequest(&self, what: Kept) -> Option<Bequest> {
+    pub(crate) fn inherited_retention(&self, what: Kept) -> Option<InheritedRetention> {
         serde_json::from_str(self.metadata.configuration.get(what.property())?).ok()
     }
 

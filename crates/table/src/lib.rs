@@ -1,17 +1,17 @@
 //! Delta Lake tables that hundreds of nodes write at once.
 //!
 //! A table's history is its *ledger*: the Delta log, a chain of versions. One chain yields a dozen
-//! versions a second at best, so writers do not race for them. Each leaves a *ticket* in a lane of
-//! its own, and one of them, the *carrier*, commits everybody's tickets together. The module
+//! versions a second at best, so writers do not race for them. Each leaves a *commit request* in a write queue of
+//! its own, and one of them, the *committer*, commits everybody's commit requests together. The module
 //! `commit` explains that protocol; `docs/protocol.md` argues that it keeps its promises.
 //!
 //! Start from [`Tables`].
 
 mod append;
-mod brief;
 mod catalog;
 mod collect;
 mod commit;
+mod compact_header;
 mod data_file;
 mod definition;
 mod delta;
@@ -36,8 +36,8 @@ pub use append::{Ack, Append, MAX_ROW_BYTES};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use data_file::{
-    Checksums, Contents, DataFile, FileChecksum, Incompressible, ParquetWriter, Shelved, Summaries,
-    Summariser, ValueSizes, WholeChecksum, encodings, row_bytes,
+    Checksums, Contents, DataFile, FileChecksum, Incompressible, ParquetWriter, SortedLayout,
+    Summaries, Summariser, ValueSizes, WholeChecksum, encodings, row_bytes,
 };
 pub use definition::{
     Alteration, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN, TableOptions,

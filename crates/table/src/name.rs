@@ -24,11 +24,11 @@ pub(crate) const HINTS: &str = "hints";
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Origin {
     pub(crate) node: NodeId,
-    pub(crate) basis: Version,
+    pub(crate) base_version: Version,
 }
 
 /// The version with which the last part of `key` begins: that of an entry or a checkpoint, or the
-/// basis of a file, a summary or a run. Anything else is not Apiary's, and has none.
+/// base version of a file, a summary or a run. Anything else is not Apiary's, and has none.
 pub(crate) fn leading_version(key: &str) -> Option<Version> {
     let parts: Vec<_> = key.split('/').collect();
     let (name, folder) = parts.split_last()?;
@@ -90,9 +90,9 @@ impl TableName {
         format!("tables/{self}/data")
     }
 
-    /// A path for a new data file. Its name begins with its [basis](crate::collect).
+    /// A path for a new data file. Its name begins with its [base version](crate::collect).
     pub(crate) fn new_file_path(origin: Origin, unique: u64) -> String {
-        format!("data/{:020}-{}-{unique:016x}.parquet", origin.basis, origin.node)
+        format!("data/{:020}-{}-{unique:016x}.parquet", origin.base_version, origin.node)
     }
 
     /// The path of the data file that `key` is, or is a summary of.
@@ -128,16 +128,16 @@ impl TableName {
         format!("summaries/{self}")
     }
 
-    pub(crate) fn lanes_prefix(&self) -> String {
+    pub(crate) fn write_queues_prefix(&self) -> String {
         format!("lanes/{self}")
     }
 
-    /// All lanes share a folder, so that listing it costs nothing for the idle ones.
-    pub(crate) fn ticket_key(&self, node: NodeId, slot: Slot) -> String {
+    /// All write queues share a folder, so that listing it costs nothing for the idle ones.
+    pub(crate) fn commit_request_key(&self, node: NodeId, slot: Slot) -> String {
         format!("lanes/{self}/{node}-{slot:020}")
     }
 
-    pub(crate) fn parse_ticket_key(key: &str) -> Option<(NodeId, Slot)> {
+    pub(crate) fn parse_commit_request_key(key: &str) -> Option<(NodeId, Slot)> {
         let (_table, name) = key.strip_prefix("lanes/")?.split_once('/')?;
         let (node, slot) = name.split_once('-').filter(|(node, _)| is_hex(node, 16))?;
         Some((node.parse().ok()?, Slot::parse(slot)?))
@@ -147,10 +147,10 @@ impl TableName {
         format!("keys/{self}")
     }
 
-    /// An id for a new run of keys. It begins with its [basis](crate::collect), and ends with the
+    /// An id for a new run of keys. It begins with its [base version](crate::collect), and ends with the
     /// checksum of its prefixes.
-    pub(crate) fn new_key_run_id(basis: Version, unique: u64, checksum: u32) -> String {
-        format!("{basis:020}-{unique:016x}-{checksum:08x}")
+    pub(crate) fn new_key_run_id(base_version: Version, unique: u64, checksum: u32) -> String {
+        format!("{base_version:020}-{unique:016x}-{checksum:08x}")
     }
 
     pub(crate) fn key_run_unique(id: &str) -> Option<u64> {
@@ -215,7 +215,7 @@ impl TableName {
         format!("given-up/{self}/{version:020}-{nonce:016x}")
     }
 
-    pub(crate) fn outline_key(&self) -> String {
+    pub(crate) fn head_hint_key(&self) -> String {
         format!("hints/{self}/outline")
     }
 
@@ -231,8 +231,8 @@ impl TableName {
         format!("hints/{self}/collected")
     }
 
-    pub(crate) fn bell_key(&self, bell: u64) -> String {
-        format!("hints/{self}/bell-{bell:02}")
+    pub(crate) fn wake_hint_key(&self, wake_hint: u64) -> String {
+        format!("hints/{self}/bell-{wake_hint:02}")
     }
 }
 

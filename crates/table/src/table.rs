@@ -10,7 +10,7 @@ use apiary_swarm::Member;
 use bytes::Bytes;
 
 use crate::commit::abandoned::Abandoned;
-use crate::commit::{Decision, Outline, OwnLane, Writer};
+use crate::commit::{Decision, HeadHint, OwnWriteQueue, Writer};
 use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::acknowledged::Acknowledgements;
@@ -66,13 +66,13 @@ pub(crate) struct Table {
     /// And when it was last asked for.
     writer: tokio::sync::Mutex<Option<(Arc<Writer>, Moment)>>,
     /// Where the last writer stopped, before this table was dropped from memory.
-    earlier_lane: Option<Arc<OwnLane>>,
+    earlier_write_queue: Option<Arc<OwnWriteQueue>>,
 }
 
 /// The little that must be remembered of a table that this node has written.
 #[derive(Debug)]
 pub(crate) struct Closed {
-    lane: Arc<OwnLane>,
+    write_queue: Arc<OwnWriteQueue>,
     reach: Option<Version>,
 }
 
@@ -95,7 +95,7 @@ impl Table {
             last_keys: Default::default(),
             member,
             writer: Default::default(),
-            earlier_lane: closed.map(|closed| closed.lane),
+            earlier_write_queue: closed.map(|closed| closed.write_queue),
         }
     }
 
@@ -111,14 +111,18 @@ impl Table {
             *used = now;
             return Ok(writer.clone());
         }
-        let outline = match Outline::read_hint(&self.ledger).await? {
-            Some(outline) => outline,
-            None => Outline::at(&self.ledger, &*self.ledger.latest().await?).await?,
+        let head_hint = match HeadHint::read_hint(&self.ledger).await? {
+            Some(head_hint) => head_hint,
+            None => HeadHint::at(&self.ledger, &*self.ledger.latest().await?).await?,
         };
         let lease = self.member.lease();
-        let lane = self.earlier_lane.clone().filter(|lane| lane.lease.node() == lease.node());
-        let lane = lane.unwrap_or_else(|| Arc::new(OwnLane::new(lease)));
-        let started = Writer::start(self.ledger.clone(), lane, outline, self.common.clone());
+        let write_queue = self
+            .earlier_write_queue
+            .clone()
+            .filter(|write_queue| write_queue.lease.node() == lease.node());
+        let write_queue = write_queue.unwrap_or_else(|| Arc::new(OwnWriteQueue::new(lease)));
+        let started =
+            Writer::start(self.ledger.clone(), write_queue, head_hint, self.common.clone());
         Ok(writer.insert((Arc::new(started), now)).0.clone())
     }
 
@@ -130,9 +134,14 @@ impl Table {
             let held = self.ledger.bucket.env().timeout(HOLD_WITHIN, context.hold()).await;
             Ok(held.ok_or(Error::Unconfirmed)??)
         };
-        let (basis, ()) = futures::try_join!(Outline::recent_basis(&self.ledger), hold)?;
-        let pin = Pin::soon(&self.member, &self.ledger.table, basis.previous().unwrap_or_default());
-        Ok((Origin { node: context.lease.node(), basis }, pin))
+        let (base_version, ()) =
+            futures::try_join!(HeadHint::recent_base_version(&self.ledger), hold)?;
+        let pin = Pin::soon(
+            &self.member,
+            &self.ledger.table,
+            base_version.previous().unwrap_or_default(),
+        );
+        Ok((Origin { node: context.lease.node(), base_version }, pin))
     }
 
     /// The summaries of `file`, which has so many `rows`, if it gets any.
@@ -147,10 +156,10 @@ impl Table {
         let room = self.common.memory().room_to_summarise(values).await;
         // The thread holds the room, since it goes on if its caller is dropped.
         let summarise = move || (summariser.summarise(&definition, file), drop(room)).0;
-        self.ledger.bucket.env().compute_meekly(summarise).await
+        self.ledger.bucket.env().compute_at_low_priority(summarise).await
     }
 
-    /// Deletes, in the background, files that never reached a ticket or that the ledger turned down.
+    /// Deletes, in the background, files that never reached a commit request or that the ledger turned down.
     pub(crate) fn discard_soon(&self, files: Vec<Add>) {
         let ledger = self.ledger.clone();
         let discard =
@@ -185,14 +194,14 @@ impl Table {
     /// Stops all work on a table that [can be closed](Self::can_close).
     pub(crate) fn close(self: Arc<Self>) -> Option<Closed> {
         let table = Arc::into_inner(self).expect("nobody else has the table");
-        let lane = match table.writer.into_inner() {
+        let write_queue = match table.writer.into_inner() {
             Some((writer, _)) if writer.context().is_held() => {
                 Arc::into_inner(writer).expect("nobody else has the writer").retire()
             }
-            _ => table.earlier_lane?,
+            _ => table.earlier_write_queue?,
         };
         table.ledger.forget_all();
-        Some(Closed { lane, reach: table.ledger.reach() })
+        Some(Closed { write_queue, reach: table.ledger.reach() })
     }
 
     /// What the client that sent `rows` rows is told.

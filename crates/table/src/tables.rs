@@ -14,7 +14,7 @@ use uuid::Uuid;
 
 use crate::Summariser;
 use crate::catalog::Catalog;
-use crate::commit::ticket::{Operation, Request};
+use crate::commit::commit_request::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
 use crate::ledger::{Ledger, Outcome};
 use crate::memory::COLUMNS_PART;
@@ -368,7 +368,7 @@ impl Tables {
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
         let (name, definition) = (snapshot.name(), snapshot.definition());
-        // It is always tried here first, so that a carrier is never the first to meet a bug in it.
+        // It is always tried here first, so that a committer is never the first to meet a bug in it.
         // With a key, this may be the very request that added the column; only the ledger knows.
         if let Err(refusal) = definition.altered(&alteration)
             && key.is_none()

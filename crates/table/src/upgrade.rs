@@ -5,13 +5,13 @@ use apiary_swarm::{STATEMENTS, is_statement_key};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::catalog::Catalog;
-use crate::commit::ticket::{Operation, Request};
+use crate::commit::commit_request::{Operation, Request};
 use crate::delta::checkpoint;
 use crate::ledger::Ledger;
 use crate::{Error, FORMAT, Result, TableName, Tables, Version};
 
 const CONCURRENT_TABLES: usize = 16;
-/// An older node that is still committing refuses our ticket as damaged, but it does not last long.
+/// An older node that is still committing refuses our commit request as damaged, but it does not last long.
 const ATTEMPTS: usize = 3;
 
 impl Tables {

@@ -1,4 +1,4 @@
-//! Trimming and collection as a duty. What may be deleted is the ledger's business: see
+//! Trimming and collection as an upkeep task. What may be deleted is the ledger's business: see
 //! [`Tables::collect`].
 
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use apiary_table::{Collected, Result, TableName, Tables};
 use async_trait::async_trait;
 
-use crate::{Duty, Round};
+use crate::{Round, UpkeepTask};
 
 /// A table's history may have been shortened, which brings the next round forward.
 const LOOK_AGAIN: Duration = Duration::from_secs(20);
@@ -16,7 +16,7 @@ const LOOK_AGAIN: Duration = Duration::from_secs(20);
 pub struct Collector(pub Tables);
 
 #[async_trait]
-impl Duty for Collector {
+impl UpkeepTask for Collector {
     fn name(&self) -> &'static str {
         "collection"
     }

@@ -1,20 +1,20 @@
 //! Tables that look after themselves, with nobody in charge.
 //!
 //! Every node runs an [`Upkeep`]. For each table, the nodes rank themselves by a hash; the first
-//! does the table's [duties](Duty), and the others step in if it falls silent. That choice only
-//! saves work. Each duty must be safe when any number of nodes do it at once, and when one stops
+//! does the table's [upkeep tasks](UpkeepTask), and the others step in if it falls silent. That choice only
+//! saves work. Each upkeep task must be safe when any number of nodes do it at once, and when one stops
 //! dead between any two requests, which it is because only the table's ledger decides anything.
 
 mod collection;
 mod compaction;
-mod duty;
 mod key_index;
 mod on_call;
 pub mod packs;
 pub mod partials;
 mod retention;
 mod status;
-mod steward;
+mod upkeep_owner;
+mod upkeep_task;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,12 +29,12 @@ use tokio::sync::Semaphore;
 
 pub use collection::Collector;
 pub use compaction::{Compactor, Merger, is_in_a_cell};
-pub use duty::{Duty, Round};
 pub use key_index::KeyIndexer;
 pub use on_call::OnCall;
 pub use retention::Retention;
 pub use status::Status;
-use steward::Steward;
+use upkeep_owner::UpkeepOwner;
+pub use upkeep_task::{Round, UpkeepTask};
 
 const TABLES_BEGUN_AT_ONCE: usize = 32;
 const FASTEST_CATALOG_POLL: Duration = Duration::from_secs(1);
@@ -48,10 +48,10 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    /// Starts doing `duties` for whichever tables fall to this node.
-    pub fn start(member: Member, tables: Tables, duties: Vec<Arc<dyn Duty>>) -> Upkeep {
+    /// Starts doing `upkeep_tasks` for whichever tables fall to this node.
+    pub fn start(member: Member, tables: Tables, upkeep_tasks: Vec<Arc<dyn UpkeepTask>>) -> Upkeep {
         let bucket = member.bucket().clone();
-        Upkeep { work: vec![bucket.spawn(follow_catalog(member, tables, duties.into()))] }
+        Upkeep { work: vec![bucket.spawn(follow_catalog(member, tables, upkeep_tasks.into()))] }
     }
 
     /// Also takes its turn at sweeping up after the swarm: whatever is older than `age`.
@@ -63,22 +63,22 @@ impl Upkeep {
     }
 }
 
-/// Keeps a steward going for every name that a table has had. A dropped table has litter too.
-async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Duty>]>) {
+/// Keeps an upkeep owner going for every name that a table has had. A dropped table has garbage too.
+async fn follow_catalog(member: Member, tables: Tables, upkeep_tasks: Arc<[Arc<dyn UpkeepTask>]>) {
     member.joined().await;
     let (bucket, env) = (member.bucket(), member.bucket().env());
-    let (stewards, count) = (Mutex::new(BTreeMap::new()), Arc::new(AtomicUsize::new(0)));
+    let (upkeep_owners, count) = (Mutex::new(BTreeMap::new()), Arc::new(AtomicUsize::new(0)));
     let catalog_changes = Arc::new(Watched::new(0));
     let beginnings = Arc::new(Semaphore::new(TABLES_BEGUN_AT_ONCE));
     let room = Arc::new(TableRoom::new(tables.memory()));
-    let steward_of = |name: &TableName| {
+    let upkeep_owner_of = |name: &TableName| {
         let start = || {
             count.fetch_add(1, Ordering::Relaxed);
-            let steward = Arc::new(Steward {
+            let upkeep_owner = Arc::new(UpkeepOwner {
                 member: member.clone(),
                 tables: tables.clone(),
                 table: name.clone(),
-                duties: duties.clone(),
+                upkeep_tasks: upkeep_tasks.clone(),
                 table_count: count.clone(),
                 last_won: Watched::default(),
                 beginnings: beginnings.clone(),
@@ -86,9 +86,9 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
                 columns_bytes: Mutex::default(),
                 catalog_changes: catalog_changes.clone(),
             });
-            (steward.clone(), bucket.spawn(async move { steward.run().await }))
+            (upkeep_owner.clone(), bucket.spawn(async move { upkeep_owner.run().await }))
         };
-        stewards.lock().entry(name.clone()).or_insert_with(start).0.clone()
+        upkeep_owners.lock().entry(name.clone()).or_insert_with(start).0.clone()
     };
     let poll = async {
         let (mut known, mut changed) = (Arc::default(), env.now());
@@ -96,13 +96,13 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
             match tables.names().await {
                 Ok(names) if Arc::ptr_eq(&names, &known) => {}
                 Ok(names) => {
-                    names.iter().for_each(|name| drop(steward_of(name)));
+                    names.iter().for_each(|name| drop(upkeep_owner_of(name)));
                     catalog_changes.change(|changes| *changes += 1);
                     (known, changed) = (names, env.now());
                 }
                 Err(error) => tracing::debug!(%error, "cannot read the catalog"),
             }
-            // Every node makes this poll, so it slows down much sooner than a steward's.
+            // Every node makes this poll, so it slows down much sooner than an upkeep owner's.
             let pause = (env.since(changed) / 3).clamp(FASTEST_CATALOG_POLL, SLOWEST_CATALOG_POLL);
             env.sleep(env.jitter(pause)).await;
         }
@@ -110,7 +110,7 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
     let pass_on_wins = async {
         loop {
             for (name, version) in tables.next_wins().await {
-                steward_of(&name).last_won.change(|won| *won = Some(version));
+                upkeep_owner_of(&name).last_won.change(|won| *won = Some(version));
             }
         }
     };

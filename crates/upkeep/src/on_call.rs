@@ -1,4 +1,4 @@
-//! The duty of keeping enough nodes [on call](Member::keep_on_call) for a scan of the table.
+//! The upkeep task of keeping enough nodes [on call](Member::keep_on_call) for a scan of the table.
 //!
 //! It goes by the table's size and not by the queries so far, so that even the first scan finds its nodes awake.
 
@@ -8,7 +8,7 @@ use apiary_swarm::{FEWEST_ON_CALL, Member};
 use apiary_table::{Error, Result, TableName, Tables};
 use async_trait::async_trait;
 
-use crate::{Duty, Round};
+use crate::{Round, UpkeepTask};
 
 const IF_CHANGED: Duration = Duration::from_secs(10);
 /// A table that needs more than the fewest says so this often, lest a smaller one lower the number.
@@ -30,7 +30,7 @@ impl OnCall {
 }
 
 #[async_trait]
-impl Duty for OnCall {
+impl UpkeepTask for OnCall {
     fn name(&self) -> &'static str {
         "keeping nodes on call"
     }

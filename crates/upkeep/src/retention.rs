@@ -1,4 +1,4 @@
-//! The duty of dropping rows that have outlived the table's `retention`. This only chooses when to
+//! The upkeep task of dropping rows that have outlived the table's `retention`. This only chooses when to
 //! ask: [`Tables::expire`] decides by the store's own record, whatever this node's clock says.
 
 use std::collections::BTreeSet;
@@ -10,7 +10,7 @@ use apiary_table::{DataFile, Error, Result, TableName, Tables};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use crate::{Duty, Round};
+use crate::{Round, UpkeepTask};
 
 const SHORTEST_WAIT: Duration = Duration::from_secs(2);
 /// A long wait is timed by this node, and the store's clock may run ahead of that.
@@ -36,7 +36,7 @@ impl Retention {
 }
 
 #[async_trait]
-impl Duty for Retention {
+impl UpkeepTask for Retention {
     fn name(&self) -> &'static str {
         "retention"
     }

@@ -39,7 +39,9 @@ use apiary_query::{Compute, Engine, Packer};
 use apiary_swarm::jobs::Jobs;
 use apiary_swarm::{Build, Member, MemberConfig};
 use apiary_table::Tables;
-use apiary_upkeep::{Collector, Compactor, Duty, KeyIndexer, Merger, OnCall, Retention, Upkeep};
+use apiary_upkeep::{
+    Collector, Compactor, KeyIndexer, Merger, OnCall, Retention, Upkeep, UpkeepTask,
+};
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
@@ -375,7 +377,7 @@ fn assemble(
     );
 
     let packer = Arc::new(engine.packer());
-    let duties: Vec<Arc<dyn Duty>> = vec![
+    let upkeep_tasks: Vec<Arc<dyn UpkeepTask>> = vec![
         Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
         Arc::new(Retention::new(tables.clone(), bucket)),
         Arc::new(Collector(tables.clone())),
@@ -385,7 +387,7 @@ fn assemble(
         Arc::new(engine.partials().expiry(tables.clone())),
     ];
     let upkeep = (!options.no_upkeep).then(|| {
-        Upkeep::start(member.clone(), tables.clone(), duties)
+        Upkeep::start(member.clone(), tables.clone(), upkeep_tasks)
             .sweeping(member.clone(), options.sweep)
     });
     let node = Node {

@@ -37,8 +37,8 @@ pub struct Child {
 
 #[async_trait]
 impl Quarantine for Child {
-    async fn run(&self, errand: Vec<u8>) -> Result<Vec<u8>, Fault> {
-        let Output { status, stdout, .. } = (self.see_out(&errand).await)
+    async fn run(&self, worker_request: Vec<u8>) -> Result<Vec<u8>, Fault> {
+        let Output { status, stdout, .. } = (self.see_out(&worker_request).await)
             .map_err(|error| Fault::Node(format!("cannot run a task in quarantine: {error}")))?;
         tracing::warn!(%status, "ran a task in quarantine, since nodes had died running it");
         if status.success() { Ok(stdout) } else { Err(blame(status)) }
@@ -46,10 +46,10 @@ impl Quarantine for Child {
 }
 
 impl Child {
-    async fn see_out(&self, errand: &[u8]) -> io::Result<Output> {
+    async fn see_out(&self, worker_request: &[u8]) -> io::Result<Output> {
         let mut process = Command::new(own_program()?)
             .args([SUBCOMMAND, "--"])
-            .args([errand.len(), self.memory_bytes, self.threads].map(|it| it.to_string()))
+            .args([worker_request.len(), self.memory_bytes, self.threads].map(|it| it.to_string()))
             .arg(&self.bucket)
             .args(&self.spill_dir)
             .stdin(Stdio::piped())
@@ -58,7 +58,7 @@ impl Child {
             .spawn()?;
         let mut lifeline = process.stdin.take().expect("stdin is piped");
         // If the child dies before it has read this, its status will tell why.
-        let _ = lifeline.write_all(errand).await;
+        let _ = lifeline.write_all(worker_request).await;
         process.wait_with_output().await
     }
 }
@@ -74,16 +74,16 @@ fn blame(status: ExitStatus) -> Fault {
     }
 }
 
-/// The child's whole life: an errand from standard input, and its report to standard output.
-pub fn main(errand_bytes: usize, child: Child) -> Result<()> {
+/// The child's whole life: a worker request from standard input, and its report to standard output.
+pub fn main(worker_request_bytes: usize, child: Child) -> Result<()> {
     let Child { memory_bytes, threads, bucket, spill_dir } = child;
     allocator::return_memory_promptly();
     // If the machine runs out of memory, Linux is to kill this process and not the node.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     let _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
 
-    let mut errand = vec![0; errand_bytes];
-    io::stdin().read_exact(&mut errand)?;
+    let mut worker_request = vec![0; worker_request_bytes];
+    io::stdin().read_exact(&mut worker_request)?;
     std::thread::spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         std::process::exit(1); // The node is dead.
@@ -97,7 +97,7 @@ pub fn main(errand_bytes: usize, child: Child) -> Result<()> {
         let (bucket, compute) = (Bucket::open(&bucket, Env::system())?, Compute::start(threads)?);
         let (memory_bytes, trim_heap) = (memory_bytes as u64, allocator::trim);
         let config = Config { memory_bytes, spill_dir, disk_cache: None, trim_heap };
-        let report = run_quarantined(&errand, bucket, compute, config).await?;
+        let report = run_quarantined(&worker_request, bucket, compute, config).await?;
         io::stdout().write_all(&report)?;
         Ok(io::stdout().flush()?)
     })

@@ -184,8 +184,8 @@ async fn ask_by_postgres(node: &Node, sql: &str) -> TcpStream {
 async fn a_look_on_a_new_connection_to_the_same_node_waits_for_the_write_of_a_broken_one() {
     let rig = start(1, Profile::DIRECT, &["--no-upkeep"]).await;
     rig.client().sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
-    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
-    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let commit_requests = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+    let mut trap = rig.proxy().trap(commit_requests, Stage::BeforeStore);
     let mut broken = ask_by_postgres(&rig.node(0), "INSERT INTO t VALUES (1)").await;
     trap.caught().await;
     // The node closes its half once it has noticed.
@@ -216,8 +216,8 @@ async fn the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun() {
     let rig = start(1, Profile::DIRECT, &["--no-upkeep"]).await;
     let client = rig.client();
     client.sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
-    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
-    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let commit_requests = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+    let mut trap = rig.proxy().trap(commit_requests, Stage::BeforeStore);
     let message =
         |kind: &[u8], body: &[u8]| [kind, &(4 + body.len() as u32).to_be_bytes(), body].concat();
     let parse = message(b"P", b"\0INSERT INTO t VALUES (1)\0\0\0");
@@ -244,8 +244,8 @@ async fn after_40003_a_look_on_another_node_tells_what_became_of_the_write() {
     let rig = start(2, Profile::DIRECT, &["--no-upkeep"]).await;
     let (writer, reader) = (rig.node(0).client(), rig.node(1).client());
     writer.sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
-    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
-    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let commit_requests = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+    let mut trap = rig.proxy().trap(commit_requests, Stage::BeforeStore);
     let mut link = ask_by_postgres(&rig.node(0), "INSERT INTO t VALUES (1)").await;
     trap.caught().await;
 

@@ -51,8 +51,8 @@ async fn an_interrupted_commit_names_its_tables_and_is_completed_under_its_id() 
     let rig = with_tables(&["a", "b", "c"]).await;
     let writes = "SET apiary.query_id = 'move'; BEGIN; INSERT INTO a VALUES (1); \
         INSERT INTO b VALUES (1); INSERT INTO c VALUES (1)";
-    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/b/*");
-    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let commit_requests = Match::any().node(0).verb(Verb::Put).key("lanes/b/*");
+    let mut trap = rig.proxy().trap(commit_requests, Stage::BeforeStore);
     let mut link = ask_by_postgres(&rig.node(0), &format!("{writes}; COMMIT")).await;
     trap.caught().await;
 
@@ -84,8 +84,8 @@ async fn an_interrupted_commit_names_its_tables_and_is_completed_under_its_id() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_hangs_up_does_not_interrupt_its_commit() {
     let rig = with_tables(&["a", "b"]).await;
-    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/a/*");
-    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let commit_requests = Match::any().node(0).verb(Verb::Put).key("lanes/a/*");
+    let mut trap = rig.proxy().trap(commit_requests, Stage::BeforeStore);
     let writes = "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)";
     let mut link = ask_by_postgres(&rig.node(0), writes).await;
     trap.caught().await;
@@ -99,8 +99,8 @@ async fn a_client_that_hangs_up_does_not_interrupt_its_commit() {
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_connection_breaks_its_write_is_sent_again_under_its_id() {
     let rig = with_tables(&["t"]).await;
-    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
-    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let commit_requests = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+    let mut trap = rig.proxy().trap(commit_requests, Stage::BeforeStore);
     let write = "SET apiary.query_id = 'once'; INSERT INTO t VALUES (1)";
     let link = ask_by_postgres(&rig.node(0), write).await;
     trap.caught().await;

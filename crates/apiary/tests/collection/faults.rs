@@ -78,10 +78,10 @@ async fn a_sweeper_can_stop_at_raising_the_floors() {
 }
 
 #[tokio::test]
-async fn a_carrier_that_sleeps_through_a_trim_wins_a_ghost_that_nobody_believes() {
+async fn a_committer_that_sleeps_through_a_trim_wins_a_stale_write_that_nobody_believes() {
     let (rig, ingest) = start(3, node_config(), "5 seconds").await;
     let versions = Match::any().node(0).verb(Verb::Put).key("tables/t/_delta_log/*.json");
-    // With the others stopped, node 0 is the carrier.
+    // With the others stopped, node 0 is the committer.
     let mut trap = rig.proxy().trap(versions, Stage::BeforeStore);
     rig.node(1).pause();
     rig.node(2).pause();
@@ -94,12 +94,12 @@ async fn a_carrier_that_sleeps_through_a_trim_wins_a_ghost_that_nobody_believes(
             keys(&rig, "tables/t/_delta_log").await.first().is_some_and(|oldest| *oldest > slot)
         })
         .await;
-        let mut ghosts = rig.proxy().watch(Match::any().node(0).verb(Verb::Put).key(&slot));
+        let mut stale_writes = rig.proxy().watch(Match::any().node(0).verb(Verb::Put).key(&slot));
         let landed = trap.release().await.iter().any(|held| held.succeeded());
         rig.node(0).resume();
         if !landed {
             // The store threw the held request away, so the sleeper sends it again.
-            in_time("the ghost", ghosts.next_success()).await;
+            in_time("the stale write", stale_writes.next_success()).await;
         }
     })
     .await;
@@ -131,7 +131,7 @@ async fn orphans_fall_to_zero_after_writers_are_killed_mid_upload_and_the_bucket
     assert!(keys(&rig, "tables/t/data").await.is_disjoint(&orphans));
 
     // Of the thirteen or more leases, only those of the living are left, and only their latest beats.
-    eventually("the swarm's litter to go", async || {
+    eventually("the swarm's garbage to go", async || {
         let beats = keys(&rig, "nodes").await;
         let leases: BTreeSet<_> = beats.iter().map(|key| key.split('/').nth(1)).collect();
         let others =

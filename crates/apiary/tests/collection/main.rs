@@ -66,7 +66,7 @@ async fn check(rig: &Rig) -> (bool, String) {
 
 /// Waits until nothing is left of `t` but its newest version. It must be sound all along.
 async fn until_spotless(rig: &Rig) {
-    eventually("the litter to go", async || {
+    eventually("the garbage to go", async || {
         let (is_sound, report) = check(rig).await;
         assert!(is_sound, "{report}");
         // One entry, its checkpoint, and `_last_checkpoint`.

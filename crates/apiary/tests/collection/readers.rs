@@ -26,7 +26,7 @@ async fn empty_and_trim(rig: &Rig, node: usize) {
     let before = format!("SELECT count(*) FROM t VERSION AS OF {}", emptied - 1);
     let is_refused = async || client.sql(&before).await.is_err_and(|it| it.status() == Some(404));
     eventually("the version to leave the history", is_refused).await;
-    // The horizon must be raised, and then the floor pass it, seen through stale listings.
+    // The watermark must be raised, and then the floor pass it, seen through stale listings.
     let mut rounds = rig.proxy().watch(Match::any().verb(Verb::Put).key("hints/t/collected"));
     let trimmed = Instant::now();
     while trimmed.elapsed() < Duration::from_secs(25) {

@@ -83,7 +83,7 @@ async fn run_case(fixture: &Fixture, original: &Path, kinds: &[Kind], harm: Harm
     }
     let mut session = Session::new(fixture, Vec::new());
     // A slow start must not let the warm node fence the dead one before the harm is done. It would
-    // commit that node's ticket, and hold the sound keys in memory from then on.
+    // commit that node's commit request, and hold the sound keys in memory from then on.
     let fencing = rig.proxy().trap(Match::any().verb(Verb::Put).key("lanes/*"), Stage::BeforeStore);
     let warm = rig.add_node(idle_node()).await?.client();
     session.read(&warm).await.context("before the damage")?;
@@ -103,17 +103,17 @@ async fn run_case(fixture: &Fixture, original: &Path, kinds: &[Kind], harm: Harm
     }
     let must_fail = verdict == Verdict::IsAnError
         || (verdict == Verdict::IsAnErrorUnlessLost && harm != Harm::Delete);
-    // The outline has a copy of the floor. A cold node that read it to fence the dead one, before
+    // The head hint has a copy of the floor. A cold node that read it to fence the dead one, before
     // its first query, would rightly never need the damaged entry.
-    let outline = Match::any().verb(Verb::Get).key("hints/t/outline");
-    let outline = (must_fail && keys[0].starts_with("floors/t/"))
-        .then(|| rig.proxy().trap(outline, Stage::BeforeStore));
+    let head_hint = Match::any().verb(Verb::Get).key("hints/t/outline");
+    let head_hint = (must_fail && keys[0].starts_with("floors/t/"))
+        .then(|| rig.proxy().trap(head_hint, Stage::BeforeStore));
     let cold = rig.launch_node(idle_node())?;
     let started = cold.ready().await;
-    if started.is_ok() && outline.is_some() {
+    if started.is_ok() && head_hint.is_some() {
         session.read_rows(&cold.client()).await.context("on the cold node")?;
     }
-    drop(outline);
+    drop(head_hint);
     match started {
         Ok(()) => session.work(&cold.client()).await.context("on the cold node")?,
         Err(refusal) => session.blame(&refusal.to_string())?,

@@ -1,7 +1,7 @@
 //! A bucket that has an object of nearly every kind, and the truth about what is in it.
 //!
 //! - `t` has a row from each of many keyed writes: enough for a checkpoint and a run of keys. Its
-//!   ledger has been trimmed, and a node died with a ticket in its lane.
+//!   ledger has been trimmed, and a node died with a commit request in its write queue.
 //! - `readings` is large enough for summaries and a pack, a query has kept a partial result of it, and a job has shuffled its rows.
 
 use std::collections::BTreeMap;
@@ -77,21 +77,21 @@ impl Fixture {
         }
         until_there(rig, "keys/t/*").await;
         until_there(rig, &format!("tables/t/_delta_log/{:020}.checkpoint.parquet", 100)).await;
-        eventually("the outline to reach the last version", async || {
-            let outline = rig.bucket().get(&"hints/t/outline".into()).await.ok()?;
-            let outline: serde_json::Value =
-                serde_json::from_slice(&outline.bytes().await.ok()?).ok()?;
+        eventually("the head hint to reach the last version", async || {
+            let head_hint = rig.bucket().get(&"hints/t/outline".into()).await.ok()?;
+            let head_hint: serde_json::Value =
+                serde_json::from_slice(&head_hint.bytes().await.ok()?).ok()?;
             let (&n, last) = acks.last_key_value().map(|(n, ack)| (n, ack.version))?;
             // It is written for every other version at most, so it may rest just short of the last.
-            if outline["next"] == last {
+            if head_hint["next"] == last {
                 acks.insert(n + 1, client.write_patiently("t", &row(n + 1)).await.unwrap());
             }
-            (outline["next"] == last + 1).then_some(())
+            (head_hint["next"] == last + 1).then_some(())
         })
         .await;
 
-        let tickets = Match::any().verb(Verb::Put).key("lanes/t/*");
-        let mut trap = rig.proxy().trap(tickets, Stage::AfterStore);
+        let commit_requests = Match::any().verb(Verb::Put).key("lanes/t/*");
+        let mut trap = rig.proxy().trap(commit_requests, Stage::AfterStore);
         let _files =
             rig.proxy().trap(Match::any().verb(Verb::Put).key("tables/*"), Stage::BeforeStore);
         let in_doubt = row(IN_DOUBT);

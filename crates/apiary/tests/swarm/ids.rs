@@ -230,14 +230,14 @@ async fn a_small_insert_that_waits_for_its_commit_is_known_on_another_node() -> 
         ("cancelled", Method::DELETE, JobState::Cancelled, "2"),
         ("followed", Method::GET, JobState::Running, "3"),
     ] {
-        let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
-        let mut ticket = rig.proxy().trap(tickets, Stage::BeforeStore);
+        let commit_requests = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+        let mut commit_request = rig.proxy().trap(commit_requests, Stage::BeforeStore);
         let ask = async {
-            timeout(PATIENCE, ticket.caught()).await?;
+            timeout(PATIENCE, commit_request.caught()).await?;
             let is_known = async || Ok(state(&rig, 1, Method::GET, id).await.is_ok());
             eventually("another node sees it", PATIENCE, is_known).await?;
             let state = state(&rig, 1, method, id).await;
-            ticket.release().await;
+            commit_request.release().await;
             state
         };
         let (outcome, state) =
@@ -333,7 +333,7 @@ async fn an_id_stays_with_the_query_or_the_write_that_had_it_first() -> Result<(
     Ok(())
 }
 
-/// The cancel finds no statement of that id, and by the time that it hears so the DELETE has sent its ticket.
+/// The cancel finds no statement of that id, and by the time that it hears so the DELETE has sent its commit request.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_delete_that_overtakes_its_cancel_is_not_called_cancelled() -> Result<()> {
     let rig = rig(2, node_config()).await?;
@@ -343,13 +343,13 @@ async fn a_delete_that_overtakes_its_cancel_is_not_called_cancelled() -> Result<
 
     let trap = |verb, key, stage| rig.proxy().trap(Match::any().node(0).verb(verb).key(key), stage);
     let mut look = trap(Verb::Get, "statements/*", Stage::AfterStore);
-    let mut ticket = trap(Verb::Put, "lanes/t/*", Stage::BeforeStore);
+    let mut commit_request = trap(Verb::Put, "lanes/t/*", Stage::BeforeStore);
     let overtake = async {
         timeout(PATIENCE, look.caught()).await?;
         let release = async {
-            timeout(PATIENCE, ticket.caught()).await?;
+            timeout(PATIENCE, commit_request.caught()).await?;
             look.release().await;
-            ticket.release().await;
+            commit_request.release().await;
             anyhow::Ok(())
         };
         let (outcome, released) = tokio::join!(client.sql_with_id("DELETE FROM t", "q"), release);

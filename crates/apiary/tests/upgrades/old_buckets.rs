@@ -33,7 +33,7 @@ struct Record {
     questions: Vec<Statement>,
     /// A query that the swarm ran, and whose job is still in the bucket.
     job: Statement,
-    /// A write whose node was killed after it had left its ticket.
+    /// A write whose node was killed after it had left its commit request.
     unanswered: Write,
 }
 
@@ -229,7 +229,7 @@ impl OldBucket {
             eventually("the nodes that were killed are fenced", are_fenced).await
         });
         resent.and(fenced)?;
-        // A ticket that was never answered is not committed, and its write counts once if it is sent again.
+        // A commit request that was never answered is not committed, and its write counts once if it is sent again.
         let interrupted = "SELECT x FROM interrupted ORDER BY x";
         ensure!(reader.sql(interrupted).await?.lines() == ["1", "2", "300"]);
         for _ in 0..2 {

@@ -178,13 +178,13 @@ impl Farm {
 }
 
 /// The nodes that wrote to the task chains of each job, since this was last asked.
-fn crews(claims: &mut Watch) -> Vec<BTreeSet<usize>> {
-    let mut crews: BTreeMap<String, BTreeSet<usize>> = BTreeMap::new();
+fn worker_sets(claims: &mut Watch) -> Vec<BTreeSet<usize>> {
+    let mut worker_sets: BTreeMap<String, BTreeSet<usize>> = BTreeMap::new();
     for claim in claims.drain() {
         let job = claim.key.split("/tasks/").next().unwrap_or_default().to_owned();
-        crews.entry(job).or_default().extend(claim.node);
+        worker_sets.entry(job).or_default().extend(claim.node);
     }
-    crews.into_values().collect()
+    worker_sets.into_values().collect()
 }
 
 /// The build of each node that is alive, as `client` lists them. The first builds name none.
@@ -223,14 +223,17 @@ async fn no_request_fails_while_the_nodes_are_upgraded_one_by_one() -> Result<()
             eventually("the nodes are listed with their builds", are_listed).await?;
             farm.let_clients_work().await?;
 
-            let crews = crews(&mut claims);
-            let is_new = |crew: &&BTreeSet<usize>| crew.iter().all(|&it| it <= node);
-            let is_old = |crew: &&BTreeSet<usize>| crew.iter().all(|&it| it > node);
-            ensure!(crews.iter().all(|it| is_new(&it) || is_old(&it)), "builds mixed: {crews:?}");
-            let shared = || crews.iter().filter(|crew| crew.len() > 1);
+            let worker_sets = worker_sets(&mut claims);
+            let is_new = |worker_set: &&BTreeSet<usize>| worker_set.iter().all(|&it| it <= node);
+            let is_old = |worker_set: &&BTreeSet<usize>| worker_set.iter().all(|&it| it > node);
+            ensure!(
+                worker_sets.iter().all(|it| is_new(&it) || is_old(&it)),
+                "builds mixed: {worker_sets:?}"
+            );
+            let shared = || worker_sets.iter().filter(|worker_set| worker_set.len() > 1);
             let (new, old) = (shared().filter(is_new).count(), shared().filter(is_old).count());
             println!("{} upgraded: {new} jobs shared by new nodes, {old} by old ones", node + 1);
-            ensure!((new > 0 || node == 0) && (old > 0 || node + 2 >= NODES), "{crews:?}");
+            ensure!((new > 0 || node == 0) && (old > 0 || node + 2 >= NODES), "{worker_sets:?}");
         }
         Ok(())
     };

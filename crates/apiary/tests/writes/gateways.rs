@@ -110,15 +110,15 @@ async fn a_version_that_two_nodes_wrote_at_once_stops_all_writing_until_it_is_re
     let version = writer.sql("SELECT x FROM forked").await?.versions["forked"];
     writer.sql("INSERT INTO forked VALUES (2)").await?;
 
-    // What another carrier would have drafted a millisecond later.
+    // What another committer would have drafted a millisecond later.
     let key = format!("tables/forked/_delta_log/{version:020}.json");
     let entry = std::fs::read_to_string(rig.bucket_dir().join(&key))?;
     let (first_line, rest) = entry.trim_start().split_once('\n').context("a version has lines")?;
     let info = &serde_json::from_str::<serde_json::Value>(first_line)?["commitInfo"];
-    let (at_ms, carrier) =
+    let (at_ms, committer) =
         (info["timestamp"].as_i64().context("a time")?, &info["apiary"]["carrier"]);
     let first_line = first_line.replacen(&at_ms.to_string(), &(at_ms + 1).to_string(), 1);
-    let first_line = first_line.replacen(&carrier.to_string(), "\"00000000000000aa\"", 1);
+    let first_line = first_line.replacen(&committer.to_string(), "\"00000000000000aa\"", 1);
     let rival = checksum::prepend(&key, format!("{first_line}\n{rest}").as_bytes());
     rig.bucket().put(&key.into(), rival.into()).await?;
 

@@ -37,7 +37,7 @@ async fn acknowledged_batches_survive_kills_pauses_lost_replies_and_late_writes_
     let write = async |client: Client, writer: usize| {
         let mut all_acknowledged = true;
         for round in (0..).take_while(|_| Instant::now() < end) {
-            // Now and then a batch is too large to travel inside its ticket.
+            // Now and then a batch is too large to travel inside its commit request.
             let rows = if round % 16 == writer { 30_000 } else { 1 + round % 100 };
             match ingest.write(&client, writer, rows).await {
                 Some(ack) => newest_acknowledged.update(|newest| newest.max(ack.version)),

@@ -40,17 +40,17 @@ async fn a_table_made_again_never_receives_the_old_ones_writes() {
     let early_ack = slow.write_patiently("t", &early).await.unwrap();
 
     // One write is stopped on its way into the old table, whichever way that is.
-    let mut ticket =
+    let mut commit_request =
         rig.proxy().trap(Match::any().node(0).verb(Verb::Put).key("lanes/*"), Stage::BeforeStore);
     let mut version = rig.proxy().trap(version_writes().node(0), Stage::BeforeStore);
     let make_again = async {
         tokio::select! {
-            _ = in_time("the write", ticket.caught()) => {}
+            _ = in_time("the write", commit_request.caught()) => {}
             _ = version.caught() => {}
         }
         other.sql_patiently("DROP TABLE t").await.unwrap();
         other.sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
-        drop((ticket, version));
+        drop((commit_request, version));
     };
     let late = Batch::csv("x\n2\n").key("late");
     let (outcome, ()) = tokio::join!(slow.write("t", &late), make_again);

@@ -37,7 +37,8 @@ async fn deliver_after_the_fence(rig: &Rig, id: &str, mut trap: Trap) -> usize {
 
 /// Wakes the zombie, and checks that it writes again, but nothing under the id that was fenced.
 async fn wake(rig: &Rig, ingest: &Ingest, id: &str, versions_at_fence: usize) {
-    let mut tickets = rig.proxy().watch(Match::any().node(ZOMBIE).verb(Verb::Put).key("lanes/*"));
+    let mut commit_requests =
+        rig.proxy().watch(Match::any().node(ZOMBIE).verb(Verb::Put).key("lanes/*"));
     let zombie = rig.node(ZOMBIE);
     zombie.resume();
     assert!(
@@ -45,21 +46,26 @@ async fn wake(rig: &Rig, ingest: &Ingest, id: &str, versions_at_fence: usize) {
     );
     eventually("a new id", async || (id_of(&zombie).await != id).then_some(())).await;
 
-    assert!(!tickets.drain().iter().any(|ticket| ticket.succeeded() && ticket.key.contains(id)));
+    assert!(
+        !commit_requests
+            .drain()
+            .iter()
+            .any(|commit_request| commit_request.succeeded() && commit_request.key.contains(id))
+    );
     let infos = commit_infos(rig).await;
     assert!(infos[versions_at_fence..].iter().all(|info| info["apiary"]["carrier"] != id));
 }
 
 #[tokio::test]
-async fn a_ticket_that_arrives_after_the_fence_commits_nothing() {
+async fn a_commit_request_that_arrives_after_the_fence_commits_nothing() {
     let rig = start(3, Profile::NEAR).await;
     let ingest = Arc::new(create_readings(&rig).await);
     let id = id_of(&rig.node(ZOMBIE)).await;
     let witness_writes = keep_writing(&rig, &ingest, WITNESS);
     ingest.write(&rig.node(ZOMBIE).client(), ZOMBIE, 10).await.unwrap();
 
-    let tickets = Match::any().node(ZOMBIE).verb(Verb::Put).key(&format!("lanes/t/{id}-*"));
-    let trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let commit_requests = Match::any().node(ZOMBIE).verb(Verb::Put).key(&format!("lanes/t/{id}-*"));
+    let trap = rig.proxy().trap(commit_requests, Stage::BeforeStore);
     let zombie_writes = keep_writing(&rig, &ingest, ZOMBIE);
     let versions_at_fence = deliver_after_the_fence(&rig, &id, trap).await;
 

@@ -80,7 +80,7 @@ pub(super) enum Foreign {
     #[error("something other than the store answered, with {0} and {1}")]
     Reply(StatusCode, &'static str),
     #[error("an upload was acknowledged with no sign that it reached the store")]
-    Receipt,
+    CommitResult,
 }
 
 /// What a reply says of the store's clock.
@@ -164,7 +164,7 @@ impl Asked {
             _ if !status.is_success() => return Err(foreign("no error of S3's")),
             Asked::Write(bytes) if status == StatusCode::OK && body.is_empty() => {
                 if !is_marked && tag != format!("{:x}", Md5::digest(&bytes)) {
-                    return Err(HttpError::new(HttpErrorKind::Unknown, Foreign::Receipt));
+                    return Err(HttpError::new(HttpErrorKind::Unknown, Foreign::CommitResult));
                 }
             }
             Asked::List if is_document(&xml, "ListBucketResult") => {}

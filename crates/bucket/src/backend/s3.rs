@@ -162,7 +162,7 @@ impl Backend for S3 {
         options.extensions.insert(Uploaded(bytes.clone()));
         match store.put_opts(&self.path(key)?, bytes.into(), options).await {
             Ok(_) => Ok(Written::Yes),
-            Err(error) if chain(&error).contains(&Foreign::Receipt.to_string()) => {
+            Err(error) if chain(&error).contains(&Foreign::CommitResult.to_string()) => {
                 Ok(Written::Unproven)
             }
             Err(object_store::Error::AlreadyExists { .. }) => Ok(Written::Refused),

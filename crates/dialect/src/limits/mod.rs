@@ -1,6 +1,7 @@
 //! Rules for the operators that DataFusion lets run or grow unchecked.
 
 mod calls;
+mod cancellation_check;
 mod cost;
 pub mod expansion;
 mod keyed_sort;
@@ -8,7 +9,6 @@ mod loop_join;
 pub mod parsing;
 mod partition_window;
 mod searches;
-mod tripwire;
 mod views;
 mod wide_rows;
 
@@ -30,10 +30,10 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 
 pub use self::calls::{LimitCalls, as_limited, limit_constant};
+pub use self::cancellation_check::{real_condition, without_cancellation_check};
 pub use self::keyed_sort::counting_keys;
 use self::loop_join::LoopJoinExec;
 pub use self::partition_window::PartitionWindowAggExec;
-pub use self::tripwire::{real_condition, without_tripwire};
 pub use self::views::NoViewsInWindows;
 pub use self::wide_rows::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
 use apiary_exec::runtime::meter::Meter;
@@ -42,11 +42,11 @@ type Plan = Arc<dyn ExecutionPlan>;
 
 /// The last rule of physical planning.
 #[derive(Debug)]
-pub struct Restrain;
+pub struct ApplyLimits;
 
-impl PhysicalOptimizerRule for Restrain {
+impl PhysicalOptimizerRule for ApplyLimits {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let restrained = plan.transform_up(|node| {
+        let limited = plan.transform_up(|node| {
             // A task can be cancelled, and its thread shared, only when it yields. It does so every
             // so many batches *read*, but these can make millions of batches out of one.
             if node.is::<HashJoinExec>()
@@ -54,12 +54,12 @@ impl PhysicalOptimizerRule for Restrain {
                 || node.is::<CrossJoinExec>()
                 || node.is::<RecursiveQueryExec>()
             {
-                let join = LoopJoinExec::in_place_of(tripwire::lay_in(node)?);
+                let join = LoopJoinExec::in_place_of(cancellation_check::lay_in(node)?);
                 return Ok(Transformed::yes(Guard::Yield.on(join)));
             }
-            restrained_window(&node).map_or_else(|| counting_keys(node), Ok).map(Transformed::yes)
+            limited_window(&node).map_or_else(|| counting_keys(node), Ok).map(Transformed::yes)
         });
-        restrained.data()
+        limited.data()
     }
 
     fn name(&self) -> &str {
@@ -72,7 +72,7 @@ impl PhysicalOptimizerRule for Restrain {
 }
 
 /// What to run in place of `operator`, if it is a window of DataFusion's that would grow unchecked.
-pub fn restrained_window(operator: &Plan) -> Option<Plan> {
+pub fn limited_window(operator: &Plan) -> Option<Plan> {
     let Some(streaming) = operator.downcast_ref::<BoundedWindowAggExec>() else {
         return PartitionWindowAggExec::in_place_of(operator);
     };

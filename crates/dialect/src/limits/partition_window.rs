@@ -94,8 +94,8 @@ impl Waiting {
             return Ok(Some(last.start));
         }
         let Some(earlier) = self.batches.last() else { return Ok(None) };
-        let seam = [earlier.slice(earlier.num_rows() - 1, 1), batch.slice(0, 1)];
-        Ok((self.partitions(&concat_batches(&batch.schema(), &seam)?)?.len() > 1).then_some(0))
+        let boundary = [earlier.slice(earlier.num_rows() - 1, 1), batch.slice(0, 1)];
+        Ok((self.partitions(&concat_batches(&batch.schema(), &boundary)?)?.len() > 1).then_some(0))
     }
 
     fn push(&mut self, rows: RecordBatch) -> Result<()> {

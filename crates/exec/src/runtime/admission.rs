@@ -1,11 +1,11 @@
 //! Who may run now.
 //!
-//! There are three lanes. Every statement starts in the first, which only bounds how many are under way,
+//! There are three admission classs. Every statement starts in the first, which only bounds how many are under way,
 //! and which none may stay in for long. The places of the second are [grants](super::memory) of memory.
 //! Queries for the swarm have the third, which keeps one node from filling the board. Beside those are a
-//! few places in the [express lane](super::express), and for queries that only wait for a slow client.
+//! few places in the [fast path](super::fast_path), and for queries that only wait for a slow client.
 //!
-//! Within a lane users take turns, and the one who holds the fewest places goes first. A user who is
+//! Within an admission class users take turns, and the one who holds the fewest places goes first. A user who is
 //! alone may have them all, and gives grants back when they are [owed](Admission::places_owed) to another.
 //! Each queue is bounded in length and in time; past either, the answer is "overloaded", and it goes to
 //! whoever has the most waiting.
@@ -25,7 +25,7 @@ const LIGHT_PLACES: usize = 32;
 const LIGHT_QUEUE: usize = 512;
 const HEAVY_QUEUE: usize = 64;
 const SWARM_PLACES: usize = 8;
-pub(super) const EXPRESS_PLACES: usize = 4;
+pub(super) const FAST_PATH_PLACES: usize = 4;
 /// Such a query holds memory that it has not declared, and that no grant then stands for.
 const SLOW_READER_PLACES: usize = 2;
 
@@ -67,14 +67,14 @@ impl User {
 
 #[derive(Debug)]
 pub struct Admission {
-    light: Arc<Lane>,
-    memory: Arc<Lane>,
-    express: Arc<Lane>,
-    slow_readers: Arc<Lane>,
+    light: Arc<AdmissionClass>,
+    memory: Arc<AdmissionClass>,
+    fast_path: Arc<AdmissionClass>,
+    slow_readers: Arc<AdmissionClass>,
 }
 
 #[derive(Debug)]
-struct Lane {
+struct AdmissionClass {
     env: Env,
     places: usize,
     queue_length: usize,
@@ -110,7 +110,7 @@ struct Waiter {
     since: Moment,
     ticket: u64,
     places: usize,
-    /// Whether it is being tried in the express lane meanwhile.
+    /// Whether it is being tried in the fast path meanwhile.
     is_running: bool,
     /// Dropped unsent if the waiter is turned out of the queue.
     call: oneshot::Sender<()>,
@@ -119,7 +119,7 @@ struct Waiter {
 /// A place in the queue, and then among the running. Either is given up when it is dropped.
 #[derive(Debug)]
 pub struct Place {
-    lane: Arc<Lane>,
+    admission_class: Arc<AdmissionClass>,
     user: User,
     since: Moment,
     ticket: u64,
@@ -130,15 +130,21 @@ pub struct Place {
 
 impl Admission {
     pub(super) fn new(env: Env, memory_places: usize) -> Admission {
-        let lane = |places, queue_length, order| {
-            Arc::new(Lane { env: env.clone(), places, queue_length, order, line: Mutex::default() })
+        let admission_class = |places, queue_length, order| {
+            Arc::new(AdmissionClass {
+                env: env.clone(),
+                places,
+                queue_length,
+                order,
+                line: Mutex::default(),
+            })
         };
         Admission {
-            light: lane(LIGHT_PLACES, LIGHT_QUEUE, Order::OldestFirst),
-            memory: lane(memory_places, HEAVY_QUEUE, Order::OldestFirst),
-            // All who wait for it are in the light lane too, which bounds them.
-            express: lane(EXPRESS_PLACES, usize::MAX, Order::NewestFirst),
-            slow_readers: lane(SLOW_READER_PLACES, 0, Order::OldestFirst),
+            light: admission_class(LIGHT_PLACES, LIGHT_QUEUE, Order::OldestFirst),
+            memory: admission_class(memory_places, HEAVY_QUEUE, Order::OldestFirst),
+            // All who wait for it are in the light admission class too, which bounds them.
+            fast_path: admission_class(FAST_PATH_PLACES, usize::MAX, Order::NewestFirst),
+            slow_readers: admission_class(SLOW_READER_PLACES, 0, Order::OldestFirst),
         }
     }
 
@@ -152,8 +158,8 @@ impl Admission {
         self.light.join(user, 1)
     }
 
-    pub(super) async fn enter_express(&self, user: &User) -> Result<Place> {
-        self.express.join(user, 1).wait().await
+    pub(super) async fn enter_fast_path(&self, user: &User) -> Result<Place> {
+        self.fast_path.join(user, 1).wait().await
     }
 
     /// Leave to go on without a grant at the pace of a slow client, if it can be had now.
@@ -186,9 +192,9 @@ impl Admission {
 
     /// How many more places the next grant needs, if a client who holds none has long waited for one.
     pub(super) fn places_owed(&self) -> Option<usize> {
-        let (lane, line) = (&self.memory, self.memory.line.lock());
+        let (admission_class, line) = (&self.memory, self.memory.line.lock());
         let is_kept_out = |(user, standing): (&User, &Standing)| {
-            let has_waited = |it: &Waiter| lane.env.since(it.since) > OVERTAKEN_FOR;
+            let has_waited = |it: &Waiter| admission_class.env.since(it.since) > OVERTAKEN_FOR;
             user.is_client()
                 && standing.held == 0
                 && standing.waiting.front().is_some_and(has_waited)
@@ -196,13 +202,22 @@ impl Admission {
         line.users.iter().any(is_kept_out).then_some(())?;
         let waiting = line.users.values().filter(|standing| !standing.waiting.is_empty());
         let next = waiting.min_by_key(|standing| standing.turn())?.waiting.front()?;
-        Some((next.places + line.held()).saturating_sub(lane.places))
+        Some((next.places + line.held()).saturating_sub(admission_class.places))
     }
 
     /// A grant of nothing, which can be [widened](Place::try_widen).
     pub(super) fn empty_grant(&self, user: &User) -> Place {
-        let (lane, user, called) = (Arc::clone(&self.memory), user.clone(), oneshot::channel().1);
-        Place { since: lane.env.now(), lane, user, ticket: 0, places: 0, called, was_called: true }
+        let (admission_class, user, called) =
+            (Arc::clone(&self.memory), user.clone(), oneshot::channel().1);
+        Place {
+            since: admission_class.env.now(),
+            admission_class,
+            user,
+            ticket: 0,
+            places: 0,
+            called,
+            was_called: true,
+        }
     }
 
     pub fn queued(&self) -> usize {
@@ -210,14 +225,20 @@ impl Admission {
     }
 }
 
-/// The lane of queries for the swarm. It is in the node, since a job outlives any worker.
+/// The admission class of queries for the swarm. It is in the node, since a job outlives any worker.
 #[derive(Debug)]
-pub struct SwarmLane(Arc<Lane>);
+pub struct SwarmAdmissionClass(Arc<AdmissionClass>);
 
-impl SwarmLane {
-    pub fn new(env: Env) -> SwarmLane {
+impl SwarmAdmissionClass {
+    pub fn new(env: Env) -> SwarmAdmissionClass {
         let (places, queue_length, order) = (SWARM_PLACES, HEAVY_QUEUE, Order::OldestFirst);
-        SwarmLane(Arc::new(Lane { env, places, queue_length, order, line: Mutex::default() }))
+        SwarmAdmissionClass(Arc::new(AdmissionClass {
+            env,
+            places,
+            queue_length,
+            order,
+            line: Mutex::default(),
+        }))
     }
 
     /// Waits for leave to hand a query to the swarm, which lasts until the result is dropped.
@@ -240,8 +261,8 @@ impl Place {
         if self.was_called {
             return Ok(());
         }
-        let patience = MAX_WAIT.saturating_sub(self.lane.env.since(self.since));
-        let why = match self.lane.env.timeout(patience, &mut self.called).await {
+        let patience = MAX_WAIT.saturating_sub(self.admission_class.env.since(self.since));
+        let why = match self.admission_class.env.timeout(patience, &mut self.called).await {
             Some(Ok(())) => {
                 self.was_called = true;
                 return Ok(());
@@ -254,7 +275,7 @@ impl Place {
 
     /// Says whether its owner is running elsewhere while this waits, and so is not to be counted as queued.
     pub(super) fn note_running(&self, is_running: bool) {
-        let mut line = self.lane.line.lock();
+        let mut line = self.admission_class.line.lock();
         let mut waiting = line.users.get_mut(&self.user).into_iter().flat_map(|it| &mut it.waiting);
         if let Some(waiter) = waiting.find(|waiter| waiter.ticket == self.ticket) {
             waiter.is_running = is_running;
@@ -272,10 +293,11 @@ impl Place {
         let Some(more) = places.checked_sub(self.places).filter(|more| *more > 0) else {
             return true;
         };
-        let mut line = self.lane.line.lock();
-        let is_overdue = |waiter: &Waiter| self.lane.env.since(waiter.since) > OVERTAKEN_FOR;
+        let mut line = self.admission_class.line.lock();
+        let is_overdue =
+            |waiter: &Waiter| self.admission_class.env.since(waiter.since) > OVERTAKEN_FOR;
         let mut firsts = line.users.values().filter_map(|standing| standing.waiting.front());
-        if more.saturating_add(line.held() + spare) > self.lane.places
+        if more.saturating_add(line.held() + spare) > self.admission_class.places
             || self.places == 0 && firsts.any(is_overdue)
         {
             return false;
@@ -286,7 +308,7 @@ impl Place {
     }
 }
 
-impl Lane {
+impl AdmissionClass {
     fn idle_waiters(&self) -> usize {
         let line = self.line.lock();
         line.users.values().flat_map(|it| &it.waiting).filter(|it| !it.is_running).count()
@@ -312,7 +334,7 @@ impl Lane {
             longest.expect("somebody is waiting").pop_back();
         }
         Place {
-            lane: Arc::clone(self),
+            admission_class: Arc::clone(self),
             user: user.clone(),
             since: self.env.now(),
             ticket,
@@ -365,7 +387,7 @@ impl Line {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let mut line = self.lane.line.lock();
+        let mut line = self.admission_class.line.lock();
         let Some(standing) = line.users.get_mut(&self.user) else { return };
         if self.was_called || self.called.try_recv().is_ok() {
             standing.held -= self.places;
@@ -375,7 +397,7 @@ impl Drop for Place {
         if standing.held == 0 && standing.waiting.is_empty() {
             line.users.remove(&self.user);
         }
-        line.call_those_who_fit(self.lane.places, self.lane.order);
+        line.call_those_who_fit(self.admission_class.places, self.admission_class.order);
     }
 }
 

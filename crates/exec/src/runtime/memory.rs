@@ -30,7 +30,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::admission::Place;
-use super::express::Express;
+use super::fast_path::FastPath;
 use super::scheduler::Scheduler;
 use super::{Account, Class, Fitting, scheduler};
 use crate::error::{Error, ErrorKind};
@@ -275,7 +275,7 @@ impl Memory {
         class: Class,
         grant: Place,
         account: Account,
-        express: Option<Arc<Express>>,
+        fast_path: Option<Arc<FastPath>>,
     ) -> Arc<Share> {
         let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
         let (stopped, fitting) = (CancellationToken::new(), account.fitting());
@@ -283,7 +283,7 @@ impl Memory {
             memory: Arc::clone(self),
             class,
             account,
-            express,
+            fast_path,
             fitting,
             held: Mutex::new(Held { granted, may_borrow, grant: Some(grant), ..Held::default() }),
             unwanted: stopped.child_token(),
@@ -402,8 +402,8 @@ pub struct Share {
     memory: Arc<Memory>,
     pub(super) class: Class,
     pub(super) account: Account,
-    /// Set if it is being tried in the express lane.
-    pub(super) express: Option<Arc<Express>>,
+    /// Set if it is being tried in the fast path.
+    pub(super) fast_path: Option<Arc<FastPath>>,
     /// What earlier runs had shown of the width of its rows.
     fitting: Fitting,
     held: Mutex<Held>,
@@ -430,7 +430,7 @@ struct Held {
     grant: Option<Place>,
     /// The bytes of that grant.
     granted: usize,
-    /// What it holds in the lanes apart from that grant.
+    /// What it holds in the admission classs apart from that grant.
     place: Option<Place>,
     may_borrow: bool,
     /// The part of the total that is taken from the reserve.
@@ -459,7 +459,7 @@ impl Share {
     /// Ends the work, and lets others have its grant.
     pub(super) fn close(&self) {
         self.unwanted.cancel();
-        self.express.iter().for_each(|express| express.close());
+        self.fast_path.iter().for_each(|fast_path| fast_path.close());
         self.hold(None);
         self.held.lock().grant = None;
     }

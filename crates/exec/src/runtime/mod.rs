@@ -15,7 +15,7 @@ pub mod batches;
 pub mod cancel;
 mod compute;
 mod config;
-mod express;
+mod fast_path;
 mod memory;
 pub mod meter;
 mod outbox;
@@ -42,13 +42,13 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 
 pub use self::account::{Account, Profile};
 pub use self::account::{Fitting, thread_cpu};
-pub use self::admission::SwarmLane;
+pub use self::admission::SwarmAdmissionClass;
 use self::admission::{Admission, Place};
 pub use self::admission::{Class, User};
 pub use self::compute::Compute;
 pub use self::config::{Config, DiskCache};
-use self::express::{Express, KnownHeavy, Tries, Try};
-pub use self::express::{QueuePosition, statement_hash};
+use self::fast_path::{FastPath, KnownHeavy, Tries, Try};
+pub use self::fast_path::{QueuePosition, statement_hash};
 pub use self::memory::Cache;
 use self::memory::{GRANTS_PERCENT, Memory, Share};
 use self::outbox::{Outbox, Signals};
@@ -61,8 +61,8 @@ const LIGHT_TIME: Duration = Duration::from_secs(3);
 
 const HELD_BACK_BYTES: usize = 256 * 1024;
 
-/// If the threads are held, a statement that has an ordinary place waits this long for the express lane.
-const EXPRESS_WAIT: Duration = Duration::from_secs(1);
+/// If the threads are held, a statement that has an ordinary place waits this long for the fast path.
+const FAST_PATH_WAIT: Duration = Duration::from_secs(1);
 
 /// A client is slow once its query has been seen to wait for it this many times in a row.
 const SLOW_CLIENT_LOOKS: u32 = 5;
@@ -163,9 +163,9 @@ impl Runner {
         class: Class,
         grant: Place,
         account: &Account,
-        express: Option<Arc<Express>>,
+        fast_path: Option<Arc<FastPath>>,
     ) -> Permit {
-        let share = self.memory.share(class, grant, account.clone(), express);
+        let share = self.memory.share(class, grant, account.clone(), fast_path);
         let memory_pool = Arc::clone(&share) as Arc<dyn MemoryPool>;
         let runtime = Arc::new(RuntimeEnv { memory_pool, ..self.runtime.clone() });
         let (env, compute) = (self.env.clone(), self.compute.clone());
@@ -173,7 +173,7 @@ impl Runner {
     }
 
     /// Waits for the first permit of the light statement whose text has this `hash`. It comes with a position
-    /// in the queue if it is only for a try in the [express lane](express).
+    /// in the queue if it is only for a try in the [fast path](fast_path).
     pub async fn admit_statement(
         &self,
         account: &Account,
@@ -182,19 +182,19 @@ impl Runner {
         let (user, arrived) = (account.user(), self.env.now());
         let mut queued = self.admission.queue_light(user);
         let Some((place, tried)) =
-            queueing(account, self.express_before(&mut queued, user, hash)).await?
+            queueing(account, self.fast_path_before(&mut queued, user, hash)).await?
         else {
             let place = queueing(account, queued.wait()).await?;
             return Ok((self.light_permit(arrived, place, account, None), None));
         };
-        self.compute.scheduler().open_express_lane();
-        let express = Arc::new(Express::keeping(queued, tried, Arc::clone(&self.known_heavy)));
-        let permit = self.light_permit(arrived, place, account, Some(Arc::clone(&express)));
-        Ok((permit, Some(QueuePosition(express))))
+        self.compute.scheduler().open_fast_path();
+        let fast_path = Arc::new(FastPath::keeping(queued, tried, Arc::clone(&self.known_heavy)));
+        let permit = self.light_permit(arrived, place, account, Some(Arc::clone(&fast_path)));
+        Ok((permit, Some(QueuePosition(fast_path))))
     }
 
     /// Waits for the next permit of a statement that has been cut short, and has `waited` since it came. It has a
-    /// `position` if that happened in the express lane, and otherwise it has planned for too long.
+    /// `position` if that happened in the fast path, and otherwise it has planned for too long.
     pub async fn admit_again(
         &self,
         waited: Duration,
@@ -213,10 +213,10 @@ impl Runner {
         arrived: Moment,
         place: Place,
         account: &Account,
-        express: Option<Arc<Express>>,
+        fast_path: Option<Arc<FastPath>>,
     ) -> Permit {
         let grant = self.admission.empty_grant(account.user());
-        let mut permit = self.permit(arrived, Class::Light, grant, account, express);
+        let mut permit = self.permit(arrived, Class::Light, grant, account, fast_path);
         permit.share.hold(Some(place));
         permit.can_restart = true;
         permit
@@ -228,9 +228,9 @@ impl Runner {
         self.compute.scheduler().threads_are_stuck(costs_little || self.memory.is_near_limit())
     }
 
-    /// A place in the express lane, unless the statement is known to be heavy, or the place that is `queued` for comes
+    /// A place in the fast path, unless the statement is known to be heavy, or the place that is `queued` for comes
     /// first and is of use.
-    async fn express_before(
+    async fn fast_path_before(
         &self,
         queued: &mut Place,
         user: &User,
@@ -239,13 +239,13 @@ impl Runner {
         let ordinary = async {
             queued.until_called().await?;
             if self.compute.scheduler().is_hogged() {
-                self.env.sleep(EXPRESS_WAIT).await;
+                self.env.sleep(FAST_PATH_WAIT).await;
             }
             Ok(None)
         };
-        let express = async {
+        let fast_path = async {
             loop {
-                let place = self.admission.enter_express(user).await?;
+                let place = self.admission.enter_fast_path(user).await?;
                 if self.known_heavy.contains(&self.env, hash) {
                     return Ok::<_, Error>(None);
                 }
@@ -259,7 +259,7 @@ impl Runner {
         tokio::select! {
             biased;
             none = ordinary => none,
-            Ok(place) = express => Ok(place),
+            Ok(place) = fast_path => Ok(place),
         }
     }
 
@@ -288,7 +288,7 @@ impl Runner {
             let fitting = share.account.fitting();
             let mut rows = self.produce(start(&permit), permit);
             let (first, had_its_turn) = {
-                let mut first = pin!(first_rows_in(&mut rows, share.express.as_deref()));
+                let mut first = pin!(first_rows_in(&mut rows, share.fast_path.as_deref()));
                 match self.env.timeout(LIGHT_TIME, &mut first).await {
                     None if share.may_run_long() => {
                         (self.unless_in_the_way(&share, first).await, true)
@@ -309,9 +309,9 @@ impl Runner {
                 Some(Err(_)) => Some(share.next_class()),
                 None => None,
             };
-            // Nobody can follow or cancel a try in the express lane, so it must not grow into a long one.
-            if let Some(express) = &share.express {
-                return Err(express.cut_short());
+            // Nobody can follow or cancel a try in the fast path, so it must not grow into a long one.
+            if let Some(fast_path) = &share.fast_path {
+                return Err(fast_path.cut_short());
             }
             drop(rows);
             tracing::debug!(?class, ?next, "starting a query again with a grant of memory");
@@ -356,8 +356,8 @@ impl Runner {
         let signals = Arc::new(Signals::default());
         let (mut outbox, mut receiver) =
             Outbox::new(self.env.clone(), self.spills.spool(), Arc::clone(&signals));
-        // Outside the express lane it is `stream` that minds the time, since it knows whether rows have left.
-        permit.can_restart = permit.share.express.is_some();
+        // Outside the fast path it is `stream` that minds the time, since it knows whether rows have left.
+        permit.can_restart = permit.share.fast_path.is_some();
         let pump = permit.run(async move {
             let mut batches = pin!(batches);
             while let Some(batch) = batches.next().await {
@@ -384,7 +384,7 @@ impl Runner {
         rows.fuse().boxed()
     }
 
-    /// A query that has sent rows cannot start again. It leaves the light lane to others all the same,
+    /// A query that has sent rows cannot start again. It leaves the light admission class to others all the same,
     /// and queues for a grant while it runs. Returns only if that queue refuses it.
     async fn move_up_when_overdue(&self, share: &Share) -> Error {
         self.env.sleep(2 * LIGHT_TIME).await;
@@ -456,11 +456,11 @@ pub async fn first_rows(rows: &mut Rows) -> Result<Vec<RecordBatch>> {
     Ok(batches)
 }
 
-/// Only a whole answer leaves the `express` lane, since a query that has sent rows could not be cut short.
-async fn first_rows_in(rows: &mut Rows, express: Option<&Express>) -> Result<Vec<RecordBatch>> {
+/// Only a whole answer leaves the `fast_path` admission class, since a query that has sent rows could not be cut short.
+async fn first_rows_in(rows: &mut Rows, fast_path: Option<&FastPath>) -> Result<Vec<RecordBatch>> {
     let batches = first_rows(rows).await?;
-    match express {
-        Some(express) if rows.try_next().await?.is_some() => Err(express.cut_short()),
+    match fast_path {
+        Some(fast_path) if rows.try_next().await?.is_some() => Err(fast_path.cut_short()),
         _ => Ok(batches),
     }
 }
@@ -541,8 +541,8 @@ impl Permit {
 
 /// Returns if the step that a light statement is at has had its time, and the statement must wait for more.
 async fn outstay(env: &Env, share: &Share) -> Error {
-    if let Some(express) = &share.express {
-        return express.run_out(env, &share.account).await;
+    if let Some(fast_path) = &share.fast_path {
+        return fast_path.run_out(env, &share.account).await;
     }
     // Waiting for the store, or for a thread, does not make a statement heavy.
     let mut busy = Duration::ZERO;

@@ -12,7 +12,7 @@
 //! other clients have sent since.
 //!
 //! Planning does not stop at all, and can take minutes. If every thread is held like that, another stands in.
-//! The [express lane](super::express) has a third set of threads, which start when it is first used.
+//! The [fast path](super::fast_path) has a third set of threads, which start when it is first used.
 
 use std::any::Any;
 use std::cell::RefCell;
@@ -33,7 +33,7 @@ use tokio::runtime::Handle;
 use tokio::task::coop;
 
 use super::account::{Account, now};
-use super::admission::{EXPRESS_PLACES, User};
+use super::admission::{FAST_PATH_PLACES, User};
 use super::memory::Share;
 use super::threads::Thread;
 
@@ -91,7 +91,7 @@ pub(super) struct Scheduler {
     cpu_nanos: AtomicU64,
     /// One for each [`Set`].
     pools: [Pool; 3],
-    express_started: Once,
+    fast_path_started: Once,
     all: Mutex<Vec<Member>>,
 }
 
@@ -103,10 +103,10 @@ type Member = (Arc<Thread>, Set, Option<Instant>);
 enum Set {
     Foreground,
     Background,
-    Express,
+    FastPath,
 }
 
-const SETS: [Set; 3] = [Set::Foreground, Set::Background, Set::Express];
+const SETS: [Set; 3] = [Set::Foreground, Set::Background, Set::FastPath];
 
 #[derive(Debug, Default)]
 struct Pool {
@@ -208,14 +208,14 @@ impl Scheduler {
         // It fails only because it has been done before.
         set_join_set_tracer(&Adopt).ok();
         let (cpu_nanos, pools, all) = Default::default();
-        let (threads, runtime, express_started) = (threads as u32, runtime.clone(), Once::new());
+        let (threads, runtime, fast_path_started) = (threads as u32, runtime.clone(), Once::new());
         let scheduler = Arc::new(Scheduler {
             threads,
             runtime,
             on_idle,
             cpu_nanos,
             pools,
-            express_started,
+            fast_path_started,
             all,
         });
         for set in (0..threads).flat_map(|_| [Set::Foreground, Set::Background]) {
@@ -228,9 +228,10 @@ impl Scheduler {
         &self.pools[set as usize]
     }
 
-    pub(super) fn open_express_lane(self: &Arc<Self>) {
-        let start = || (0..EXPRESS_PLACES).for_each(|_| drop(self.add_thread(Set::Express, None)));
-        self.express_started.call_once(start);
+    pub(super) fn open_fast_path(self: &Arc<Self>) {
+        let start =
+            || (0..FAST_PATH_PLACES).for_each(|_| drop(self.add_thread(Set::FastPath, None)));
+        self.fast_path_started.call_once(start);
     }
 
     /// Whether a new query would have to wait for work that does not yield.
@@ -321,8 +322,8 @@ impl Scheduler {
     fn enqueue(&self, task: Runnable) {
         let Owner { query, cpu_nanos } = task.metadata();
         let is_long = query.account.cpu() > FOREGROUND_TIME * self.threads;
-        let pool = self.pool(match query.express {
-            Some(_) => Set::Express,
+        let pool = self.pool(match query.fast_path {
+            Some(_) => Set::FastPath,
             None if is_long => Set::Background,
             None => Set::Foreground,
         });

@@ -27,7 +27,7 @@ pub async fn light(runner: &Runner) -> Permit {
     runner.admit(Class::Light, &Account::default()).await.unwrap()
 }
 
-/// Takes a light statement through the lanes, as the node does.
+/// Takes a light statement through the admission classs, as the node does.
 async fn serve<T, F>(
     runner: &Runner,
     account: &Account,
@@ -286,9 +286,9 @@ async fn tried_before_a_light_statement(text: fn(usize) -> String) -> usize {
     while let Some(place) = runner.admission.enter_light(account.user()).now_or_never() {
         places.push(place);
     }
-    let express =
-        (0..admission::EXPRESS_PLACES).map(|_| runner.admission.enter_express(account.user()));
-    let express = futures::future::join_all(express).await;
+    let fast_path =
+        (0..admission::FAST_PATH_PLACES).map(|_| runner.admission.enter_fast_path(account.user()));
+    let fast_path = futures::future::join_all(fast_path).await;
     let light = serve(&runner, &account, "light", |_| async { Ok(tried.load(SeqCst)) });
     let endless = async |permit: Permit| {
         tried.fetch_add(1, SeqCst);
@@ -305,7 +305,7 @@ async fn tried_before_a_light_statement(text: fn(usize) -> String) -> usize {
     let mut heavy = Vec::from_iter(heavy.map(|it| Box::pin(coop::unconstrained(it))));
     assert!((&mut light).now_or_never().is_none());
     heavy.iter_mut().for_each(|it| assert!(it.now_or_never().is_none()));
-    drop(express);
+    drop(fast_path);
     tokio::select! {
         tried = light => tried.unwrap(),
         _ = futures::future::join_all(heavy) => panic!("they never end"),
@@ -320,7 +320,7 @@ async fn copies_of_a_heavy_statement_are_not_all_tried_before_a_light_one() {
 
 /// It takes a starved machine seconds to find out that they are heavy. Here it never does.
 #[tokio::test(start_paused = true)]
-async fn copies_of_one_statement_leave_a_place_in_the_express_lane_and_all_have_their_turn() {
+async fn copies_of_one_statement_leave_a_place_in_the_fast_path_and_all_have_their_turn() {
     let (runner, account) = (runner_in(Env::simulated(1)), Account::default());
     let places = std::iter::from_fn(|| runner.admission.enter_light(account.user()).now_or_never());
     let _places = Vec::from_iter(places);
@@ -339,7 +339,7 @@ async fn copies_of_one_statement_leave_a_place_in_the_express_lane_and_all_have_
     assert!(light_at < step / 2, "copies of one statement held up a light one: {light_at:?}");
 }
 
-/// Forty take the lane for a second.
+/// Forty take the admission class for a second.
 #[tokio::test]
 #[should_panic(expected = "a crowd of different heavy statements held up a light one")]
 async fn different_heavy_statements_are_not_all_tried_before_a_light_one() {

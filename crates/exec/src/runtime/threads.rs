@@ -33,7 +33,7 @@ pub(super) struct Thread {
 struct Step {
     query: Arc<Share>,
     started: Instant,
-    /// The thread's processor time up to which a query in the express lane has been charged.
+    /// The thread's processor time up to which a query in the fast path has been charged.
     charged: Duration,
     /// That time when the query was first seen to be unwanted.
     in_vain_since: Option<Duration>,
@@ -42,8 +42,8 @@ struct Step {
 
 impl Step {
     fn charge(&mut self, cpu: Duration) {
-        if let Some(express) = &self.query.express {
-            express.charge(cpu.saturating_sub(self.charged));
+        if let Some(fast_path) = &self.query.fast_path {
+            fast_path.charge(cpu.saturating_sub(self.charged));
             self.charged = self.charged.max(cpu);
         }
     }
@@ -62,7 +62,7 @@ impl Thread {
 
     /// For the thread itself to call.
     pub(super) fn begin_step(&self, query: Arc<Share>, started: Instant) {
-        let charged = if query.express.is_some() { thread_cpu() } else { Duration::ZERO };
+        let charged = if query.fast_path.is_some() { thread_cpu() } else { Duration::ZERO };
         *self.step.lock() =
             Some(Step { query, started, charged, in_vain_since: None, written_off_at: None });
     }
@@ -70,7 +70,7 @@ impl Thread {
     /// For the thread itself to call. Returns whether it has been written off, and so must end.
     pub(super) fn end_step(&self) -> bool {
         let Some(mut step) = self.step.lock().take() else { return false };
-        if step.query.express.is_some() {
+        if step.query.fast_path.is_some() {
             step.charge(thread_cpu());
         }
         step.written_off_at.is_some()
@@ -83,7 +83,7 @@ impl Thread {
             |step: &&mut Step| step.written_off_at.is_none() && now() - step.started > LONG_STEP;
         let Some(step) = step.as_mut().filter(is_long) else { return false };
         let is_unwanted = step.query.unwanted.is_cancelled();
-        if !is_unwanted && step.query.express.is_none() {
+        if !is_unwanted && step.query.fast_path.is_none() {
             return false;
         }
         let cpu = self.cpu().unwrap_or_else(|| now() - step.started);

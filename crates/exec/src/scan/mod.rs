@@ -12,7 +12,7 @@
 //!
 //! Just before it runs, filters, projections and look-ups are folded into it as a [`program`]. That
 //! works on columns as they are stored, in dictionaries and runs ([`vector`]), and has only those rows
-//! [decoded](decode) that it needs. Under a sort with a limit it stops once it has found the [`leaders`].
+//! [decoded](decode) that it needs. Under a sort with a limit it stops once it has found the [`top_k_pruning`].
 //! For a window it can yield its rows in [`series_order`].
 
 mod bloom;
@@ -21,7 +21,6 @@ mod decode;
 pub mod estimate;
 mod forecast;
 mod gather;
-mod leaders;
 mod nan;
 pub mod partials;
 mod partition;
@@ -34,6 +33,7 @@ mod row_groups;
 mod runs;
 mod series_order;
 pub mod skipping;
+mod top_k_pruning;
 mod vector;
 
 use std::fmt;
@@ -67,13 +67,13 @@ use serde::{Deserialize, Serialize};
 pub use cache::DiskCounts;
 pub use forecast::Forecast;
 pub use gather::Gather;
-pub use leaders::TopK;
 pub use nan::one_nan;
 pub use portion::{Portions, Stretches};
 pub use program::{Computation, Grain};
 pub use reader::{CacheCounts, Reader};
 pub use runs::Runs;
 pub use series_order::Direction;
+pub use top_k_pruning::TopK;
 pub use vector::{Vector, Vectors};
 
 /// Opening a file costs about as much CPU as decoding this many rows.

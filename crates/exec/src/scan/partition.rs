@@ -27,12 +27,12 @@ use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::decode::{Decoder, LastDictionary, Window};
-use super::leaders::Leaders;
 use super::portion::Overlap;
 use super::program::{Access, Program, Residue};
 use super::ranges::InRanges;
 use super::reader::{OpenFile, Reader};
 use super::row_groups::RowGroups;
+use super::top_k_pruning::TopKPruning;
 use super::vector::Vectors;
 use super::{Forecast, Piece, ScanExec, ScanFile, Selection, Witness};
 use crate::runtime::cancel;
@@ -75,7 +75,7 @@ pub(super) fn read(
     let fetches = row_groups
         .try_filter(move |row_group| ready(!early.passes_over(row_group)))
         .and_then(move |row_group| ready(fetcher.fetch(row_group)));
-    // Asked again, since fetching has run ahead of what is known of the leaders.
+    // Asked again, since fetching has run ahead of what is known of the top-k pruning.
     let batches = read_ahead(fetches, FETCH_AHEAD_BYTES)
         .try_filter(move |fetched| ready(!late.passes_over(&fetched.row_group)))
         .and_then(move |fetched| ready(this.decode(fetched).map(stream::iter)))
@@ -118,7 +118,7 @@ pub(super) struct Partition {
     program: Program,
     /// One for each of its [columns](Partition::columns).
     last_dictionaries: Vec<Arc<LastDictionary>>,
-    leaders: Option<Mutex<Leaders>>,
+    top_k_pruning: Option<Mutex<TopKPruning>>,
     batch_rows: usize,
     memory: MemoryReservation,
     metrics: BaselineMetrics,
@@ -201,7 +201,10 @@ impl Partition {
             last_dictionaries: (0..=selection.output_schema.fields().len())
                 .map(|_| Arc::default())
                 .collect(),
-            leaders: selection.top.clone().map(|top| Mutex::new(Leaders::new(top, &selection))),
+            top_k_pruning: selection
+                .top
+                .clone()
+                .map(|top| Mutex::new(TopKPruning::new(top, &selection))),
             batch_rows: context.session_config().batch_size(),
             memory: MemoryConsumer::new(format!("Scan[{partition}]"))
                 .register(context.memory_pool()),
@@ -285,8 +288,8 @@ impl Partition {
 
     fn in_order_of_promise(&self, files: Vec<Vec<RowGroup>>) -> Vec<RowGroup> {
         let mut row_groups: Vec<_> = files.into_iter().flatten().collect();
-        if let Some(leaders) = &self.leaders {
-            let promise = |it: &RowGroup| leaders.lock().promise(&it.open.metadata, it.index);
+        if let Some(top_k_pruning) = &self.top_k_pruning {
+            let promise = |it: &RowGroup| top_k_pruning.lock().promise(&it.open.metadata, it.index);
             row_groups.sort_by_cached_key(|it| Reverse(promise(it)));
         }
         row_groups
@@ -295,8 +298,10 @@ impl Partition {
     /// Whether the rows of `row_group` come too late to matter, in which case they are dealt with.
     fn passes_over(&self, row_group: &RowGroup) -> bool {
         let RowGroup { open, index, .. } = row_group;
-        let is_beaten = |leaders: &Mutex<Leaders>| leaders.lock().rule_out(&open.metadata, *index);
-        let passes_over = self.leaders.as_ref().is_some_and(is_beaten);
+        let is_beaten = |top_k_pruning: &Mutex<TopKPruning>| {
+            top_k_pruning.lock().rule_out(&open.metadata, *index)
+        };
+        let passes_over = self.top_k_pruning.as_ref().is_some_and(is_beaten);
         if passes_over {
             (self.witness)(&open.file, row_group.rows().row_count() as u64);
         }
@@ -389,7 +394,10 @@ impl Partition {
             (this.witness)(file, window.len() as u64);
             let has_rows = (!is_divided || this.keep_portion(&file.key, &mut window)?)
                 && this.program.filter(&mut window, &mut residue)?
-                && this.leaders.as_ref().map_or(Ok(true), |it| it.lock().admit(&mut window))?;
+                && this
+                    .top_k_pruning
+                    .as_ref()
+                    .map_or(Ok(true), |it| it.lock().admit(&mut window))?;
             if !has_rows {
                 return Ok(Some(Vectors::default()));
             }

@@ -44,7 +44,8 @@ pub fn nulls(table: &Definition, file: &DataFile, column: &str) -> Option<u64> {
 /// About how many rows are in the row groups of `file` that `times` touches.
 pub fn rows_around(table: &Definition, file: &DataFile, times: &Stretches) -> u64 {
     let Some(span) = span(table, file) else { return file.rows };
-    let slice_minutes = file.shelved(table).and_then(|shelved| shelved.slice_minutes);
+    let slice_minutes =
+        file.sorted_layout(table).and_then(|sorted_layout| sorted_layout.slice_minutes);
     let slice = slice_minutes.map_or((span.end - span.start) / SLICES as i64, |it| it * 60_000_000);
     let touched = times.within(&span).widened(slice.max(1)).within(&span).micros();
     (file.rows as f64 * touched as f64 / (span.end - span.start) as f64).ceil() as u64
@@ -60,7 +61,7 @@ pub fn rows_skipped(
     portions: Option<&Portions>,
 ) -> u64 {
     let sorted: Vec<_> =
-        files.iter().copied().filter(|file| file.shelved(table).is_some()).collect();
+        files.iter().copied().filter(|file| file.sorted_layout(table).is_some()).collect();
     let pages_read = series_named(table, filter).unwrap_or(PAGES);
     let slices = filter.and_then(|filter| slices_read(table, schema, &sorted, filter));
     let slices = slices.unwrap_or(vec![true; sorted.len() * SLICES]);

@@ -55,14 +55,14 @@ pub struct Catalog {
 
 /// What an earlier job of a query saw. Any later one with the same id sees the same, if it can.
 #[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Basis {
+pub struct ReadSnapshot {
     /// By the names that the query uses.
     pub snapshots: BTreeMap<String, Snapshot>,
     /// What `now()` returns.
     pub start_time: Option<DateTime<Utc>>,
 }
 
-impl Basis {
+impl ReadSnapshot {
     pub async fn explain(&self, tables: &Tables, error: Error) -> Error {
         explain(tables, self.snapshots.values().collect(), error).await
     }
@@ -93,11 +93,11 @@ impl Catalog {
     pub async fn pin(
         tables: &Tables,
         needs: &Needs,
-        basis: &Basis,
+        read_snapshot: &ReadSnapshot,
         doubts: Option<&Doubts>,
     ) -> Result<Catalog> {
         let present = needs.tables.iter().map(|(name, &at)| async move {
-            let snapshot = match (basis.snapshots.get(name.as_str()), doubts) {
+            let snapshot = match (read_snapshot.snapshots.get(name.as_str()), doubts) {
                 _ if let Some(held) = needs.held.get(name) => {
                     held.clone().ok_or_else(|| apiary_table::Error::NotFound(name.clone()))
                 }
@@ -128,7 +128,7 @@ impl Catalog {
             let read = async {
                 let table = past.table();
                 match past {
-                    Past::Rows(..) if let Some(earlier) = basis.snapshots.get(name) => {
+                    Past::Rows(..) if let Some(earlier) = read_snapshot.snapshots.get(name) => {
                         named.insert(name.clone(), (earlier.clone(), tables.pin(earlier)));
                     }
                     Past::Rows(_, as_of) => {
@@ -163,9 +163,9 @@ impl Catalog {
     }
 
     /// What another attempt must read to give the same answer as one that started at `start_time`.
-    pub fn basis(&self, start_time: Option<DateTime<Utc>>) -> Basis {
+    pub fn read_snapshot(&self, start_time: Option<DateTime<Utc>>) -> ReadSnapshot {
         let snapshots = self.named.iter().map(|(name, (it, _))| (name.clone(), it.clone()));
-        Basis { snapshots: snapshots.collect(), start_time }
+        ReadSnapshot { snapshots: snapshots.collect(), start_time }
     }
 
     /// The version of each table, or the newest of those that are read.

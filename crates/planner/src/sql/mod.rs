@@ -11,9 +11,9 @@ mod limits;
 mod on_conflict;
 mod past;
 mod primary_key;
-mod rehearsal;
 pub mod scope;
 mod survey;
+mod trial_parse;
 mod update;
 
 use std::collections::BTreeMap;
@@ -287,7 +287,7 @@ pub fn parse_postgres_query(
     sql: &str,
     parser: impl FnOnce(&str) -> Result<Vec<ast::Statement>>,
 ) -> Result<Source> {
-    rehearsal::check_parsing_ends(&tokens_within_limits(&PostgreSqlDialect {}, sql)?)?;
+    trial_parse::check_parsing_ends(&tokens_within_limits(&PostgreSqlDialect {}, sql)?)?;
     let parsed = parser(sql)?;
     let tree = <[_; 1]>::try_from(parsed).map(|[statement]| Tree::Statement(Box::new(statement)));
     match tree {

@@ -48,9 +48,9 @@ pub struct Manifest {
     pub(crate) dimensions: Vec<String>,
     /// Numeric columns that have no states, because they name the series.
     pub(crate) unmeasured: Vec<String>,
-    /// Every time is the start of a bucket of this grain, as when meters report on the quarter hour.
+    /// Every time is the start of a bucket of this granularity, as when meters report on the quarter hour.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) beat: Option<Grain>,
+    pub(crate) beat: Option<Granularity>,
     pub(crate) rollups: Vec<Rollup>,
     pub(crate) latest: Option<Part>,
     /// False if it was made by a build that had neither of the next two, or has passed through one.
@@ -99,7 +99,8 @@ impl Omitted {
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Rollup {
-    pub(crate) grain: Grain,
+    #[serde(rename = "grain")]
+    pub(crate) granularity: Granularity,
     /// How many of the manifest's dimensions it has.
     pub(crate) dimensions: usize,
     #[serde(flatten)]
@@ -209,35 +210,41 @@ impl<'a> Summarised<'a> {
 
 /// The length of a rollup's buckets, in seconds. They are counted from 1970 in UTC.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Grain(u32);
+pub struct Granularity(u32);
 
-impl Grain {
-    pub(crate) const MINUTE: Grain = Grain(60);
-    pub(crate) const HOUR: Grain = Grain(3_600);
-    pub(crate) const DAY: Grain = Grain(86_400);
+impl Granularity {
+    pub(crate) const MINUTE: Granularity = Granularity(60);
+    pub(crate) const HOUR: Granularity = Granularity(3_600);
+    pub(crate) const DAY: Granularity = Granularity(86_400);
     /// Each divides the next. Every time zone in use is a whole number of quarters from UTC.
-    pub const ALL: [Grain; 5] = [Grain::MINUTE, Grain(300), Grain(900), Grain::HOUR, Grain::DAY];
+    pub const ALL: [Granularity; 5] = [
+        Granularity::MINUTE,
+        Granularity(300),
+        Granularity(900),
+        Granularity::HOUR,
+        Granularity::DAY,
+    ];
     /// In a shorter bucket, too few readings repeat.
-    const OF_HISTOGRAMS: [Grain; 2] = [Grain::HOUR, Grain::DAY];
+    const OF_HISTOGRAMS: [Granularity; 2] = [Granularity::HOUR, Granularity::DAY];
 
-    pub(crate) fn of_minutes(minutes: u32) -> Grain {
-        Grain(minutes * 60)
+    pub(crate) fn of_minutes(minutes: u32) -> Granularity {
+        Granularity(minutes * 60)
     }
 
     pub(crate) fn micros(self) -> i64 {
         i64::from(self.0) * 1_000_000
     }
 
-    /// Whether a rollup of this grain and so many `cells` makes another, with no more dimensions,
+    /// Whether a rollup of this granularity and so many `cells` makes another, with no more dimensions,
     /// not worth keeping: it answers whatever that can, and is not much larger, or is tiny.
-    pub(crate) fn does_for(self, cells: u64, other: Grain, other_cells: u64) -> bool {
+    pub(crate) fn does_for(self, cells: u64, other: Granularity, other_cells: u64) -> bool {
         const STEP: u64 = 3;
         const TINY: u64 = 2_048;
         self <= other && cells < (other_cells * STEP).max(TINY)
     }
 }
 
-impl std::fmt::Display for Grain {
+impl std::fmt::Display for Granularity {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         humantime::format_duration(std::time::Duration::from_secs(self.0.into())).fmt(formatter)
     }

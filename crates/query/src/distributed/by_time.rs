@@ -3,16 +3,16 @@
 //! Tasks that share it by series must each read every file, since a row group holds all series. By
 //! time, each reads what it would in any other scan, and finds that in its cache. That suits operators
 //! that look only at rows of one instant, and a window that reaches only a few rows. Its tasks put
-//! aside the [`Seams`] of their stretches, and one more stage runs the same operators on those:
+//! aside the [`Boundaries`] of their stretches, and one more stage runs the same operators on those:
 //!
 //! ```text
 //! UnionExec
 //!   Shuffle of stage 0                        Shuffle of stage 1
 //!     AggregateExec: Partial                    AggregateExec: Partial
-//!       All but the seams                         FilterExec: is unfinished
+//!       All but the boundaries                         FilterExec: is unfinished
 //!         SeriesWindowExec: lag(x)                  SortedWindowExec: lag(x)
 //!           Some stretches of time to each task       SortExec
-//!             ScanExec                                  Seams of stage 0
+//!             ScanExec                                  Boundaries of stage 0
 //! ```
 
 use std::cmp::Reverse;
@@ -20,7 +20,7 @@ use std::num::Wrapping;
 use std::sync::Arc;
 
 use apiary_exec::scan::{Piece, ScanExec, Stretches};
-use apiary_planner::optimizer::series_order::{Seams, seams_of};
+use apiary_planner::optimizer::series_order::{Boundaries, boundaries_of};
 use arrow::array::RecordBatch;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -90,13 +90,14 @@ pub(super) fn is_shared_by_time(operator: &Plan) -> bool {
     marks.any(|(mark, _)| matches!(mark, Mark::Scan { sharing: Sharing::ByTime, .. }))
 }
 
-/// The operators of `stage`, which end at `top`, run on its seams. `None` if it has none.
+/// The operators of `stage`, which end at `top`, run on its boundaries. `None` if it has none.
 pub(super) fn mending(top: &Plan, stage: usize) -> Result<Option<Plan>> {
     match Mark::of(top) {
-        Some((Mark::AllButSeams, window)) => {
-            let (seams, partitions) = (seams(window)?, top.output_partitioning().partition_count());
-            let none = Arc::new(EmptyExec::new(seams.schema()).with_partitions(partitions));
-            seams.mend(Mark::Seams { stage }.on(none)).map(Some)
+        Some((Mark::AllButBoundaries, window)) => {
+            let (boundaries, partitions) =
+                (boundaries(window)?, top.output_partitioning().partition_count());
+            let none = Arc::new(EmptyExec::new(boundaries.schema()).with_partitions(partitions));
+            boundaries.mend(Mark::Boundaries { stage }.on(none)).map(Some)
         }
         Some(_) => Ok(None),
         None => {
@@ -112,17 +113,17 @@ pub(super) fn mending(top: &Plan, stage: usize) -> Result<Option<Plan>> {
     }
 }
 
-fn seams(window: &Plan) -> Result<Seams> {
-    seams_of(window).ok_or_else(|| internal_datafusion_err!("a mark has lost its window"))
+fn boundaries(window: &Plan) -> Result<Boundaries> {
+    boundaries_of(window).ok_or_else(|| internal_datafusion_err!("a mark has lost its window"))
 }
 
 type Senders = Mutex<Vec<Option<mpsc::Sender<RecordBatch>>>>;
 
-/// One task's part of a window, which has two outputs. It is the seams that are pulled, and they push
-/// the finished rows. So the seams are whole even if what reads those has had enough.
+/// One task's part of a window, which has two outputs. It is the boundaries that are pulled, and they push
+/// the finished rows. So the boundaries are whole even if what reads those has had enough.
 pub(super) struct Fork {
-    pub(super) seams: Seams,
-    /// To be given to [`Fork::seams_of`], once it is ready to run.
+    pub(super) boundaries: Boundaries,
+    /// To be given to [`Fork::boundaries_of`], once it is ready to run.
     pub(super) window: Plan,
     finished: Senders,
     may_start: CancellationToken,
@@ -146,30 +147,31 @@ impl Fork {
             });
             Ok(Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&schema), batches)))
         });
-        let seams = seams(window)?;
-        let window = seams.by_stretches(input, starts)?;
-        Ok((Fork { seams, window, finished: Mutex::new(senders), may_start }, finished))
+        let boundaries = boundaries(window)?;
+        let window = boundaries.by_stretches(input, starts)?;
+        Ok((Fork { boundaries, window, finished: Mutex::new(senders), may_start }, finished))
     }
 
-    /// The plan that yields the seams. It must be run beside the other, and if it fails, that one's
+    /// The plan that yields the boundaries. It must be run beside the other, and if it fails, that one's
     /// rows are not all there.
-    pub(super) fn seams_of(self, window: Plan, context: Arc<TaskContext>) -> Plan {
-        let Fork { seams, finished, may_start, .. } = self;
+    pub(super) fn boundaries_of(self, window: Plan, context: Arc<TaskContext>) -> Plan {
+        let Fork { boundaries, finished, may_start, .. } = self;
         let partitions = window.output_partitioning().partition_count();
-        let like: Plan = Arc::new(EmptyExec::new(seams.schema()));
+        let like: Plan = Arc::new(EmptyExec::new(boundaries.schema()));
         InputExec::like(&like, partitions, move |partition, _| {
             let (finished, may_start) = (take_once(&finished, partition)?, may_start.clone());
-            let (window, context, seams) = (window.clone(), context.clone(), seams.clone());
-            let schema = seams.schema();
+            let (window, context, boundaries) =
+                (window.clone(), context.clone(), boundaries.clone());
+            let schema = boundaries.schema();
             let batches = async_stream::try_stream! {
                 may_start.cancelled().await;
                 let mut batches = window.execute(partition, context)?;
                 while let Some(batch) = batches.try_next().await? {
-                    let (done, seams) = seams.split(&batch)?;
+                    let (done, boundaries) = boundaries.split(&batch)?;
                     if done.num_rows() > 0 {
                         finished.send(done).await.ok();
                     }
-                    yield seams;
+                    yield boundaries;
                 }
                 drop(finished);
             };

@@ -20,7 +20,7 @@ use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{ScanExec, ScanFile, effort_rows};
 use apiary_planner::optimizer::merge_joins::{mergeable, repartition_like, sort_like};
 use apiary_planner::optimizer::series_order::{
-    SeriesWindowExec, SortedWindowExec, relies_on_series_order, seams_of,
+    SeriesWindowExec, SortedWindowExec, boundaries_of, relies_on_series_order,
 };
 use datafusion::catalog::memory::MemorySourceConfig;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -149,10 +149,10 @@ pub(super) fn can_broadcast(join: JoinType) -> bool {
 /// What the operators above some operator in its stage allow of a scan in series order below it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Above {
-    /// None relies on the order, and all could be run again on the seams of a window.
+    /// None relies on the order, and all could be run again on the boundaries of a window.
     Anything,
     /// None relies on the order. But one has other rows too, or would rather stop early.
-    NoSeams,
+    NoBoundaries,
     /// The order is needed only within each stretch of time.
     Stretches,
     WholeSeries,
@@ -163,16 +163,16 @@ impl Above {
     fn and(self, operator: &Plan, need: &Need) -> Above {
         let is_limit = operator.fetch().is_some() && operator.output_ordering().is_none();
         let above = match (need, self) {
-            _ if self == Above::Anything && seams_of(operator).is_some() => Above::Stretches,
+            _ if self == Above::Anything && boundaries_of(operator).is_some() => Above::Stretches,
             _ if operator.is::<SeriesWindowExec>() => Above::WholeSeries,
-            (_, Above::Anything | Above::NoSeams) if relies_on_series_order(operator) => {
+            (_, Above::Anything | Above::NoBoundaries) if relies_on_series_order(operator) => {
                 Above::Stretches
             }
             (Need::AnySlice | Need::AllOfLeft, _) => self,
-            (Need::Branches | Need::SameKeys, _) => Above::NoSeams,
+            (Need::Branches | Need::SameKeys, _) => Above::NoBoundaries,
             (Need::Shuffle | Need::Merge(_) | Need::OneTask, _) => Above::Anything,
         };
-        if is_limit && above == Above::Anything { Above::NoSeams } else { above }
+        if is_limit && above == Above::Anything { Above::NoBoundaries } else { above }
     }
 }
 
@@ -262,8 +262,11 @@ impl<'a> Cutter<'a> {
         }
         let sliced = !matches!(need, Need::Merge(_) | Need::OneTask);
         let plan = rebuild(fitted)?;
-        let has_seams = operator.is::<SeriesWindowExec>() && by_time::is_shared_by_time(&plan);
-        Ok(Marked { plan: if has_seams { Mark::AllButSeams.on(plan) } else { plan }, sliced })
+        let has_boundaries = operator.is::<SeriesWindowExec>() && by_time::is_shared_by_time(&plan);
+        Ok(Marked {
+            plan: if has_boundaries { Mark::AllButBoundaries.on(plan) } else { plan },
+            sliced,
+        })
     }
 
     /// A subquery is a stage of its own, so that every task sees the same value, and all stages
@@ -329,7 +332,7 @@ impl<'a> Cutter<'a> {
         Ok(Mark::Everywhere.on(self.exchange(whole(input), Route::Runs)?))
     }
 
-    /// Ends a stage at `top`, and adds one for its seams if it has any.
+    /// Ends a stage at `top`, and adds one for its boundaries if it has any.
     fn exchange(&mut self, top: Marked, route: Route) -> Result<Plan> {
         let number = self.stages.len();
         let mending = by_time::mending(&top.plan, number)?;
@@ -453,7 +456,7 @@ fn is_cheap_to_repeat(operator: &Plan, sizes: &Sizes) -> bool {
 pub(super) fn stage_inputs(top: &Plan) -> Vec<usize> {
     let marks = stage_operators(top).into_iter().filter_map(Mark::of);
     let stages = marks.filter_map(|(mark, _)| match mark {
-        Mark::Exchange { stage, .. } | Mark::Seams { stage } => Some(stage),
+        Mark::Exchange { stage, .. } | Mark::Boundaries { stage } => Some(stage),
         _ => None,
     });
     stages.collect()

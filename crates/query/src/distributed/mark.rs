@@ -18,9 +18,9 @@ pub(super) enum Mark {
     /// Above each scan, which it numbers for the proof.
     Scan { number: usize, sharing: Sharing },
     /// Above a window whose scan is shared [by time](super::by_time).
-    AllButSeams,
+    AllButBoundaries,
     /// Stands for the rows that the tasks of `stage` put aside there. They arrive as by a shuffle.
-    Seams { stage: usize },
+    Boundaries { stage: usize },
     /// What lies below is the stage `stage`, and arrives through the bucket.
     Exchange { stage: usize, route: Route },
     /// Every task needs all of these rows: the small side of a join, or a scalar subquery.
@@ -108,8 +108,8 @@ impl DisplayAs for MarkExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&match self.mark {
             Mark::Scan { sharing, .. } => sharing.to_string(),
-            Mark::AllButSeams => "All but the seams".to_owned(),
-            Mark::Seams { stage } => format!("Seams of stage {stage}"),
+            Mark::AllButBoundaries => "All but the seams".to_owned(),
+            Mark::Boundaries { stage } => format!("Seams of stage {stage}"),
             Mark::Exchange { stage, route: Route::Shuffle } => format!("Shuffle of stage {stage}"),
             Mark::Exchange { stage, route: Route::Gather } => format!("All of stage {stage}"),
             Mark::Exchange { stage, route: Route::Runs } => format!("Runs of stage {stage}"),

@@ -6,7 +6,7 @@
 //! 1. [`cut`] puts in the marks. An *exchange* mark ends a *stage*: what lies below it runs as
 //!    tasks, each on its own slice of the files or keys, and what lies above reads their outputs.
 //!    An operator that is not known to work on slices gets all of its input in one task.
-//! 2. A node makes the whole plan afresh from its [`recipe`], and keeps it among its [`spares`]. Each
+//! 2. A node makes the whole plan afresh from its [`query_spec`], and keeps it among its [`spares`]. Each
 //!    [`task`] finds its stage in that, gives the scans their files and the exchanges their inputs,
 //!    runs it, and writes the rows to the bucket ([`exchange`]). It returns a small descriptor
 //!    ([`output`]), of which the swarm keeps one.
@@ -34,7 +34,7 @@ mod mark;
 mod output;
 mod planner;
 mod proof;
-mod recipe;
+mod query_spec;
 mod relay;
 mod sizes;
 mod spares;
@@ -59,7 +59,7 @@ pub use task::Task;
 
 use output::Output;
 use proof::Coverage;
-use recipe::Recipe;
+use query_spec::QuerySpec;
 use sizes::Sizes;
 
 /// A task was cold if it fetched more than one in this many of its bytes.
@@ -75,8 +75,8 @@ pub type Outputs = BTreeMap<usize, Vec<Bytes>>;
 pub struct StagedPlan {
     /// Tells this query's outputs from any other's, and salts its checksums.
     id: u64,
-    recipe: Recipe,
-    /// Of the marked plan that the recipe gave on the node that took the query.
+    query_spec: QuerySpec,
+    /// Of the marked plan that the query spec gave on the node that took the query.
     fingerprint: u64,
     sizes: Sizes,
     /// The table that each scan reads, by the number in its mark.
@@ -155,9 +155,11 @@ impl StagedPlan {
 
     /// Whether the task that gave `descriptor` found a fair part of its files in no cache.
     pub fn was_cold(&self, descriptor: &[u8]) -> bool {
-        Output::decode(descriptor).is_ok_and(|Output { stage, seat, fetched_bytes, .. }| {
-            fetched_bytes > self.cached_bytes(stage, seat.index) / COLD_ONE_IN
-        })
+        Output::decode(descriptor).is_ok_and(
+            |Output { stage, task_budget, fetched_bytes, .. }| {
+                fetched_bytes > self.cached_bytes(stage, task_budget.index) / COLD_ONE_IN
+            },
+        )
     }
 
     /// How many of a stage's tasks have work to do, now that the size of its inputs is known. It

@@ -7,17 +7,17 @@ use datafusion::common::{Result, internal_datafusion_err};
 use serde::{Deserialize, Serialize};
 
 use super::proof::{self, Coverage};
-use super::sizes::Seat;
+use super::sizes::TaskBudget;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Output {
     pub plan: u64,
     pub stage: usize,
-    pub seat: Seat,
+    pub task_budget: TaskBudget,
     /// A hash of the descriptors that the task read.
     pub made_from: u64,
     pub coverage: Coverage,
-    /// The size of the rows and the seams once decompressed.
+    /// The size of the rows and the boundaries once decompressed.
     pub raw_bytes: u64,
     /// The bytes of data files that its node fetched from the store while it ran.
     pub fetched_bytes: u64,
@@ -25,8 +25,8 @@ pub(super) struct Output {
     pub prefix: String,
     /// In the order in which they were filled.
     pub objects: Vec<Object>,
-    /// Likewise, the [seams](super::by_time) of its window. They are always shuffled.
-    pub seams: Vec<Object>,
+    /// Likewise, the [boundaries](super::by_time) of its window. They are always shuffled.
+    pub boundaries: Vec<Object>,
 }
 
 /// Frames of rows: those of bucket 0, then those of bucket 1, and so on. A consumer's buckets are
@@ -65,20 +65,24 @@ impl Output {
     }
 
     pub(super) fn is_shuffled(&self) -> bool {
-        self.objects.iter().chain(&self.seams).any(|object| object.bucket_bytes.len() > 1)
+        self.objects.iter().chain(&self.boundaries).any(|object| object.bucket_bytes.len() > 1)
     }
 
-    pub(super) fn prefix_of_seams(&self) -> String {
+    pub(super) fn prefix_of_boundaries(&self) -> String {
         format!("{}-seams", self.prefix)
     }
 
-    /// Its seams, to be read like any rows.
-    pub(super) fn of_seams(&self) -> Output {
-        Output { prefix: self.prefix_of_seams(), objects: self.seams.clone(), ..self.clone() }
+    /// Its boundaries, to be read like any rows.
+    pub(super) fn of_boundaries(&self) -> Output {
+        Output {
+            prefix: self.prefix_of_boundaries(),
+            objects: self.boundaries.clone(),
+            ..self.clone()
+        }
     }
 
     /// Whether it is of a task that ran although its stage turned out to need fewer.
     pub(super) fn is_surplus(&self) -> bool {
-        self.seat.index >= self.seat.of
+        self.task_budget.index >= self.task_budget.of
     }
 }

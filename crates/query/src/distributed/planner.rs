@@ -34,7 +34,7 @@ use super::cut::{Cutter, can_broadcast, is_shared, stage_inputs};
 use super::exchange::hash_keys;
 use super::mark::Mark;
 use super::proof::hash;
-use super::recipe::Recipe;
+use super::query_spec::QuerySpec;
 use super::sizes::{Sizes, Spread};
 use super::{Home, Plan, Stage, StagedPlan};
 
@@ -156,11 +156,11 @@ impl StagedPlan {
         sql: &str,
         spread: &Spread,
         homes: Vec<Home>,
-        is_frugal: bool,
+        is_low_memory: bool,
         id: u64,
     ) -> Result<Option<Self>> {
-        let frugal_group_rows = is_frugal.then_some(low_memory::LARGE_GROUP_ROWS);
-        let sizes = Sizes { frugal_group_rows, ..Sizes::of(spread).among(homes) };
+        let low_memory_group_rows = is_low_memory.then_some(low_memory::LARGE_GROUP_ROWS);
+        let sizes = Sizes { low_memory_group_rows, ..Sizes::of(spread).among(homes) };
         match Self::with_sizes(planning, sql, sizes, id).await {
             Err(error) if matches!(error.find_root(), DataFusionError::NotImplemented(_)) => {
                 tracing::info!(%error, "a query cannot be spread");
@@ -176,13 +176,13 @@ impl StagedPlan {
         sizes: Sizes,
         id: u64,
     ) -> Result<Self> {
-        let (recipe, state) = (Recipe::record(planning, sql).await?, &planning.state);
-        let (plan, _) = recipe.replay(&state.task_ctx(), &sizes).await?;
+        let (query_spec, state) = (QuerySpec::record(planning, sql).await?, &planning.state);
+        let (plan, _) = query_spec.replay(&state.task_ctx(), &sizes).await?;
         let mut cutter = Cutter::new(id, &sizes);
         let marked = SanityCheckPlan::new().optimize(cutter.cut(&plan)?, state.config_options())?;
         Ok(Self {
             id,
-            recipe,
+            query_spec,
             fingerprint: fingerprint(&marked)?,
             answer_reads_tables: reads_tables(&marked, &cutter.stages),
             tables: cutter.tables,
@@ -203,7 +203,7 @@ impl StagedPlan {
         while misses.len() < PLANNINGS_IF_STEADY
             || misses.len() < MOST_PLANNINGS && misses.iter().any(|miss| *miss != misses[0])
         {
-            let (plan, context) = self.recipe.replay(node, &self.sizes).await?;
+            let (plan, context) = self.query_spec.replay(node, &self.sizes).await?;
             let marked = Cutter::new(self.id, &self.sizes).cut(&plan)?;
             match fingerprint(&marked)? {
                 ours if ours == self.fingerprint => return Ok((marked, context)),
@@ -289,7 +289,7 @@ pub(super) async fn plan_for_tasks(
     let state = builder.with_config(config).with_physical_optimizer_rules(rules).build();
     let planning = Planning { state, ..planning };
     let mut query = planning.refine(planning.state.optimize(&query)?).await?.plan;
-    if let Some(rows) = sizes.frugal_group_rows {
+    if let Some(rows) = sizes.low_memory_group_rows {
         query = low_memory::rewrite(&planning.state, &query, rows)?.unwrap_or(query);
     }
     planning.physical(&mark_drawn_values(query)?).await

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::output::Output;
-use super::sizes::Seat;
+use super::sizes::TaskBudget;
 use super::{Outputs, StagedPlan};
 
 pub(super) type Checksum = Wrapping<u64>;
@@ -144,14 +144,17 @@ impl StagedPlan {
         let outputs = descriptors.iter().map(|descriptor| Output::decode(descriptor));
         let mut outputs = outputs.collect::<Result<Vec<_>>>().map_err(|it| fail(it.to_string()))?;
         if let Some(foreign) = outputs.iter().find(|it| (it.plan, it.stage) != (self.id, stage)) {
-            return Err(fail(format!("task {} is of another query or stage", foreign.seat.index)));
+            return Err(fail(format!(
+                "task {} is of another query or stage",
+                foreign.task_budget.index
+            )));
         }
         outputs.retain(|output| !output.is_surplus());
 
-        let of = outputs.first().map_or(1, |output| output.seat.of);
-        let seats = || outputs.iter().map(|output| output.seat);
-        if !seats().eq(tasks(of).map(|index| Seat { index, of })) {
-            let found: Vec<_> = seats().map(|seat| seat.index).collect();
+        let of = outputs.first().map_or(1, |output| output.task_budget.of);
+        let task_budgets = || outputs.iter().map(|output| output.task_budget);
+        if !task_budgets().eq(tasks(of).map(|index| TaskBudget { index, of })) {
+            let found: Vec<_> = task_budgets().map(|task_budget| task_budget.index).collect();
             return Err(fail(format!("they are of the tasks {found:?} and not of {of} tasks")));
         }
         if outputs.iter().any(|output| output.made_from != outputs[0].made_from) {

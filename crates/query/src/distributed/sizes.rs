@@ -71,8 +71,8 @@ pub(super) struct Sizes {
     pub slack_rows: u64,
     /// The shuffled bytes, uncompressed, that a task takes in.
     pub task_bytes: Range<u64>,
-    /// If aggregates take their [frugal](apiary_planner::optimizer::low_memory) forms, the rows of a large group.
-    pub frugal_group_rows: Option<u64>,
+    /// If aggregates take their [low-memory](apiary_planner::optimizer::low_memory) forms, the rows of a large group.
+    pub low_memory_group_rows: Option<u64>,
     /// The largest side of a join that is sent whole to every task.
     pub broadcast_bytes: usize,
     /// Stages with less input than this in all are left to the node that answers.
@@ -105,7 +105,7 @@ impl Sizes {
             piece_rows: 1 << 20,
             slack_rows: 1_500_000 * spread.threads as u64,
             task_bytes: 16 << 20..96 << 20,
-            frugal_group_rows: None,
+            low_memory_group_rows: None,
             broadcast_bytes: 16 << 20,
             finish_bytes: 48 << 20,
             buffer_bytes: 4 << 20,
@@ -165,28 +165,28 @@ impl Sizes {
 
 /// One of the tasks of a stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Seat {
+pub(super) struct TaskBudget {
     pub index: usize,
     pub of: usize,
 }
 
-impl Seat {
-    /// The seat of whoever does all of the work.
+impl TaskBudget {
+    /// The task budget of whoever does all of the work.
     pub(super) const ONLY: Self = Self { index: 0, of: 1 };
 
-    /// This seat's run of items. The runs of all seats tile the items and weigh about the same: an
-    /// item goes to the seat in whose equal share of the total weight its middle falls.
+    /// This task budget's run of items. The runs of all task budgets tile the items and weigh about the same: an
+    /// item goes to the task budget in whose equal share of the total weight its middle falls.
     pub(super) fn take(self, weights: &[u64]) -> Range<usize> {
         let total: u128 = weights.iter().map(|&weight| u128::from(weight) + 1).sum();
         let mut before = 0;
-        let seats: Vec<usize> = (weights.iter().map(|&weight| u128::from(weight) + 1))
+        let task_budgets: Vec<usize> = (weights.iter().map(|&weight| u128::from(weight) + 1))
             .map(|weight| {
                 before += weight;
                 ((2 * before - weight) * self.of as u128 / (2 * total)) as usize
             })
             .collect();
-        seats.partition_point(|&seat| seat < self.index)
-            ..seats.partition_point(|&seat| seat <= self.index)
+        task_budgets.partition_point(|&task_budget| task_budget < self.index)
+            ..task_budgets.partition_point(|&task_budget| task_budget <= self.index)
     }
 }
 
@@ -195,11 +195,11 @@ mod tests {
     use super::*;
 
     fn runs(weights: &[u64], of: usize) -> Vec<Range<usize>> {
-        (0..of).map(|index| Seat { index, of }.take(weights)).collect()
+        (0..of).map(|index| TaskBudget { index, of }.take(weights)).collect()
     }
 
     #[test]
-    fn seats_tile_the_items_and_a_heavy_one_sits_alone() {
+    fn task_budgets_tile_the_items_and_a_heavy_one_sits_alone() {
         assert_eq!(runs(&[5; 6], 3), [0..2, 2..4, 4..6]);
         assert_eq!(runs(&[0; 4], 2), [0..2, 2..4]);
         assert_eq!(runs(&[10, 10, 100, 10, 10], 3), [0..2, 2..3, 3..5]);

@@ -46,7 +46,7 @@ impl StagedPlan {
             Some(plan) => plan,
             None => self.marked(node).await?.0,
         };
-        let mut session = self.recipe.session(node)?;
+        let mut session = self.query_spec.session(node)?;
         take_batches_that_fit(session.config_mut().options_mut())?;
         let context = session.task_ctx();
         // Its copies would share the table of the rows that it has found.

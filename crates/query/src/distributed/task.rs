@@ -30,7 +30,7 @@ use super::input::InputExec;
 use super::mark::{Mark, Route, Sharing};
 use super::output::Output;
 use super::proof::{self, Checksum, Coverage, Proven, Witness};
-use super::sizes::Seat;
+use super::sizes::TaskBudget;
 use super::{Joins, Outputs, Plan, Relay, Stage, StagedPlan};
 
 /// One attempt at a task.
@@ -71,14 +71,14 @@ impl StagedPlan {
         let mut output = Output {
             plan: self.id,
             stage,
-            seat: Seat { index, of: self.tasks_needed(stage, outputs) },
+            task_budget: TaskBudget { index, of: self.tasks_needed(stage, outputs) },
             made_from: binder.hash_of_inputs(*relay),
             coverage: Coverage::default(),
             raw_bytes: 0,
             fetched_bytes: 0,
             prefix: output_prefix,
             objects: Vec::new(),
-            seams: Vec::new(),
+            boundaries: Vec::new(),
         };
         if output.is_surplus() {
             loan.give_back();
@@ -89,7 +89,7 @@ impl StagedPlan {
             Some((Mark::Exchange { route, .. }, top)) => (route, top),
             _ => unreachable!("the path starts at an exchange"),
         };
-        let mut plan = binder.bind(top, output.seat, Wrapping(1))?;
+        let mut plan = binder.bind(top, output.task_budget, Wrapping(1))?;
         // The stage may refer to the scalar subqueries of any operator that it feeds. Their rows
         // are not in this output, so it takes no share of their checksums.
         for [below, above] in path.array_windows() {
@@ -97,7 +97,7 @@ impl StagedPlan {
             if above.is::<ScalarSubqueryExec>() && Arc::ptr_eq(children[0], below) {
                 let mut inputs = vec![plan];
                 for subquery in &children[1..] {
-                    inputs.push(binder.bind(subquery, Seat::ONLY, Wrapping(0))?);
+                    inputs.push(binder.bind(subquery, TaskBudget::ONLY, Wrapping(0))?);
                 }
                 plan = with_children(Arc::clone(above), inputs)?;
             }
@@ -113,14 +113,15 @@ impl StagedPlan {
             let keys = (route == Route::Shuffle).then(|| shuffle_keys(&path[1..])).transpose()?;
             write(prepare(plan).await?, &output.prefix, keys).await
         };
-        let seams = async {
+        let boundaries = async {
             let Some(fork) = binder.fork.take() else { return Ok((Vec::new(), 0)) };
-            let (window, keys) = (prepare(Arc::clone(&fork.window)).await?, fork.seams.keys());
-            let seams = fork.seams_of(window, Arc::clone(&context));
-            write(seams, &output.prefix_of_seams(), Some(keys)).await
+            let (window, keys) = (prepare(Arc::clone(&fork.window)).await?, fork.boundaries.keys());
+            let boundaries = fork.boundaries_of(window, Arc::clone(&context));
+            write(boundaries, &output.prefix_of_boundaries(), Some(keys)).await
         };
-        let ((rows, row_bytes), (seams, seam_bytes)) = tokio::try_join!(rows, seams)?;
-        (output.objects, output.seams, output.raw_bytes) = (rows, seams, row_bytes + seam_bytes);
+        let ((rows, row_bytes), (boundaries, boundary_bytes)) = tokio::try_join!(rows, boundaries)?;
+        (output.objects, output.boundaries, output.raw_bytes) =
+            (rows, boundaries, row_bytes + boundary_bytes);
         output.fetched_bytes = files.counts().missed_bytes - missed_before;
         output.coverage = binder.coverage(&context).await?;
         loan.give_back();
@@ -145,7 +146,7 @@ impl StagedPlan {
             }
         }
         let (tree, context, _) = self.borrow(&context).await?;
-        let plan = Binder::new(self, inputs, bucket).bind(&tree, Seat::ONLY, Wrapping(1))?;
+        let plan = Binder::new(self, inputs, bucket).bind(&tree, TaskBudget::ONLY, Wrapping(1))?;
         let schema = plan.schema();
         let rows =
             async move { execute_stream(ready_to_run(plan, joins, &context).await?, context) };
@@ -190,7 +191,7 @@ struct Binder<'a> {
     scans: Vec<(usize, Arc<Witness>, Checksum)>,
     /// That of the last scan that was shared by time.
     timeline: Option<Timeline>,
-    /// The window that has seams, if there is one.
+    /// The window that has boundaries, if there is one.
     fork: Option<Fork>,
 }
 
@@ -208,19 +209,20 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The part of `operator` that falls to `seat`. What it reads counts `share` times.
-    fn bind(&mut self, operator: &Plan, seat: Seat, share: Checksum) -> Result<Plan> {
+    /// The part of `operator` that falls to `task_budget`. What it reads counts `share` times.
+    fn bind(&mut self, operator: &Plan, task_budget: TaskBudget, share: Checksum) -> Result<Plan> {
         let Some((mark, input)) = Mark::of(operator) else {
-            let inputs = operator.children().into_iter().map(|it| self.bind(it, seat, share));
+            let inputs =
+                operator.children().into_iter().map(|it| self.bind(it, task_budget, share));
             return with_children(Arc::clone(operator), inputs.collect::<Result<_>>()?);
         };
         let partitions = operator.output_partitioning().partition_count();
         match mark {
             Mark::Everywhere => {
-                let own = proof::share(seat.index..seat.index + 1, seat.of);
-                self.bind(input, Seat::ONLY, share * own)
+                let own = proof::share(task_budget.index..task_budget.index + 1, task_budget.of);
+                self.bind(input, TaskBudget::ONLY, share * own)
             }
-            Mark::Once if seat.index == 0 => self.bind(input, Seat::ONLY, share),
+            Mark::Once if task_budget.index == 0 => self.bind(input, TaskBudget::ONLY, share),
             Mark::Once => {
                 let schema = operator.schema();
                 Ok(InputExec::like(operator, partitions, move |_, _| {
@@ -230,12 +232,14 @@ impl<'a> Binder<'a> {
             Mark::Scan { number, sharing } => {
                 let scan = (input.downcast_ref::<ScanExec>())
                     .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
-                let sharing = if seat == Seat::ONLY { Sharing::None } else { sharing };
-                Ok(self.bind_scan((number, scan), sharing, seat, share))
+                let sharing = if task_budget == TaskBudget::ONLY { Sharing::None } else { sharing };
+                Ok(self.bind_scan((number, scan), sharing, task_budget, share))
             }
-            Mark::AllButSeams if seat == Seat::ONLY => self.bind(input, seat, share),
-            Mark::AllButSeams => {
-                let rows = self.bind(input.children()[0], seat, share)?;
+            Mark::AllButBoundaries if task_budget == TaskBudget::ONLY => {
+                self.bind(input, task_budget, share)
+            }
+            Mark::AllButBoundaries => {
+                let rows = self.bind(input.children()[0], task_budget, share)?;
                 let timeline = (self.timeline.take())
                     .ok_or_else(|| internal_datafusion_err!("a window has lost its stretches"))?;
                 let (fork, finished) = Fork::new(input, rows, timeline.into_starts())?;
@@ -244,22 +248,23 @@ impl<'a> Binder<'a> {
                     Some(_) => Err(internal_datafusion_err!("a stage has two sets of seams")),
                 }
             }
-            Mark::Seams { stage } => {
+            Mark::Boundaries { stage } => {
                 let Proven(outputs) = (self.inputs.get(&stage))
                     .ok_or_else(|| internal_datafusion_err!("stage {stage} has not run"))?;
-                let seams = Vec::from_iter(outputs.iter().map(Output::of_seams));
+                let boundaries = Vec::from_iter(outputs.iter().map(Output::of_boundaries));
                 let reader = Reader::new(self.bucket, operator.schema(), &self.plan.sizes)?;
-                let reader = reader.of_buckets(&seams, self.buckets_of(seat), partitions);
+                let reader =
+                    reader.of_buckets(&boundaries, self.buckets_of(task_budget), partitions);
                 let execute = move |partition, context: &_| reader.execute(partition, context);
                 Ok(InputExec::like(operator, partitions, execute))
             }
             Mark::Exchange { stage, route } => {
                 let Some(Proven(outputs)) = self.inputs.get(&stage) else {
-                    return self.bind(input, seat, share);
+                    return self.bind(input, task_budget, share);
                 };
                 let sizes = &self.plan.sizes;
                 let (buckets, of) = match route {
-                    Route::Shuffle => (self.buckets_of(seat), sizes.buckets),
+                    Route::Shuffle => (self.buckets_of(task_budget), sizes.buckets),
                     Route::Gather | Route::Runs => (0..1, 1),
                 };
                 let share = share * proof::share(buckets.clone(), of);
@@ -278,24 +283,24 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The part of `scan` that falls to `seat`, as the `sharing` has it.
+    /// The part of `scan` that falls to `task_budget`, as the `sharing` has it.
     fn bind_scan(
         &mut self,
         (number, scan): (usize, &ScanExec),
         sharing: Sharing,
-        seat: Seat,
+        task_budget: TaskBudget,
         mut share: Checksum,
     ) -> Plan {
         let (id, sizes, homes) = (self.plan.id, &self.plan.sizes, self.homes);
         let all = || homes::pieces(scan.files(), sizes.piece_rows);
         // A row costs a window more than it costs to fetch, so there even shares go before the cache.
         let slack_rows = if sharing == Sharing::ByTime { 0 } else { sizes.slack_rows };
-        let own = || homes::pieces_of_task(all(), homes, seat.index, slack_rows);
+        let own = || homes::pieces_of_task(all(), homes, task_budget.index, slack_rows);
         let narrowed = match sharing {
             Sharing::None | Sharing::ByFiles => None,
             Sharing::BySeries => {
-                share *= proof::share(seat.index..seat.index + 1, seat.of);
-                Some(scan.for_share_of_series(seat.index, seat.of))
+                share *= proof::share(task_budget.index..task_budget.index + 1, task_budget.of);
+                Some(scan.for_share_of_series(task_budget.index, task_budget.of))
             }
             Sharing::ByTime => {
                 let (times, of_time) =
@@ -319,15 +324,15 @@ impl<'a> Binder<'a> {
         Arc::new(scan.with_pieces(pieces, partitions).audited_by(witness))
     }
 
-    /// The buckets of `seat`, the same for all of its shuffles. Dealing them by size keeps a busy
+    /// The buckets of `task_budget`, the same for all of its shuffles. Dealing them by size keeps a busy
     /// key from sharing its task with many others.
-    fn buckets_of(&self, seat: Seat) -> Range<usize> {
+    fn buckets_of(&self, task_budget: TaskBudget) -> Range<usize> {
         let mut weights = vec![0; self.plan.sizes.buckets];
         let outputs = self.inputs.values().flat_map(|it| &it.0).filter(|it| it.is_shuffled());
-        for object in outputs.flat_map(|output| output.objects.iter().chain(&output.seams)) {
+        for object in outputs.flat_map(|output| output.objects.iter().chain(&output.boundaries)) {
             weights.iter_mut().zip(&object.bucket_bytes).for_each(|(sum, bytes)| *sum += bytes);
         }
-        seat.take(&weights)
+        task_budget.take(&weights)
     }
 
     /// The same for all tasks of a stage that read the same attempts. No two relays read the same

@@ -20,7 +20,7 @@ use apiary_dialect::workarounds::{Microseconds, statement_to_plan};
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::{Account, User};
 use apiary_exec::wire::{Columns, Held};
-use apiary_planner::catalog::{Basis, Catalog};
+use apiary_planner::catalog::{Catalog, ReadSnapshot};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Source, Statement, Write};
 use apiary_table::{Tables, Transaction};
@@ -223,7 +223,8 @@ impl Inspector {
             },
         };
         let source = self.in_transaction(source).await?;
-        let catalog = Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?;
+        let catalog =
+            Catalog::pin(&self.tables, &source.needs, &ReadSnapshot::default(), None).await?;
         let zone = about.as_ref().and_then(|(it, _)| TimeZone::parse(it.settings.get("TimeZone")?));
         let session = Session::with(&catalog, zone.unwrap_or_default(), permit.client()).await?;
         Ok((Question { session, tree: source.tree, about }, catalog))

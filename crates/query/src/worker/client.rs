@@ -50,7 +50,7 @@ pub(super) struct Granted {
     permit: Held<runtime::Permit>,
     class: Class,
     memory_bytes: usize,
-    /// Set for a try in the express lane.
+    /// Set for a try in the fast path.
     position: Option<Held<QueuePosition>>,
 }
 
@@ -150,8 +150,8 @@ impl Client {
         self.admit_since(self.now(), Queue::Class(class), false).await
     }
 
-    /// Gives the `attempt` at `sql` a permit of `class`. A light one that is cut short, in the express
-    /// lane or for planning too long, is started again when its turn has come.
+    /// Gives the `attempt` at `sql` a permit of `class`. A light one that is cut short, in the fast path
+    /// admission class or for planning too long, is started again when its turn has come.
     pub(crate) async fn serve<T, F>(
         &self,
         class: Class,
@@ -224,8 +224,8 @@ impl Permit {
         self.granted.class
     }
 
-    /// Whether it is for a moment's try in the express lane.
-    pub(crate) fn is_express(&self) -> bool {
+    /// Whether it is for a moment's try in the fast path.
+    pub(crate) fn is_fast_path(&self) -> bool {
         self.granted.position.is_some()
     }
 
@@ -268,7 +268,7 @@ enum Queue {
     Statement {
         hash: u64,
     },
-    /// One that was cut short, with its position if that happened in the express lane.
+    /// One that was cut short, with its position if that happened in the fast path.
     Again(Option<Held<QueuePosition>>),
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::Class;
 use apiary_exec::wire::Held;
-use apiary_planner::catalog::{Basis, Catalog};
+use apiary_planner::catalog::{Catalog, ReadSnapshot};
 use apiary_planner::sql::{Source, Statement, Write};
 use apiary_table::{Ack, Condition, IdempotencyKey, TableName};
 use datafusion::sql::parser::Statement as Tree;
@@ -84,7 +84,8 @@ impl Engine {
         source: &Source,
         permit: &Permit,
     ) -> Result<(Catalog, Session)> {
-        let catalog = Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?;
+        let catalog =
+            Catalog::pin(&self.tables, &source.needs, &ReadSnapshot::default(), None).await?;
         // `now()` is fixed by the next call. It must not be earlier than anything in the catalog was written.
         let session = Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
         Ok((catalog, session))

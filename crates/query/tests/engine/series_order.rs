@@ -42,7 +42,7 @@ fn readings(ids: std::ops::Range<u64>, first: u64, last: u64) -> String {
 async fn compact(node: &Node) {
     let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
     let definition = snapshot.definition();
-    let inputs = snapshot.files().filter(|file| file.shelved(definition).is_none()).cloned();
+    let inputs = snapshot.files().filter(|file| file.sorted_layout(definition).is_none()).cloned();
     let (mut compaction, contents) =
         node.tables.compact(&snapshot, inputs.collect()).await.unwrap();
     let batches = contents.into_iter().flat_map(|file| file.batches().unwrap());

@@ -24,9 +24,9 @@ pub(crate) struct Ledger {
     /// Every file that was ever live, by key.
     files: BTreeMap<String, File>,
     rows: BTreeSet<RowId>,
-    /// The next slot of each lane, or `None` once it is fenced.
-    lanes: BTreeMap<String, Option<u64>>,
-    /// The tickets that first landed after their node's lease had ended.
+    /// The next slot of each write queue, or `None` once it is fenced.
+    write_queues: BTreeMap<String, Option<u64>>,
+    /// The commit requests that first landed after their node's lease had ended.
     posthumous: BTreeSet<(String, u64)>,
     key_runs: String,
     batches: Vec<Fate>,
@@ -103,7 +103,7 @@ impl Ledger {
                 self.files.insert(key, File { rows, live_in: version..STILL_LIVE });
             } else if let Some(node) = action["txn"]["appId"].as_str() {
                 if let Some(node) = node.strip_prefix("apiary.fence.") {
-                    self.lanes.insert(node.to_owned(), None);
+                    self.write_queues.insert(node.to_owned(), None);
                 }
             } else if action["domainMetadata"]["domain"] == "apiary.key-runs" {
                 self.key_runs = text(&action["domainMetadata"]["configuration"]).to_owned();
@@ -126,14 +126,34 @@ impl Ledger {
     }
 
     fn carried(&mut self, note: &Value, swarm: &Swarm) -> Checked {
-        let (version, carrier) = (self.next(), text(&note["carrier"]));
-        require!(L1, !swarm.is_closed(carrier), "{carrier} wrote version {version} posthumously");
-        for receipt in list(&note["receipts"]) {
-            let ticket = (text(&receipt["node"]).to_owned(), number(&receipt["slot"]));
-            require!(L1, !self.posthumous.contains(&ticket), "{ticket:?} was posted posthumously");
-            let next = self.lanes.insert(ticket.0.clone(), Some(ticket.1 + 1)).unwrap_or(Some(0));
-            require!(L1, next.is_some(), "version {version} takes {ticket:?} after its fence");
-            require!(W4, next == Some(ticket.1), "version {version} takes {ticket:?} out of turn");
+        let (version, committer) = (self.next(), text(&note["carrier"]));
+        require!(
+            L1,
+            !swarm.is_closed(committer),
+            "{committer} wrote version {version} posthumously"
+        );
+        for commit_result in list(&note["receipts"]) {
+            let commit_request =
+                (text(&commit_result["node"]).to_owned(), number(&commit_result["slot"]));
+            require!(
+                L1,
+                !self.posthumous.contains(&commit_request),
+                "{commit_request:?} was posted posthumously"
+            );
+            let next = self
+                .write_queues
+                .insert(commit_request.0.clone(), Some(commit_request.1 + 1))
+                .unwrap_or(Some(0));
+            require!(
+                L1,
+                next.is_some(),
+                "version {version} takes {commit_request:?} after its fence"
+            );
+            require!(
+                W4,
+                next == Some(commit_request.1),
+                "version {version} takes {commit_request:?} out of turn"
+            );
         }
         Ok(())
     }
@@ -166,7 +186,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn ticket_posted(&mut self, node: &str, slot: u64, swarm: &Swarm) {
+    pub(super) fn commit_request_posted(&mut self, node: &str, slot: u64, swarm: &Swarm) {
         if swarm.is_closed(node) {
             self.posthumous.insert((node.to_owned(), slot));
         }
@@ -183,9 +203,9 @@ impl Ledger {
         }
     }
 
-    /// Whether an open lane has yet to pass `slot`.
+    /// Whether an open write queue has yet to pass `slot`.
     pub(super) fn awaits(&self, node: &str, slot: u64) -> bool {
-        self.lanes.get(node).copied().flatten().is_some_and(|next| next <= slot)
+        self.write_queues.get(node).copied().flatten().is_some_and(|next| next <= slot)
     }
 
     pub(super) fn has_run(&self, id: &str) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! The record sees each write and deletion at the instant at which it takes effect, and forgets
 //! nothing. So it can tell what no node can: the first write to a slot is the true one, and any later
-//! one is a *ghost* in a slot that had been deleted. It reads the formats for itself, so that a
+//! one is a *stale write* in a slot that had been deleted. It reads the formats for itself, so that a
 //! mistake in the product's own reading of them is not made twice.
 
 mod keyed;
@@ -35,7 +35,7 @@ pub(crate) struct Record {
     pub(crate) stored: BTreeMap<String, Bytes>,
     /// A hash of the first bytes under every key that was ever written.
     first_written: BTreeMap<String, u64>,
-    pub(crate) ghosts: u64,
+    pub(crate) stale_writes: u64,
     pub(crate) packs_read: u64,
     pub(crate) partials_read: u64,
     pub(crate) key_index_reads: u64,
@@ -63,7 +63,7 @@ enum Key<'a> {
     DataFile,
     Summary { stem: &'a str },
     Run(&'a str),
-    Ticket { node: &'a str, slot: u64 },
+    CommitRequest { node: &'a str, slot: u64 },
     TableFloor,
     SwarmFloors,
     Lease { node: &'a str, slot: u64 },
@@ -92,7 +92,9 @@ impl<'a> Key<'a> {
             ["tables", _, "data", _] => Key::DataFile,
             ["summaries", _, name] => Key::Summary { stem: name.split('.').next()? },
             ["keys", _, id] => Key::Run(id),
-            ["lanes", _, name] => Key::Ticket { node: &name[..16], slot: number(&name[17..])? },
+            ["lanes", _, name] => {
+                Key::CommitRequest { node: &name[..16], slot: number(&name[17..])? }
+            }
             ["floors", _, "hint"] => Key::Other,
             ["floors", TABLE, _] => Key::TableFloor,
             ["floors", "_swarm", _] => Key::SwarmFloors,
@@ -117,7 +119,7 @@ impl Record {
             trace: XxHash64::default(),
             stored: BTreeMap::new(),
             first_written: BTreeMap::new(),
-            ghosts: 0,
+            stale_writes: 0,
             packs_read: 0,
             partials_read: 0,
             key_index_reads: 0,
@@ -207,11 +209,11 @@ impl Record {
                     "{key} was written a second time, which forks the ledger"
                 );
             }
-            _ if !is_first => self.ghosts += 1,
+            _ if !is_first => self.stale_writes += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
             Key::KeyedFloor => self.keyed.floor = number(&json(bytes)),
             Key::KeyedVersion(version) => self.keyed.committed(version, bytes, stored)?,
-            Key::Ticket { node, slot } => ledger.ticket_posted(node, slot, swarm),
+            Key::CommitRequest { node, slot } => ledger.commit_request_posted(node, slot, swarm),
             Key::TableFloor => {
                 ledger.floor = number(&json(bytes));
                 let checkpoint =
@@ -239,7 +241,7 @@ impl Record {
                 ledger.file_deleted(&format!("tables/{TABLE}/data/{stem}.parquet"), key, swarm)?;
             }
             Key::Run(id) => require!(C6, !ledger.has_run(id), "{key} was deleted in use"),
-            Key::Ticket { node, slot } => {
+            Key::CommitRequest { node, slot } => {
                 require!(C4, !ledger.awaits(node, slot), "{key} was deleted unanswered");
             }
             Key::TableFloor | Key::KeyedFloor | Key::SwarmFloors => {

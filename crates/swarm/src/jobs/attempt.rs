@@ -19,11 +19,11 @@ use futures::FutureExt;
 use futures::future::Shared;
 use tokio_util::sync::CancellationToken;
 
-use super::seats::Seat;
 use super::task::{
     Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, FAULTS_THAT_AGREE, Interest, Output, Refusal,
     State,
 };
+use super::task_permits::TaskPermit;
 use super::view::View;
 use super::worker::{Worker, back_off};
 use super::{Assignment, Failure, Fault, Results, TaskId};
@@ -31,7 +31,7 @@ use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
 const LOOK_FOR_WINNER_EVERY: Duration = Duration::from_secs(2);
-const KEEP_IDLE_SEAT_FOR: Duration = Duration::from_secs(1);
+const KEEP_IDLE_TASK_PERMIT_FOR: Duration = Duration::from_secs(1);
 
 /// A hold on a task's chain, which may still be on its way to the store.
 pub(super) struct Stake {
@@ -66,13 +66,14 @@ pub(super) struct Run {
 
 impl Run {
     /// Gives way if `claim` is refused.
-    pub(super) async fn attempt(self, claim: Change, inputs: Results, mut seat: Seat) {
+    pub(super) async fn attempt(self, claim: Change, inputs: Results, mut task_permit: TaskPermit) {
         let mut cursor = self.view.cursor(self.task);
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
-        let report = self.unless_interrupted(self.work(inputs, &cursor.state, &mut seat)).await;
-        drop(seat);
+        let report =
+            self.unless_interrupted(self.work(inputs, &cursor.state, &mut task_permit)).await;
+        drop(task_permit);
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
             Some(change) if !self.is_job_over().await => {
@@ -105,7 +106,7 @@ impl Run {
     }
 
     /// Runs the task, which this node has `claimed`, and says what to write in its chain.
-    async fn work(&self, inputs: Results, claimed: &State, seat: &mut Seat) -> Change {
+    async fn work(&self, inputs: Results, claimed: &State, task_permit: &mut TaskPermit) -> Change {
         let (env, task) = (self.worker.env(), self.task);
         let output_prefix = self.view.job.output_prefix(task, env.random_u64());
         let assignment = Assignment { task, inputs, output_prefix };
@@ -113,7 +114,7 @@ impl Run {
         let deaths = claimed.deaths();
         let rivals = claimed.holders().filter(|it| *it != self.node()).count();
         let is_suspect = deaths + rivals >= DEATHS_BEFORE_QUARANTINE;
-        if is_suspect && let Err(lost) = self.secure(seat).await {
+        if is_suspect && let Err(lost) = self.secure(task_permit).await {
             return Change::HandBack(lost.to_string());
         }
         let (started, for_others) = (env.now(), self.view.plan.time_for_others());
@@ -158,11 +159,11 @@ impl Run {
         member.roster().alive_of(member.build()).count()
     }
 
-    /// Waits until the lease names the task. If that is slow, other tasks may have the `seat` meanwhile.
-    async fn secure(&self, seat: &mut Seat) -> Result<(), LeaseLost> {
-        match self.worker.env().timeout(KEEP_IDLE_SEAT_FOR, self.stake.secured()).await {
+    /// Waits until the lease names the task. If that is slow, other tasks may have the `task_permit` meanwhile.
+    async fn secure(&self, task_permit: &mut TaskPermit) -> Result<(), LeaseLost> {
+        match self.worker.env().timeout(KEEP_IDLE_TASK_PERMIT_FOR, self.stake.secured()).await {
             Some(secured) => secured,
-            None => seat.vacate_for(self.stake.secured()).await,
+            None => task_permit.vacate_for(self.stake.secured()).await,
         }
     }
 

@@ -15,8 +15,8 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Error;
-use super::circle::{self, Circle};
 use super::keys::{self, JobKey};
+use super::participant_set::{self, ParticipantSet};
 use super::polling::{self, Changes};
 use super::worker::back_off;
 use crate::Member;
@@ -47,7 +47,8 @@ pub(super) type Postings = BTreeMap<JobKey, Posting>;
 pub(super) struct Posting {
     /// The slot at which somebody last said that the job was wanted.
     renewed: Slot,
-    pub(super) circle: Circle,
+    #[serde(rename = "circle")]
+    pub(super) participant_set: ParticipantSet,
 }
 
 /// A posting in the bucket. One for everybody is only its slot.
@@ -55,30 +56,32 @@ pub(super) struct Posting {
 #[serde(untagged)]
 enum Spelling {
     ForEverybody(Slot),
-    ForSome(Slot, Circle),
+    ForSome(Slot, ParticipantSet),
 }
 
 impl From<Spelling> for Posting {
     fn from(spelling: Spelling) -> Posting {
         match spelling {
-            Spelling::ForEverybody(renewed) => Posting { renewed, circle: Circle::EVERYBODY },
-            Spelling::ForSome(renewed, circle) => Posting { renewed, circle },
+            Spelling::ForEverybody(renewed) => {
+                Posting { renewed, participant_set: ParticipantSet::EVERYBODY }
+            }
+            Spelling::ForSome(renewed, participant_set) => Posting { renewed, participant_set },
         }
     }
 }
 
 impl From<Posting> for Spelling {
-    fn from(Posting { renewed, circle }: Posting) -> Spelling {
-        match circle {
-            Circle::EVERYBODY => Spelling::ForEverybody(renewed),
-            _ => Spelling::ForSome(renewed, circle),
+    fn from(Posting { renewed, participant_set }: Posting) -> Spelling {
+        match participant_set {
+            ParticipantSet::EVERYBODY => Spelling::ForEverybody(renewed),
+            _ => Spelling::ForSome(renewed, participant_set),
         }
     }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Edit {
-    Post(JobKey, Circle),
+    Post(JobKey, ParticipantSet),
     Renew(JobKey),
     TakeDown(JobKey),
 }
@@ -166,22 +169,26 @@ impl Board {
         self.known.read(|known| Some(self.env().since(known.sightings.get(&job)?.renewed_at)))
     }
 
-    /// Roughly the longest that any node in `circle` now waits between polls.
-    pub(super) fn poll_interval(&self, circle: Circle) -> Duration {
+    /// Roughly the longest that any node in `participant_set` now waits between polls.
+    pub(super) fn poll_interval(&self, participant_set: ParticipantSet) -> Duration {
         let roster = self.member.roster();
-        self.known.read(|known| known.changes.interval(circle, &roster, self.env().now()))
+        self.known.read(|known| known.changes.interval(participant_set, &roster, self.env().now()))
     }
 
-    /// The narrowest circle whose jobs concern this node.
-    pub(super) fn own_circle(&self) -> Circle {
+    /// The narrowest participant set whose jobs concern this node.
+    pub(super) fn own_participant_set(&self) -> ParticipantSet {
         let roster = self.member.roster();
-        roster.node(self.member.lease().node()).map_or(Circle::CENTRE, Circle::of)
+        roster.node(self.member.lease().node()).map_or(ParticipantSet::CENTRE, ParticipantSet::of)
     }
 
     fn own_interval(&self) -> Duration {
         let (posted_at, queried_at) = self.known.read(|known| (known.posted_at, known.queried_at));
         let is_keen = posted_at.is_some_and(|at| self.env().since(at) < polling::ASLEEP_AFTER);
-        let usual = self.poll_interval(if is_keen { Circle::CENTRE } else { self.own_circle() });
+        let usual = self.poll_interval(if is_keen {
+            ParticipantSet::CENTRE
+        } else {
+            self.own_participant_set()
+        });
         let alert =
             |at| polling::interval_after_a_query(self.env().since(at), &self.member.roster());
         queried_at.map_or(usual, |at| usual.min(alert(at)))
@@ -306,7 +313,7 @@ impl Board {
 
     /// In a small swarm every node keeps up with the board.
     fn is_hinted(&self) -> bool {
-        self.member.roster().alive().count() > circle::SMALLEST
+        self.member.roster().alive().count() > participant_set::SMALLEST
     }
 
     fn leave_hint(&self, won: Slot) {
@@ -341,7 +348,8 @@ impl Board {
 
     fn learn(&self, slot: Slot, postings: Arc<Postings>) {
         let is_following = self.is_nearly_current();
-        let narrowest = if self.is_hinted() { Circle::CENTRE } else { Circle::EVERYBODY };
+        let narrowest =
+            if self.is_hinted() { ParticipantSet::CENTRE } else { ParticipantSet::EVERYBODY };
         self.known.change(|known| {
             if slot < known.next {
                 return;
@@ -350,7 +358,8 @@ impl Board {
             // The chain jumps when the floors are rebuilt.
             let gained = (slot.next().0 - known.next.0).min(MOST_CHANGES_BETWEEN_POLLS);
             let count = if is_following { gained } else { 0 };
-            let concerned = known.postings.values().chain(postings.values()).map(|it| it.circle);
+            let concerned =
+                known.postings.values().chain(postings.values()).map(|it| it.participant_set);
             // Between two empty boards there was a job, and it was over before we looked.
             known.changes.note(count, concerned.max().unwrap_or(narrowest), now);
             known.sightings.retain(|job, _| postings.contains_key(job));
@@ -422,8 +431,8 @@ fn apply(postings: &Postings, edits: &[Edit], slot: Slot) -> Postings {
     let mut postings = postings.clone();
     for edit in edits {
         match *edit {
-            Edit::Post(job, circle) if postings.len() < MOST_POSTINGS => {
-                postings.entry(job).or_insert(Posting { renewed: slot, circle });
+            Edit::Post(job, participant_set) if postings.len() < MOST_POSTINGS => {
+                postings.entry(job).or_insert(Posting { renewed: slot, participant_set });
             }
             Edit::Post(..) => {}
             Edit::Renew(job) => {

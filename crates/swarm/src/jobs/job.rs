@@ -9,8 +9,8 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use super::circle::Circle;
 use super::keys::{JobKey, job_name};
+use super::participant_set::ParticipantSet;
 use super::placement::Placement;
 use super::task;
 use crate::{Build, Holding, Member, Node, NodeId};
@@ -189,7 +189,8 @@ pub(super) struct Job {
     pub(super) waking_ms: u64,
     pub(super) inputs: Vec<Vec<Input>>,
     #[serde(default)]
-    pub(super) circle: Circle,
+    #[serde(rename = "circle")]
+    pub(super) participant_set: ParticipantSet,
     pub(super) placement: Placement,
     #[serde(skip)]
     pub(super) plan: Bytes,
@@ -201,14 +202,16 @@ impl Job {
         spec: Spec,
         nonce: u64,
         member: &Member,
-        (crew, circle): (&[Node], Circle),
+        (worker_set, participant_set): (&[Node], ParticipantSet),
         waking: Duration,
         born: Slot,
     ) -> Job {
         let Spec { kind, statement, plan, stages, pins, answer_reads_pins } = spec;
         let (taker, submitted) = (member.lease().node(), member.bucket().store_time());
-        let crew = crew.iter().filter(|node| circle.holds(node) || node.id == taker);
-        let placement = Placement::new(&stages, crew.map(|node| node.id).collect(), taker, nonce);
+        let worker_set =
+            worker_set.iter().filter(|node| participant_set.holds(node) || node.id == taker);
+        let placement =
+            Placement::new(&stages, worker_set.map(|node| node.id).collect(), taker, nonce);
         let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
         let waking_ms = waking.as_millis() as u64;
         let build = member.build();
@@ -226,7 +229,7 @@ impl Job {
             taker,
             waking_ms,
             inputs,
-            circle,
+            participant_set,
             placement,
             plan,
         };

@@ -8,14 +8,14 @@
 //! output is published, and silent nodes are fenced. Everything else only decides *who tries when*,
 //! and being wrong about that costs time or requests, never an answer:
 //!
-//! - In a large swarm a job concerns only a [`circle`] of nodes, as large as it has work for.
+//! - In a large swarm a job concerns only a [`participant_set`] of nodes, as large as it has work for.
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
 //! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
 //!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
 //!   Where many need the same stage whole, one reads it for all ([`manifest`]).
-//! - [`seats`] shares a node out among jobs, and one that holds a job up is rested ([`crew`]).
+//! - [`task_permits`] shares a node out among jobs, and one that holds a job up is rested ([`worker_set`]).
 //!
 //! A job belongs to the [build](crate::Build) that made it. Nodes of other builds honour its pins, fence
 //! its holders, report on it and delete it, but never open its plan.
@@ -24,28 +24,28 @@
 //!
 //! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
 //!
-//! A job that is off the board is deleted in time ([`litter`]), and its id can then be used again.
+//! A job that is off the board is deleted in time ([`garbage`]), and its id can then be used again.
 
 mod attempt;
 mod board;
-mod circle;
-mod crew;
+pub(crate) mod garbage;
 mod holders;
 mod job;
 mod keys;
 mod last_step;
-pub(crate) mod litter;
 mod local;
 mod manifest;
+mod participant_set;
 mod placement;
 mod polling;
 mod progress;
-mod seats;
 mod survey;
 mod task;
+mod task_permits;
 mod view;
 mod work;
 mod worker;
+mod worker_set;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -60,19 +60,19 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::DropGuard;
 
 use self::board::Edit;
-use self::circle::Circle;
 use self::job::{Job, Outcome};
 use self::keys::{JobKey, job_name};
+use self::participant_set::ParticipantSet;
 use self::view::View;
 use self::worker::Worker;
 use crate::membership::fence::Fencer;
 use crate::{Member, Node};
 
+pub use self::garbage::pins;
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
 pub(crate) use self::keys::BOARD;
 pub use self::last_step::LastStep;
-pub use self::litter::pins;
 pub use self::local::LocalJob;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
 pub use self::survey::{JobSurvey, OutputTest};
@@ -235,29 +235,33 @@ impl fmt::Debug for Jobs {
 }
 
 impl Jobs {
-    /// Starts following the board, and running up to `seats` tasks at a time.
-    pub fn start(member: Member, seats: usize, runners: BTreeMap<Kind, Arc<dyn Runner>>) -> Jobs {
-        let (worker, stop) = Worker::start(member, seats, runners);
+    /// Starts following the board, and running up to `task_permits` tasks at a time.
+    pub fn start(
+        member: Member,
+        task_permits: usize,
+        runners: BTreeMap<Kind, Arc<dyn Runner>>,
+    ) -> Jobs {
+        let (worker, stop) = Worker::start(member, task_permits, runners);
         Jobs { worker, _stop: Arc::new(stop) }
     }
 
     /// The nodes that a job is placed on: all of this build that are on call, but for any that are resting.
-    pub async fn crew(&self) -> Result<Vec<Node>, Error> {
-        self.worker.crew.current(&self.worker.member).await.map_err(Error::from)
+    pub async fn worker_set(&self) -> Result<Vec<Node>, Error> {
+        self.worker.worker_set.current(&self.worker.member).await.map_err(Error::from)
     }
 
-    /// What [`Jobs::crew`] would be if nothing had changed since it was last read.
-    pub fn last_known_crew(&self) -> Vec<Node> {
+    /// What [`Jobs::worker_set`] would be if nothing had changed since it was last read.
+    pub fn last_known_worker_set(&self) -> Vec<Node> {
         let member = &self.worker.member;
-        self.worker.crew.among(&member.roster(), member.build())
+        self.worker.worker_set.among(&member.roster(), member.build())
     }
 
-    /// Says that [`Jobs::crew`] may be called in a moment.
+    /// Says that [`Jobs::worker_set`] may be called in a moment.
     pub fn anticipate(&self) {
         self.worker.board.rouse();
-        if self.worker.crew.is_in_demand() {
+        if self.worker.worker_set.is_in_demand() {
             let worker = self.worker.clone();
-            self.worker.detach(async move { worker.crew.prepare(&worker.member).await });
+            self.worker.detach(async move { worker.worker_set.prepare(&worker.member).await });
         }
     }
 
@@ -278,15 +282,17 @@ impl Jobs {
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
         let (roster, build) = (member.roster(), member.build());
-        let mut crew = worker.crew.among(&roster, build);
-        let on_call = Circle::on_call(&roster, build);
-        let circle = Circle::for_job(&spec.stages, &crew).min(on_call);
+        let mut worker_set = worker.worker_set.among(&roster, build);
+        let on_call = ParticipantSet::on_call(&roster, build);
+        let participant_set = ParticipantSet::for_job(&spec.stages, &worker_set).min(on_call);
         // Its client keeps this node awake, on call or not.
-        crew.extend(
+        worker_set.extend(
             roster.node(member.lease().node()).filter(|node| !on_call.holds(node)).cloned(),
         );
-        let waking = worker.board.poll_interval(circle);
-        let ours = move || Job::new(&id, spec, nonce, &member, (&crew, circle), waking, born);
+        let waking = worker.board.poll_interval(participant_set);
+        let ours = move || {
+            Job::new(&id, spec, nonce, &member, (&worker_set, participant_set), waking, born)
+        };
         let mut ours = env.compute(ours).await;
         ours.is_joinable = is_joinable;
 
@@ -301,7 +307,7 @@ impl Jobs {
             }
         };
         let (handle, posted) =
-            tokio::join!(biased; write, worker.board.edit(Edit::Post(key, circle)));
+            tokio::join!(biased; write, worker.board.edit(Edit::Post(key, participant_set)));
         posted?;
         handle
     }
@@ -560,7 +566,7 @@ impl Handle {
         let (results, copied) = futures::join!(results, self.keep_copy());
         let results = copied.and(results)?;
         let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
-        self.jobs.worker.detach(async move { worker.crew.judge(&view).await });
+        self.jobs.worker.detach(async move { worker.worker_set.judge(&view).await });
         Ok(results)
     }
 
@@ -684,7 +690,7 @@ impl Handle {
                     return board.edit(Edit::Renew(job.key())).await;
                 }
                 match job.outcome(self.jobs.worker.bucket()).await? {
-                    None => board.edit(Edit::Post(job.key(), job.circle)).await,
+                    None => board.edit(Edit::Post(job.key(), job.participant_set)).await,
                     Some(Outcome::Succeeded) => self.expect_results().await,
                     Some(Outcome::Failed(failure)) => Err(failure.into()),
                     Some(Outcome::Cancelled) => Err(Error::Cancelled),

@@ -17,34 +17,40 @@ pub(super) const NAMED: usize = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Placement {
-    crew: Vec<NodeId>,
-    /// By stage and task: positions in `crew`, the task's own node first.
+    #[serde(rename = "crew")]
+    worker_set: Vec<NodeId>,
+    /// By stage and task: positions in `worker_set`, the task's own node first.
     lines: Vec<Vec<Vec<usize>>>,
 }
 
 impl Placement {
-    pub(super) fn new(stages: &[Stage], crew: Vec<NodeId>, taker: NodeId, nonce: u64) -> Placement {
+    pub(super) fn new(
+        stages: &[Stage],
+        worker_set: Vec<NodeId>,
+        taker: NodeId,
+        nonce: u64,
+    ) -> Placement {
         let place = |(number, stage): (usize, &Stage)| {
-            let share = stage.affinities.len().div_ceil(crew.len());
-            let mut load = vec![0; crew.len()];
+            let share = stage.affinities.len().div_ceil(worker_set.len());
+            let mut load = vec![0; worker_set.len()];
             // How often each node stands by for each other. Those who relieve one should all be different.
             let mut pairings = BTreeMap::<(usize, usize), usize>::new();
             let line = |(index, affinity): (usize, &Option<u64>)| {
                 let key = affinity.unwrap_or_else(|| hash(nonce, TaskId { stage: number, index }));
-                let score = |&member: &usize| Reverse(mix(key ^ crew[member].as_u64()));
+                let score = |&member: &usize| Reverse(mix(key ^ worker_set[member].as_u64()));
                 // A lone task that no cache can help is best done where its result is wanted.
                 let is_lone = stage.affinities.len() == 1 && affinity.is_none();
                 let is_chosen = |node: &NodeId| node.as_u64() == key || is_lone && *node == taker;
                 // With no cache to stay near, nobody gets a second task while another has none.
                 let fewest = load.iter().min().map_or(0, |&tasks| tasks);
                 let limit = if affinity.is_some() { share } else { fewest + 1 };
-                let first = crew.iter().position(is_chosen).or_else(|| {
-                    (0..crew.len()).filter(|&member| load[member] < limit).min_by_key(score)
+                let first = worker_set.iter().position(is_chosen).or_else(|| {
+                    (0..worker_set.len()).filter(|&member| load[member] < limit).min_by_key(score)
                 });
                 let mut line = vec![first.expect("the shares add up to all the tasks")];
                 load[line[0]] += 1;
                 for _ in 1..NAMED {
-                    let others = (0..crew.len()).filter(|member| !line.contains(member));
+                    let others = (0..worker_set.len()).filter(|member| !line.contains(member));
                     let paired = |&other: &usize| pairings.get(&(line[0], other)).copied();
                     line.extend(others.min_by_key(|other| (paired(other), score(other))));
                 }
@@ -56,12 +62,12 @@ impl Placement {
             stage.affinities.iter().enumerate().map(line).collect()
         };
         let lines = stages.iter().enumerate().map(place).collect();
-        Placement { crew, lines }
+        Placement { worker_set, lines }
     }
 
     /// How many nodes the job was placed among.
     pub(super) fn nodes(&self) -> usize {
-        self.crew.len()
+        self.worker_set.len()
     }
 
     pub(super) fn stages(&self) -> usize {
@@ -74,7 +80,7 @@ impl Placement {
 
     /// The node that is first in line for `task`.
     pub(super) fn owner(&self, task: TaskId) -> Option<NodeId> {
-        self.crew.get(*self.lines[task.stage][task.index].first()?).copied()
+        self.worker_set.get(*self.lines[task.stage][task.index].first()?).copied()
     }
 
     /// The tasks of its stage that have the same owner as `task`, in the order in which that starts them.
@@ -86,7 +92,7 @@ impl Placement {
     /// How many nodes come before `node` for this task, if it is named for it at all.
     pub(super) fn rank(&self, task: TaskId, node: NodeId) -> Option<usize> {
         let line = &self.lines[task.stage][task.index];
-        line.iter().position(|&member| self.crew.get(member) == Some(&node))
+        line.iter().position(|&member| self.worker_set.get(member) == Some(&node))
     }
 }
 
@@ -109,48 +115,55 @@ mod tests {
 
     use super::*;
 
-    fn owners(crew: &[NodeId], tasks: u64, nonce: u64) -> Vec<NodeId> {
+    fn owners(worker_set: &[NodeId], tasks: u64, nonce: u64) -> Vec<NodeId> {
         let stage =
             Stage { affinities: (0..tasks).map(|n| Some(mix(n))).collect(), inputs: vec![] };
-        let placement = Placement::new(&[stage], crew.to_vec(), crew[0], nonce);
-        placement.lines[0].iter().map(|line| crew[line[0]]).collect()
+        let placement = Placement::new(&[stage], worker_set.to_vec(), worker_set[0], nonce);
+        placement.lines[0].iter().map(|line| worker_set[line[0]]).collect()
     }
 
-    fn crew(size: usize) -> Vec<NodeId> {
+    fn worker_set(size: usize) -> Vec<NodeId> {
         let env = Env::simulated(1);
         (0..size).map(|_| NodeId::random(&env)).collect()
     }
 
     #[test]
     fn tasks_that_no_cache_can_help_leave_no_node_idle() {
-        let (crew, stage) = (crew(4), [Stage { affinities: vec![None; 5], inputs: vec![] }]);
+        let (worker_set, stage) =
+            (worker_set(4), [Stage { affinities: vec![None; 5], inputs: vec![] }]);
         for nonce in 0..50 {
-            let placement = Placement::new(&stage, crew.clone(), crew[0], nonce);
+            let placement = Placement::new(&stage, worker_set.clone(), worker_set[0], nonce);
             assert!((0..4).all(|member| placement.lines[0].iter().any(|line| line[0] == member)));
         }
     }
 
     #[test]
     fn no_node_gets_more_than_its_share() {
-        let crew = crew(50);
-        let owners = owners(&crew, 200, 0);
-        assert!(crew.iter().all(|node| owners.iter().filter(|owner| *owner == node).count() == 4));
+        let worker_set = worker_set(50);
+        let owners = owners(&worker_set, 200, 0);
+        assert!(
+            worker_set.iter().all(|node| owners.iter().filter(|owner| *owner == node).count() == 4)
+        );
     }
 
     #[test]
     fn a_task_goes_to_the_node_that_it_names() {
-        let crew = crew(8);
-        let affinities = crew.iter().rev().map(|node| Some(node.as_u64())).collect();
-        let placement =
-            Placement::new(&[Stage { affinities, inputs: vec![] }], crew.clone(), crew[0], 0);
+        let worker_set = worker_set(8);
+        let affinities = worker_set.iter().rev().map(|node| Some(node.as_u64())).collect();
+        let placement = Placement::new(
+            &[Stage { affinities, inputs: vec![] }],
+            worker_set.clone(),
+            worker_set[0],
+            0,
+        );
         assert!(placement.lines[0].iter().map(|line| line[0]).eq((0..8).rev()));
     }
 
     #[test]
     fn each_task_of_a_node_has_another_stand_by() {
-        let crew = crew(8);
-        let stage = Stage { affinities: vec![Some(crew[3].as_u64()); 7], inputs: vec![] };
-        let placement = Placement::new(&[stage], crew.clone(), crew[0], 0);
+        let worker_set = worker_set(8);
+        let stage = Stage { affinities: vec![Some(worker_set[3].as_u64()); 7], inputs: vec![] };
+        let placement = Placement::new(&[stage], worker_set.clone(), worker_set[0], 0);
         let mut stand_bys: Vec<_> = placement.lines[0].iter().map(|line| line[1]).collect();
         stand_bys.sort_unstable();
         assert_eq!(stand_bys, [0, 1, 2, 4, 5, 6, 7]);
@@ -158,10 +171,10 @@ mod tests {
 
     #[test]
     fn most_data_stays_put_from_job_to_job_when_a_node_goes() {
-        let crew = crew(50);
-        let before = owners(&crew, 200, 1);
-        assert_eq!(before, owners(&crew, 200, 2));
-        let after = owners(&crew[1..], 200, 3);
+        let worker_set = worker_set(50);
+        let before = owners(&worker_set, 200, 1);
+        assert_eq!(before, owners(&worker_set, 200, 2));
+        let after = owners(&worker_set[1..], 200, 3);
         let moved = before.iter().zip(&after).filter(|(before, after)| before != after).count();
         assert!(moved < 50, "{moved} of 200 tasks moved");
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use apiary_bucket::Moment;
 
-use super::circle::Circle;
+use super::participant_set::ParticipantSet;
 use crate::Roster;
 
 /// At $0.40 a million, this is 41 cents a month.
@@ -60,16 +60,18 @@ pub(super) fn interval_after_a_query(lull: Duration, roster: &Roster) -> Duratio
 /// The board's recent changes, as one node saw them.
 #[derive(Default)]
 pub(super) struct Changes {
-    /// When each circle was last concerned. Oldest first, and so widest first.
-    latest: Vec<(Circle, Moment)>,
+    /// When each participant set was last concerned. Oldest first, and so widest first.
+    latest: Vec<(ParticipantSet, Moment)>,
     /// Changes a second, as of the last.
     bustle: f64,
 }
 
 impl Changes {
-    pub(super) fn note(&mut self, count: u64, concerned: Circle, now: Moment) {
+    pub(super) fn note(&mut self, count: u64, concerned: ParticipantSet, now: Moment) {
         self.bustle = self.bustle(now) + count as f64 / BUSTLE_FADES_IN.as_secs_f64();
-        self.latest.retain(|&(circle, at)| circle > concerned && now - at < ASLEEP_AFTER);
+        self.latest.retain(|&(participant_set, at)| {
+            participant_set > concerned && now - at < ASLEEP_AFTER
+        });
         self.latest.push((concerned, now));
     }
 
@@ -79,10 +81,15 @@ impl Changes {
         self.bustle * (-lull.div_duration_f64(BUSTLE_FADES_IN)).exp()
     }
 
-    /// How long the nodes at the edge of `circle` now wait between polls. Those within wait no longer.
-    pub(super) fn interval(&self, circle: Circle, roster: &Roster, now: Moment) -> Duration {
+    /// How long the nodes at the edge of `participant_set` now wait between polls. Those within wait no longer.
+    pub(super) fn interval(
+        &self,
+        participant_set: ParticipantSet,
+        roster: &Roster,
+        now: Moment,
+    ) -> Duration {
         let recent = || self.latest.iter().filter(|&&(_, at)| now - at < ASLEEP_AFTER);
-        let concerned = recent().rfind(|&&(concerned, _)| concerned >= circle);
+        let concerned = recent().rfind(|&&(concerned, _)| concerned >= participant_set);
         let (Some(&(_, at)), Some((widest, _))) = (concerned, recent().next()) else {
             return SLOWEST;
         };

@@ -27,8 +27,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::attempt::{Run, Stake};
 use super::holders::Holders;
 use super::placement::{self, NAMED};
-use super::seats::{Need, Request, Seat};
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
+use super::task_permits::{Need, Request, TaskPermit};
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
 use super::{AttemptState, Kind, Results, TaskId};
@@ -86,7 +86,7 @@ pub(super) struct Work {
     worker: Arc<Worker>,
     view: Arc<View>,
     started: Moment,
-    /// How many of this node's own tasks are ready and waiting for a seat.
+    /// How many of this node's own tasks are ready and waiting for a task permit.
     backlog: Watched<usize>,
     has_taken_over: AtomicBool,
     dropped: CancellationToken,
@@ -144,21 +144,22 @@ impl Work {
 
     async fn run_own(&self, task: TaskId) {
         let Some(inputs) = self.view.inputs(task, Pace::Eager).await else { return };
-        // Staked before the wait for a seat, so that one heartbeat names all of this node's tasks.
+        // Staked before the wait for a task permit, so that one heartbeat names all of this node's tasks.
         let stake = Stake::new(&self.worker, &self.view, task);
         self.backlog.change(|backlog| *backlog += 1);
-        let seat = self.seat(task, Need::Due, false).await;
+        let task_permit = self.task_permit(task, Need::Due, false).await;
         self.backlog.change(|backlog| *backlog -= 1);
-        self.attempt(task, 0, inputs, seat, stake).await;
+        self.attempt(task, 0, inputs, task_permit, stake).await;
         self.stand_by(task, 0).await;
     }
 
     /// Each node draws a lot for each task, and lots come up at a fixed rate for the whole swarm.
     async fn await_adoption(&self, lot: u64) {
         loop {
-            let (roster, circle) = (self.worker.member.roster(), self.view.job.circle);
+            let (roster, participant_set) =
+                (self.worker.member.roster(), self.view.job.participant_set);
             let peers = roster.alive_of(self.worker.member.build());
-            let nodes = peers.filter(|node| circle.holds(node)).count() as f64;
+            let nodes = peers.filter(|node| participant_set.holds(node)).count() as f64;
             let slowing = match self.has_taken_over.load(Ordering::Relaxed) {
                 true => 1.0,
                 false => (nodes / NODES_PER_SLOWING).clamp(1.0, MOST_SLOWING),
@@ -382,7 +383,7 @@ impl Work {
         let alone = seen.unexplained() + 1 >= DEATHS_BEFORE_QUARANTINE;
         let is_orphan =
             seen.holders().count() == 0 && (!seen.attempts.is_empty() || self.has_lost_owner(task));
-        // While the swarm sleeps, the client's node is all there is, and should use every seat.
+        // While the swarm sleeps, the client's node is all there is, and should use every task permit.
         let is_only_hope = self.view.has_client() && asked < self.all_awake();
         let is_due = is_orphan || is_only_hope || self.view.is_owner_behind(task);
         let idle_for = if is_due { Duration::ZERO } else { SPARE_FOR };
@@ -390,18 +391,19 @@ impl Work {
             let state = self.view.look(task, Interest::Attempts).await;
             state.is_ok_and(|state| state.attempts == seen.attempts)
         };
-        let seat = match env.timeout(idle_for, self.seat(task, Need::Spare, alone)).await {
-            Some(seat) => seat,
-            // By now it has most likely been taken, and finding that out needs no seat.
-            None if !is_due && !is_unchanged().await => return,
-            None => self.seat(task, Need::Due, alone).await,
-        };
+        let task_permit =
+            match env.timeout(idle_for, self.task_permit(task, Need::Spare, alone)).await {
+                Some(task_permit) => task_permit,
+                // By now it has most likely been taken, and finding that out needs no task permit.
+                None if !is_due && !is_unchanged().await => return,
+                None => self.task_permit(task, Need::Due, alone).await,
+            };
         if env.since(asked) > self.worker.bucket().round_trip() && !is_unchanged().await {
             return;
         }
         self.has_taken_over.store(true, Ordering::Relaxed);
         let stake = Stake::new(&self.worker, &self.view, task);
-        self.attempt(task, seen.attempts.len(), inputs.clone(), seat, stake).await;
+        self.attempt(task, seen.attempts.len(), inputs.clone(), task_permit, stake).await;
     }
 
     /// Records the deaths of the holders of `task`. Those before us in line are left to do it first.
@@ -410,16 +412,23 @@ impl Work {
         Holders { member: &self.worker.member, view: &self.view, task }.watch(delay).await
     }
 
-    async fn seat(&self, task: TaskId, need: Need, alone: bool) -> Seat {
+    async fn task_permit(&self, task: TaskId, need: Need, alone: bool) -> TaskPermit {
         let job = &self.view.job;
         let job_tasks = (0..job.stages()).map(|stage| job.placement.tasks(stage)).sum();
         let is_own = job.placement.owner(task) == Some(self.node());
         let (job, submitted, kind) = (job.key(), job.submitted, job.kind);
         let request = Request { job, submitted, job_tasks, kind, task, need, is_own, alone };
-        self.worker.seats.take(request).await
+        self.worker.task_permits.take(request).await
     }
 
-    async fn attempt(&self, task: TaskId, seen: usize, inputs: Results, seat: Seat, stake: Stake) {
+    async fn attempt(
+        &self,
+        task: TaskId,
+        seen: usize,
+        inputs: Results,
+        task_permit: TaskPermit,
+        stake: Stake,
+    ) {
         let (worker, view) = (self.worker.clone(), self.view.clone());
         if view.job.kind == Kind::Query {
             worker.board.note_task_of_a_query();
@@ -427,6 +436,6 @@ impl Work {
         let run = Run { worker, view, task, stake, job_dropped: self.dropped.clone() };
         let claim =
             Change::Claim { attempts_seen: seen, job_known_for: self.env().since(self.started) };
-        self.worker.see_through(run.attempt(claim, inputs, seat)).await;
+        self.worker.see_through(run.attempt(claim, inputs, task_permit)).await;
     }
 }

@@ -14,13 +14,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use super::board::{Board, Edit};
-use super::crew::Crew;
 use super::job::{Job, Outcome};
 use super::keys::{JobKey, job_name};
 use super::local::LocalJobs;
-use super::seats::Seats;
+use super::task_permits::TaskPermits;
 use super::view::View;
 use super::work::Work;
+use super::worker_set::WorkerSet;
 use super::{Assignment, Error, Fault, Kind, Plan, Runner};
 use crate::{Member, Roster};
 
@@ -31,7 +31,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(150);
 const LEAVE_ENDING_FOR: Duration = Duration::from_secs(2);
 /// Spreads out the nodes that then step in.
 const ENDING_STAGGER_PER_NODE: Duration = Duration::from_millis(50);
-const LEAVE_TO_CIRCLE_FOR: Duration = Duration::from_secs(10);
+const LEAVE_TO_PARTICIPANT_SET_FOR: Duration = Duration::from_secs(10);
 const OUTSIDER_STAGGER_PER_NODE: Duration = Duration::from_millis(50);
 /// Of the nodes that are not on call, only those whose turn comes this soon ever go to a job: some 300.
 const LONGEST_OFF_CALL_STAGGER: Duration = Duration::from_secs(15);
@@ -55,8 +55,8 @@ pub(super) struct Worker {
     /// Jobs poll a great deal, and give way to writes and heartbeats when the store is slow.
     bucket: Bucket,
     pub(super) board: Board,
-    pub(super) seats: Seats,
-    pub(super) crew: Crew,
+    pub(super) task_permits: TaskPermits,
+    pub(super) worker_set: WorkerSet,
     pub(super) counts: Mutex<Counts>,
     pub(super) local: LocalJobs,
     runners: BTreeMap<Kind, Arc<dyn Runner>>,
@@ -84,13 +84,13 @@ pub(super) async fn back_off(env: &Env) {
 impl Worker {
     pub(super) fn start(
         member: Member,
-        seats: usize,
+        task_permits: usize,
         runners: BTreeMap<Kind, Arc<dyn Runner>>,
     ) -> (Arc<Worker>, (Task<()>, DropGuard)) {
         let worker = Arc::new(Worker {
             board: Board::new(member.clone()),
-            seats: Seats::new(seats, member.bucket().clone()),
-            crew: Crew::new(member.bucket().clone()),
+            task_permits: TaskPermits::new(task_permits, member.bucket().clone()),
+            worker_set: WorkerSet::new(member.bucket().clone()),
             bucket: member.bucket().giving_way(),
             member,
             counts: Mutex::default(),
@@ -131,10 +131,10 @@ impl Worker {
     /// Does something in the background that nobody waits for, and that is allowed to fail.
     pub(super) fn detach<E: Display>(
         &self,
-        errand: impl Future<Output = Result<(), E>> + Send + 'static,
+        worker_request: impl Future<Output = Result<(), E>> + Send + 'static,
     ) {
         self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(async move {
-            if let Err(error) = errand.await {
+            if let Err(error) = worker_request.await {
                 tracing::debug!(%error, "cannot tell other nodes about a job");
             }
         }));
@@ -257,10 +257,13 @@ impl Worker {
         }
     }
 
-    /// A node outside a job's circle comes to it if it has a client, or in case the circle is dead.
+    /// A node outside a job's participant set comes to it if it has a client, or in case the participant set is dead.
     async fn until_concerned(&self, key: JobKey) {
-        let circle = self.board.postings().get(&key).map(|posting| posting.circle);
-        if circle.is_some_and(|circle| circle < self.board.own_circle()) {
+        let participant_set =
+            self.board.postings().get(&key).map(|posting| posting.participant_set);
+        if participant_set
+            .is_some_and(|participant_set| participant_set < self.board.own_participant_set())
+        {
             let nodes = self.member.roster().alive().count() as f64;
             let stagger = OUTSIDER_STAGGER_PER_NODE.mul_f64(nodes * self.env().random_fraction());
             if stagger > LONGEST_OFF_CALL_STAGGER {
@@ -274,10 +277,15 @@ impl Worker {
             loop {
                 let (began, asked_for) =
                     (self.env().now(), self.views.until(|views| views.get(&key)?.upgrade()));
-                if self.env().timeout(LEAVE_TO_CIRCLE_FOR + stagger, asked_for).await.is_some() {
+                if self
+                    .env()
+                    .timeout(LEAVE_TO_PARTICIPANT_SET_FOR + stagger, asked_for)
+                    .await
+                    .is_some()
+                {
                     return;
                 }
-                // The circle can have done nothing while the store was away, and gets its time again.
+                // The participant set can have done nothing while the store was away, and gets its time again.
                 let is_overdue = match self.board.is_nearly_current() {
                     true => self.board.followed_since() <= began + RETRY,
                     false => self.board.refresh_promptly().await,

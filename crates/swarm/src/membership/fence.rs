@@ -171,7 +171,7 @@ impl Fencer {
                 },
                 Entry::Fence { mut holdings, floors_read } => {
                     tracing::info!(%node, "fencing a silent node");
-                    // This fence may be a ghost. If so the holder has stopped, but with more than it names.
+                    // This fence may be a stale write. If so the holder has stopped, but with more than it names.
                     if self.floors.recent().await?.may_be_too_low(floors_read) {
                         holdings.extend(self.possible_holdings().await?);
                     }

@@ -377,7 +377,7 @@ impl Lease {
     }
 
     /// Reads every entry of the floors that has not been `seen`. `None` if one of them says that our
-    /// beat in `slot` was a ghost, or may have said so, or would lead a fencer into deleted slots.
+    /// beat in `slot` was a stale write, or may have said so, or would lead a fencer into deleted slots.
     async fn read_floors(
         &self,
         floors: &FloorChain,

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::bill::{Meter, SHORTEST_WINDOW};
 use crate::floors::FloorChain;
-use crate::jobs::litter::PastJobs;
+use crate::jobs::garbage::PastJobs;
 use crate::membership::fence::{Fencer, Watcher};
 use crate::membership::lease::{Beat, Holder};
 use crate::membership::pin::{self, PinCloser};

@@ -544,7 +544,7 @@ async fn a_busy_swarm_does_not_wait_to_be_idle_before_it_takes_the_tasks_of_a_fe
         tokio::select! {
             biased;
             results = swarm.wait(&job) => drop(results.unwrap()),
-            _ = scan => unreachable!("it keeps every seat taken for longer"),
+            _ = scan => unreachable!("it keeps every task permit taken for longer"),
         }
         let second_stage = swarm.env().since(started) - first_stage;
         assert!(second_stage < secs(2.0), "seed {seed}: {second_stage:?}");
@@ -586,9 +586,12 @@ async fn a_dead_node_that_would_hold_up_the_next_scan_rests_though_the_swarm_was
         swarm.kill(5);
         swarm.run(0, "first", Sum { cached_bytes, ends_early: true, ..Sum::of(12, 0.05) }).await;
         swarm.env().sleep(secs(1.0)).await;
-        let crew = swarm.node(1).jobs.crew().await.unwrap();
-        let is_of_crew = |node| crew.iter().any(|it| it.id == swarm.id(node));
-        assert!(crew.len() == 5 && (0..5).all(is_of_crew), "seed {seed}: {crew:?}");
+        let worker_set = swarm.node(1).jobs.worker_set().await.unwrap();
+        let is_of_worker_set = |node| worker_set.iter().any(|it| it.id == swarm.id(node));
+        assert!(
+            worker_set.len() == 5 && (0..5).all(is_of_worker_set),
+            "seed {seed}: {worker_set:?}"
+        );
     }
 }
 
@@ -602,9 +605,9 @@ async fn a_dead_node_rests_after_a_scan_that_found_the_swarm_asleep() {
     swarm.kill(5);
     swarm.run(0, "first", Sum::of(6, 0.05)).await;
     swarm.env().sleep(secs(1.0)).await;
-    let crew = swarm.node(0).jobs.crew().await.unwrap();
+    let worker_set = swarm.node(0).jobs.worker_set().await.unwrap();
     assert!(
-        crew.iter().all(|it| it.id != dead),
+        worker_set.iter().all(|it| it.id != dead),
         "B83: a dead node is dealt tasks of a second scan"
     );
 }

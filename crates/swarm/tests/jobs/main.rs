@@ -4,7 +4,7 @@
 
 mod builds;
 mod faults;
-mod litter;
+mod garbage;
 mod on_call;
 mod overload;
 mod scale;

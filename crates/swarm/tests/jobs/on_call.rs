@@ -36,7 +36,7 @@ async fn scan(swarm: &Swarm, node: usize, sum: Sum) -> Duration {
     let (jobs, started) = (swarm.node(node).jobs, swarm.env().now());
     jobs.anticipate();
     swarm.env().sleep(secs(0.05)).await;
-    jobs.crew().await.unwrap();
+    jobs.worker_set().await.unwrap();
     swarm.run(node, &swarm.env().random_u64().to_string(), sum).await;
     swarm.env().since(started)
 }
@@ -102,9 +102,10 @@ async fn nodes_that_no_table_needs_cost_less_and_no_scan_waits_longer_for_it() {
 #[tokio::test(start_paused = true)]
 async fn the_largest_table_says_how_many_are_on_call_until_it_has_been_silent_for_days() {
     let swarm = start(300, Some(200)).await;
-    let (node, crew) = (swarm.node(1), async || swarm.node(2).jobs.crew().await.unwrap().len());
+    let (node, worker_set) =
+        (swarm.node(1), async || swarm.node(2).jobs.worker_set().await.unwrap().len());
     node.member.keep_on_call(64).await.unwrap();
-    assert_eq!(crew().await, 200);
+    assert_eq!(worker_set().await, 200);
     assert!(scan(&swarm, 2, Sum::of(400, 2.0)).await < secs(8.0));
     let workers: BTreeSet<_> = swarm.runs.lock().iter().map(|&(node, _)| node).collect();
     assert!(
@@ -115,7 +116,7 @@ async fn the_largest_table_says_how_many_are_on_call_until_it_has_been_silent_fo
     swarm.env().sleep(secs(10.0)).await;
     node.member.fresh_roster().await.unwrap();
     node.member.keep_on_call(64).await.unwrap();
-    assert_eq!(crew().await, 128);
+    assert_eq!(worker_set().await, 128);
 }
 
 #[tokio::test(start_paused = true)]

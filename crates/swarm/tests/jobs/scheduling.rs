@@ -115,9 +115,9 @@ async fn a_node_that_held_up_a_job_rests_for_longer_each_time_until_it_keeps_up(
     swarm.run(0, "wake", Sum::of(16, 3.0)).await;
     let is_resting_after = async |seconds| {
         swarm.env().sleep(secs(seconds)).await;
-        let crew = swarm.node(1).jobs.crew().await.unwrap();
-        assert!(crew.len() >= 7);
-        crew.iter().all(|node| node.id != swarm.id(5))
+        let worker_set = swarm.node(1).jobs.worker_set().await.unwrap();
+        assert!(worker_set.len() >= 7);
+        worker_set.iter().all(|node| node.id != swarm.id(5))
     };
     swarm.script(|node, _| if node == 5 { Twist::TakeLonger(secs(30.0)) } else { Twist::None });
     swarm.run(0, "first", sum).await;
@@ -150,7 +150,7 @@ async fn short_jobs_do_not_wait_for_long_ones() {
     };
     let (long, short) = tokio::join!(join_all(long), short);
     println!("short jobs: median {:.1?}, longest {:.1?}; long: {long:.0?}", short[4], short[8]);
-    // None waits for a seat, and the long jobs outlast them all.
+    // None waits for a task permit, and the long jobs outlast them all.
     assert!(short[8] < secs(1.0) && long.iter().all(|&long| long > secs(9.0 * 4.0)));
 }
 

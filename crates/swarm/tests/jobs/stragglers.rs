@@ -106,7 +106,7 @@ async fn scan_twice(seed: u64, is_swarm_busy: bool) -> ([Duration; 2], usize) {
     nodes[5].2.slowness.store(10, Relaxed);
     let uneven = scan().await;
     env.sleep(secs(1.0)).await;
-    ([even, uneven], NODES - nodes[1].0.crew().await.unwrap().len())
+    ([even, uneven], NODES - nodes[1].0.worker_set().await.unwrap().len())
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-const SEATS: usize = 2;
+const TASK_PERMITS: usize = 2;
 const FAN_IN: usize = 32;
 /// As in a query, more leaves than this are shuffled through a stage of relays.
 const MOST_PRODUCERS: usize = 64;
@@ -157,7 +157,11 @@ impl Swarm {
         let adder = Adder { swarm: Arc::downgrade(self), node: nodes.len(), bucket };
         let adder: Arc<dyn Runner> = Arc::new(adder);
         let runners = BTreeMap::from([(Kind::Query, adder.clone()), (Kind::Upkeep, adder)]);
-        nodes.push(Some(Node { jobs: Jobs::start(member.clone(), SEATS, runners), member, link }));
+        nodes.push(Some(Node {
+            jobs: Jobs::start(member.clone(), TASK_PERMITS, runners),
+            member,
+            link,
+        }));
         nodes.len() - 1
     }
 

@@ -236,7 +236,7 @@ async fn a_zombie_cannot_renew_a_lease_that_has_been_deleted_and_forgotten() {
 
     swarm.links[0].heal();
     lease.hold(holding("task"), Urgency::Urgent).await.unwrap_err();
-    assert!(!swarm.store.contents(&format!("nodes/{}", lease.node())).is_empty(), "a ghost");
+    assert!(!swarm.store.contents(&format!("nodes/{}", lease.node())).is_empty(), "a stale write");
     sleep(seconds(600)).await;
     assert!(swarm.store.contents(&format!("nodes/{}", lease.node())).is_empty());
     assert_eq!(swarm.count(NodeState::Alive).await, 3);
@@ -263,7 +263,10 @@ async fn a_fence_that_lands_in_a_deleted_slot_buries_nobody() {
         swarm.links[1].heal();
         sleep(seconds(1)).await;
         let is_fence = |entry: &[u8]| entry.trim_ascii().starts_with(br#"{"fence""#);
-        assert!(swarm.store.contents(&slots).values().any(|entry| is_fence(entry)), "a ghost");
+        assert!(
+            swarm.store.contents(&slots).values().any(|entry| is_fence(entry)),
+            "a stale write"
+        );
         sleep(seconds(120)).await;
     };
     tokio::select! {

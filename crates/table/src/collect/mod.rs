@@ -1,11 +1,11 @@
 //! Trimming a table's ledger, and deleting what no version needs.
 //!
 //! Two numbers only ever rise. The *floor* is the oldest version that can be read, and stands on a
-//! checkpoint. The *horizon* is part of the ledger's state. Whatever is uploaded in the hope of being
-//! committed carries a *basis*, the next version as its writer then knew it, and the ledger admits
-//! nothing whose basis is below the horizon. One rule follows:
+//! checkpoint. The *watermark* is part of the ledger's state. Whatever is uploaded in the hope of being
+//! committed carries a *base version*, the next version as its writer then knew it, and the ledger admits
+//! nothing whose base version is below the watermark. One rule follows:
 //!
-//! > If a file's basis is below the horizon of some state, and the file is not live in that state,
+//! > If a file's base version is below the watermark of some state, and the file is not live in that state,
 //! > then it is live in no later one.
 //!
 //! So orphans and replaced files need not be told apart, and no record of either is kept. A round
@@ -13,8 +13,8 @@
 //! 1. raises the floor to the last version that is older than the table's history;
 //! 2. reads the [pins](pin), *after* that, and takes the last checkpoint that none of them is before;
 //! 3. deletes the ledger before that checkpoint, and the files that the rule gives up for its state;
-//! 4. deletes the tickets, the runs of keys and the parts of their index that the newest state has no use for;
-//! 5. raises the horizon past what has lain uncommitted for long enough, for a later round to delete.
+//! 4. deletes the commit requests, the runs of keys and the parts of their index that the newest state has no use for;
+//! 5. raises the watermark past what has lain uncommitted for long enough, for a later round to delete.
 //!
 //! Each deletion rests on a fact that stays true for ever. A round can therefore stop anywhere, run
 //! beside any number of others, or have its requests land a day late. Listings only propose what to
@@ -32,8 +32,8 @@ use chrono::{DateTime, TimeDelta, Utc};
 use tokio::sync::OnceCell;
 
 use self::pin::Pinned;
-use crate::commit::Outline;
-use crate::commit::ticket::{Operation, Request, Ticket};
+use crate::commit::HeadHint;
+use crate::commit::commit_request::{CommitRequest, Operation, Request};
 use crate::idempotency::index;
 use crate::ledger::{Ledger, State, dates};
 use crate::name::{boundary, leading_version};
@@ -45,7 +45,7 @@ use crate::{Error, Result, TableName, Tables, Version};
 const ROUNDS_PER_HISTORY: u32 = 8;
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(3 * 60 * 60);
-/// A history is never taken to be shorter than this, which gives pins and first tickets time to land.
+/// A history is never taken to be shorter than this, which gives pins and first commit requests time to land.
 const SHORTEST_HISTORY: Duration = Duration::from_secs(5);
 /// What is not pinned may take this long to reach the ledger, or the history if that is shorter.
 const LONGEST_GRACE: Duration = Duration::from_secs(60 * 60);
@@ -60,12 +60,12 @@ pub struct Collected {
     /// How soon the next round is due.
     pub due_in: Duration,
     /// Whether that is expected to find nothing, unless the table changes: its history has run out,
-    /// and no litter is waiting for the horizon or for a pin.
+    /// and no garbage is waiting for the watermark or for a pin.
     pub is_finished: bool,
 }
 
 impl Tables {
-    /// Trims the ledger called `name` and deletes its litter, unless some node has done so of late.
+    /// Trims the ledger called `name` and deletes its garbage, unless some node has done so of late.
     pub async fn collect(&self, name: &TableName) -> Result<Collected> {
         let table = self.table(name);
         let (bucket, key) = (&table.ledger.bucket, name.collected_key());
@@ -112,10 +112,10 @@ impl Round<'_> {
         let at_floor = self.raise_floor().await?;
         let has_history = at_floor.next.previous().unwrap_or_default() < self.newest;
         self.delete_before(at_floor).await?;
-        self.delete_tickets_and_runs().await?;
-        let has_litter = self.raise_horizon().await?;
+        self.delete_commit_requests_and_runs().await?;
+        let has_garbage = self.raise_watermark().await?;
         let is_pinned = self.pinned.get().is_some_and(|it| it.oldest_version.is_some());
-        Ok(!has_history && !has_litter && !is_pinned)
+        Ok(!has_history && !has_garbage && !is_pinned)
     }
 
     fn grace(&self) -> Duration {
@@ -146,7 +146,7 @@ impl Round<'_> {
             ledger.write_checkpoint(state).await?;
             // The versions that say the same are about to go, so it had better be readable.
             if let Some(read_back) = ledger.checkpoint(oldest_kept).await? {
-                self.update_outline().await?;
+                self.update_head_hint().await?;
                 ledger.floor.raise(Slot(oldest_kept.0)).await?;
                 // A repair may have got there first, and starts from the last floor in the chain.
                 if ledger.floor.mark().lowest_kept() == Slot(oldest_kept.0) {
@@ -174,12 +174,12 @@ impl Round<'_> {
         Ok(written_ms.is_some_and(|it| measured.between(it, now_ms) > self.history))
     }
 
-    /// Writers that have been idle start from the outline, which must not be left behind.
-    async fn update_outline(&self) -> Result<()> {
-        if Outline::read_hint(self.ledger).await?.is_some_and(|hint| hint.next >= self.head.next) {
+    /// Writers that have been idle start from the head hint, which must not be left behind.
+    async fn update_head_hint(&self) -> Result<()> {
+        if HeadHint::read_hint(self.ledger).await?.is_some_and(|hint| hint.next >= self.head.next) {
             return Ok(());
         }
-        Outline::at(self.ledger, &self.head).await?.write_hint(self.ledger).await
+        HeadHint::at(self.ledger, &self.head).await?.write_hint(self.ledger).await
     }
 
     /// Deletes what only versions before the floor need, as far as the pins allow.
@@ -216,7 +216,7 @@ impl Round<'_> {
 
     /// The data files and summaries that are in neither `state` nor any later one.
     async fn files_given_up_by(&self, state: &State) -> Result<Vec<String>> {
-        let mut keys = self.list_files(Version(0), state.horizon).await?;
+        let mut keys = self.list_files(Version(0), state.watermark).await?;
         keys.retain(|key| state.condemns(key) && !has_file(state, key));
         if let Some(live) = keys.iter().find(|key| has_file(&self.head, key))
             && state.next <= self.head.next
@@ -227,23 +227,24 @@ impl Round<'_> {
     }
 
     /// Only the newest state has a use for these, and no reader pins them.
-    async fn delete_tickets_and_runs(&self) -> Result<()> {
+    async fn delete_commit_requests_and_runs(&self) -> Result<()> {
         let Ledger { bucket, table, .. } = self.ledger;
-        let mut litter = self.list(&table.key_runs_prefix(), Version(0), self.head.horizon).await?;
-        litter.retain(|key| self.head.condemns(key) && !has_run(&self.head, key));
-        if !litter.is_empty() && !self.lists_every_run().await? {
+        let mut garbage =
+            self.list(&table.key_runs_prefix(), Version(0), self.head.watermark).await?;
+        garbage.retain(|key| self.head.condemns(key) && !has_run(&self.head, key));
+        if !garbage.is_empty() && !self.lists_every_run().await? {
             // The runs that were merged into a lost one may be all that is left of its keys.
-            litter.clear();
+            garbage.clear();
         }
         let (sizes, abandoned_before) =
             (self.table.common.key_sizes(), self.time_before(ABANDONED_AFTER));
-        litter.extend(index::garbage(bucket, &self.head, sizes, abandoned_before).await?);
-        for line in bucket.list(&table.lanes_prefix()).await? {
-            if self.is_dead_ticket(&line).await? {
-                litter.push(line.key);
+        garbage.extend(index::garbage(bucket, &self.head, sizes, abandoned_before).await?);
+        for line in bucket.list(&table.write_queues_prefix()).await? {
+            if self.is_dead_commit_request(&line).await? {
+                garbage.push(line.key);
             }
         }
-        Ok(bucket.delete(&litter).await?)
+        Ok(bucket.delete(&garbage).await?)
     }
 
     async fn lists_every_run(&self) -> Result<bool> {
@@ -253,20 +254,22 @@ impl Round<'_> {
         Ok(listed.count() == self.head.key_runs.len())
     }
 
-    async fn is_dead_ticket(&self, line: &Listed) -> Result<bool> {
-        let Some((node, slot)) = TableName::parse_ticket_key(&line.key) else { return Ok(false) };
+    async fn is_dead_commit_request(&self, line: &Listed) -> Result<bool> {
+        let Some((node, slot)) = TableName::parse_commit_request_key(&line.key) else {
+            return Ok(false);
+        };
         Ok(match is_spent(&self.head, node, slot) {
             Some(is_spent) => is_spent,
             None if line.last_modified > self.time_before(self.grace()) => false,
             None => (self.ledger.bucket.get(&line.key).await?).is_some_and(|object| {
-                Ticket::decode(&line.key, &object.bytes).is_stray(self.head.horizon)
+                CommitRequest::decode(&line.key, &object.bytes).is_stray(self.head.watermark)
             }),
         })
     }
 
     /// Commits a version only if that gets rid of something, so a tidy table's ledger stands still.
     /// Returns false if it knows that there is nothing to get rid of.
-    async fn raise_horizon(&self) -> Result<bool> {
+    async fn raise_watermark(&self) -> Result<bool> {
         let (head, table) = (&self.head, &self.ledger.table);
         let cutoff = self.time_before(self.grace());
         let Some(aged) = self.ledger.version_at(cutoff, self.newest).await? else {
@@ -274,20 +277,24 @@ impl Round<'_> {
         };
         // What was begun after the newest version can be passed only once there has been another.
         let end = if aged == self.newest { head.next.next() } else { aged.next() };
-        let files = self.list_files(head.horizon, end).await?;
-        let runs = self.list(&table.key_runs_prefix(), head.horizon, end).await?;
+        let files = self.list_files(head.watermark, end).await?;
+        let runs = self.list(&table.key_runs_prefix(), head.watermark, end).await?;
         if files.iter().all(|key| has_file(head, key))
             && runs.iter().all(|key| has_run(head, key))
-            && head.lanes.values().all(|lane| lane.fenced_in.is_none_or(|version| version > aged))
+            && head
+                .write_queues
+                .values()
+                .all(|write_queue| write_queue.fenced_in.is_none_or(|version| version > aged))
         {
             return Ok(false);
         }
-        let Pinned { oldest_version, lowest_basis } = self.pinned().await?;
-        let horizon = oldest_version.map_or(aged, |pinned| pinned.min(aged)).next();
-        let horizon = lowest_basis.map_or(horizon, |basis| basis.min(horizon));
-        if horizon > head.horizon || horizon == head.next {
-            self.update_outline().await?;
-            let request = Request::new(None, Operation::Condemn(horizon));
+        let Pinned { oldest_version, lowest_base_version } = self.pinned().await?;
+        let watermark = oldest_version.map_or(aged, |pinned| pinned.min(aged)).next();
+        let watermark =
+            lowest_base_version.map_or(watermark, |base_version| base_version.min(watermark));
+        if watermark > head.watermark || watermark == head.next {
+            self.update_head_hint().await?;
+            let request = Request::new(None, Operation::Condemn(watermark));
             self.table.writer().await?.submit(request).await?;
         }
         Ok(true)
@@ -312,11 +319,15 @@ impl Round<'_> {
     }
 }
 
-/// Whether no version after `state` can take the ticket in `slot`. `None` if the lane has been
+/// Whether no version after `state` can take the commit request in `slot`. `None` if the write queue has been
 /// forgotten, or is slow to begin.
 pub(crate) fn is_spent(state: &State, node: NodeId, slot: Slot) -> Option<bool> {
-    let lane = state.lanes.get(&node)?;
-    Some(if lane.fenced_in.is_some() { slot != lane.next } else { slot < lane.next })
+    let write_queue = state.write_queues.get(&node)?;
+    Some(if write_queue.fenced_in.is_some() {
+        slot != write_queue.next
+    } else {
+        slot < write_queue.next
+    })
 }
 
 /// Whether `key` is a live file of `state`, or a summary of one.

@@ -36,14 +36,14 @@ impl Pin {
     }
 }
 
-/// Keeps the horizon from passing the `basis` of a lane's first ticket, which would close the lane. It
-/// keeps no files, and counts only until the ledger has the lane.
-pub(crate) async fn for_lane(
+/// Keeps the watermark from passing the `base_version` of a write queue's first commit request, which would close the write queue. It
+/// keeps no files, and counts only until the ledger has the write queue.
+pub(crate) async fn for_write_queue(
     lease: &Lease,
     table: &TableName,
-    basis: Version,
+    base_version: Version,
 ) -> std::result::Result<Hold, LeaseLost> {
-    lease.pin(format!("{}/{}", name(table, basis), lease.node())).await
+    lease.pin(format!("{}/{}", name(table, base_version), lease.node())).await
 }
 
 pub(crate) fn name(table: &TableName, version: Version) -> String {
@@ -54,8 +54,8 @@ pub(crate) fn name(table: &TableName, version: Version) -> String {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Pinned {
     pub(super) oldest_version: Option<Version>,
-    /// The lowest basis among the lanes that have yet to begin.
-    pub(super) lowest_basis: Option<Version>,
+    /// The lowest base version among the write queues that have yet to begin.
+    pub(super) lowest_base_version: Option<Version>,
 }
 
 impl Pinned {
@@ -63,14 +63,14 @@ impl Pinned {
         let (of_nodes, of_jobs) = futures::try_join!(member.pins_of_nodes(), jobs::pins(member))?;
         let pins = of_nodes.iter().chain(&of_jobs);
         let pins = pins.filter_map(|pin| pin.strip_prefix(head.table.as_str())?.strip_prefix('@'));
-        let basis = |pin: &str| {
-            let (basis, node) = pin.split_once('/')?;
+        let base_version = |pin: &str| {
+            let (base_version, node) = pin.split_once('/')?;
             let node: NodeId = node.parse().ok()?;
-            basis.parse().ok().filter(|_| !head.lanes.contains_key(&node))
+            base_version.parse().ok().filter(|_| !head.write_queues.contains_key(&node))
         };
         Ok(Pinned {
             oldest_version: pins.clone().filter_map(|pin| pin.parse().ok()).min().map(Version),
-            lowest_basis: pins.filter_map(basis).min().map(Version),
+            lowest_base_version: pins.filter_map(base_version).min().map(Version),
         })
     }
 }

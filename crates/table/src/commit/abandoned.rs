@@ -40,7 +40,7 @@ impl Abandoned {
         let doubts = self.doubts.lock().clone();
         for Doubt { under_way, lease } in doubts {
             under_way.closed().await;
-            // Its ticket may be in the lane, where it is carried ahead of the fence.
+            // Its commit request may be in the write queue, where it is carried ahead of the fence.
             if lease.is_lost() {
                 member.watch(lease.node()).await;
             }

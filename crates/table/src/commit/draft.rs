@@ -1,4 +1,4 @@
-//! The rules by which tickets become a version. No I/O, no clock, no chance.
+//! The rules by which commit requests become a version. No I/O, no clock, no chance.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,22 +7,22 @@ use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 
+use super::commit_request::{CommitRequest, Operation, Reason, Request, TimeColumn};
 use super::flaws::flaw;
 use super::overlaps::Group;
-use super::ticket::{Operation, Reason, Request, Ticket, TimeColumn};
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, UsedKey};
-use crate::ledger::{Change, Damage, Entry, Headline, Outcome, Receipt, Stamp, State};
+use crate::ledger::{Change, CommitResult, Damage, Entry, OperationName, Outcome, Stamp, State};
 use crate::upsert::check::{KeyCheck, Nearby};
 use crate::upsert::key::RowKey;
 use crate::{Definition, FORMAT, Version};
 
-/// A ticket, and where it was found.
+/// A commit request, and where it was found.
 #[derive(Debug, Clone)]
 pub(crate) struct Found {
     pub(crate) node: NodeId,
     pub(crate) slot: Slot,
-    pub(crate) ticket: Arc<Ticket>,
+    pub(crate) commit_request: Arc<CommitRequest>,
 }
 
 /// The version after `state`, while it is being put together.
@@ -33,29 +33,29 @@ pub(crate) struct Found {
 pub(crate) struct Draft<'a> {
     state: &'a State,
     stamp: Stamp,
-    /// Has every key of the offered tickets that was used before, and gains those used here.
+    /// Has every key of the offered commit requests that was used before, and gains those used here.
     used_keys: BTreeMap<KeyName, UsedKey>,
     /// What kept those keys from being looked up, if anything did.
     damaged_keys: Option<Damage>,
-    lanes: BTreeMap<NodeId, Slot>,
+    write_queues: BTreeMap<NodeId, Slot>,
     fenced: Vec<NodeId>,
-    receipts: Vec<Receipt>,
+    commit_results: Vec<CommitResult>,
     changes: Vec<Change>,
-    /// The rows that came in the tickets.
+    /// The rows that came in the commit requests.
     inline: Vec<RecordBatch>,
     /// The paths of the files that this version has removed so far.
     removed: BTreeSet<String>,
-    /// The files that may have the keys of the offered tickets. Without it, every key check fails.
+    /// The files that may have the keys of the offered commit requests. Without it, every key check fails.
     nearby: Option<Nearby>,
     /// The key checks of the requests that this version has applied so far.
     checked: Vec<Arc<KeyCheck>>,
     /// A key by which the rows of `state` have been found to be unique.
     unique_key: Option<RowKey>,
-    horizon: Version,
+    watermark: Version,
     /// A version that the floor is known to have reached.
     floor: Version,
     purpose: Purpose,
-    headline: Headline,
+    operation_name: OperationName,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,23 +106,23 @@ impl<'a> Draft<'a> {
             stamp,
             used_keys,
             damaged_keys: None,
-            lanes: BTreeMap::new(),
+            write_queues: BTreeMap::new(),
             fenced: Vec::new(),
-            receipts: Vec::new(),
+            commit_results: Vec::new(),
             changes: Vec::new(),
             inline: Vec::new(),
             removed: BTreeSet::new(),
             nearby: None,
             checked: Vec::new(),
             unique_key: None,
-            horizon: state.horizon,
+            watermark: state.watermark,
             floor: Version(0),
             purpose: Purpose::Undecided,
-            headline: Headline::Housekeeping,
+            operation_name: OperationName::Housekeeping,
         }
     }
 
-    /// A draft that cannot tell which keys were used, and so decides no ticket that has one.
+    /// A draft that cannot tell which keys were used, and so decides no commit request that has one.
     pub(crate) fn without_keys(state: &'a State, stamp: Stamp, damage: Damage) -> Self {
         Draft { damaged_keys: Some(damage), ..Draft::new(state, stamp, BTreeMap::new()) }
     }
@@ -132,7 +132,7 @@ impl<'a> Draft<'a> {
         Draft { floor, ..self }
     }
 
-    /// The same draft, knowing the files that are `nearby` to every ticket that it will be offered, and
+    /// The same draft, knowing the files that are `nearby` to every commit request that it will be offered, and
     /// perhaps a key by which its rows are unique.
     pub(crate) fn knowing(self, nearby: Nearby, unique_key: Option<RowKey>) -> Self {
         Draft { nearby: Some(nearby), unique_key, ..self }
@@ -140,10 +140,10 @@ impl<'a> Draft<'a> {
 
     /// Decides `found`, or says that it must wait for the next version.
     #[must_use]
-    pub(crate) fn admit(&mut self, &Found { node, slot, ref ticket }: &Found) -> bool {
-        let known = self.state.lanes.get(&node).map(|lane| lane.next);
-        let next = self.lanes.get(&node).copied().or(known);
-        // The scout does not know which lanes were closed for their age, or forgotten since.
+    pub(crate) fn admit(&mut self, &Found { node, slot, ref commit_request }: &Found) -> bool {
+        let known = self.state.write_queues.get(&node).map(|write_queue| write_queue.next);
+        let next = self.write_queues.get(&node).copied().or(known);
+        // The queue poller does not know which write queues were closed for their age, or forgotten since.
         let is_closed = self.state.is_fenced(node) || self.fenced.contains(&node);
         if is_closed || (next.is_none() && slot > Slot::FIRST) {
             return true;
@@ -151,32 +151,34 @@ impl<'a> Draft<'a> {
         assert_eq!(
             slot,
             next.unwrap_or_default(),
-            "the tickets of {node} are taken in order, once"
+            "the commit requests of {node} are taken in order, once"
         );
 
         let must_wait = |request: &Request| {
             self.purpose.with(Purpose::of(&request.operation)).is_none()
                 && self.judge(request) == Outcome::Applied
         };
-        if self.purpose == Purpose::Define || ticket.requests().iter().any(must_wait) {
+        if self.purpose == Purpose::Define || commit_request.requests().iter().any(must_wait) {
             return false;
         }
-        // An old first ticket may be a late copy, in a lane that was fenced and has been forgotten.
-        if **ticket == Ticket::Fence || (next.is_none() && ticket.predates(self.state.horizon)) {
+        // An old first commit request may be a late copy, in a write queue that was fenced and has been forgotten.
+        if **commit_request == CommitRequest::Fence
+            || (next.is_none() && commit_request.predates(self.state.watermark))
+        {
             self.fenced.push(node);
             return true;
         }
-        let damage = self.damage(node, slot, ticket);
-        let requests = if damage.is_none() { ticket.requests() } else { &[] };
+        let damage = self.damage(node, slot, commit_request);
+        let requests = if damage.is_none() { commit_request.requests() } else { &[] };
         let outcomes = requests.iter().map(|request| self.decide(request)).collect();
-        self.receipts.push(Receipt { node, slot, outcomes, damage });
-        self.lanes.insert(node, slot.next());
+        self.commit_results.push(CommitResult { node, slot, outcomes, damage });
+        self.write_queues.insert(node, slot.next());
         true
     }
 
     /// Whether a request of `found` would be answered `Overlaps`, or may be because of an earlier one.
     pub(crate) fn overlaps(&self, found: &Found) -> bool {
-        let requests = found.ticket.requests();
+        let requests = found.commit_request.requests();
         let checks = Vec::from_iter(requests.iter().filter_map(|it| it.key_check.as_ref()));
         let overlaps_earlier = |later: usize| {
             checks[..later].iter().any(|it| it.ranges.overlaps(&checks[later].ranges))
@@ -185,15 +187,18 @@ impl<'a> Draft<'a> {
             || (1..checks.len()).any(overlaps_earlier)
     }
 
-    /// Which requests of `found` would be applied but for their keys. `None` unless the ticket is sound, in an
-    /// open lane, and made for the table's present key.
+    /// Which requests of `found` would be applied but for their keys. `None` unless the commit request is sound, in an
+    /// open write queue, and made for the table's present key.
     pub(crate) fn applicable(&self, found: &Found) -> Option<Vec<bool>> {
-        let Found { node, slot, ticket } = found;
-        let has_begun = self.state.lanes.contains_key(node) || self.lanes.contains_key(node);
+        let Found { node, slot, commit_request } = found;
+        let has_begun =
+            self.state.write_queues.contains_key(node) || self.write_queues.contains_key(node);
         let is_open = !self.state.is_fenced(*node)
             && !self.fenced.contains(node)
-            && (has_begun || *slot == Slot::FIRST && !ticket.predates(self.state.horizon));
-        let (key, requests) = (self.state.definition.as_ref()?.row_key(), ticket.requests());
+            && (has_begun
+                || *slot == Slot::FIRST && !commit_request.predates(self.state.watermark));
+        let (key, requests) =
+            (self.state.definition.as_ref()?.row_key(), commit_request.requests());
         let has_key = |it: &Request| it.key_check.as_ref().map(|check| &check.key) == key.as_ref();
         let is_sound = self.damaged_keys.is_none()
             && flaw(self.state, &self.changes, &Vec::from_iter(requests)).is_none();
@@ -202,14 +207,14 @@ impl<'a> Draft<'a> {
             .then(|| requests.iter().map(is_applied).collect())
     }
 
-    /// Decides all the tickets of `group`, which must be the first in their lanes and in this version. Changes
+    /// Decides all the commit requests of `group`, which must be the first in their write queues and in this version. Changes
     /// nothing and says so, unless each of its members and the request that stands for them can be applied.
     #[must_use]
     pub(crate) fn admit_group(&mut self, Group { members, request }: &Group) -> bool {
-        assert!(self.receipts.is_empty(), "a group begins its version");
+        assert!(self.commit_results.is_empty(), "a group begins its version");
         let mut names = BTreeSet::new();
         let is_applicable = |(found, is_member): &(Found, Vec<bool>)| {
-            let requests = found.ticket.requests().iter().zip(is_member);
+            let requests = found.commit_request.requests().iter().zip(is_member);
             let mut keys = requests.filter(|it| *it.1).filter_map(|(request, _)| request.key);
             let applicable = self.applicable(found);
             applicable.is_some_and(|it| it.iter().zip(is_member).all(|(can, must)| can >= must))
@@ -220,40 +225,50 @@ impl<'a> Draft<'a> {
         }
         // A request that is not a member may have the idempotency key of one that comes after it.
         for (found, is_member) in members {
-            for (request, _) in found.ticket.requests().iter().zip(is_member).filter(|it| *it.1) {
+            for (request, _) in
+                found.commit_request.requests().iter().zip(is_member).filter(|it| *it.1)
+            {
                 let Operation::Append { rows, .. } = request.operation else {
                     unreachable!("only appends are grouped")
                 };
                 self.record_key(request, rows);
             }
         }
-        for (Found { node, slot, ticket }, is_member) in members {
-            let next = self.lanes.insert(*node, slot.next()).unwrap_or(self.state.lane(*node).next);
-            assert_eq!(*slot, next, "the tickets of {node} are taken in order, once");
+        for (Found { node, slot, commit_request }, is_member) in members {
+            let next = self
+                .write_queues
+                .insert(*node, slot.next())
+                .unwrap_or(self.state.write_queue(*node).next);
+            assert_eq!(*slot, next, "the commit requests of {node} are taken in order, once");
             let outcome = |(request, &is_member)| match self.judge_operation(request) {
                 _ if is_member => Outcome::Applied,
                 Outcome::Applied => Outcome::Overlaps,
                 refusal => refusal,
             };
-            let outcomes = ticket.requests().iter().zip(is_member).map(outcome).collect();
-            self.receipts.push(Receipt { node: *node, slot: *slot, outcomes, damage: None });
+            let outcomes = commit_request.requests().iter().zip(is_member).map(outcome).collect();
+            self.commit_results.push(CommitResult {
+                node: *node,
+                slot: *slot,
+                outcomes,
+                damage: None,
+            });
         }
         true
     }
 
-    /// What keeps `ticket` from being decided, if anything does.
-    fn damage(&self, node: NodeId, slot: Slot, ticket: &Ticket) -> Option<Damage> {
-        let requests = ticket.requests().iter();
+    /// What keeps `commit_request` from being decided, if anything does.
+    fn damage(&self, node: NodeId, slot: Slot, commit_request: &CommitRequest) -> Option<Damage> {
+        let requests = commit_request.requests().iter();
         if self.damaged_keys.is_some() && requests.clone().flat_map(Request::key_names).count() > 0
         {
             return self.damaged_keys.clone();
         }
         let applied: Vec<_> = requests.filter(|it| self.judge(it) == Outcome::Applied).collect();
-        let reason = match ticket {
-            Ticket::Unreadable => "it cannot be read".to_owned(),
+        let reason = match commit_request {
+            CommitRequest::Unreadable => "it cannot be read".to_owned(),
             _ => flaw(self.state, &self.changes, &applied)?,
         };
-        Some(Damage { key: self.state.table.ticket_key(node, slot), reason })
+        Some(Damage { key: self.state.table.commit_request_key(node, slot), reason })
     }
 
     fn judge(&self, request: &Request) -> Outcome {
@@ -340,56 +355,56 @@ impl<'a> Draft<'a> {
         if outcome != Outcome::Applied {
             return outcome;
         }
-        let (headline, rows) = match &request.operation {
+        let (operation_name, rows) = match &request.operation {
             Operation::Create(definition) => {
                 let definition = self.state.bequeath_to(definition);
                 self.changes.push(Change::Define(Some(Arc::new(definition))));
-                (Headline::Create, 0)
+                (OperationName::Create, 0)
             }
             Operation::Drop { .. } => {
                 self.changes.push(Change::Define(None));
                 self.changes.extend(self.state.outlasting_a_drop(self.floor));
                 self.state.files.keys().for_each(|path| self.remove(path.to_string(), true));
-                (Headline::Drop, 0)
+                (OperationName::Drop, 0)
             }
             Operation::Transact(transact) => {
                 self.changes.extend(transact.changes(self.state, self.floor, self.stamp.at_ms));
-                (transact.headline(), transact.rows)
+                (transact.operation_name(), transact.rows)
             }
-            Operation::Nothing => (Headline::Housekeeping, 0),
-            Operation::Condemn(horizon) => {
-                self.horizon = self.horizon.max(*horizon);
-                (Headline::Housekeeping, 0)
+            Operation::Nothing => (OperationName::Housekeeping, 0),
+            Operation::Condemn(watermark) => {
+                self.watermark = self.watermark.max(*watermark);
+                (OperationName::Housekeeping, 0)
             }
             Operation::Alter { alteration, .. } => {
                 let altered =
                     self.state.definition.as_ref().and_then(|live| live.altered(alteration).ok());
                 self.changes.push(Change::Define(Some(Arc::new(altered.expect("it was judged")))));
-                (Headline::Alter, 0)
+                (OperationName::Alter, 0)
             }
             Operation::Append { rows, files, inline, .. } => {
                 self.changes.extend(files.iter().cloned().map(Change::AddFile));
                 self.inline.extend(inline.clone());
-                (Headline::Write, *rows)
+                (OperationName::Write, *rows)
             }
             Operation::Rewrite { reason, remove, add, rows_removed, .. } => {
                 let data_change = *reason != Reason::Compaction;
                 remove.iter().for_each(|path| self.remove(path.clone(), data_change));
                 let added = add.iter().map(|add| Add { data_change, ..add.clone() });
                 self.changes.extend(added.map(Change::AddFile));
-                let headline = match reason {
-                    _ if remove.is_empty() => Headline::Housekeeping,
-                    Reason::Compaction => Headline::Optimize,
-                    Reason::Delete => Headline::Delete,
-                    Reason::Correction => Headline::Update,
-                    Reason::Retention(_) => Headline::Expire,
+                let operation_name = match reason {
+                    _ if remove.is_empty() => OperationName::Housekeeping,
+                    Reason::Compaction => OperationName::Optimize,
+                    Reason::Delete => OperationName::Delete,
+                    Reason::Correction => OperationName::Update,
+                    Reason::Retention(_) => OperationName::Expire,
                 };
-                (headline, *rows_removed)
+                (operation_name, *rows_removed)
             }
         };
         self.purpose = self.purpose.with(Purpose::of(&request.operation)).expect("it was admitted");
         self.checked.extend(request.key_check.clone());
-        self.headline = self.headline.max(headline);
+        self.operation_name = self.operation_name.max(operation_name);
         self.record_key(request, rows);
         outcome
     }
@@ -408,10 +423,11 @@ impl<'a> Draft<'a> {
 
     /// Whether `request`, which has been applied, may leave a statement's key in a table that forgets too soon.
     fn needs_reminder(&self, request: &Request) -> bool {
-        let is_brief = |table: &Arc<Definition>| table.options.key_retention < STATEMENTS_KEPT_FOR;
-        let before = self.state.definition.as_ref().map(is_brief);
+        let is_compact_header =
+            |table: &Arc<Definition>| table.options.key_retention < STATEMENTS_KEPT_FOR;
+        let before = self.state.definition.as_ref().map(is_compact_header);
         let after = match self.changes.iter().rfind(|it| matches!(it, Change::Define(_))) {
-            Some(Change::Define(table)) => table.as_ref().map(is_brief),
+            Some(Change::Define(table)) => table.as_ref().map(is_compact_header),
             _ => before,
         };
         after == Some(true) && (request.is_statement || before == Some(false))
@@ -435,21 +451,26 @@ impl<'a> Draft<'a> {
             }
             changes.push(Change::RaiseFormat(FORMAT));
         }
-        changes.extend(self.lanes.into_iter().map(|(node, next)| Change::AdvanceLane {
-            node,
-            next,
-            at_ms,
-        }));
+        changes.extend(
+            self.write_queues.into_iter().map(|(node, next)| Change::AdvanceWriteQueue {
+                node,
+                next,
+                at_ms,
+            }),
+        );
         changes.extend(self.fenced.into_iter().map(|node| Change::Fence { node, version, at_ms }));
-        if self.horizon > state.horizon {
-            changes.push(Change::RaiseHorizon(self.horizon));
+        if self.watermark > state.watermark {
+            changes.push(Change::RaiseWatermark(self.watermark));
         }
         let keys: Arc<[_]> =
             self.used_keys.into_values().filter(|used| used.version == version).collect();
         if !keys.is_empty() {
             changes.push(Change::UseKeys(version, keys));
         }
-        let (headline, receipts) = (self.headline, self.receipts);
-        (Entry { version, stamp, follows: state.stamp, headline, receipts, changes }, self.inline)
+        let (operation_name, commit_results) = (self.operation_name, self.commit_results);
+        (
+            Entry { version, stamp, follows: state.stamp, operation_name, commit_results, changes },
+            self.inline,
+        )
     }
 }

@@ -1,6 +1,6 @@
-//! The checksum of a ticket's compressed bytes, so that none is decompressed before it is verified.
+//! The checksum of a commit request's compressed bytes, so that none is decompressed before it is verified.
 //!
-//! It is a skippable zstd frame in front of the ticket's own, so the whole is still a zstd stream. Tickets of
+//! It is a skippable zstd frame in front of the commit request's own, so the whole is still a zstd stream. Commit requests of
 //! format 1 have no such frame.
 
 use bytes::Bytes;
@@ -13,7 +13,7 @@ pub(super) fn seal(frame: &[u8]) -> Bytes {
     [OPENING, &crc32fast::hash(frame).to_le_bytes(), frame].concat().into()
 }
 
-/// Whether `bytes` begin like a ticket, sound or not.
+/// Whether `bytes` begin like a commit request, sound or not.
 pub(super) fn is_recognised(bytes: &[u8]) -> bool {
     bytes.starts_with(OPENING) || is_of_format_1(bytes)
 }
@@ -37,7 +37,7 @@ mod tests {
 
     #[test]
     fn no_flipped_bit_and_no_lost_end_reaches_the_decompressor() {
-        let frame = zstd::bulk::compress(b"a ticket", 1).unwrap();
+        let frame = zstd::bulk::compress(b"a commit request", 1).unwrap();
         let sealed = seal(&frame);
         assert_eq!(open(&sealed), Some(&frame[..]));
         for bit in 0..sealed.len() * 8 {

@@ -1,7 +1,7 @@
 //! Shutting a node out of a table.
 //!
-//! The fence goes into the first empty slot of the node's lane, where it stops the next ticket.
-//! There it is a ticket like any other, so the carrier commits it after the node's earlier ones,
+//! The fence goes into the first empty slot of the node's write queue, where it stops the next commit request.
+//! There it is a commit request like any other, so the committer commits it after the node's earlier ones,
 //! and that version stops the node's next *version*: a version that it built before is for a slot
 //! now taken, and on its way to a later slot it must read the fence.
 
@@ -11,11 +11,11 @@ use std::time::Duration;
 use apiary_bucket::{Claim, Slot};
 use apiary_swarm::NodeId;
 
+use super::commit_request::CommitRequest;
 use super::draft::Found;
-use super::outline::Outline;
-use super::tempo::Tempo;
-use super::ticket::Ticket;
-use super::vigil::{Advice, Vigil};
+use super::head_hint::HeadHint;
+use super::polling_rate::PollingRate;
+use super::takeover_timer::{Advice, TakeoverTimer};
 use super::writer::Context;
 use crate::Result;
 use crate::ledger::Ledger;
@@ -26,48 +26,55 @@ const SLOWEST_POLL: Duration = Duration::from_secs(2);
 pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
     let (ledger, env) = (&context.ledger, context.ledger.bucket.env());
     let began = env.now();
-    let mut placed: Option<(Slot, Vigil)> = None;
+    let mut placed: Option<(Slot, TakeoverTimer)> = None;
     loop {
         let state = ledger.latest().await?;
         if state.is_fenced(node) {
             return Ok(());
         }
-        // Answered tickets are deleted, so an empty slot may be one that the lane had already left
-        // behind. The ledger's position in the lane is the floor that tells.
-        let next = state.lane(node).next;
+        // Answered commit requests are deleted, so an empty slot may be one that the write queue had already left
+        // behind. The ledger's position in the write queue is the floor that tells.
+        let next = state.write_queue(node).next;
         placed.take_if(|(slot, _)| *slot < next);
-        let (slot, vigil) = match &mut placed {
+        let (slot, takeover_timer) = match &mut placed {
             Some(placed) => placed,
             None => {
                 let slot = place(ledger, node, next).await?;
                 context.ring_again(node);
-                placed.insert((slot, Vigil::new(ledger.bucket.clone(), Tempo::Rested)))
+                placed
+                    .insert((slot, TakeoverTimer::new(ledger.bucket.clone(), PollingRate::Rested)))
             }
         };
 
-        match vigil.advise(context.lease.node(), &Outline::at(ledger, &state).await?) {
+        match takeover_timer.advise(context.lease.node(), &HeadHint::at(ledger, &state).await?) {
             Advice::Wait => {}
             Advice::Ring => context.ring_again(node),
             Advice::StepIn => {
                 context.hold().await?;
-                // The lane may have been forgotten since, and our fence deleted.
+                // The write queue may have been forgotten since, and our fence deleted.
                 *slot = place(ledger, node, next).await?;
                 context.step_in();
             }
         }
-        context.hand_over(Found { node, slot: *slot, ticket: Arc::new(Ticket::Fence) });
+        context.hand_over(Found {
+            node,
+            slot: *slot,
+            commit_request: Arc::new(CommitRequest::Fence),
+        });
         // Hundreds may be fenced at once, and no client waits for any of them.
-        let pause = (env.since(began) / 2).min(SLOWEST_POLL).max(vigil.poll_interval());
+        let pause = (env.since(began) / 2).min(SLOWEST_POLL).max(takeover_timer.poll_interval());
         env.sleep(pause).await;
     }
 }
 
-/// Puts a fence in the first slot from `slot` on that has no ticket.
+/// Puts a fence in the first slot from `slot` on that has no commit request.
 async fn place(ledger: &Ledger, node: NodeId, mut slot: Slot) -> Result<Slot> {
     loop {
-        let key = ledger.table.ticket_key(node, slot);
-        match ledger.bucket.claim(&key, Ticket::Fence.encode(&key)?).await? {
-            Claim::Lost(ticket) if Ticket::decode(&key, &ticket.bytes) != Ticket::Fence => {
+        let key = ledger.table.commit_request_key(node, slot);
+        match ledger.bucket.claim(&key, CommitRequest::Fence.encode(&key)?).await? {
+            Claim::Lost(commit_request)
+                if CommitRequest::decode(&key, &commit_request.bytes) != CommitRequest::Fence =>
+            {
                 slot = slot.next()
             }
             _ => return Ok(slot),

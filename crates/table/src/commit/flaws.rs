@@ -1,14 +1,14 @@
-//! Finding the tickets that no version can hold.
+//! Finding the commit requests that no version can hold.
 //!
-//! A ticket's checksum shows only that it is as its writer made it, and a board with bad memory can
-//! make anything. If such a ticket reached a version, that version could not be written, by this
-//! carrier or by the next, and every other writer would wait behind it for ever.
+//! A commit request's checksum shows only that it is as its writer made it, and a board with bad memory can
+//! make anything. If such a commit request reached a version, that version could not be written, by this
+//! committer or by the next, and every other writer would wait behind it for ever.
 
 use std::collections::BTreeSet;
 
 use arrow::array::RecordBatch;
 
-use super::ticket::{Operation, Request};
+use super::commit_request::{Operation, Request};
 use crate::ledger::{Change, State};
 use crate::{DataFile, Definition};
 
@@ -32,8 +32,8 @@ pub(super) fn flaw(state: &State, changes: &[Change], requests: &[&Request]) -> 
         (Operation::Append { inline: Some(rows), .. }, Some(table)) if !fits(rows, table) => {
             Some("its rows do not fit the table".into())
         }
-        (Operation::Condemn(horizon), _) if *horizon > state.next => {
-            Some("it raises the horizon past the end of the ledger".into())
+        (Operation::Condemn(watermark), _) if *watermark > state.next => {
+            Some("it raises the watermark past the end of the ledger".into())
         }
         _ => None,
     })

@@ -1,4 +1,4 @@
-//! A writer learns what became of its tickets by following the ledger while it has any out.
+//! A writer learns what became of its commit requests by following the ledger while it has any out.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,23 +9,23 @@ use apiary_swarm::{Hold, LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
+use super::commit_request::CommitRequest;
 use super::draft::Found;
-use super::outline::Outline;
-use super::tempo::{Tempo, is_near, list_every};
-use super::ticket::Ticket;
-use super::vigil::{Advice, Vigil};
+use super::head_hint::HeadHint;
+use super::polling_rate::{PollingRate, is_near, list_every};
+use super::takeover_timer::{Advice, TakeoverTimer};
 use super::writer::Context;
 use crate::ledger::{Damage, Entry, Outcome, Position};
 use crate::{Definition, Error, Result, Version};
 
-/// After this long away from the ledger, the outline is likely to be ahead of us.
+/// After this long away from the ledger, the head hint is likely to be ahead of us.
 const SKIP_AFTER: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 16;
 /// After this many versions in a row, loading the table's state is likely to be quicker than reading on.
 const LONG_STREAK: u64 = 32;
 /// A writer that is not in a hurry reads so many versions one by one.
 const READ_SINGLY: u64 = 6;
-/// After a version without a brief, so many are read whole. Versions too full for one come in runs.
+/// After a version without a compact header, so many are read whole. Versions too full for one come in runs.
 const READ_WHOLE: u64 = 100;
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -46,60 +46,60 @@ pub(crate) struct Waiter {
     pub(crate) _under_way: super::abandoned::UnderWay,
 }
 
-/// One of our tickets that the ledger has not answered.
+/// One of our commit requests that the ledger has not answered.
 #[derive(Debug)]
 pub(crate) struct Outstanding {
     pub(crate) slot: Slot,
-    pub(crate) ticket: Arc<Ticket>,
+    pub(crate) commit_request: Arc<CommitRequest>,
     pub(crate) waiters: Vec<Waiter>,
-    pub(crate) tempo: Tempo,
+    pub(crate) polling_rate: PollingRate,
     pub(crate) sent_at: Moment,
-    /// Only a ticket that is known to be in its slot may be committed from memory.
+    /// Only a commit request that is known to be in its slot may be committed from memory.
     pub(crate) has_landed: bool,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
-    /// Holds the horizon back, if it is the lane's first.
+    /// Holds the watermark back, if it is the write queue's first.
     pub(crate) _pin: Option<Hold>,
 }
 
-/// Our unanswered tickets, oldest first. A ticket is entered before it is written, since its
-/// receipt can be read before the reply to its PUT.
+/// Our unanswered commit requests, oldest first. A commit request is entered before it is written, since its
+/// commit result can be read before the reply to its PUT.
 #[derive(Debug, Default)]
 pub(crate) struct Unanswered {
-    pub(crate) tickets: Mutex<VecDeque<Outstanding>>,
+    pub(crate) commit_requests: Mutex<VecDeque<Outstanding>>,
     /// Wakes the follower.
     pub(crate) news: Notify,
 }
 
-/// When a receipt is expected.
+/// When a commit result is expected.
 #[derive(Clone, Copy)]
 struct Due {
-    /// An outline that is asked for by now can hardly have it.
-    earliest_outline: Moment,
+    /// A head hint that is asked for by now can hardly have it.
+    earliest_head_hint: Moment,
     latest: Moment,
 }
 
 struct Follower<'a> {
     context: &'a Context,
-    outline: Outline,
+    head_hint: HeadHint,
     /// What we have read from here on has yet to pass the floor's check.
     unchecked_from: Position,
     /// How many versions have been read since one was last found missing.
     streak: u64,
-    /// The first version that is worth asking for its brief.
-    briefs_from: Version,
-    vigil: Option<(Slot, Vigil)>,
+    /// The first version that is worth asking for its compact header.
+    compact_headers_from: Version,
+    takeover_timer: Option<(Slot, TakeoverTimer)>,
 }
 
 /// Answers this node's waiters, until it finds that the node has been fenced.
-pub(crate) async fn follow(context: &Context, outline: Outline) -> LeaseLost {
+pub(crate) async fn follow(context: &Context, head_hint: HeadHint) -> LeaseLost {
     let env = context.ledger.bucket.env();
     let mut follower = Follower {
         context,
-        unchecked_from: outline.position(),
-        outline,
+        unchecked_from: head_hint.position(),
+        head_hint,
         streak: 0,
-        briefs_from: Version(0),
-        vigil: None,
+        compact_headers_from: Version(0),
+        takeover_timer: None,
     };
     let mut last_step = env.now();
     loop {
@@ -131,22 +131,23 @@ impl Follower<'_> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let env = ledger.bucket.env();
         if is_behind {
-            // The later the outline, the fewer versions follow it. But it must not have our receipt.
-            if let Some(due) = self.receipt_due() {
-                env.sleep_until(due.earliest_outline).await;
+            // The later the head hint, the fewer versions follow it. But it must not have our commit result.
+            if let Some(due) = self.commit_result_due() {
+                env.sleep_until(due.earliest_head_hint).await;
             }
             self.skip_ahead().await?;
         }
-        // The receipt is as likely at any time until it is due. Halving what is left of that time
+        // The commit result is as likely at any time until it is due. Halving what is left of that time
         // takes few looks, and adds least to the longest waits.
-        let due = self.receipt_due();
+        let due = self.commit_result_due();
         if let Some(due) = due.filter(|_| is_behind || self.streak == 0) {
             env.sleep((due.latest - env.now()) / 2).await;
         }
         // One new version is no sign that there are more, unless we are waiting for several.
         let streak = if due.is_some() && self.streak < READ_SINGLY { 0 } else { self.streak };
-        let read_ahead =
-            streak.clamp(1, MOST_READ_AHEAD).max(unanswered.tickets.lock().len().min(2) as u64);
+        let read_ahead = streak
+            .clamp(1, MOST_READ_AHEAD)
+            .max(unanswered.commit_requests.lock().len().min(2) as u64);
         let asked_at = env.now();
         let entries = self.read(read_ahead).await?;
         let count = entries.len() as u64;
@@ -157,60 +158,66 @@ impl Follower<'_> {
                 return self.start_afresh().await;
             }
             let (next, stamp) =
-                (Version(self.outline.next.0 + count), entries.last().map(|it| it.stamp));
+                (Version(self.head_hint.next.0 + count), entries.last().map(|it| it.stamp));
             self.unchecked_from = Position { next, stamp };
             ledger.note_reach(next);
         }
         for entry in &entries {
-            self.outline.advance(entry);
+            self.head_hint.advance(entry);
             self.answer(entry)?;
         }
 
         self.streak = if count == read_ahead { self.streak + count } else { 0 };
         if self.streak == 0 && !has_news {
-            unanswered.note_head(asked_at, &self.outline);
-            let pause = self.keep_vigil().await?;
+            unanswered.note_head(asked_at, &self.head_hint);
+            let pause = self.watch_for_takeover().await?;
             env.timeout(pause, unanswered.news.notified()).await;
         }
         Ok(())
     }
 
     /// Up to `most` versions, or as much of them as concerns us. Writers in a hurry have versions so
-    /// full of receipts that they have no briefs.
+    /// full of commit results that they have no compact headers.
     async fn read(&mut self, most: u64) -> Result<Vec<Arc<Entry>>> {
         let Context { ledger, lease, unanswered, .. } = self.context;
-        let from = self.outline.next;
-        let is_busy = unanswered.tickets.lock().front().is_some_and(|it| it.tempo == Tempo::Busy);
-        if self.outline.has_many_lanes() && !is_busy && from >= self.briefs_from {
-            match ledger.read_briefs(from, most, lease.node()).await? {
+        let from = self.head_hint.next;
+        let is_busy = unanswered
+            .commit_requests
+            .lock()
+            .front()
+            .is_some_and(|it| it.polling_rate == PollingRate::Busy);
+        if self.head_hint.has_many_write_queues() && !is_busy && from >= self.compact_headers_from {
+            match ledger.read_compact_headers(from, most, lease.node()).await? {
                 Some(entries) => return Ok(entries),
-                None => self.briefs_from = Version(from.0 + READ_WHOLE),
+                None => self.compact_headers_from = Version(from.0 + READ_WHOLE),
             }
         }
         ledger.read(from, most).await
     }
 
-    /// If our ticket waits for the carrier's next listing, when it should have its receipt.
-    fn receipt_due(&self) -> Option<Due> {
+    /// If our commit request waits for the committer's next listing, when it should have its commit result.
+    fn commit_result_due(&self) -> Option<Due> {
         let Context { ledger, unanswered, .. } = self.context;
-        let tickets = unanswered.tickets.lock();
-        let is_listed = self.outline.has_many_lanes() && is_near(&ledger.bucket);
-        let ticket = tickets.front().filter(|it| is_listed && it.tempo == Tempo::Steady)?;
-        let committed = ticket.sent_at + ledger.bucket.round_trip() * 5;
-        Some(Due { earliest_outline: committed, latest: committed + list_every(&ledger.bucket) })
+        let commit_requests = unanswered.commit_requests.lock();
+        let is_listed = self.head_hint.has_many_write_queues() && is_near(&ledger.bucket);
+        let commit_request = commit_requests
+            .front()
+            .filter(|it| is_listed && it.polling_rate == PollingRate::Steady)?;
+        let committed = commit_request.sent_at + ledger.bucket.round_trip() * 5;
+        Some(Due { earliest_head_hint: committed, latest: committed + list_every(&ledger.bucket) })
     }
 
-    /// Jumps to the outline in the bucket, unless that would pass a receipt that we wait for. If it
+    /// Jumps to the head hint in the bucket, unless that would pass a commit result that we wait for. If it
     /// is of no use and we are far behind, jumps to one that is made from the ledger.
     async fn skip_ahead(&mut self) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let oldest = unanswered.oldest().unwrap_or_default();
-        let hint = self.outline.read_later_hint(ledger, lease.node(), oldest).await?;
+        let hint = self.head_hint.read_later_hint(ledger, lease.node(), oldest).await?;
         let mut target = hint.filter(|hint| self.may_skip_to(hint));
         if target.is_none() && self.streak >= LONG_STREAK {
             // If this finds nothing, it is not tried again until after another long streak.
             self.streak = MOST_READ_AHEAD;
-            target = self.outline_before_receipt().await?;
+            target = self.head_hint_before_commit_result().await?;
         }
         if let Some(target) = target {
             if unanswered.has_noted_head()
@@ -218,56 +225,58 @@ impl Follower<'_> {
             {
                 unanswered.forget_head();
             }
-            (self.unchecked_from, self.outline, self.streak) = (target.position(), target, 2);
+            (self.unchecked_from, self.head_hint, self.streak) = (target.position(), target, 2);
         }
         Ok(())
     }
 
-    fn may_skip_to(&self, target: &Outline) -> bool {
+    fn may_skip_to(&self, target: &HeadHint) -> bool {
         let Context { lease, unanswered, .. } = self.context;
-        target.next > self.outline.next
+        target.next > self.head_hint.next
             && unanswered.oldest().is_some_and(|slot| target.has_yet_to_answer(lease.node(), slot))
     }
 
-    /// An outline that we may skip to, from the head of the ledger or a little before it. The head
-    /// may have our receipt already, but the ticket is recent, so the receipt is not far back.
-    async fn outline_before_receipt(&self) -> Result<Option<Outline>> {
+    /// A head hint that we may skip to, from the head of the ledger or a little before it. The head
+    /// may have our commit result already, but the commit request is recent, so the commit result is not far back.
+    async fn head_hint_before_commit_result(&self) -> Result<Option<HeadHint>> {
         let ledger = &self.context.ledger;
         let (mut state, mut stride) = (ledger.latest().await?, MOST_READ_AHEAD);
-        while !self.may_skip_to(&Outline::of(&state, None)) {
+        while !self.may_skip_to(&HeadHint::of(&state, None)) {
             let earlier = Version(state.next.0.saturating_sub(stride));
-            if earlier.0 < self.outline.next.0 + LONG_STREAK {
+            if earlier.0 < self.head_hint.next.0 + LONG_STREAK {
                 return Ok(None);
             }
             let Some(kept) = ledger.state_at(earlier).await? else { return Ok(None) };
             (state, stride) = (kept, stride * 4);
         }
-        Outline::at(ledger, &state).await.map(Some)
+        HeadHint::at(ledger, &state).await.map(Some)
     }
 
     fn answer(&mut self, entry: &Entry) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
-        for receipt in entry.receipts.iter().filter(|receipt| receipt.node == lease.node()) {
+        for commit_result in
+            entry.commit_results.iter().filter(|commit_result| commit_result.node == lease.node())
+        {
             let answered = {
-                let mut tickets = unanswered.tickets.lock();
+                let mut commit_requests = unanswered.commit_requests.lock();
                 // An earlier one that is still here was answered in a version that has been trimmed.
-                tickets.retain(|ticket| ticket.slot >= receipt.slot);
-                tickets.pop_front_if(|oldest| oldest.slot == receipt.slot)
+                commit_requests.retain(|commit_request| commit_request.slot >= commit_result.slot);
+                commit_requests.pop_front_if(|oldest| oldest.slot == commit_result.slot)
             };
             let Some(Outstanding { waiters, table_when_sent, .. }) = answered else { continue };
             self.context.common.acknowledgements.note(&ledger.table, entry);
             let table_when_sent =
-                table_when_sent.unwrap_or_else(|| self.outline.definition.clone());
-            self.context.table_seen(self.outline.definition.clone());
-            let refusal = || match receipt.damage.clone() {
+                table_when_sent.unwrap_or_else(|| self.head_hint.definition.clone());
+            self.context.table_seen(self.head_hint.definition.clone());
+            let refusal = || match commit_result.damage.clone() {
                 Some(Damage { key, reason }) => Error::damaged(key, reason),
                 None => Error::damaged(
-                    ledger.table.ticket_key(receipt.node, receipt.slot),
+                    ledger.table.commit_request_key(commit_result.node, commit_result.slot),
                     "it cannot be read",
                 ),
             };
             for (index, waiter) in waiters.into_iter().enumerate() {
-                let decision = receipt.outcomes.get(index).map(|&outcome| Decision {
+                let decision = commit_result.outcomes.get(index).map(|&outcome| Decision {
                     version: entry.version,
                     outcome,
                     table_when_sent: table_when_sent.clone(),
@@ -281,18 +290,19 @@ impl Follower<'_> {
         Ok(())
     }
 
-    /// Does what the wait for the oldest ticket calls for, and says how long to pause.
-    async fn keep_vigil(&mut self) -> Result<Duration> {
+    /// Does what the wait for the oldest commit request calls for, and says how long to pause.
+    async fn watch_for_takeover(&mut self) -> Result<Duration> {
         let Context { ledger, lease, unanswered, .. } = self.context;
-        let oldest = (unanswered.tickets.lock().front())
+        let oldest = (unanswered.commit_requests.lock().front())
             .filter(|oldest| oldest.has_landed)
-            .map(|oldest| (oldest.slot, oldest.tempo));
-        let Some((slot, tempo)) = oldest else { return Ok(RETRY) };
-        self.vigil.take_if(|(waited_for, _)| *waited_for != slot);
-        let (_, vigil) =
-            self.vigil.get_or_insert_with(|| (slot, Vigil::new(ledger.bucket.clone(), tempo)));
-        let pause = vigil.poll_interval();
-        match vigil.advise(lease.node(), &self.outline) {
+            .map(|oldest| (oldest.slot, oldest.polling_rate));
+        let Some((slot, polling_rate)) = oldest else { return Ok(RETRY) };
+        self.takeover_timer.take_if(|(waited_for, _)| *waited_for != slot);
+        let (_, takeover_timer) = self
+            .takeover_timer
+            .get_or_insert_with(|| (slot, TakeoverTimer::new(ledger.bucket.clone(), polling_rate)));
+        let pause = takeover_timer.poll_interval();
+        match takeover_timer.advise(lease.node(), &self.head_hint) {
             Advice::Wait => {}
             Advice::Ring => self.context.ring_again(lease.node()),
             Advice::StepIn if self.context.is_carrying() => {}
@@ -307,59 +317,75 @@ impl Follower<'_> {
         Ok(pause)
     }
 
-    /// Goes to the head of the ledger after being overtaken by a trim, or stopped by damage. Tickets
+    /// Goes to the head of the ledger after being overtaken by a trim, or stopped by damage. Commit requests
     /// that were answered in the meantime have an unknown outcome, which their clients settle by key,
-    /// unless the receipt is in one of the next few versions that are still kept.
+    /// unless the commit result is in one of the next few versions that are still kept.
     async fn start_afresh(&mut self) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let state = ledger.latest().await?;
-        let from = self.outline.next.max(Version(ledger.floor.mark().lowest_kept().0));
+        let from = self.head_hint.next.max(Version(ledger.floor.mark().lowest_kept().0));
         let missed = state.next.0.saturating_sub(from.0).min(MOST_READ_AHEAD);
         let in_hand = match ledger.read(from, missed).await {
             Err(error) if error.is_damage() => Vec::new(),
             in_hand => in_hand?,
         };
         let floor = ledger.read_floor().await?;
-        (self.outline, self.unchecked_from) = (Outline::of(&state, None), state.position());
+        (self.head_hint, self.unchecked_from) = (HeadHint::of(&state, None), state.position());
         unanswered.forget_head();
         for entry in in_hand.iter().filter(|entry| entry.version >= floor) {
             self.answer(entry)?;
         }
-        // A lane that is behind our oldest ticket has lost versions, and waits for tickets that are gone.
-        let is_set_back = unanswered.oldest() > Some(state.lane(lease.node()).next);
+        // A write queue that is behind our oldest commit request has lost versions, and waits for commit requests that are gone.
+        let is_set_back = unanswered.oldest() > Some(state.write_queue(lease.node()).next);
         if state.is_fenced(lease.node()) || is_set_back {
             return Err(LeaseLost(lease.node()).into());
         }
-        unanswered.tickets.lock().retain(|ticket| ticket.slot >= state.lane(lease.node()).next);
+        unanswered
+            .commit_requests
+            .lock()
+            .retain(|commit_request| commit_request.slot >= state.write_queue(lease.node()).next);
         Ok(())
     }
 }
 
 impl Unanswered {
     fn oldest(&self) -> Option<Slot> {
-        self.tickets.lock().front().map(|ticket| ticket.slot)
+        self.commit_requests.lock().front().map(|commit_request| commit_request.slot)
     }
 
     /// A read that began at `asked_at` found no version beyond `head`.
-    fn note_head(&self, asked_at: Moment, head: &Outline) {
-        for ticket in self.tickets.lock().iter_mut().filter(|ticket| ticket.sent_at <= asked_at) {
-            ticket.table_when_sent.get_or_insert_with(|| head.definition.clone());
+    fn note_head(&self, asked_at: Moment, head: &HeadHint) {
+        for commit_request in self
+            .commit_requests
+            .lock()
+            .iter_mut()
+            .filter(|commit_request| commit_request.sent_at <= asked_at)
+        {
+            commit_request.table_when_sent.get_or_insert_with(|| head.definition.clone());
         }
     }
 
     fn has_noted_head(&self) -> bool {
-        self.tickets.lock().iter().any(|ticket| ticket.table_when_sent.is_some())
+        self.commit_requests
+            .lock()
+            .iter()
+            .any(|commit_request| commit_request.table_when_sent.is_some())
     }
 
     /// What was taken for the head may have been the edge of a part that was trimmed.
     fn forget_head(&self) {
-        self.tickets.lock().iter_mut().for_each(|ticket| ticket.table_when_sent = None);
+        self.commit_requests
+            .lock()
+            .iter_mut()
+            .for_each(|commit_request| commit_request.table_when_sent = None);
     }
 
-    /// The tickets that a carrier on this node can take from memory.
+    /// The commit requests that a committer on this node can take from memory.
     pub(crate) fn landed(&self, node: NodeId) -> Vec<Found> {
-        let tickets = self.tickets.lock();
-        let landed = tickets.iter().filter(|ticket| ticket.has_landed);
-        landed.map(|own| Found { node, slot: own.slot, ticket: own.ticket.clone() }).collect()
+        let commit_requests = self.commit_requests.lock();
+        let landed = commit_requests.iter().filter(|commit_request| commit_request.has_landed);
+        landed
+            .map(|own| Found { node, slot: own.slot, commit_request: own.commit_request.clone() })
+            .collect()
     }
 }

@@ -1,12 +1,12 @@
-//! The carrier's check that the version which it is about to claim is not a hole.
+//! The committer's check that the version which it is about to claim is not a hole.
 //!
-//! A carrier begins at the checked end of the ledger, and from then on only claims. If it is paused,
+//! A committer begins at the checked end of the ledger, and from then on only claims. If it is paused,
 //! another takes over, and if the store then loses that one's first version, the claim would succeed
-//! and fork the ledger. Taking over takes [`PATIENCE`], so the carrier claims only on a check that is
+//! and fork the ledger. Taking over takes [`PATIENCE`], so the committer claims only on a check that is
 //! newer than that. The checks run in the background, where no write waits for them.
 //!
-//! The first is a [thorough](Care::Thorough) one, since the end that the carrier has found may be the
-//! start of a long hole. It runs while the carrier gathers and uploads: a carrier that made it before
+//! The first is a [thorough](Care::Thorough) one, since the end that the committer has found may be the
+//! start of a long hole. It runs while the committer gathers and uploads: a committer that made it before
 //! it began was so slow to take over on a busy store that it was replaced in its turn.
 //!
 //! This is a defence against a faulty store. The protocol's safety does not rest on it.
@@ -16,13 +16,13 @@ use std::time::Duration;
 
 use apiary_bucket::{Moment, Task, Watched};
 
-use super::vigil::PATIENCE;
+use super::takeover_timer::PATIENCE;
 use crate::ledger::{Care, Ledger, Position};
 use crate::{Result, Version};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
-/// The checks of one carrier. They stop when this is dropped.
+/// The checks of one committer. They stop when this is dropped.
 pub(super) struct LossCheck {
     ledger: Arc<Ledger>,
     progress: Arc<Watched<Progress>>,
@@ -30,18 +30,18 @@ pub(super) struct LossCheck {
 }
 
 struct Progress {
-    /// Where the carrier is.
+    /// Where the committer is.
     head: Position,
-    /// A check of an earlier version says nothing, since the carrier was held up on its way here.
+    /// A check of an earlier version says nothing, since the committer was held up on its way here.
     resumed_at: Version,
-    /// The carrier has only read the ledger to its end.
+    /// The committer has only read the ledger to its end.
     is_unchecked: bool,
-    /// `None` once the carrier is found below the floor, or replaced.
+    /// `None` once the committer is found below the floor, or replaced.
     last_check: Result<Option<Passed>>,
 }
 
 impl Progress {
-    /// Whether the carrier waits for a thorough check, however new the `last` one is.
+    /// Whether the committer waits for a thorough check, however new the `last` one is.
     fn awaits_check(&self, last: Passed) -> bool {
         self.is_unchecked || last.head.next < self.resumed_at
     }
@@ -54,7 +54,7 @@ struct Passed {
 }
 
 impl LossCheck {
-    /// For a carrier that has read the ledger to its end, having begun to at `asked_at`.
+    /// For a committer that has read the ledger to its end, having begun to at `asked_at`.
     pub(super) fn start(ledger: Arc<Ledger>, head: Position, asked_at: Moment) -> LossCheck {
         let last_check = Ok(Some(Passed { head, good_until: asked_at + PATIENCE }));
         let progress = Progress { head, resumed_at: head.next, is_unchecked: true, last_check };
@@ -63,7 +63,7 @@ impl LossCheck {
         LossCheck { ledger, progress, _checks: checks }
     }
 
-    /// Until when the carrier may claim its next version, if it may. Waits only if the last check
+    /// Until when the committer may claim its next version, if it may. Waits only if the last check
     /// is old.
     pub(super) async fn passes(&self) -> Result<Option<Moment>> {
         let now = self.ledger.bucket.env().now();
@@ -74,7 +74,7 @@ impl LossCheck {
         self.progress.until(verdict).await
     }
 
-    /// Takes note that the carrier has won a version, on a check that was good until then.
+    /// Takes note that the committer has won a version, on a check that was good until then.
     pub(super) fn advance(&self, head: Position, good_until: Moment) {
         let was_held_up = self.ledger.bucket.env().now() > good_until;
         self.progress.change(|progress| {

@@ -1,11 +1,11 @@
-//! The carrier resolves small writes that overlap stored rows, many at a time.
+//! The committer resolves small writes that overlap stored rows, many at a time.
 //!
 //! Left to their writers, corrections of one file would be applied one for each commit, and each writer
-//! would read the ledger and the newest files. So the carrier holds such tickets back, and in the background
+//! would read the ledger and the newest files. So the committer holds such commit requests back, and in the background
 //! does for all of them what [one writer](crate::upsert::write) would do for itself. The result is one request
 //! with an ordinary key check, and the [draft](super::draft) judges it like any other.
 //!
-//! Whatever goes wrong here, the tickets are answered `Overlaps`, and their writers take over.
+//! Whatever goes wrong here, the commit requests are answered `Overlaps`, and their writers take over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 
+use super::commit_request::{Operation, Reason, Request};
 use super::draft::Found;
-use super::ticket::{Operation, Reason, Request};
 use super::writer::Context;
 use crate::data_file::{self, FileBuilder, conform};
 use crate::delta::actions::Add;
@@ -30,7 +30,7 @@ use crate::upsert::merge::collapse;
 use crate::upsert::search::{Hits, Searcher, Sought};
 use crate::{Contents, DataFile, Error, OnMatch, Result};
 
-/// The rows of one group, and the files that are copied for it, take no more than this on the carrier's uplink.
+/// The rows of one group, and the files that are copied for it, take no more than this on the committer's uplink.
 const MOST_GROUP_BYTES: usize = 512 << 10;
 const MOST_COPIED_BYTES: u64 = 2 << 20;
 /// A group is resolved again so often if compaction replaces its files meanwhile.
@@ -40,39 +40,39 @@ const LONGEST_ATTEMPT_IN_ROUND_TRIPS: u32 = 20;
 /// A compaction that has been overtaken leaves alone the files that are younger than this.
 const YOUNG_MS: u64 = 12_000;
 
-type TicketId = (NodeId, Slot);
+type CommitRequestId = (NodeId, Slot);
 
-/// A ticket, and which of its requests are in a group. The others are not applied.
+/// A commit request, and which of its requests are in a group. The others are not applied.
 pub(crate) type Member = (Found, Vec<bool>);
 
-/// What some tickets come to.
+/// What some commit requests come to.
 pub(crate) struct Group {
-    /// In an order in which their lanes allow them to be decided.
+    /// In an order in which their write queues allow them to be decided.
     pub(crate) members: Vec<Member>,
     /// Makes the changes of all their requests.
     pub(crate) request: Request,
 }
 
-/// What came of one attempt. Tickets that it does not name wait for the next.
+/// What came of one attempt. Commit requests that it does not name wait for the next.
 #[derive(Default)]
 struct Attempt {
     group: Option<Group>,
-    /// These would replace rows in a file that the carrier is not to copy.
-    left_to_writers: Vec<TicketId>,
+    /// These would replace rows in a file that the committer is not to copy.
+    left_to_writers: Vec<CommitRequestId>,
 }
 
 pub(super) struct Overlaps<'a> {
     context: &'a Context,
-    /// The tickets of the attempt that is under way.
-    under_way: Option<(BTreeSet<TicketId>, Task<Result<Attempt>>)>,
-    failures: BTreeMap<TicketId, u8>,
+    /// The commit requests of the attempt that is under way.
+    under_way: Option<(BTreeSet<CommitRequestId>, Task<Result<Attempt>>)>,
+    failures: BTreeMap<CommitRequestId, u8>,
 }
 
-fn id(found: &Found) -> TicketId {
+fn id(found: &Found) -> CommitRequestId {
     (found.node, found.slot)
 }
 
-/// The rows of `request` and its rule, if the carrier may apply that.
+/// The rows of `request` and its rule, if the committer may apply that.
 fn proposal(request: &Request) -> Option<(&RecordBatch, OnMatch)> {
     let Operation::Append { inline: Some(rows), .. } = &request.operation else { return None };
     Some((rows, request.key_check.as_ref()?.rule?.into()))
@@ -85,38 +85,41 @@ impl<'a> Overlaps<'a> {
 
     /// Whether `found` could be in a group.
     pub(super) fn can_take(&self, found: &Found) -> bool {
-        let requests = found.ticket.requests();
+        let requests = found.commit_request.requests();
         !requests.is_empty()
             && requests.iter().all(|request| proposal(request).is_some())
             && self.failures.get(&id(found)).is_none_or(|&failures| failures < MOST_ATTEMPTS)
     }
 
     pub(super) fn is_working_on(&self, found: &Found) -> bool {
-        self.under_way.as_ref().is_some_and(|(tickets, _)| tickets.contains(&id(found)))
+        self.under_way
+            .as_ref()
+            .is_some_and(|(commit_requests, _)| commit_requests.contains(&id(found)))
     }
 
-    /// Begins on the first of `tickets`, unless an attempt is under way.
-    pub(super) fn begin(&mut self, state: &Arc<State>, mut tickets: Vec<Member>) {
+    /// Begins on the first of `commit_requests`, unless an attempt is under way.
+    pub(super) fn begin(&mut self, state: &Arc<State>, mut commit_requests: Vec<Member>) {
         let keyed = state.definition.clone().and_then(|table| Some((table.row_key()?, table)));
         let Some((key, definition)) =
-            keyed.filter(|_| self.under_way.is_none() && !tickets.is_empty())
+            keyed.filter(|_| self.under_way.is_none() && !commit_requests.is_empty())
         else {
             return;
         };
         let mut bytes = 0;
-        tickets.retain(|(found, _)| {
+        commit_requests.retain(|(found, _)| {
             let fits = bytes < MOST_GROUP_BYTES;
-            bytes += found.ticket.size_bytes();
+            bytes += found.commit_request.size_bytes();
             fits
         });
         let Context { ledger, lease, common, .. } = self.context;
         let searcher = Searcher { ledger: ledger.clone(), common: common.clone(), definition, key };
-        let (ids, state) = (tickets.iter().map(|it| id(&it.0)).collect(), state.clone());
-        let origin = Origin { node: lease.node(), basis: state.next };
+        let (ids, state) = (commit_requests.iter().map(|it| id(&it.0)).collect(), state.clone());
+        let origin = Origin { node: lease.node(), base_version: state.next };
         let attempt = async move {
             let bucket = &searcher.ledger.bucket;
             let limit = LONGEST_ATTEMPT + bucket.round_trip() * LONGEST_ATTEMPT_IN_ROUND_TRIPS;
-            let attempt = bucket.env().timeout(limit, resolve(&searcher, &state, origin, tickets));
+            let attempt =
+                bucket.env().timeout(limit, resolve(&searcher, &state, origin, commit_requests));
             attempt.await.ok_or(Error::Unconfirmed)?
         };
         self.under_way = Some((ids, ledger.bucket.spawn(attempt)));
@@ -124,12 +127,15 @@ impl<'a> Overlaps<'a> {
 
     /// The group of the attempt that has ended, if one has. Call [`Self::turned_down`] if it is not applied.
     pub(super) async fn finished(&mut self) -> Option<Group> {
-        let (tickets, attempt) = self.under_way.take_if(|(_, attempt)| attempt.is_finished())?;
+        let (commit_requests, attempt) =
+            self.under_way.take_if(|(_, attempt)| attempt.is_finished())?;
         let Attempt { group, left_to_writers } = attempt.await.unwrap_or_else(|error| {
             tracing::debug!(table = %self.context.ledger.table, %error, "leaving overlaps to their writers");
-            Attempt { group: None, left_to_writers: tickets.into_iter().collect() }
+            Attempt { group: None, left_to_writers: commit_requests.into_iter().collect() }
         });
-        self.failures.extend(left_to_writers.into_iter().map(|ticket| (ticket, MOST_ATTEMPTS)));
+        self.failures.extend(
+            left_to_writers.into_iter().map(|commit_request| (commit_request, MOST_ATTEMPTS)),
+        );
         group
     }
 
@@ -150,7 +156,7 @@ impl<'a> Overlaps<'a> {
     }
 }
 
-/// For each request of a ticket, its rows with each key once and its rule, if it may be applied.
+/// For each request of a commit request, its rows with each key once and its rule, if it may be applied.
 type Proposals = Vec<Option<(RecordBatch, OnMatch)>>;
 type Prepared = (Found, Proposals);
 
@@ -158,13 +164,13 @@ async fn resolve(
     searcher: &Searcher,
     state: &State,
     origin: Origin,
-    tickets: Vec<Member>,
+    commit_requests: Vec<Member>,
 ) -> Result<Attempt> {
     let Searcher { ledger, definition, key, .. } = searcher;
     let (env, schema) = (ledger.bucket.env(), definition.stored_schema());
     let _room = searcher.common.key_ranges().room_to_match(definition).await;
     let this = searcher.clone();
-    let (tickets, sought) = env.compute(move || prepare(&this, tickets)).await?;
+    let (commit_requests, sought) = env.compute(move || prepare(&this, commit_requests)).await?;
     let files = Vec::from_iter(state.files.values().cloned());
     let (hits, claim) =
         futures::join!(searcher.find(&files, &sought, schema), claim_of(ledger, Party::Upkeep));
@@ -178,7 +184,7 @@ async fn resolve(
             && (claim.is_none() || is_young)
     };
     let this = searcher.clone();
-    let choose = move || Result::Ok((choose(&this, &tickets, &hits, &may_copy)?, hits));
+    let choose = move || Result::Ok((choose(&this, &commit_requests, &hits, &may_copy)?, hits));
     let (Choice { members, pool, left_to_writers }, hits) = env.compute(choose).await?;
     if members.is_empty() {
         return Ok(Attempt { group: None, left_to_writers });
@@ -213,11 +219,14 @@ async fn resolve(
     Ok(Attempt { group: Some(Group { members, request }), left_to_writers })
 }
 
-fn prepare(searcher: &Searcher, tickets: Vec<Member>) -> Result<(Vec<Prepared>, Arc<Sought>)> {
+fn prepare(
+    searcher: &Searcher,
+    commit_requests: Vec<Member>,
+) -> Result<(Vec<Prepared>, Arc<Sought>)> {
     let (mut prepared, mut keys, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
-    for (found, may_apply) in tickets {
+    for (found, may_apply) in commit_requests {
         let mut proposals = Vec::new();
-        for (request, may_apply) in found.ticket.requests().iter().zip(may_apply) {
+        for (request, may_apply) in found.commit_request.requests().iter().zip(may_apply) {
             let is_first = may_apply && request.key.is_none_or(|key| names.insert(key.name));
             let Some((rows, rule)) = proposal(request).filter(|_| is_first) else {
                 proposals.push(None);
@@ -237,14 +246,14 @@ fn prepare(searcher: &Searcher, tickets: Vec<Member>) -> Result<(Vec<Prepared>, 
 struct Choice {
     members: Vec<Member>,
     pool: Pool,
-    left_to_writers: Vec<TicketId>,
+    left_to_writers: Vec<CommitRequestId>,
 }
 
-/// Makes a group of the first of `tickets` and those that can share its version. If it replaces stored rows,
+/// Makes a group of the first of `commit_requests` and those that can share its version. If it replaces stored rows,
 /// no append may be among them.
 fn choose(
     searcher: &Searcher,
-    tickets: &[Prepared],
+    commit_requests: &[Prepared],
     hits: &[Hits],
     may_copy: &impl Fn(&DataFile) -> bool,
 ) -> Result<Choice> {
@@ -265,9 +274,9 @@ fn choose(
         pool: Pool::of(hits, definition)?,
         left_to_writers: Vec::new(),
     };
-    let (mut is_correction, mut stopped_lanes) = (None, BTreeSet::new());
-    for (found, proposals) in tickets {
-        if stopped_lanes.contains(&found.node) {
+    let (mut is_correction, mut stopped_write_queues) = (None, BTreeSet::new());
+    for (found, proposals) in commit_requests {
+        if stopped_write_queues.contains(&found.node) {
             continue;
         }
         let corrects = match is_correction {
@@ -288,7 +297,7 @@ fn choose(
             (choice.pool, is_correction) = (pool, Some(corrects));
             continue;
         }
-        stopped_lanes.insert(found.node);
+        stopped_write_queues.insert(found.node);
     }
     Ok(choice)
 }

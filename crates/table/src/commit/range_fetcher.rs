@@ -1,7 +1,7 @@
-//! What a carrier reads so that it can decide requests with [key checks](crate::upsert::check).
+//! What a committer reads so that it can decide requests with [key checks](crate::upsert::check).
 //!
-//! A ticket waits while the key ranges that it needs are fetched, and other lanes go on meanwhile. In steady
-//! ingest nothing is fetched: the carrier has written or admitted every recent file, and knows that the
+//! A commit request waits while the key ranges that it needs are fetched, and other write queues go on meanwhile. In steady
+//! ingest nothing is fetched: the committer has written or admitted every recent file, and knows that the
 //! output of a merge has the keys of its inputs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,8 +11,8 @@ use std::time::Duration;
 use apiary_bucket::{Moment, Slot, Task};
 use apiary_swarm::NodeId;
 
+use super::commit_request::{Operation, Reason, Request};
 use super::draft::Found;
-use super::ticket::{Operation, Reason, Request};
 use super::writer::Context;
 use crate::ledger::{Entry, Outcome, State};
 use crate::table::Common;
@@ -22,7 +22,7 @@ use crate::upsert::ranges::KeyRanges;
 use crate::upsert::search::Searcher;
 use crate::{DataFile, Definition};
 
-/// A ticket that is still not ready is answered `Overlaps`, and its writer looks for itself. A ledger
+/// A commit request that is still not ready is answered `Overlaps`, and its writer looks for itself. A ledger
 /// that stood still for much longer would have other writers step in.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const LONGEST_WAIT_IN_ROUND_TRIPS: u32 = 4;
@@ -30,7 +30,7 @@ const LONGEST_WAIT_IN_ROUND_TRIPS: u32 = 4;
 const MOST_FETCHES: usize = 128;
 /// Larger ranges are not worth joining or copying for files that may never be asked about.
 const MOST_JOINED_BYTES: usize = 12 << 20;
-/// What the carrier will read of the files that came while a table was examined for a primary key.
+/// What the committer will read of the files that came while a table was examined for a primary key.
 const MOST_UNEXAMINED_BYTES: u64 = 4 << 20;
 
 pub(super) struct RangeFetcher<'a> {
@@ -54,14 +54,16 @@ impl<'a> RangeFetcher<'a> {
         Searcher { ledger: ledger.clone(), common: common.clone(), definition, key }
     }
 
-    /// What is known of the files near `tickets`. Those that [had better wait](Self::holds_back) for more
+    /// What is known of the files near `commit_requests`. Those that [had better wait](Self::holds_back) for more
     /// have their fetches under way.
-    pub(super) fn prepare(&mut self, state: &State, tickets: &VecDeque<Found>) -> Nearby {
+    pub(super) fn prepare(&mut self, state: &State, commit_requests: &VecDeque<Found>) -> Nearby {
         let Context { ledger, common, .. } = self.context;
         let checks = |found: &Found| {
-            Vec::from_iter(found.ticket.requests().iter().filter_map(|it| it.key_check.clone()))
+            Vec::from_iter(
+                found.commit_request.requests().iter().filter_map(|it| it.key_check.clone()),
+            )
         };
-        let all = Vec::from_iter(tickets.iter().flat_map(checks));
+        let all = Vec::from_iter(commit_requests.iter().flat_map(checks));
         self.fetches.retain(|_, fetch| !fetch.is_finished());
         let known = |file: &DataFile, key: &RowKey| common.key_ranges().get(&file.key, key);
         let nearby = Nearby::of(state, all.iter().map(|it| &**it), known);
@@ -71,7 +73,7 @@ impl<'a> RangeFetcher<'a> {
             return nearby;
         };
 
-        for found in tickets {
+        for found in commit_requests {
             let (place, checks) = ((found.node, found.slot), checks(found));
             let unknown = checks.iter().filter(|it| it.key == key).map(|it| nearby.unknown_to(it));
             let unknown = Vec::from_iter(unknown.filter(|it| it.len() <= MOST_FETCHES).flatten());
@@ -99,13 +101,13 @@ impl<'a> RangeFetcher<'a> {
         since.is_some_and(|&since| env.since(since) < self.longest_wait())
     }
 
-    /// The primary key that one of `tickets` would add, if the rows of `state` prove to be unique by it.
+    /// The primary key that one of `commit_requests` would add, if the rows of `state` prove to be unique by it.
     pub(super) async fn unique_key(
         &self,
         state: &State,
-        tickets: &VecDeque<Found>,
+        commit_requests: &VecDeque<Found>,
     ) -> Option<RowKey> {
-        let mut requests = tickets.iter().flat_map(|found| found.ticket.requests());
+        let mut requests = commit_requests.iter().flat_map(|found| found.commit_request.requests());
         let (keyed, check) = requests.find_map(|request| match &request.operation {
             Operation::Alter { table, alteration } if *table == state.table_id() => {
                 let check = request.key_check.as_ref()?;
@@ -126,14 +128,16 @@ impl<'a> RangeFetcher<'a> {
         Some(searcher.key)
     }
 
-    /// Takes note of the files that `entry` has added for `tickets`, where their requests tell their ranges.
-    pub(super) fn learn(&mut self, state: &State, entry: &Entry, tickets: &[Found]) {
+    /// Takes note of the files that `entry` has added for `commit_requests`, where their requests tell their ranges.
+    pub(super) fn learn(&mut self, state: &State, entry: &Entry, commit_requests: &[Found]) {
         let Some(key) = state.definition.as_ref().and_then(|table| table.row_key()) else { return };
-        for receipt in &entry.receipts {
-            let ticket =
-                tickets.iter().filter(|it| (it.node, it.slot) == (receipt.node, receipt.slot));
-            for (request, outcome) in
-                ticket.flat_map(|it| it.ticket.requests()).zip(&receipt.outcomes)
+        for commit_result in &entry.commit_results {
+            let commit_request = commit_requests
+                .iter()
+                .filter(|it| (it.node, it.slot) == (commit_result.node, commit_result.slot));
+            for (request, outcome) in commit_request
+                .flat_map(|it| it.commit_request.requests())
+                .zip(&commit_result.outcomes)
             {
                 if *outcome == Outcome::Applied {
                     self.learn_from(state, &key, request);

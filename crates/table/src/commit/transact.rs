@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::delta::actions::Add;
-use crate::ledger::{Change, Headline, Outcome, State};
+use crate::ledger::{Change, OperationName, Outcome, State};
 use crate::{Definition, Version};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -92,13 +92,13 @@ impl Transact {
         changes
     }
 
-    pub(super) fn headline(&self) -> Headline {
+    pub(super) fn operation_name(&self) -> OperationName {
         match self.redefinition {
-            Redefinition::Keep if self.has_new_rows => Headline::Update,
-            Redefinition::Keep => Headline::Delete,
-            Redefinition::Alter { .. } => Headline::Alter,
-            Redefinition::Replace(Some(_)) => Headline::Create,
-            Redefinition::Replace(None) => Headline::Drop,
+            Redefinition::Keep if self.has_new_rows => OperationName::Update,
+            Redefinition::Keep => OperationName::Delete,
+            Redefinition::Alter { .. } => OperationName::Alter,
+            Redefinition::Replace(Some(_)) => OperationName::Create,
+            Redefinition::Replace(None) => OperationName::Drop,
         }
     }
 }

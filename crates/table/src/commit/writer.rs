@@ -1,5 +1,5 @@
-//! One node's dealings with one table, under one lease: it posts tickets in the node's lane,
-//! follows the ledger for their receipts, and carries when nobody else does.
+//! One node's dealings with one table, under one lease: it posts commit requests in the node's write queue,
+//! follows the ledger for their commit results, and carries when nobody else does.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,14 +10,14 @@ use apiary_swarm::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 
-use super::bells::{self, Loudness};
-use super::chores::{self, Won};
+use super::commit_request::{CommitRequest, Request};
 use super::draft::Found;
 use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
-use super::outline::Outline;
-use super::tempo::Tempo;
-use super::ticket::{Request, Ticket};
-use super::{HOLDING_KIND, carrier};
+use super::head_hint::HeadHint;
+use super::polling_rate::PollingRate;
+use super::post_commit_work::{self, Won};
+use super::wake_hints::{self, Loudness};
+use super::{HOLDING_KIND, committer};
 use crate::collect::pin;
 use crate::ledger::Ledger;
 use crate::table::Common;
@@ -27,11 +27,11 @@ use crate::{Definition, Error, Result, Version};
 const CONFIRM_WITHIN: Duration = Duration::from_secs(30);
 /// The memory that unanswered requests for one table may take.
 const MOST_WAITING_BYTES: usize = 32 << 20;
-/// A ticket takes no more requests once it is this large.
-const FULL_TICKET_BYTES: usize = 128 << 10;
-/// How often a request is sent, if its tickets keep being refused for damage.
+/// A commit request takes no more requests once it is this large.
+const FULL_COMMIT_REQUEST_BYTES: usize = 128 << 10;
+/// How often a request is sent, if its commit requests keep being refused for damage.
 const MOST_SENDINGS: usize = 3;
-/// A basis that was recent still is after this long.
+/// A base version that was recent still is after this long.
 const PROMPT_PIN: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -42,22 +42,22 @@ pub(crate) struct Writer {
     queue: mpsc::UnboundedSender<(Request, Waiter)>,
     memory: Arc<Semaphore>,
     _work: Task<()>,
-    chores: Task<()>,
+    post_commit_work: Task<()>,
 }
 
-/// A node's lane in one table, which must be remembered for as long as its lease.
+/// A node's write queue in one table, which must be remembered for as long as its lease.
 #[derive(Debug)]
-pub(crate) struct OwnLane {
+pub(crate) struct OwnWriteQueue {
     pub(crate) lease: Lease,
     /// Taken before anything is written to the table.
     hold: OnceCell<Hold>,
-    /// The slot for the next ticket, and the basis of them all.
+    /// The slot for the next commit request, and the base version of them all.
     next: Mutex<(Slot, Version)>,
 }
 
-impl OwnLane {
-    pub(crate) fn new(lease: Lease) -> OwnLane {
-        OwnLane { lease, hold: OnceCell::new(), next: Mutex::default() }
+impl OwnWriteQueue {
+    pub(crate) fn new(lease: Lease) -> OwnWriteQueue {
+        OwnWriteQueue { lease, hold: OnceCell::new(), next: Mutex::default() }
     }
 }
 
@@ -68,11 +68,11 @@ pub(crate) struct Context {
     pub(crate) lease: Lease,
     pub(crate) common: Arc<Common>,
     pub(crate) unanswered: Unanswered,
-    lane: Arc<OwnLane>,
+    write_queue: Arc<OwnWriteQueue>,
     /// The table as last seen. It may since have been dropped.
     definition: Mutex<Option<Arc<Definition>>>,
     /// Open while this node is carrying.
-    to_carrier: Mutex<Option<mpsc::UnboundedSender<Found>>>,
+    to_committer: Mutex<Option<mpsc::UnboundedSender<Found>>>,
     stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<Found>>,
     wins: mpsc::UnboundedSender<Won>,
     ringing: Mutex<BTreeMap<NodeId, Task<()>>>,
@@ -81,11 +81,11 @@ pub(crate) struct Context {
 }
 
 impl Writer {
-    /// A writer that starts reading the ledger at `outline`, which is from before its first ticket.
+    /// A writer that starts reading the ledger at `head_hint`, which is from before its first commit request.
     pub(crate) fn start(
         ledger: Arc<Ledger>,
-        lane: Arc<OwnLane>,
-        outline: Outline,
+        write_queue: Arc<OwnWriteQueue>,
+        head_hint: HeadHint,
         common: Arc<Common>,
     ) -> Writer {
         let (queue, requests) = mpsc::unbounded_channel();
@@ -93,12 +93,12 @@ impl Writer {
         let (wins, win_receiver) = mpsc::unbounded_channel();
         let context = Arc::new(Context {
             ledger,
-            lease: lane.lease.clone(),
+            lease: write_queue.lease.clone(),
             common,
             unanswered: Unanswered::default(),
-            lane,
-            definition: Mutex::new(outline.definition.clone()),
-            to_carrier: Mutex::default(),
+            write_queue,
+            definition: Mutex::new(head_hint.definition.clone()),
+            to_committer: Mutex::default(),
             stints,
             wins,
             ringing: Mutex::default(),
@@ -106,47 +106,47 @@ impl Writer {
         });
         let running = context.clone();
         let work = context.ledger.bucket.spawn(async move {
-            let lane = async {
+            let write_queue = async {
                 let is_fenced = tokio::select! {
                     biased;
                     ended = running.post_all(requests) => matches!(ended, Err(Error::LeaseLost(_))),
-                    _ = follower::follow(&running, outline) => true,
+                    _ = follower::follow(&running, head_hint) => true,
                 };
                 // Dropping the waiters tells them that their outcome is unknown.
-                running.unanswered.tickets.lock().clear();
+                running.unanswered.commit_requests.lock().clear();
                 if is_fenced {
                     running.lease.abandon();
                 }
             };
-            let carrier = running.carry_when_asked(stint_receiver);
+            let committer = running.carry_when_asked(stint_receiver);
             tokio::select! {
                 biased;
-                _ = running.lease.lost() => running.unanswered.tickets.lock().clear(),
-                _ = futures::future::join(lane, carrier) => {}
+                _ = running.lease.lost() => running.unanswered.commit_requests.lock().clear(),
+                _ = futures::future::join(write_queue, committer) => {}
             }
         });
         let (ledger, lease) = (context.ledger.clone(), context.lease.clone());
-        let chores = context.ledger.bucket.spawn(async move {
+        let post_commit_work = context.ledger.bucket.spawn(async move {
             tokio::select! {
                 biased;
                 _ = lease.lost() => {}
-                () = chores::run(ledger, win_receiver) => {}
+                () = post_commit_work::run(ledger, win_receiver) => {}
             }
         });
         let memory = Arc::new(Semaphore::new(MOST_WAITING_BYTES));
-        Writer { context, queue, memory, _work: work, chores }
+        Writer { context, queue, memory, _work: work, post_commit_work }
     }
 
-    /// Whether every request that it was given has been answered or given up before it was in a ticket.
+    /// Whether every request that it was given has been answered or given up before it was in a commit request.
     pub(crate) fn is_idle(&self) -> bool {
         self.memory.available_permits() == MOST_WAITING_BYTES
     }
 
-    /// Stops a writer that is idle, and returns the lane for another to go on with. If it was carrying
+    /// Stops a writer that is idle, and returns the write queue for another to go on with. If it was carrying
     /// for others, they step in.
-    pub(crate) fn retire(self) -> Arc<OwnLane> {
-        self.chores.detach();
-        self.context.lane.clone()
+    pub(crate) fn retire(self) -> Arc<OwnWriteQueue> {
+        self.post_commit_work.detach();
+        self.context.write_queue.clone()
     }
 
     pub(crate) fn context(&self) -> &Context {
@@ -159,7 +159,7 @@ impl Writer {
         let env = self.context.ledger.bucket.env();
         let began = env.now();
         let send = async {
-            // Nothing in a ticket that is refused for damage was applied, and the next may be sound.
+            // Nothing in a commit request that is refused for damage was applied, and the next may be sound.
             for _ in 1..MOST_SENDINGS {
                 match self.send(request.clone()).await {
                     Err(error) if error.is_damage() => {
@@ -201,52 +201,52 @@ impl Writer {
 }
 
 impl Context {
-    /// Names the table in the lease, so that whoever fences this node closes its lane and ledger.
+    /// Names the table in the lease, so that whoever fences this node closes its write queue and ledger.
     pub(crate) async fn hold(&self) -> std::result::Result<(), LeaseLost> {
         let holding = Holding { kind: HOLDING_KIND.into(), name: self.ledger.table.to_string() };
-        self.lane
+        self.write_queue
             .hold
             .get_or_try_init(|| self.lease.hold(holding, Urgency::Relaxed))
             .await
             .map(drop)
     }
 
-    /// Holds the table, and returns the lane's basis. A heartbeat comes after the reading, so any
-    /// fence in this node's lane is in that version or a later one.
+    /// Holds the table, and returns the write queue's base version. A heartbeat comes after the reading, so any
+    /// fence in this node's write queue is in that version or a later one.
     ///
-    /// A lane whose basis is behind the horizon is closed at once, which costs this node its lease. The pin
+    /// A write queue whose base version is behind the watermark is closed at once, which costs this node its lease. The pin
     /// stops every collector that sees it. The others stay short of a version that was recent when it landed.
-    async fn open_lane(&self) -> std::result::Result<(Version, Hold), LeaseLost> {
+    async fn open_write_queue(&self) -> std::result::Result<(Version, Hold), LeaseLost> {
         let (ledger, env) = (&self.ledger, self.ledger.bucket.env());
-        let basis = self.read_basis().await;
+        let base_version = self.read_base_version().await;
         let began = env.now();
-        let pin = pin::for_lane(&self.lease, &ledger.table, basis);
+        let pin = pin::for_write_queue(&self.lease, &ledger.table, base_version);
         let held = futures::future::try_join(self.hold(), pin);
-        let (held, is_recent) = futures::join!(held, Outline::is_recent(ledger, basis));
+        let (held, is_recent) = futures::join!(held, HeadHint::is_recent(ledger, base_version));
         let ((), pin) = held?;
         if matches!(is_recent, Ok(true)) && env.since(began) < PROMPT_PIN {
-            return Ok((basis, pin));
+            return Ok((base_version, pin));
         }
-        let mut basis = self.read_basis().await;
-        if !matches!(Outline::is_recent(ledger, basis).await, Ok(true)) {
-            basis = ledger.latest().await.map_or(basis, |state| state.next);
+        let mut base_version = self.read_base_version().await;
+        if !matches!(HeadHint::is_recent(ledger, base_version).await, Ok(true)) {
+            base_version = ledger.latest().await.map_or(base_version, |state| state.next);
         }
-        self.lease.confirm().await.map(|()| (basis, pin))
+        self.lease.confirm().await.map(|()| (base_version, pin))
     }
 
-    async fn read_basis(&self) -> Version {
+    async fn read_base_version(&self) -> Version {
         let env = self.ledger.bucket.env();
         loop {
-            match Outline::recent_basis(&self.ledger).await {
-                Ok(basis) => return basis,
-                Err(error) => self.report("cannot open a lane", error),
+            match HeadHint::recent_base_version(&self.ledger).await {
+                Ok(base_version) => return base_version,
+                Err(error) => self.report("cannot open a write queue", error),
             }
             env.sleep(env.jitter(RETRY)).await;
         }
     }
 
     /// Logs why background work has failed. Waiting will not mend damage, so that also ends the wait
-    /// of every client. Their tickets stay, and their outcome is unknown.
+    /// of every client. Their commit requests stay, and their outcome is unknown.
     pub(crate) fn report(&self, what: &str, error: Error) {
         tracing::warn!(table = %self.ledger.table, %error, "{what}");
         if error.is_damage() {
@@ -257,7 +257,7 @@ impl Context {
     }
 
     pub(crate) fn is_held(&self) -> bool {
-        self.lane.hold.initialized()
+        self.write_queue.hold.initialized()
     }
 
     pub(crate) fn last_seen_table(&self) -> Option<Arc<Definition>> {
@@ -268,10 +268,10 @@ impl Context {
         *self.definition.lock() = definition;
     }
 
-    /// Turns queued requests into tickets, one at a time, until the lane is fenced.
+    /// Turns queued requests into commit requests, one at a time, until the write queue is fenced.
     async fn post_all(&self, mut queue: mpsc::UnboundedReceiver<(Request, Waiter)>) -> Result<()> {
         let bucket = &self.ledger.bucket;
-        let (mut slot, mut basis) = *self.lane.next.lock();
+        let (mut slot, mut base_version) = *self.write_queue.next.lock();
         let mut last_posted: Option<Moment> = None;
         let mut backlog = std::collections::VecDeque::new();
         loop {
@@ -280,7 +280,10 @@ impl Context {
             }
             let mut pin = None;
             if slot == Slot::FIRST {
-                (basis, pin) = self.open_lane().await.map(|(basis, pin)| (basis, Some(pin)))?;
+                (base_version, pin) = self
+                    .open_write_queue()
+                    .await
+                    .map(|(base_version, pin)| (base_version, Some(pin)))?;
             }
             self.lease.renewed().await?;
             backlog.extend(std::iter::from_fn(|| queue.try_recv().ok()));
@@ -288,22 +291,22 @@ impl Context {
             let Some(first) = backlog.pop_front() else { continue };
 
             let mut bytes =
-                if first.0.is_append() { first.0.size_bytes() } else { FULL_TICKET_BYTES };
+                if first.0.is_append() { first.0.size_bytes() } else { FULL_COMMIT_REQUEST_BYTES };
             let mut taken = vec![first];
             while let Some(next) =
-                backlog.pop_front_if(|next| bytes < FULL_TICKET_BYTES && next.0.is_append())
+                backlog.pop_front_if(|next| bytes < FULL_COMMIT_REQUEST_BYTES && next.0.is_append())
             {
                 bytes += next.0.size_bytes();
                 taken.push(next);
             }
             let now = bucket.env().now();
-            let tempo = Tempo::after(last_posted.replace(now).map(|last| now - last));
-            // The ticket may be answered, and this writer retired, before its PUT is.
-            *self.lane.next.lock() = (slot.next(), basis);
-            self.post(slot, basis, taken, tempo, pin).await?;
+            let polling_rate = PollingRate::after(last_posted.replace(now).map(|last| now - last));
+            // The commit request may be answered, and this writer retired, before its PUT is.
+            *self.write_queue.next.lock() = (slot.next(), base_version);
+            self.post(slot, base_version, taken, polling_rate, pin).await?;
             slot = slot.next();
-            // Requests that come close together share a ticket, and the carrier can keep up.
-            if bytes < FULL_TICKET_BYTES {
+            // Requests that come close together share a commit request, and the committer can keep up.
+            if bytes < FULL_COMMIT_REQUEST_BYTES {
                 bucket.env().sleep_until(now + bucket.round_trip() * 3 / 2).await;
             }
         }
@@ -312,86 +315,87 @@ impl Context {
     async fn post(
         &self,
         slot: Slot,
-        basis: Version,
+        base_version: Version,
         requests: Vec<(Request, Waiter)>,
-        tempo: Tempo,
+        polling_rate: PollingRate,
         pin: Option<Hold>,
     ) -> Result<()> {
         let (bucket, node) = (&self.ledger.bucket, self.lease.node());
         let (requests, waiters) = requests.into_iter().unzip();
-        let ticket = Arc::new(Ticket::Requests { basis, requests });
-        let key = self.ledger.table.ticket_key(node, slot);
-        let bytes = ticket.encode(&key).expect("requests that passed their checks can be encoded");
-        self.unanswered.tickets.lock().push_back(Outstanding {
+        let commit_request = Arc::new(CommitRequest::Requests { base_version, requests });
+        let key = self.ledger.table.commit_request_key(node, slot);
+        let bytes =
+            commit_request.encode(&key).expect("requests that passed their checks can be encoded");
+        self.unanswered.commit_requests.lock().push_back(Outstanding {
             slot,
-            ticket: ticket.clone(),
+            commit_request: commit_request.clone(),
             waiters,
-            tempo,
+            polling_rate,
             sent_at: bucket.env().now(),
             has_landed: false,
             table_when_sent: None,
             _pin: pin,
         });
         self.unanswered.news.notify_one();
-        if tempo == Tempo::Rested {
-            self.ring(node, Loudness::MainBell);
+        if polling_rate == PollingRate::Rested {
+            self.ring(node, Loudness::MainWakeHint);
         }
 
-        // The slot cannot be left in doubt: the next ticket depends on it.
+        // The slot cannot be left in doubt: the next commit request depends on it.
         loop {
             match bucket.claim(&key, bytes.clone()).await {
                 Ok(Claim::Won) => break,
                 Ok(Claim::Lost(_)) => return Err(LeaseLost(node).into()),
-                Err(error) => tracing::warn!(%key, %error, "cannot post a ticket"),
+                Err(error) => tracing::warn!(%key, %error, "cannot post a commit request"),
             }
             bucket.env().sleep(bucket.env().jitter(RETRY)).await;
         }
-        if let Some(posted) = self.unanswered.tickets.lock().back_mut() {
+        if let Some(posted) = self.unanswered.commit_requests.lock().back_mut() {
             posted.has_landed = true;
         }
-        self.hand_over(Found { node, slot, ticket });
+        self.hand_over(Found { node, slot, commit_request });
         self.unanswered.news.notify_one();
         Ok(())
     }
 
-    fn ring(&self, lane: NodeId, loudness: Loudness) {
+    fn ring(&self, write_queue: NodeId, loudness: Loudness) {
         let (bucket, table) = (self.ledger.bucket.clone(), self.ledger.table.clone());
         let ring = self
             .ledger
             .bucket
-            .spawn(async move { bells::ring(&bucket, &table, lane, loudness).await });
+            .spawn(async move { wake_hints::ring(&bucket, &table, write_queue, loudness).await });
         let mut ringing = self.ringing.lock();
         ringing.retain(|_, ring| !ring.is_finished());
-        ringing.insert(lane, ring);
+        ringing.insert(write_queue, ring);
     }
 
-    /// Asks whoever is carrying to look at `lane`, in the background.
-    pub(crate) fn ring_again(&self, lane: NodeId) {
-        self.ring(lane, Loudness::SideBellToo);
+    /// Asks whoever is carrying to look at `write_queue`, in the background.
+    pub(crate) fn ring_again(&self, write_queue: NodeId) {
+        self.ring(write_queue, Loudness::SideWakeHintToo);
     }
 
     pub(crate) fn is_carrying(&self) -> bool {
-        self.to_carrier.lock().as_ref().is_some_and(|carrier| !carrier.is_closed())
+        self.to_committer.lock().as_ref().is_some_and(|committer| !committer.is_closed())
     }
 
-    /// Starts carrying, with our own tickets first, unless we already are.
+    /// Starts carrying, with our own commit requests first, unless we already are.
     pub(crate) fn step_in(&self) {
         assert!(self.is_held(), "a ledger is named in the lease before it is written");
-        let mut to_carrier = self.to_carrier.lock();
-        if to_carrier.as_ref().is_none_or(|carrier| carrier.is_closed()) {
+        let mut to_committer = self.to_committer.lock();
+        if to_committer.as_ref().is_none_or(|committer| committer.is_closed()) {
             let (sender, receiver) = mpsc::unbounded_channel();
             for own in self.unanswered.landed(self.lease.node()) {
                 sender.send(own).ok();
             }
             self.stints.send(receiver).ok();
-            *to_carrier = Some(sender);
+            *to_committer = Some(sender);
         }
     }
 
-    /// Gives a ticket that is in its slot to the carrier on this node, if there is one.
+    /// Gives a commit request that is in its slot to the committer on this node, if there is one.
     pub(crate) fn hand_over(&self, found: Found) {
-        if let Some(carrier) = &*self.to_carrier.lock() {
-            carrier.send(found).ok();
+        if let Some(committer) = &*self.to_committer.lock() {
+            committer.send(found).ok();
         }
     }
 
@@ -405,8 +409,8 @@ impl Context {
         &self,
         mut stints: mpsc::UnboundedReceiver<mpsc::UnboundedReceiver<Found>>,
     ) {
-        while let Some(own_tickets) = stints.recv().await {
-            if let Err(error) = carrier::carry(self, own_tickets).await {
+        while let Some(own_commit_requests) = stints.recv().await {
+            if let Err(error) = committer::carry(self, own_commit_requests).await {
                 self.report("stopped carrying", error);
             }
         }

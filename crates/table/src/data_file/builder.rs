@@ -90,7 +90,7 @@ impl FileBuilder {
         Ok(FileBuilder { row_group_bytes, ..builder })
     }
 
-    /// For rows in the order that [`Shelved`](super::Shelved) describes, which are expected to
+    /// For rows in the order that [`SortedLayout`](super::SortedLayout) describes, which are expected to
     /// take `capacity_bytes` at most.
     pub(crate) fn sorted(
         definition: &Arc<Definition>,

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
 
-use super::{Contents, FileBuilder, Incompressible, Shelved};
+use super::{Contents, FileBuilder, Incompressible, SortedLayout};
 use crate::{Definition, Error, Result};
 
 impl Contents {
     /// An empty file with the same layout.
     pub(crate) fn begin_copy(&self, table: &Arc<Definition>) -> Result<FileBuilder> {
-        let Some(Shelved { slice_minutes, .. }) = self.file.shelved(table) else {
+        let Some(SortedLayout { slice_minutes, .. }) = self.file.sorted_layout(table) else {
             return FileBuilder::for_table(table);
         };
         let incompressible = Incompressible::among(std::slice::from_ref(self));

@@ -11,7 +11,7 @@ mod long_values;
 mod pages;
 mod row_groups;
 mod row_hash;
-mod shelved;
+mod sorted_layout;
 pub(crate) mod summaries;
 mod tail;
 mod writer;
@@ -31,7 +31,7 @@ pub use self::incompressible::Incompressible;
 pub use self::long_values::ValueSizes;
 pub(crate) use self::row_groups::RowGroups;
 pub(crate) use self::row_hash::{row_hashes, value_hashes};
-pub use self::shelved::Shelved;
+pub use self::sorted_layout::SortedLayout;
 pub use self::summaries::{Summaries, Summariser};
 pub use self::writer::ParquetWriter;
 use crate::delta::actions::Add;
@@ -67,19 +67,19 @@ impl DataFile {
     }
 
     /// What compaction has recorded of it, if it is sorted as `definition` asks.
-    pub fn shelved(&self, definition: &Definition) -> Option<Shelved> {
-        Shelved::from_tags(&self.add.tags, definition)
+    pub fn sorted_layout(&self, definition: &Definition) -> Option<SortedLayout> {
+        SortedLayout::from_tags(&self.add.tags, definition)
     }
 
     /// The store's Last-Modified of a version by which all of its rows had been committed. A file
     /// that has never been compacted has none.
     pub fn committed_by_ms(&self) -> Option<i64> {
-        shelved::committed_by_ms(&self.add.tags)
+        sorted_layout::committed_by_ms(&self.add.tags)
     }
 
     /// The time that the store had stated by then, if that is much later.
     pub(crate) fn stated_by_ms(&self) -> Option<i64> {
-        shelved::stated_by_ms(&self.add.tags)
+        sorted_layout::stated_by_ms(&self.add.tags)
     }
 
     /// The same file, as if it had never been summarised.
@@ -96,7 +96,7 @@ impl DataFile {
 
     /// The tag that keeps the age of its rows, for a copy of them that has to be sorted again.
     pub(crate) fn age_tags(&self) -> BTreeMap<String, String> {
-        shelved::age_tags(&self.add.tags)
+        sorted_layout::age_tags(&self.add.tags)
     }
 
     /// Its size, or more if it has long strings that compress very well.
@@ -108,7 +108,7 @@ impl DataFile {
 
     /// The tags for a copy of it that lacks some of its rows.
     pub(crate) fn tags_for_copy(&self, definition: &Definition) -> BTreeMap<String, String> {
-        shelved::inherited(&self.add.tags, definition)
+        sorted_layout::inherited(&self.add.tags, definition)
     }
 
     /// The tags of its `add` action.
@@ -157,7 +157,7 @@ impl DataFile {
     }
 }
 
-/// Deletes files that no version has added or ever can. What cannot be deleted now is only litter.
+/// Deletes files that no version has added or ever can. What cannot be deleted now is only garbage.
 pub(crate) async fn discard(bucket: &Bucket, table: &TableName, files: &[Add]) {
     let keys: Vec<_> = files.iter().map(|file| table.file_key(&file.path)).collect();
     if let Err(error) = bucket.delete(&keys).await {

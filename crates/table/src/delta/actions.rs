@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-/// A writer feature that only Apiary has. Other Delta writers know nothing of lanes and fences;
+/// A writer feature that only Apiary has. Other Delta writers know nothing of write queues and fences;
 /// the protocol obliges them to refuse a table with this feature, and lets readers ignore it.
 const APIARY_FEATURE: &str = "apiaryGroupCommit";
 

@@ -10,7 +10,7 @@
 //!
 //! A prefix that matches then leads to a record, which alone says that a key was used.
 //!
-//! So a node that has just begun reads little, but pays two reads for each name. A carrier that goes
+//! So a node that has just begun reads little, but pays two reads for each name. A committer that goes
 //! on doing so [loads](Lookup::warm_up) the runs' prefixes in the background, and spends about as
 //! much on that as it has spent on blocks. It cannot know how long it will carry, and this way it
 //! never pays much more than twice what it would have with hindsight.
@@ -30,7 +30,7 @@ use crate::recovery::bulk::unless_damaged;
 use crate::{Error, Result};
 
 const CONCURRENT_RUNS: usize = 64;
-/// Blocks are small, and a backlog of tickets waits for them.
+/// Blocks are small, and a backlog of commit requests waits for them.
 const CONCURRENT_BLOCKS: usize = 256;
 /// At S3's prices, reading a block costs as much as the transfer of this many keys' prefixes.
 const KEYS_WORTH_A_BLOCK: usize = 2_048;

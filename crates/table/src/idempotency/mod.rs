@@ -1,11 +1,11 @@
 //! Idempotency keys: a change that is sent twice is applied once.
 //!
-//! Whether a key is new is decided by the carrier, against the state of the version before the one
+//! Whether a key is new is decided by the committer, against the state of the version before the one
 //! that it is about to claim, and the key goes into the same version as its change. Two copies of
 //! a request are thus ordered by the ledger, whichever nodes they went to.
 //!
 //! The keys of each version are a Delta `domainMetadata`, which checkpoints keep. A day of keys is
-//! too much for every reader of the table to hold, so the carrier regularly *seals* them into
+//! too much for every reader of the table to hold, so the committer regularly *seals* them into
 //! sorted [runs](runs) in the bucket, and a version swaps the one for the other. An [index] of the
 //! runs lets a node [look a key up](lookup) without reading them.
 

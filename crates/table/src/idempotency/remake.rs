@@ -30,9 +30,9 @@ impl Tables {
         let from = from.max(ledger.floor.mark().lowest_kept().0);
         let recent = ledger.read(Version(from), state.next.0.saturating_sub(from)).await;
         let recent = unless_damaged(recent)?.unwrap_or_default();
-        let receipts = recent.iter().flat_map(|entry| &entry.receipts);
+        let commit_results = recent.iter().flat_map(|entry| &entry.commit_results);
         let blamed: BTreeSet<_> =
-            receipts.filter_map(|it| Some(&it.damage.as_ref()?.key)).collect();
+            commit_results.filter_map(|it| Some(&it.damage.as_ref()?.key)).collect();
 
         let mut are_whole = true;
         for (index, run) in state.key_runs.iter().enumerate() {
@@ -82,7 +82,7 @@ async fn gather(ledger: &Ledger, state: &State, index: usize) -> Result<Vec<Used
         }
         end = start;
     }
-    // If the floor has passed them meanwhile, those versions may have been ghosts.
+    // If the floor has passed them meanwhile, those versions may have been stale writes.
     if !ledger.is_intact_from(first).await? {
         return Ok(Vec::new());
     }
@@ -91,7 +91,8 @@ async fn gather(ledger: &Ledger, state: &State, index: usize) -> Result<Vec<Used
         for line in ledger.bucket.list(&state.table.key_runs_prefix()).await? {
             // Only runs with a checksum for each record are believed on their own.
             let has_checksums = line.key.rsplit('/').next().and_then(TableName::key_run_checksum);
-            if leading_version(&line.key).is_some_and(|basis| basis > *versions.start())
+            if leading_version(&line.key)
+                .is_some_and(|base_version| base_version > *versions.start())
                 && has_checksums.is_some()
                 && let Some(object) = ledger.bucket.get(&line.key).await?
             {

@@ -14,7 +14,7 @@ pub struct KeySizes {
     pub part_keys: usize,
     /// The keys in one block of such an object, on average.
     pub block_keys: usize,
-    /// The most keys whose prefixes a carrier keeps in memory, if the index has them too.
+    /// The most keys whose prefixes a committer keeps in memory, if the index has them too.
     pub cached_keys: usize,
 }
 

@@ -34,7 +34,7 @@ use uuid::Uuid;
 
 use super::lookup::Lookup;
 use super::{IdempotencyKey, Key, KeyName, digest, notes};
-use crate::commit::ticket::Request;
+use crate::commit::commit_request::Request;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{Ack, Error, ErrorKind, Result, TableName, Tables, Version};

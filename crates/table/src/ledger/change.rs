@@ -1,7 +1,7 @@
 //! What a version can change, and how each change is spelled in Delta.
 //!
 //! Everything that Apiary must remember is put where the Delta protocol says that checkpoints keep
-//! it: lanes and fences in `txn`, idempotency keys and the horizon in
+//! it: write queues and fences in `txn`, idempotency keys and the watermark in
 //! `domainMetadata`.
 
 use std::sync::Arc;
@@ -16,11 +16,11 @@ use crate::idempotency::runs::Run;
 use crate::recovery::repair::given_up::RecordId;
 use crate::{Definition, Error, FORMAT, Result, Version};
 
-const LANE: &str = "apiary.lane.";
+const WRITE_QUEUE: &str = "apiary.lane.";
 const FENCE: &str = "apiary.fence.";
 const KEYS: &str = "apiary.keys.";
 const KEY_RUNS: &str = "apiary.key-runs";
-const HORIZON: &str = "apiary.horizon";
+const WATERMARK: &str = "apiary.horizon";
 const LEDGER_FORMAT: &str = "apiary.format";
 const GIVEN_UP: &str = "apiary.given-up";
 const HISTORY: &str = "apiary.history-when-dropped";
@@ -44,13 +44,13 @@ pub(crate) enum Change {
         /// False if the same version adds its rows again.
         data_change: bool,
     },
-    /// Every ticket of `node` below `next` has been dealt with.
-    AdvanceLane {
+    /// Every commit request of `node` below `next` has been dealt with.
+    AdvanceWriteQueue {
         node: NodeId,
         next: Slot,
         at_ms: i64,
     },
-    /// After `version`, the ledger takes no ticket and no version from `node`.
+    /// After `version`, the ledger takes no commit request and no version from `node`.
     Fence {
         node: NodeId,
         version: Version,
@@ -61,8 +61,8 @@ pub(crate) enum Change {
     /// The keys of this version are now in a run.
     SealKeys(Version),
     SetKeyRuns(Arc<[Run]>),
-    /// No later version admits anything whose basis is below this.
-    RaiseHorizon(Version),
+    /// No later version admits anything whose base version is below this.
+    RaiseWatermark(Version),
     /// Repairs have lost what this record says. Only checkpoints have it.
     GiveUp(RecordId),
     /// The table that is being dropped had this much history, which outlives its other options.
@@ -93,8 +93,8 @@ impl From<&Change> for Action {
                 deletion_timestamp: *at_ms,
                 data_change: *data_change,
             }),
-            Change::AdvanceLane { node, next, at_ms } => {
-                txn(format!("{LANE}{node}"), next.0, *at_ms)
+            Change::AdvanceWriteQueue { node, next, at_ms } => {
+                txn(format!("{WRITE_QUEUE}{node}"), next.0, *at_ms)
             }
             Change::Fence { node, version, at_ms } => {
                 txn(format!("{FENCE}{node}"), version.0, *at_ms)
@@ -107,7 +107,9 @@ impl From<&Change> for Action {
                 let runs = serde_json::to_string(runs).expect("runs are plain data");
                 domain(KEY_RUNS.to_owned(), runs, false)
             }
-            Change::RaiseHorizon(horizon) => domain(HORIZON.to_owned(), horizon.to_string(), false),
+            Change::RaiseWatermark(watermark) => {
+                domain(WATERMARK.to_owned(), watermark.to_string(), false)
+            }
             Change::GiveUp(record) => domain(
                 GIVEN_UP.to_owned(),
                 serde_json::to_string(record).expect("it is plain data"),
@@ -151,8 +153,12 @@ impl TryFrom<Action> for Change {
 }
 
 fn from_txn(&Txn { ref app_id, version, last_updated: at_ms }: &Txn) -> Option<Change> {
-    if let Some(node) = app_id.strip_prefix(LANE) {
-        return Some(Change::AdvanceLane { node: node.parse().ok()?, next: Slot(version), at_ms });
+    if let Some(node) = app_id.strip_prefix(WRITE_QUEUE) {
+        return Some(Change::AdvanceWriteQueue {
+            node: node.parse().ok()?,
+            next: Slot(version),
+            at_ms,
+        });
     }
     let node = app_id.strip_prefix(FENCE)?.parse().ok()?;
     Some(Change::Fence { node, version: Version(version), at_ms })
@@ -164,7 +170,7 @@ fn from_domain(Domain { domain, configuration, removed }: &Domain) -> Option<Cha
         LEDGER_FORMAT => {
             return configuration.parse().ok().filter(|&it| it <= FORMAT).map(Change::RaiseFormat);
         }
-        HORIZON => return serde_json::from_str(configuration).ok().map(Change::RaiseHorizon),
+        WATERMARK => return serde_json::from_str(configuration).ok().map(Change::RaiseWatermark),
         GIVEN_UP => return serde_json::from_str(configuration).ok().map(Change::GiveUp),
         HISTORY => return humantime::parse_duration(configuration).ok().map(Change::KeepHistory),
         KEY_RETENTION => {

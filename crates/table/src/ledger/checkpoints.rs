@@ -28,7 +28,7 @@ struct LastCheckpoint {
 }
 
 impl State {
-    /// Whether the carrier of the version that led to this state should write a checkpoint.
+    /// Whether the committer of the version that led to this state should write a checkpoint.
     pub(crate) fn is_due_a_checkpoint(&self) -> bool {
         let sizes = (self.files.len() as u64).div_ceil(FILES_PER_SHORTEST_INTERVAL);
         let interval = SHORTEST_INTERVAL * sizes.next_power_of_two();
@@ -122,7 +122,7 @@ impl Ledger {
     /// which may be past `version`.
     pub(super) async fn checkpoint_up_to(&self, version: Version) -> Result<Arc<State>> {
         let floor = self.read_floor().await?;
-        // Two of each interval, since a carrier may have died before writing one.
+        // Two of each interval, since a committer may have died before writing one.
         let mut candidates: Vec<_> = (0..=MOST_DOUBLINGS)
             .map(|doublings| SHORTEST_INTERVAL << doublings)
             .flat_map(|step| [0, 1].map(|back| (version.0 / step).saturating_sub(back) * step))

@@ -81,7 +81,7 @@ impl Ledger {
         futures::try_join!(earlier, self.date_of(&key))
     }
 
-    /// When `version` was written at the latest, by its date and by the time that its carrier stated in
+    /// When `version` was written at the latest, by its date and by the time that its committer stated in
     /// it. `None` if its predecessor's date is later. `now` is the date of what has just been written.
     pub(crate) async fn written_by_ms(
         &self,

@@ -7,24 +7,24 @@ use serde::{Deserialize, Serialize};
 
 use super::Change;
 use crate::delta::actions::Action;
-use crate::{Error, Result, TableName, Version, brief};
+use crate::{Error, Result, TableName, Version, compact_header};
 
-/// One version: what it changed, and what became of the tickets that it carried.
+/// One version: what it changed, and what became of the commit requests that it carried.
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct Entry {
     pub(crate) version: Version,
     pub(crate) stamp: Stamp,
-    /// The stamp of the version on which this one was built, if its carrier knew and recorded that.
+    /// The stamp of the version on which this one was built, if its committer knew and recorded that.
     pub(crate) follows: Option<Stamp>,
-    pub(crate) headline: Headline,
-    pub(crate) receipts: Vec<Receipt>,
+    pub(crate) operation_name: OperationName,
+    pub(crate) commit_results: Vec<CommitResult>,
     pub(crate) changes: Vec<Change>,
 }
 
 /// What a table's history calls a version: the last in this list of all the things that it did.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "UPPERCASE")]
-pub(crate) enum Headline {
+pub(crate) enum OperationName {
     Housekeeping,
     Optimize,
     Write,
@@ -42,8 +42,9 @@ pub(crate) enum Headline {
 /// Who wrote a version, and about when.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
-    pub(crate) carrier: NodeId,
-    /// The carrier's estimate of the store's time. As a time, it is only a hint.
+    #[serde(rename = "carrier")]
+    pub(crate) committer: NodeId,
+    /// The committer's estimate of the store's time. As a time, it is only a hint.
     pub(crate) at_ms: i64,
 }
 
@@ -58,20 +59,20 @@ impl Stamp {
     }
 }
 
-/// The answer to one ticket.
+/// The answer to one commit request.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Receipt {
+pub(crate) struct CommitResult {
     pub(crate) node: NodeId,
     pub(crate) slot: Slot,
-    /// One for each request in the ticket. None if damage kept it from being decided, and then none
+    /// One for each request in the commit request. None if damage kept it from being decided, and then none
     /// of it was applied.
     pub(crate) outcomes: Vec<Outcome>,
-    /// That damage. Older carriers do not say, and refuse only tickets that they cannot read.
+    /// That damage. Older committers do not say, and refuse only commit requests that they cannot read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) damage: Option<Damage>,
 }
 
-/// A damaged object, as a receipt names it.
+/// A damaged object, as a commit result names it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Damage {
     pub(crate) key: String,
@@ -93,7 +94,7 @@ pub(crate) enum Outcome {
     TableGone,
     /// The table is no longer as the request needs it: a file is gone, or a column is there.
     Conflicted,
-    /// One of its files is from before the horizon.
+    /// One of its files is from before the watermark.
     Condemned,
     /// A row that its writer has not seen may have one of its keys, or the table has another key.
     Overlaps,
@@ -112,79 +113,87 @@ struct FirstLine {
 struct CommitInfo {
     timestamp: i64,
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
-    brief: Option<String>,
-    operation: Headline,
+    #[serde(rename = "brief")]
+    compact_header: Option<String>,
+    operation: OperationName,
     engine_info: String,
     apiary: Note,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Note {
-    carrier: NodeId,
+    #[serde(rename = "carrier")]
+    committer: NodeId,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     follows: Option<Stamp>,
-    receipts: Vec<Receipt>,
+    #[serde(rename = "receipts")]
+    commit_results: Vec<CommitResult>,
 }
 
-/// All that a writer needs of a version, unless that defines the table, fences a lane or reports damage.
+/// All that a writer needs of a version, unless that defines the table, fences a write queue or reports damage.
 #[derive(Serialize, Deserialize)]
-struct Brief {
+struct CompactHeader {
     stamp: Stamp,
-    /// The node, the slot and the outcomes of each receipt.
-    receipts: Vec<([u8; 8], Slot, Vec<Outcome>)>,
+    /// The node, the slot and the outcomes of each commit result.
+    commit_results: Vec<([u8; 8], Slot, Vec<Outcome>)>,
 }
 
 impl Entry {
-    /// How much of a version has its brief, if it answers up to 40 tickets.
-    pub(crate) const BRIEF_WITHIN_BYTES: u64 = 768;
+    /// How much of a version has its compact header, if it answers up to 40 commit requests.
+    pub(crate) const COMPACT_HEADER_WITHIN_BYTES: u64 = 768;
 
     /// The version that begins with `opening`, as far as it concerns the writer on `node`: its stamp and
-    /// that node's receipts. No state may be built from this.
-    pub(super) fn from_brief(
+    /// that node's commit results. No state may be built from this.
+    pub(super) fn from_compact_header(
         key: &str,
         version: Version,
         opening: &[u8],
         node: NodeId,
     ) -> Option<Entry> {
-        let Brief { stamp, receipts } = brief::decode(key, opening)?;
-        let own = receipts.into_iter().filter(|(id, ..)| *id == node.as_u64().to_le_bytes());
-        let receipts =
-            own.map(|(_, slot, outcomes)| Receipt { node, slot, outcomes, damage: None });
-        let (headline, changes) = (Headline::Write, Vec::new());
+        let CompactHeader { stamp, commit_results } = compact_header::decode(key, opening)?;
+        let own = commit_results.into_iter().filter(|(id, ..)| *id == node.as_u64().to_le_bytes());
+        let commit_results =
+            own.map(|(_, slot, outcomes)| CommitResult { node, slot, outcomes, damage: None });
+        let (operation_name, changes) = (OperationName::Write, Vec::new());
         Some(Entry {
             version,
             stamp,
             follows: None,
-            headline,
-            receipts: receipts.collect(),
+            operation_name,
+            commit_results: commit_results.collect(),
             changes,
         })
     }
 
-    fn brief(&self) -> Option<Brief> {
+    fn compact_header(&self) -> Option<CompactHeader> {
         let is_needed =
             |change: &Change| matches!(change, Change::Define(_) | Change::Fence { .. });
         if self.changes.iter().any(is_needed) {
             return None;
         }
-        let receipts = self.receipts.iter().map(|Receipt { node, slot, outcomes, damage }| {
-            damage.is_none().then(|| (node.as_u64().to_le_bytes(), *slot, outcomes.clone()))
-        });
-        Some(Brief { stamp: self.stamp, receipts: receipts.collect::<Option<_>>()? })
+        let commit_results =
+            self.commit_results.iter().map(|CommitResult { node, slot, outcomes, damage }| {
+                damage.is_none().then(|| (node.as_u64().to_le_bytes(), *slot, outcomes.clone()))
+            });
+        Some(CompactHeader {
+            stamp: self.stamp,
+            commit_results: commit_results.collect::<Option<_>>()?,
+        })
     }
 
     pub(crate) fn encode(&self, table: &TableName) -> Bytes {
         let key = table.version_key(self.version);
-        let brief = self.brief().map(|it| brief::encode(&key, &it));
+        let compact_header = self.compact_header().map(|it| compact_header::encode(&key, &it));
         let commit_info = CommitInfo {
             timestamp: self.stamp.at_ms,
-            brief: brief.filter(|it| (it.len() as u64) < Entry::BRIEF_WITHIN_BYTES),
-            operation: self.headline,
+            compact_header: compact_header
+                .filter(|it| (it.len() as u64) < Entry::COMPACT_HEADER_WITHIN_BYTES),
+            operation: self.operation_name,
             engine_info: concat!("Apiary/", env!("CARGO_PKG_VERSION")).to_owned(),
             apiary: Note {
-                carrier: self.stamp.carrier,
+                committer: self.stamp.committer,
                 follows: self.follows,
-                receipts: self.receipts.clone(),
+                commit_results: self.commit_results.clone(),
             },
         };
         let mut lines = serde_json::to_vec(&FirstLine { commit_info }).expect("it is plain data");
@@ -210,17 +219,18 @@ impl Entry {
             json.into_iter::<Action>().map(|action| action.map_err(Error::internal)?.try_into());
         Ok(Entry {
             version,
-            stamp: Stamp { carrier: apiary.carrier, at_ms: timestamp },
+            stamp: Stamp { committer: apiary.committer, at_ms: timestamp },
             follows: apiary.follows,
-            headline: operation,
-            receipts: apiary.receipts,
+            operation_name: operation,
+            commit_results: apiary.commit_results,
             changes: changes.collect::<Result<_>>()?,
         })
     }
 
-    /// Whether this version answers a ticket of `node`, or fences it.
+    /// Whether this version answers a commit request of `node`, or fences it.
     pub(crate) fn concerns(&self, node: NodeId) -> bool {
-        self.fences(node) || self.receipts.iter().any(|receipt| receipt.node == node)
+        self.fences(node)
+            || self.commit_results.iter().any(|commit_result| commit_result.node == node)
     }
 
     /// Whether this version fences `node`.

@@ -52,12 +52,12 @@ pub struct Commit {
 
 impl Commit {
     fn of(entry: &Entry, at: DateTime<Utc>) -> Result<Commit> {
-        let operation = serde_json::to_value(entry.headline).map_err(Error::internal)?;
+        let operation = serde_json::to_value(entry.operation_name).map_err(Error::internal)?;
         let mut commit = Commit {
             version: entry.version,
             at,
             operation: operation.as_str().unwrap_or_default().to_owned(),
-            node: entry.stamp.carrier,
+            node: entry.stamp.committer,
             files_added: 0,
             files_removed: 0,
             rows_written: 0,

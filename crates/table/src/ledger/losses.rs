@@ -10,9 +10,9 @@
 //! | the version after the empty one | always, along with that one | a hole of one version |
 //! | the version from which the reader set out | always, along with the floor | a lost tail, a fork, another bucket |
 //! | the furthest version that this node has heard of, or [noted on its disk](super::acknowledged) | always, for nothing | any loss before that |
-//! | the outline | for a [thorough](Care::Thorough) reader, and otherwise every [`OUTLINE_EVERY`] | any loss before its version |
+//! | the head hint | for a [thorough](Care::Thorough) reader, and otherwise every [`HEAD_HINT_EVERY`] | any loss before its version |
 //! | a few more versions | for a thorough reader | a hole of up to [`LONGEST_PROBED_HOLE`] |
-//! | a listing | for a thorough reader, when a node first opens the ledger, and in place of an outline that has gone | any hole |
+//! | a listing | for a thorough reader, when a node first opens the ledger, and in place of a head hint that has gone | any hole |
 //!
 //! None of these adds a round trip unless it objects. The witnesses can only raise an alarm, and an
 //! alarm counts only if the slot is still empty afterwards and the floor does not explain that. So a
@@ -27,18 +27,18 @@ use futures::{FutureExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Ledger, Stamp};
-use crate::commit::Outline;
+use crate::commit::HeadHint;
 use crate::name::{boundary, leading_version};
 use crate::{Error, Result, TableName, Version};
 
-/// The outline is written no more often than this.
-const OUTLINE_EVERY: Duration = Duration::from_secs(1);
+/// The head hint is written no more often than this.
+const HEAD_HINT_EVERY: Duration = Duration::from_secs(1);
 /// A listing that takes longer than this and a few round trips is heeded by later readers.
 const LISTING_AWAITED_FOR: Duration = Duration::from_millis(250);
 /// A listing serves later readers too, for this many times as long as it took. That bounds the load on
 /// stores which read the whole of a long ledger's folder for each.
 const LISTING_SERVES_FOR: u32 = 4;
-/// Holes of up to this length are found though listings are stale and the outline is behind.
+/// Holes of up to this length are found though listings are stale and the head hint is behind.
 const LONGEST_PROBED_HOLE: u64 = 4;
 
 /// How hard a reader looks for versions beyond the slot at which it stops.
@@ -89,8 +89,8 @@ pub(super) enum Reading {
 /// How things stand with the witnesses that are not asked every time.
 #[derive(Debug, Default)]
 pub(super) struct Witnesses {
-    outline_asked_at: Option<Moment>,
-    has_seen_outline: bool,
+    head_hint_asked_at: Option<Moment>,
+    has_seen_head_hint: bool,
     listing: Option<Listing>,
 }
 
@@ -137,10 +137,10 @@ impl Ledger {
         }
     }
 
-    /// Whether a carrier may claim the version at `head`, having last checked at `start`. It fails if
+    /// Whether a committer may claim the version at `head`, having last checked at `start`. It fails if
     /// that would fill a hole, or build on a version that is gone. It takes two GETs, unless it
-    /// must be thorough, as for a carrier that is new, or was away for long enough to be replaced.
-    /// `is_still_at_head` says whether the carrier has yet to win that version.
+    /// must be thorough, as for a committer that is new, or was away for long enough to be replaced.
+    /// `is_still_at_head` says whether the committer has yet to win that version.
     pub(crate) async fn may_extend(
         &self,
         start: Position,
@@ -224,8 +224,8 @@ impl Ledger {
     /// Whether any witness says that the ledger goes on past `end`.
     async fn objection(&self, end: End, care: Care) -> Result<Objection> {
         let env = self.bucket.env();
-        let last_asked = self.witnesses.lock().outline_asked_at;
-        let is_due = last_asked.is_none_or(|at| env.since(at) >= OUTLINE_EVERY);
+        let last_asked = self.witnesses.lock().head_hint_asked_at;
+        let is_due = last_asked.is_none_or(|at| env.since(at) >= HEAD_HINT_EVERY);
         let has_successor = async {
             match end.successor.await {
                 Err(error) if error.is_damage() => Ok(true),
@@ -239,8 +239,8 @@ impl Ledger {
             if let Some(next) = self.outlined_reach().await? {
                 return Ok(next);
             }
-            // Whatever took the outline may have taken versions too.
-            let has_gone = self.witnesses.lock().has_seen_outline;
+            // Whatever took the head hint may have taken versions too.
+            let has_gone = self.witnesses.lock().has_seen_head_hint;
             Ok(self.listed_reach(end.version, has_gone).await)
         };
         let listed = self.listed_reach(end.version, last_asked.is_none()).map(Ok);
@@ -250,7 +250,7 @@ impl Ledger {
         let (has_successor, outlined, listed, sought) =
             futures::try_join!(has_successor, outlined, listed, sought)?;
         if is_due {
-            self.witnesses.lock().outline_asked_at = Some(env.now());
+            self.witnesses.lock().head_hint_asked_at = Some(env.now());
         }
         let usual = end.reach_before.max(listed).max(if is_due { outlined } else { Version(0) });
         Ok(if has_successor || usual > end.version {
@@ -277,9 +277,9 @@ impl Ledger {
     }
 
     async fn outlined_reach(&self) -> Result<Option<Version>> {
-        let outline = Outline::read_hint(self).await?;
-        self.witnesses.lock().has_seen_outline |= outline.is_some();
-        Ok(outline.map(|it| it.next))
+        let head_hint = HeadHint::read_hint(self).await?;
+        self.witnesses.lock().has_seen_head_hint |= head_hint.is_some();
+        Ok(head_hint.map(|it| it.next))
     }
 
     /// How far a listing shows the ledger to reach past a hole at `version`. It makes or waits for a

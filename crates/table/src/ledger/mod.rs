@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
-pub(crate) use self::entry::{Damage, Entry, Headline, Outcome, Receipt, Stamp};
+pub(crate) use self::entry::{CommitResult, Damage, Entry, OperationName, Outcome, Stamp};
 pub use self::history::{AsOf, Commit, history};
 pub(crate) use self::losses::{Care, Position};
 use self::losses::{End, Reading, Witnesses};
@@ -283,7 +283,7 @@ impl Ledger {
         state
     }
 
-    /// Frees what it holds in memory, for a table that is closed while its chores go on.
+    /// Frees what it holds in memory, for a table that is closed while its post-commit work go on.
     pub(crate) fn forget_all(&self) {
         self.forget_entries();
         self.forget_state();
@@ -343,9 +343,9 @@ impl Ledger {
         Ok(entries)
     }
 
-    /// The same from the [briefs](crate::brief) of those versions, with only what concerns the writer on
-    /// `node`. `None` if one of them has no brief.
-    pub(crate) async fn read_briefs(
+    /// The same from the [compact headers](crate::compact_header) of those versions, with only what concerns the writer on
+    /// `node`. `None` if one of them has no compact header.
+    pub(crate) async fn read_compact_headers(
         &self,
         from: Version,
         most: u64,
@@ -357,8 +357,10 @@ impl Ledger {
                 return Result::Ok(Some(recent));
             }
             let key = self.table.version_key(version);
-            let opening = self.bucket.get_range(&key, 0..Entry::BRIEF_WITHIN_BYTES).await?;
-            Ok(opening.map(|it| Entry::from_brief(&key, version, &it.bytes, node).map(Arc::new)))
+            let opening =
+                self.bucket.get_range(&key, 0..Entry::COMPACT_HEADER_WITHIN_BYTES).await?;
+            Ok(opening
+                .map(|it| Entry::from_compact_header(&key, version, &it.bytes, node).map(Arc::new)))
         };
         let mut reads: FuturesOrdered<_> = (from.0..from.0 + most).map(Version).map(read).collect();
         let mut entries = Vec::new();
@@ -397,7 +399,7 @@ impl Ledger {
         let key = self.table.version_key(entry.version);
         match self.bucket.claim(&key, entry.encode(&self.table)).await? {
             Claim::Won => drop(self.remember(entry.clone())),
-            // The loser discards its files. Whatever does not read as another carrier's version
+            // The loser discards its files. Whatever does not read as another committer's version
             // may be our own, damaged in the store or on its way here.
             Claim::Lost(theirs) => {
                 return match Entry::decode(&self.table, entry.version, &theirs.bytes)? {

@@ -5,9 +5,9 @@
 //! below the floor, and starts again from the checkpoint as it would after a long sleep. No version
 //! number ever has two meanings.
 //!
-//! The new state has no open lanes, and its horizon is its own version. That is the state of a
-//! ledger that has fenced or forgotten every lane (C5 in `docs/collection.md`), so no ticket or file
-//! from before can enter it. As there, the leases that had those lanes must have ended.
+//! The new state has no open write queues, and its watermark is its own version. That is the state of a
+//! ledger that has fenced or forgotten every write queue (C5 in `docs/collection.md`), so no commit request or file
+//! from before can enter it. As there, the leases that had those write queues must have ended.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use std::time::Duration;
 use apiary_bucket::Claim;
 use apiary_swarm::NodeId;
 
-use super::{Change, Entry, Headline, Ledger, Stamp, State};
-use crate::commit::Outline;
+use super::{Change, Entry, Ledger, OperationName, Stamp, State};
+use crate::commit::HeadHint;
 use crate::{FORMAT, Result, Version};
 
 /// More versions than the busiest table commits in a day, and so more than can vanish unnoticed.
@@ -39,7 +39,7 @@ pub(crate) fn version_after_restore(seen: Version, age: Duration) -> Version {
 /// are named after.
 ///
 /// A ledger also reaches round numbers by growing, and may have a checkpoint, its floor and even its
-/// horizon there. But then it has left `traces` in the versions just before, which a rebase skips.
+/// watermark there. But then it has left `traces` in the versions just before, which a rebase skips.
 /// Only half of the stride is looked at, since writers go on while a repair is being planned.
 pub(crate) fn is_rebased_at(version: Version, traces: &BTreeSet<Version>) -> bool {
     version > Version(0)
@@ -58,8 +58,8 @@ impl Ledger {
     ) -> Result<bool> {
         let at_ms = self.bucket.store_time().timestamp_millis();
         let mut state = state.clone();
-        (state.next, state.horizon, state.format) = (version.next(), version, FORMAT);
-        state.lanes.clear();
+        (state.next, state.watermark, state.format) = (version.next(), version, FORMAT);
+        state.write_queues.clear();
         // The history is given up, and a repair may have made a removed file live again.
         state.tombstones = Default::default();
         for node in fenced {
@@ -71,10 +71,10 @@ impl Ledger {
         // beside each checkpoint, and because the floor's own slot must be filled (W1).
         let entry = Entry {
             version,
-            stamp: Stamp { carrier: NodeId::random(self.bucket.env()), at_ms },
+            stamp: Stamp { committer: NodeId::random(self.bucket.env()), at_ms },
             follows: None,
-            headline: Headline::Housekeeping,
-            receipts: Vec::new(),
+            operation_name: OperationName::Housekeeping,
+            commit_results: Vec::new(),
             changes: vec![Change::Begin, Change::Define(state.definition.clone())],
         };
         self.claim(&Arc::new(entry)).await?;
@@ -85,7 +85,7 @@ impl Ledger {
             return Ok(false);
         }
         self.point_to_checkpoint(version, size).await?;
-        Outline::of(&state, None).write_hint(self).await?;
+        HeadHint::of(&state, None).write_hint(self).await?;
         Ok(true)
     }
 }

@@ -1,4 +1,4 @@
-//! Telling a store that let two carriers win one version from a store that lost a version.
+//! Telling a store that let two committers win one version from a store that lost a version.
 //!
 //! Either leaves a reader with a version that is not the one in the bucket. A version that is lost and
 //! written again is damage to one table. Two that were drafted at the same moment were both accepted,
@@ -8,7 +8,7 @@ use apiary_bucket::TwoWinners;
 
 use super::{Ledger, Position, Stamp};
 
-/// Carriers know the store's time to within about this.
+/// Committers know the store's time to within about this.
 const SAME_MOMENT_MS: u64 = 2_000;
 
 impl Ledger {
@@ -17,14 +17,14 @@ impl Ledger {
         let (Some(ours), Some(theirs)) = (position.stamp, theirs) else { return };
         let version = position.next.previous().unwrap_or_default();
         // Below the floor a slot is empty again, and a late claim wins it without effect.
-        if ours.carrier != theirs.carrier
+        if ours.committer != theirs.committer
             && ours.at_ms.abs_diff(theirs.at_ms) <= SAME_MOMENT_MS
             && self.is_kept(version).await.is_ok_and(|is_kept| is_kept)
             && self.bucket.check_identity().await.is_ok()
         {
             let key = self.table.version_key(version);
             let evidence =
-                format!("nodes {} and {} both wrote {key}", ours.carrier, theirs.carrier);
+                format!("nodes {} and {} both wrote {key}", ours.committer, theirs.committer);
             self.bucket.report_two_winners(TwoWinners { evidence, at_ms: ours.at_ms });
         }
     }

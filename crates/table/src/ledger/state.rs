@@ -10,7 +10,7 @@ use uuid::Uuid;
 
 use super::tombstones::Tombstones;
 use super::{Change, Entry, Position, Stamp};
-use crate::definition::{Bequest, DEFAULT_HISTORY, DEFAULT_KEY_RETENTION, Kept};
+use crate::definition::{DEFAULT_HISTORY, DEFAULT_KEY_RETENTION, InheritedRetention, Kept};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
 use crate::name::leading_version;
@@ -35,12 +35,12 @@ pub(crate) struct State {
     /// The live files, by path.
     pub(crate) files: OrdMap<Arc<str>, Arc<DataFile>>,
     pub(crate) tombstones: Tombstones,
-    pub(crate) lanes: OrdMap<NodeId, Lane>,
+    pub(crate) write_queues: OrdMap<NodeId, WriteQueue>,
     /// The idempotency keys that are not yet in a run, by the version that used them.
     pub(crate) recent_keys: OrdMap<Version, Arc<[UsedKey]>>,
     pub(crate) key_runs: Arc<[Run]>,
-    /// What has a [basis](crate::collect) below this is in the ledger already, or never will be.
-    pub(crate) horizon: Version,
+    /// What has a [base version](crate::collect) below this is in the ledger already, or never will be.
+    pub(crate) watermark: Version,
     /// What repairs have lost of this table, in case it comes back.
     pub(crate) given_up: Option<RecordId>,
     /// `None` until a table of this name has been dropped.
@@ -49,10 +49,10 @@ pub(crate) struct State {
     key_retention_when_dropped: Duration,
 }
 
-/// How far the ledger has got with one node's tickets.
+/// How far the ledger has got with one node's commit requests.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Lane {
-    /// The only slot from which the ledger will take a ticket. If fenced, the fence is there.
+pub(crate) struct WriteQueue {
+    /// The only slot from which the ledger will take a commit request. If fenced, the fence is there.
     pub(crate) next: Slot,
     pub(crate) fenced_in: Option<Version>,
     pub(crate) last_used_ms: i64,
@@ -69,10 +69,10 @@ impl State {
             definition: None,
             files: OrdMap::new(),
             tombstones: Tombstones::default(),
-            lanes: OrdMap::new(),
+            write_queues: OrdMap::new(),
             recent_keys: OrdMap::new(),
             key_runs: Arc::default(),
-            horizon: Version::default(),
+            watermark: Version::default(),
             given_up: None,
             history_when_dropped: None,
             key_retention_when_dropped: DEFAULT_KEY_RETENTION,
@@ -88,17 +88,17 @@ impl State {
         self.definition.as_ref().map_or(Uuid::nil(), |table| table.id)
     }
 
-    pub(crate) fn lane(&self, node: NodeId) -> Lane {
-        self.lanes.get(&node).copied().unwrap_or_default()
+    pub(crate) fn write_queue(&self, node: NodeId) -> WriteQueue {
+        self.write_queues.get(&node).copied().unwrap_or_default()
     }
 
     pub(crate) fn is_fenced(&self, node: NodeId) -> bool {
-        self.lane(node).fenced_in.is_some()
+        self.write_queue(node).fenced_in.is_some()
     }
 
-    /// Whether the file or run with this name is from before the horizon.
+    /// Whether the file or run with this name is from before the watermark.
     pub(crate) fn condemns(&self, name: &str) -> bool {
-        leading_version(name).is_some_and(|basis| basis < self.horizon)
+        leading_version(name).is_some_and(|base_version| base_version < self.watermark)
     }
 
     /// How long the versions from `floor` on are kept. The ledger is trimmed from its start, so while
@@ -107,7 +107,8 @@ impl State {
         let Some(table) = &self.definition else {
             return self.history_when_dropped.unwrap_or(DEFAULT_HISTORY);
         };
-        let earlier = table.bequest(Kept::History).filter(|earlier| floor < earlier.last);
+        let earlier =
+            table.inherited_retention(Kept::History).filter(|earlier| floor < earlier.last);
         table.options.history.max(earlier.map(|earlier| earlier.kept_for).unwrap_or_default())
     }
 
@@ -130,21 +131,21 @@ impl State {
     pub(crate) fn bequeath_to(&self, table: &Definition) -> Definition {
         let (mut table, last) = (table.clone(), self.next.previous().unwrap_or_default());
         if let Some(kept_for) = self.history_when_dropped {
-            table.inherit(Kept::History, Bequest { last, kept_for });
+            table.inherit(Kept::History, InheritedRetention { last, kept_for });
         }
         if !self.recent_keys.is_empty() || !self.key_runs.is_empty() {
-            table.inherit(Kept::Keys, Bequest { last, kept_for: self.keys_kept_for() });
+            table.inherit(Kept::Keys, InheritedRetention { last, kept_for: self.keys_kept_for() });
         }
         table
     }
 
-    /// The state after `entry`. The carrier calls this before it claims a version, so one that
+    /// The state after `entry`. The committer calls this before it claims a version, so one that
     /// breaks a rule is never written, and a reader that finds one refuses to answer from it.
     pub(crate) fn after(&self, entry: &Entry) -> Result<State> {
         assert_eq!(entry.version, self.next, "versions are applied in order");
         let damaged = |why| Error::damaged(self.table.version_key(entry.version), why);
-        if self.is_fenced(entry.stamp.carrier) {
-            return Err(damaged(format!("it was written by {}, fenced", entry.stamp.carrier)));
+        if self.is_fenced(entry.stamp.committer) {
+            return Err(damaged(format!("it was written by {}, fenced", entry.stamp.committer)));
         }
         if let (Some(theirs), Some(ours)) = (entry.follows, self.stamp)
             && theirs != ours
@@ -154,7 +155,7 @@ impl State {
         let mut state = State { next: self.next.next(), stamp: Some(entry.stamp), ..self.clone() };
         for change in &entry.changes {
             if let Some(name) = self.newcomers(change).find(|name| self.condemns(name)) {
-                return Err(damaged(format!("it adds {name}, which is from before the horizon")));
+                return Err(damaged(format!("it adds {name}, which is from before the watermark")));
             }
             state.apply(change.clone()).map_err(|error| damaged(error.to_string()))?;
         }
@@ -193,26 +194,29 @@ impl State {
                 require(self.files.remove(&*path).is_some(), "only a live file is removed")?;
                 self.tombstones.add(&path, at_ms);
             }
-            Change::AdvanceLane { node, next, at_ms } => {
-                let lane = self.lanes.entry(node).or_default();
-                require(lane.fenced_in.is_none(), "a fenced lane never advances")?;
-                require(lane.next < next, "a lane only moves forwards")?;
-                (lane.next, lane.last_used_ms) = (next, at_ms);
+            Change::AdvanceWriteQueue { node, next, at_ms } => {
+                let write_queue = self.write_queues.entry(node).or_default();
+                require(write_queue.fenced_in.is_none(), "a fenced write queue never advances")?;
+                require(write_queue.next < next, "a write queue only moves forwards")?;
+                (write_queue.next, write_queue.last_used_ms) = (next, at_ms);
             }
             Change::Fence { node, version, at_ms } => {
-                let lane = self.lanes.entry(node).or_default();
-                (lane.fenced_in, lane.last_used_ms) = (Some(version), at_ms);
+                let write_queue = self.write_queues.entry(node).or_default();
+                (write_queue.fenced_in, write_queue.last_used_ms) = (Some(version), at_ms);
             }
             Change::UseKeys(version, keys) => drop(self.recent_keys.insert(version, keys)),
             Change::SealKeys(version) => {
                 require(self.recent_keys.remove(&version).is_some(), "keys are sealed once")?;
             }
             Change::SetKeyRuns(runs) => self.key_runs = runs,
-            Change::RaiseHorizon(horizon) => {
-                require(self.horizon <= horizon, "the horizon only rises")?;
-                let is_kept = |lane: &Lane| lane.fenced_in.is_none_or(|version| version >= horizon);
-                self.lanes = self.lanes.clone().into_iter().filter(|(_, it)| is_kept(it)).collect();
-                self.horizon = horizon;
+            Change::RaiseWatermark(watermark) => {
+                require(self.watermark <= watermark, "the watermark only rises")?;
+                let is_kept = |write_queue: &WriteQueue| {
+                    write_queue.fenced_in.is_none_or(|version| version >= watermark)
+                };
+                self.write_queues =
+                    self.write_queues.clone().into_iter().filter(|(_, it)| is_kept(it)).collect();
+                self.watermark = watermark;
             }
             Change::KeepHistory(history) => self.history_when_dropped = Some(history),
             Change::KeepKeys(age) => self.key_retention_when_dropped = age,
@@ -229,9 +233,10 @@ impl State {
 
     /// Changes that build this state from an empty one. With its tombstones, they are a checkpoint.
     pub(crate) fn changes(&self) -> impl Iterator<Item = Change> {
-        let lanes = self.lanes.iter().flat_map(|(&node, lane)| {
-            let Lane { next, fenced_in, last_used_ms: at_ms } = *lane;
-            let advance = (next > Slot::FIRST).then_some(Change::AdvanceLane { node, next, at_ms });
+        let write_queues = self.write_queues.iter().flat_map(|(&node, write_queue)| {
+            let WriteQueue { next, fenced_in, last_used_ms: at_ms } = *write_queue;
+            let advance =
+                (next > Slot::FIRST).then_some(Change::AdvanceWriteQueue { node, next, at_ms });
             advance.into_iter().chain(fenced_in.map(|version| Change::Fence {
                 node,
                 version,
@@ -246,14 +251,14 @@ impl State {
             Change::Begin,
             Change::Define(self.definition.clone()),
             Change::SetKeyRuns(self.key_runs.clone()),
-            Change::RaiseHorizon(self.horizon),
+            Change::RaiseWatermark(self.watermark),
         ]
         .into_iter()
         .chain((self.format > 1).then_some(Change::RaiseFormat(self.format)))
         .chain(self.history_when_dropped.map(Change::KeepHistory))
         .chain(key_retention.map(Change::KeepKeys))
         .chain(self.given_up.map(Change::GiveUp))
-        .chain(lanes)
+        .chain(write_queues)
         .chain(keys)
         .chain(self.files.values().map(|file| Change::AddFile(file.add.clone())))
     }

@@ -15,12 +15,13 @@ use parking_lot::Mutex;
 
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
-use crate::commit::ticket::Reason;
+use crate::commit::commit_request::Reason;
 use crate::data_file::{FileBuilder, Handling, Incompressible};
 use crate::ledger::{Change, Ledger, dates};
 use crate::recovery::bulk::unless_damaged;
 use crate::{
-    Contents, DataFile, Definition, Error, ErrorKind, Result, Shelved, Snapshot, Tables, Version,
+    Contents, DataFile, Definition, Error, ErrorKind, Result, Snapshot, SortedLayout, Tables,
+    Version,
 };
 
 /// How far back a merge looks for the version that added its files.
@@ -34,7 +35,7 @@ pub struct Compaction {
     snapshot: Snapshot,
     inputs: Vec<Arc<DataFile>>,
     /// What its outputs have in common.
-    shelved: Shelved,
+    sorted_layout: SortedLayout,
     /// Of the inputs that have been read to their end.
     rows_in: Arc<Mutex<Tally>>,
     uploads: Vec<Upload>,
@@ -51,7 +52,7 @@ pub struct Input {
     rows_in: Arc<Mutex<Tally>>,
 }
 
-/// A data file that is being filled with rows in the order that [`Shelved`] describes.
+/// A data file that is being filled with rows in the order that [`SortedLayout`] describes.
 pub struct SortedFile {
     builder: FileBuilder,
     hours: Option<Range<i64>>,
@@ -73,9 +74,9 @@ impl Tables {
         let fetches: Vec<_> = inputs.iter().map(|file| fetch_input(&swapper, file)).collect();
         let fetches = stream::iter(fetches).buffered(CONCURRENT_READS).try_collect::<Vec<_>>();
         // An input that cannot be read fails both, and only the first says which it is.
-        let (contents, shelved) =
+        let (contents, sorted_layout) =
             tokio::join!(biased; fetches, shelve(&swapper, snapshot, &inputs));
-        let (contents, shelved) = (contents?, shelved?);
+        let (contents, sorted_layout) = (contents?, sorted_layout?);
 
         let (schema, rows_in) =
             (snapshot.definition().stored_schema(), Arc::<Mutex<Tally>>::default());
@@ -87,7 +88,7 @@ impl Tables {
                 swapper,
                 snapshot,
                 inputs,
-                shelved,
+                sorted_layout,
                 rows_in,
                 uploads,
                 rows_out,
@@ -103,7 +104,7 @@ async fn shelve(
     swapper: &Swapper,
     snapshot: &Snapshot,
     inputs: &[Arc<DataFile>],
-) -> Result<Shelved> {
+) -> Result<SortedLayout> {
     let ages: Option<Vec<_>> = inputs.iter().map(|file| file.committed_by_ms()).collect();
     let ledger = &swapper.table.ledger;
     let (committed_by_ms, stated_ms) = match ages.and_then(|ages| ages.into_iter().max()) {
@@ -118,8 +119,9 @@ async fn shelve(
     };
     let stated_ms = stated_ms.map(|it| it.min(ledger.bucket.store_time().timestamp_millis()));
     let stated_by_ms = inputs.iter().filter_map(|file| file.stated_by_ms()).chain(stated_ms).max();
-    let levels = inputs.iter().filter_map(|it| Some(it.shelved(snapshot.definition())?.level));
-    Ok(Shelved {
+    let levels =
+        inputs.iter().filter_map(|it| Some(it.sorted_layout(snapshot.definition())?.level));
+    Ok(SortedLayout {
         hours: None,
         slice_minutes: None,
         level: levels.max().unwrap_or(0) + 1,
@@ -189,14 +191,14 @@ async fn fetch_input(swapper: &Swapper, file: &Arc<DataFile>) -> Result<Contents
 impl Compaction {
     /// The level of its outputs: one above the highest of its inputs.
     pub fn level(&self) -> u8 {
-        self.shelved.level
+        self.sorted_layout.level
     }
 
     /// Uploads one of its outputs.
     pub async fn add(&mut self, file: SortedFile) -> Result<()> {
         let SortedFile { builder, hours, slice_minutes } = file;
         let definition = self.snapshot.definition();
-        let tags = Shelved { hours, slice_minutes, ..self.shelved }.tags(definition);
+        let tags = SortedLayout { hours, slice_minutes, ..self.sorted_layout }.tags(definition);
         let (upload, tally) = self.swapper.upload(builder, definition, tags).await?;
         self.uploads.push(upload);
         self.rows_out += tally;

@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::Writer;
-use crate::commit::ticket::Reason;
+use crate::commit::commit_request::Reason;
 use crate::data_file::{FileBuilder, Handling, conform};
 use crate::table::Table;
 use crate::{
@@ -181,7 +181,7 @@ impl Deletion {
         condition: Arc<dyn Condition>,
     ) -> Vec<Arc<DataFile>> {
         let (env, snapshot) = (self.swapper.table.ledger.bucket.env(), snapshot.clone());
-        let mut files = env.compute_meekly(move || condition.candidates(&snapshot)).await;
+        let mut files = env.compute_at_low_priority(move || condition.candidates(&snapshot)).await;
         // Small files are the first to be compacted and collected.
         files.sort_by_key(|file| file.size_bytes);
         files
@@ -227,7 +227,7 @@ impl Deletion {
         let mut batches = contents.batches(definition.stored_schema().clone())?.zip(matches);
         loop {
             let next = move || (batches.find(|(_, it)| it.true_count() > 0), batches);
-            let (found, rest) = env.compute_meekly(next).await;
+            let (found, rest) = env.compute_at_low_priority(next).await;
             let Some((batch, matches)) = found else { return Ok(()) };
             let rows = filter_record_batch(&batch?, &matches).map_err(Error::internal)?;
             deleted.send(rows).await.map_err(Error::internal)?;
@@ -293,7 +293,7 @@ impl Deletion {
         let (table, original) = (definition.clone(), deleted.map(|it| (contents.clone(), it)));
         let env = self.swapper.table.ledger.bucket.env();
         let sift = move || sift(contents, &table, &*condition, tight_bytes);
-        let Some(Sifted { copy, kept, matches }) = env.compute_meekly(sift).await? else {
+        let Some(Sifted { copy, kept, matches }) = env.compute_at_low_priority(sift).await? else {
             return Ok((file.key.clone(), Fate::Kept));
         };
         let fate = if kept.rows == 0 {

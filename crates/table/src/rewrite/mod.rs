@@ -1,7 +1,7 @@
 //! Replacing some of a table's files with others: [compaction], [DELETE](delete) and [retention].
 //!
 //! All three read a snapshot, upload whatever is to take the place of some of its files, and ask
-//! for the swap in a ticket, like any writer. So a node that has been fenced can swap nothing, and
+//! for the swap in a commit request, like any writer. So a node that has been fenced can swap nothing, and
 //! one that stops halfway leaves only files that no version names. The ledger admits a swap only if
 //! every file that it removes is still live. Files never change, so what was read is then still
 //! what is being replaced, however long ago the snapshot was taken; and appends, which remove
@@ -29,7 +29,7 @@ use self::tally::Tally;
 pub(crate) use self::turns::{Party, claim_of};
 pub(crate) use self::upload::Upload;
 use crate::commit::Writer;
-use crate::commit::ticket::{Operation, Reason, Request};
+use crate::commit::commit_request::{Operation, Reason, Request};
 use crate::data_file::{Encoded, FileBuilder};
 use crate::table::Table;
 use crate::{
@@ -79,7 +79,8 @@ impl Swapper {
         let summaries = self.table.summarise(definition, file.rows, encoded.bytes.clone());
         let (key, bytes, schema) =
             (file.key.clone(), encoded.bytes.clone(), definition.stored_schema().clone());
-        let tally = env.compute_meekly(|| Tally::of_file(Contents::check(file, bytes)?, schema));
+        let tally =
+            env.compute_at_low_priority(|| Tally::of_file(Contents::check(file, bytes)?, schema));
         let (tally, summaries) = futures::join!(tally, summaries);
         // The damage would be in this node's memory, and not in the bucket.
         let tally = tally.map_err(Error::internal)?;

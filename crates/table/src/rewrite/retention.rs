@@ -12,7 +12,7 @@ use apiary_bucket::MeasuredTime;
 
 use super::Swapper;
 use super::turns::Party;
-use crate::commit::ticket::Reason;
+use crate::commit::commit_request::Reason;
 use crate::ledger::dates;
 use crate::{DataFile, Result, Snapshot, Tables};
 

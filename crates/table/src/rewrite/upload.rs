@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::commit::ticket::Request;
+use crate::commit::commit_request::Request;
 use crate::commit::{Decision, Writer};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
@@ -10,12 +10,12 @@ use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{DataFile, Error, Pin, Result};
 
-/// A file that is in the bucket and in no ticket. Dropping it deletes it.
+/// A file that is in the bucket and in no commit request. Dropping it deletes it.
 pub(crate) struct Upload {
     table: Arc<Table>,
     /// Taken once a version might add it.
     pub(crate) add: Option<Add>,
-    /// Holds the horizon below it, unless the pin of an earlier upload does that.
+    /// Holds the watermark below it, unless the pin of an earlier upload does that.
     pub(crate) pin: Option<Pin>,
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::Transaction;
 use super::held::Held;
-use crate::commit::ticket::{Operation, Request};
+use crate::commit::commit_request::{Operation, Request};
 use crate::commit::transact::{Redefinition, Transact};
 use crate::ledger::{Outcome, State};
 use crate::rewrite::Party;

@@ -8,7 +8,7 @@ use imbl::{OrdMap, Vector};
 use uuid::Uuid;
 
 use super::redo::RedoLog;
-use crate::commit::ticket::batch_bytes;
+use crate::commit::commit_request::batch_bytes;
 use crate::data_file::conform;
 use crate::delta::actions::Add;
 use crate::ledger::{Change, State};

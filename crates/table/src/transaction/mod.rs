@@ -36,7 +36,7 @@ use parking_lot::Mutex;
 use self::held::Held;
 use self::redo::Insert;
 use crate::append::MOST_INLINE_BYTES;
-use crate::commit::ticket::batch_bytes;
+use crate::commit::commit_request::batch_bytes;
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
 use crate::ledger::State;
@@ -49,7 +49,7 @@ use crate::{
 };
 
 /// The most that a transaction keeps in memory. It is nearly all descriptions of files, and those of
-/// one table must fit in a ticket.
+/// one table must fit in a commit request.
 const MOST_HELD_BYTES: usize = 32 << 20;
 
 /// Writes that have not been committed. Clones are the same transaction, which runs one statement

@@ -18,7 +18,7 @@ use imbl::Vector;
 
 use super::Transaction;
 use super::held::Held;
-use crate::commit::ticket::batch_bytes;
+use crate::commit::commit_request::batch_bytes;
 use crate::data_file::conform;
 use crate::ledger::State;
 use crate::upsert::merge::{Meeting, collapse, take};
@@ -201,7 +201,7 @@ impl Transaction {
             }
             Result::Ok((rows, counts))
         };
-        let (rows, of_parts) = env.compute_meekly(apply).await?;
+        let (rows, of_parts) = env.compute_at_low_priority(apply).await?;
         of_parts.into_iter().for_each(|(position, count)| counts[position] += count);
 
         // A row that replaces an equal one writes nothing.

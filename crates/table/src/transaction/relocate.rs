@@ -99,7 +99,7 @@ impl Transaction {
             deleted_count += original.rows - copy.as_ref().map_or(0, |it| it.file.rows);
             let mut deleted = Some(deleted_rows(fetch_pinned(original).await?, copy, &table)?);
             while let Some(rows) = deleted {
-                (sought, deleted) = env.compute_meekly(|| sought.fill(rows)).await?;
+                (sought, deleted) = env.compute_at_low_priority(|| sought.fill(rows)).await?;
                 if deleted.is_some() {
                     search.find(std::mem::take(&mut sought)).await?;
                 }
@@ -141,7 +141,7 @@ impl Search<'_> {
             self.last_read = Some(contents.clone());
             let (marks, table) = (self.found.remove(&file.key).map(|it| it.1), self.table.clone());
             let strike = move || sought.strike(contents, &table, marks);
-            let (rest, marks) = self.env.compute_meekly(strike).await?;
+            let (rest, marks) = self.env.compute_at_low_priority(strike).await?;
             self.found.extend(marks.map(|marks| (file.key.clone(), (file, marks))));
             sought = rest;
         }

@@ -1,4 +1,4 @@
-//! The rule by which the carrier admits a write with keys. No I/O, no clock, no chance.
+//! The rule by which the committer admits a write with keys. No I/O, no clock, no chance.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -12,10 +12,10 @@ use super::ranges::{KeyRanges, Times};
 use crate::ledger::State;
 use crate::{DataFile, Definition};
 
-/// Every carrier must be able to read a ticket quickly, so a very large write describes itself roughly.
-const MOST_TICKET_SPANS: usize = 1 << 17;
+/// Every committer must be able to read a commit request quickly, so a very large write describes itself roughly.
+const MOST_COMMIT_REQUEST_SPANS: usize = 1 << 17;
 
-/// What a request asks the carrier to make sure of: that no row has one of its keys, except in the
+/// What a request asks the committer to make sure of: that no row has one of its keys, except in the
 /// files that its writer has examined.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct KeyCheck {
@@ -28,7 +28,7 @@ pub(crate) struct KeyCheck {
     /// The paths of those in which a row matched. They must still be live, or the request could leave
     /// out a row that has been deleted or updated since.
     pub(crate) matched: BTreeSet<String>,
-    /// If given, the carrier may match the request's inline rows itself, by this rule.
+    /// If given, the committer may match the request's inline rows itself, by this rule.
     pub(crate) rule: Option<PlainRule>,
 }
 
@@ -71,7 +71,7 @@ type NearFile = (Arc<DataFile>, RangeInclusive<i64>, Option<Arc<KeyRanges>>);
 impl KeyCheck {
     /// For a writer that has examined nothing.
     pub(crate) fn new(key: RowKey, mut ranges: KeyRanges) -> KeyCheck {
-        ranges.shrink_to(MOST_TICKET_SPANS);
+        ranges.shrink_to(MOST_COMMIT_REQUEST_SPANS);
         let (times, (examined, matched)) = (ranges.times(), Default::default());
         KeyCheck { key, ranges: Arc::new(ranges), times, examined, matched, rule: None }
     }

@@ -5,16 +5,16 @@
 //!
 //! 1. Each data file of a table with a [key] holds its [key ranges](ranges): for each series, a few
 //!    spans of time that cover its rows.
-//! 2. A write states its own ranges in its ticket. The carrier [admits](check) it only if they overlap
+//! 2. A write states its own ranges in its commit request. The committer [admits](check) it only if they overlap
 //!    those of no live file, and of no other write in the same version. New readings end here, and
 //!    nobody has read a row.
 //! 3. Otherwise the answer is `Overlaps`. The writer takes a snapshot, [finds](search) the stored rows
 //!    that have its keys, and [works out](merge) what is to be written. A stored row that changes is
 //!    left out of a copy of its file, and written again with the new rows.
-//! 4. The writer [submits](write) that, naming the files that it has examined. The carrier applies the
+//! 4. The writer [submits](write) that, naming the files that it has examined. The committer applies the
 //!    test of step 2 to all the other files, and requires those with a match to be still live.
 //!
-//! For a write that travels in its ticket, the carrier usually [does steps 3 and 4 itself](crate::commit), for
+//! For a write that travels in its commit request, the committer usually [does steps 3 and 4 itself](crate::commit), for
 //! many writes at a time. Ranges may claim more than a file holds, which costs those steps. They never claim less.
 //!
 //! Left out: corrections of one large file are applied one after another, and each rewrites that file.

@@ -14,7 +14,7 @@ use super::ranges::KeyRanges;
 use super::search::{Hits, Searcher, Sought};
 use super::write::{Proposed, Write};
 use crate::append::{MOST_INLINE_BYTES, check_row_sizes};
-use crate::commit::ticket::batch_bytes;
+use crate::commit::commit_request::batch_bytes;
 use crate::data_file::{FileBuilder, conform};
 use crate::rewrite::Upload;
 use crate::{DataFile, Definition, Error, Result, Snapshot};
@@ -26,7 +26,7 @@ const CHUNKS_PER_WRITER: usize = 8;
 /// What a write asks of the ledger.
 #[derive(Default)]
 pub(crate) struct Plan {
-    /// Rows that can travel in the ticket.
+    /// Rows that can travel in the commit request.
     pub(crate) inline: Option<RecordBatch>,
     /// Files with the rows to write, unless it is the write's own files that are added.
     pub(crate) files: Vec<Upload>,
@@ -127,7 +127,7 @@ impl Planner<'_> {
         }
         let rows = self.merge(rows, hits).await?;
         let mut plan = Plan { rows: write.reported(self.count), ..Plan::default() };
-        // The carrier's file has other writers' rows too, which must not share a version with a rewrite.
+        // The committer's file has other writers' rows too, which must not share a version with a rewrite.
         if batch_bytes(&rows) > MOST_INLINE_BYTES || !self.dropped.is_empty() {
             plan.files.push(write.upload(rows, &self.searcher.definition).await?);
         } else if rows.num_rows() > 0 {
@@ -206,7 +206,7 @@ impl Planner<'_> {
         };
         // A resolver evaluates a user's SQL, which takes a deep stack.
         let (Merged { rows, replaced, matched, count }, stored) = match self.write.rule {
-            OnMatch::Update(_) => ledger.bucket.env().compute_meekly(merge).await?,
+            OnMatch::Update(_) => ledger.bucket.env().compute_at_low_priority(merge).await?,
             _ => ledger.bucket.env().compute(merge).await?,
         };
         for row in matched {

@@ -195,8 +195,8 @@ impl Chunks<'_> {
                     let Some(batch) = batches.next().transpose()? else {
                         return Ok((chunk, room_bytes, None));
                     };
-                    room_bytes =
-                        room_bytes.saturating_sub(crate::commit::ticket::batch_bytes(&batch));
+                    room_bytes = room_bytes
+                        .saturating_sub(crate::commit::commit_request::batch_bytes(&batch));
                     chunk.push(batch);
                 }
                 Result::Ok((chunk, room_bytes, Some(batches)))

@@ -1,7 +1,7 @@
 //! Making sure that rows which are stored already have unique keys, and so giving a table a primary key.
 //!
 //! The node that was asked examines the table, and then the files that have come meanwhile. Under steady
-//! ingest there are always more, so the carrier examines the last few itself, in the state on which it
+//! ingest there are always more, so the committer examines the last few itself, in the state on which it
 //! builds the version that adds the key. From that version on it refuses writes that ignore the key.
 
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ use super::check::KeyCheck;
 use super::merge::collapse;
 use super::ranges::KeyRanges;
 use super::search::{Searcher, Sought};
-use crate::commit::ticket::{Operation, Request};
+use crate::commit::commit_request::{Operation, Request};
 use crate::ledger::Outcome;
 use crate::rewrite::Party;
 use crate::table::Table;
@@ -23,7 +23,7 @@ use crate::{Alteration, DataFile, Error, IdempotencyKey, Result, Snapshot, Table
 
 /// Keys are looked for this part of a writer's memory at a time.
 const CHUNKS_PER_WRITER: usize = 8;
-/// What is written during a round that is no longer can be left to the carrier.
+/// What is written during a round that is no longer can be left to the committer.
 const SHORT_ROUND: Duration = Duration::from_secs(2);
 const MOST_ROUNDS: usize = 30;
 

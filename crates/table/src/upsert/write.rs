@@ -18,7 +18,7 @@ use super::OnMatch;
 use super::check::{KeyCheck, PlainRule};
 use super::key::RowKey;
 use super::plan::Plan;
-use crate::commit::ticket::{Operation, Reason, Request, TimeColumn};
+use crate::commit::commit_request::{Operation, Reason, Request, TimeColumn};
 use crate::commit::{Decision, Writer};
 use crate::idempotency::Key;
 use crate::ledger::Outcome;
@@ -43,7 +43,7 @@ pub(crate) struct Write {
     pub(crate) time_column: Option<TimeColumn>,
     pub(crate) rule: OnMatch,
     pub(crate) proposed: Proposed,
-    /// The files that hold the rows, if they are too many for a ticket.
+    /// The files that hold the rows, if they are too many for a commit request.
     pub(crate) files: Vec<Upload>,
     /// The write's keys, if no two of its rows have the same one.
     pub(crate) distinct_keys: Option<KeyCheck>,
@@ -96,7 +96,7 @@ impl Write {
     /// What the ledger said in the end, and how many rows that counts as.
     pub(crate) async fn commit(mut self, identity: Identity) -> Result<(Decision, u64)> {
         let is_keyed = self.definition.row_key_for(&self.rule).is_some();
-        // The carrier matches rows that come in a ticket, if their rule allows it.
+        // The committer matches rows that come in a commit request, if their rule allows it.
         let rule = PlainRule::of(&self.rule).filter(|_| self.files.is_empty());
         if is_keyed && rule.is_none() && !self.may_be_new() {
             return self.persist(identity).await;

@@ -225,10 +225,10 @@ async fn a_slow_upload_is_spared_if_it_is_pinned_and_is_otherwise_never_committe
     Ok(())
 }
 
-/// Its first ticket is then too old, and closes the lane, though nobody has fenced its lease. It is not
+/// Its first commit request is then too old, and closes the write queue, though nobody has fenced its lease. It is not
 /// in the roster, so the collector does not see its pin.
 #[tokio::test(start_paused = true)]
-async fn a_writer_that_sleeps_through_the_closing_of_its_lane_writes_again() -> Result<()> {
+async fn a_writer_that_sleeps_through_the_closing_of_its_write_queue_writes_again() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1, "1 day").await;
     let (slow, busy) = (patient_node(&store), &nodes[0]);
     let held_back = ["lanes/", "roster/", "notices/"];
@@ -240,10 +240,10 @@ async fn a_writer_that_sleeps_through_the_closing_of_its_lane_writes_again() -> 
     let meanwhile = async {
         sleep(seconds(1)).await;
         slow.link.pause();
-        // An orphan gives the collector a reason to raise the horizon.
+        // An orphan gives the collector a reason to raise the watermark.
         let orphan = format!("tables/readings/data/{:020}-{}-{:016x}.parquet", 0, busy.id(), 7);
         busy.bucket().put(&orphan, Bytes::new()).await?;
-        // The sleeper will be so far behind that it skips to the outline.
+        // The sleeper will be so far behind that it skips to the head hint.
         for batch in 1..60 {
             busy.write(batch).await?;
         }
@@ -272,23 +272,24 @@ async fn a_writer_that_sleeps_through_the_closing_of_its_lane_writes_again() -> 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_copy_of_a_ticket_does_not_reopen_a_lane_that_has_been_forgotten() -> Result<()> {
+async fn a_late_copy_of_a_commit_request_does_not_reopen_a_write_queue_that_has_been_forgotten()
+-> Result<()> {
     let store = SimStore::new(0, Profile::near());
     let (gone, other) = (Node::start(&store), Node::start(&store));
     other.create(&[("history", "5 seconds"), ("key_retention", "0s")]).await?;
     let _collecting = other.collect();
 
-    // No key guards this write: only its lane keeps it from counting twice.
+    // No key guards this write: only its write queue keeps it from counting twice.
     let mut append = gone.tables.append(&gone.tables.snapshot(&readings()).await?).await?;
     append.push(crate::farm::rows(1)).await?;
     append.commit(None).await?;
-    let (key, ticket) =
+    let (key, commit_request) =
         store.contents(&format!("lanes/readings/{}", gone.id())).pop_first().unwrap();
     gone.link.cut();
     sleep(seconds(120)).await;
     assert_spotless(&store).await?;
 
-    other.bucket().put(&key, ticket).await?;
+    other.bucket().put(&key, commit_request).await?;
     let ring = format!(r#"{{"lane":"{}","nonce":1}}"#, gone.id());
     let written_in = other.write(2).await?.version;
     other.bucket().put("hints/readings/bell-00", ring.into()).await?;
@@ -348,7 +349,7 @@ async fn a_collector_may_stall_before_any_request_and_go_on_much_later() -> Resu
     for step in 1.. {
         let (store, nodes) = farm(step, Profile::near(), 3, "5 seconds").await;
         let (worker, sleeper) = (&nodes[0], &nodes[1]);
-        // The round has versions to trim, files to delete, and a reason to raise the horizon.
+        // The round has versions to trim, files to delete, and a reason to raise the watermark.
         let early = worker.collect();
         worker.write(0).await?;
         worker.merge_files().await?;
@@ -470,7 +471,7 @@ async fn storm(seed: u64) -> Result<()> {
 }
 
 #[test]
-fn nothing_is_lost_or_doubled_and_no_litter_is_left_whatever_fails() {
+fn nothing_is_lost_or_doubled_and_no_garbage_is_left_whatever_fails() {
     let seeds: u64 = std::env::var("SEEDS").map_or(16, |seeds| seeds.parse().unwrap());
     std::thread::scope(|threads| {
         for first in 0..8 {
@@ -528,9 +529,9 @@ async fn a_writer_that_was_left_behind_by_a_trim_writes_to_the_table_that_was_ma
     let (busy, sleepy, table) = (&nodes[0], &nodes[1], readings());
     let known = sleepy.write(0).await?.version;
     sleep(seconds(2)).await;
-    let mut outlines = store.contents("hints/");
-    outlines.retain(|key, _| key.ends_with("outline"));
-    assert_eq!(outlines.len(), 1);
+    let mut head_hints = store.contents("hints/");
+    head_hints.retain(|key, _| key.ends_with("outline"));
+    assert_eq!(head_hints.len(), 1);
 
     busy.tables.drop_table(&table, None).await?;
     busy.create(&[("history", "1 second")]).await?;
@@ -544,8 +545,8 @@ async fn a_writer_that_was_left_behind_by_a_trim_writes_to_the_table_that_was_ma
     sleep(seconds(30)).await;
     drop(collecting);
     // An old hint lands late.
-    for (key, outline) in outlines {
-        busy.bucket().put(&key, outline).await?;
+    for (key, head_hint) in head_hints {
+        busy.bucket().put(&key, head_hint).await?;
     }
 
     sleepy.write(4).await?;
@@ -554,7 +555,7 @@ async fn a_writer_that_was_left_behind_by_a_trim_writes_to_the_table_that_was_ma
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_outline_that_lands_late_does_not_cost_a_new_writer_its_lease() -> Result<()> {
+async fn a_head_hint_that_lands_late_does_not_cost_a_new_writer_its_lease() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 2, "5 seconds").await;
     let _collecting = nodes[1].collect();
     nodes[0].write(0).await?;
@@ -569,8 +570,8 @@ async fn an_outline_that_lands_late_does_not_cost_a_new_writer_its_lease() -> Re
     let newcomer = Node::start(&store);
     newcomer.member.joined().await;
     assert!(!late.is_empty());
-    for (key, outline) in late {
-        newcomer.bucket().put(&key, outline).await?;
+    for (key, head_hint) in late {
+        newcomer.bucket().put(&key, head_hint).await?;
     }
     let lease = newcomer.member.lease();
     newcomer.write(4).await?;
@@ -579,7 +580,8 @@ async fn an_outline_that_lands_late_does_not_cost_a_new_writer_its_lease() -> Re
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_first_ticket_that_is_slower_than_the_history_does_not_cost_its_writer_its_lease() {
+async fn a_first_commit_request_that_is_slower_than_the_history_does_not_cost_its_writer_its_lease()
+{
     let (store, nodes) = farm(0, Profile::near(), 1, "5 seconds").await;
     let (slow, busy) = (patient_node(&store), &nodes[0]);
     slow.member.joined().await;
@@ -597,12 +599,12 @@ async fn a_first_ticket_that_is_slower_than_the_history_does_not_cost_its_writer
         sleep(seconds(30)).await;
     };
     drop(tokio::join!(slow.write(100), meanwhile));
-    assert!(!lease.is_lost(), "a slow first ticket cost a live node its lease");
+    assert!(!lease.is_lost(), "a slow first commit request cost a live node its lease");
 }
 
-/// Whichever of a new writer's requests is held up, the horizon may have passed what it had read.
+/// Whichever of a new writer's requests is held up, the watermark may have passed what it had read.
 #[tokio::test(start_paused = true)]
-async fn no_stall_before_a_first_ticket_costs_a_writer_its_lease() -> Result<()> {
+async fn no_stall_before_a_first_commit_request_costs_a_writer_its_lease() -> Result<()> {
     for stalled_request in 0..16 {
         let (store, nodes) = farm(0, Profile::near(), 1, "5 seconds").await;
         let (slow, busy) = (patient_node(&store), &nodes[0]);

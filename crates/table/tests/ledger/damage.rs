@@ -1,4 +1,4 @@
-//! Versions, tickets and runs of keys that the store has damaged or lost.
+//! Versions, commit requests and runs of keys that the store has damaged or lost.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::farm::{Audit, Node, farm, readings, rows, rows_in, seconds};
 
-const OUTLINE: &str = "hints/readings/outline";
+const HEAD_HINT: &str = "hints/readings/outline";
 
 fn version(number: u64) -> String {
     format!("tables/readings/_delta_log/{number:020}.json")
@@ -25,7 +25,7 @@ async fn write_all(node: &Node, batches: Range<i64>) -> Result<Vec<(i64, Ack)>> 
     for batch in batches {
         acks.push((batch, node.write(batch).await?));
     }
-    // Its chores, such as the outline, follow within a second.
+    // Its post-commit work, such as the head hint, follow within a second.
     sleep(seconds(2)).await;
     Ok(acks)
 }
@@ -60,7 +60,7 @@ async fn a_cold_node_finds_a_hole_of_any_length_and_does_not_write_into_it() -> 
         let (store, nodes) = farm(0, Profile::near(), 1).await;
         write_all(&nodes[0], 1..21).await?;
         nodes[0].link.pause();
-        lose(&store, hole.clone().map(version).chain([OUTLINE.into()]));
+        lose(&store, hole.clone().map(version).chain([HEAD_HINT.into()]));
 
         let cold = Node::start(&store);
         assert_names(cold.read().await, &version(hole.start));
@@ -76,7 +76,7 @@ async fn a_listing_that_is_slow_to_show_a_hole_is_heeded_by_the_next_reader() ->
     let (store, nodes) = farm(0, Profile::near(), 1).await;
     write_all(&nodes[0], 1..21).await?;
     nodes[0].link.pause();
-    lose(&store, (10..15).map(version).chain([OUTLINE.into()]));
+    lose(&store, (10..15).map(version).chain([HEAD_HINT.into()]));
 
     let cold = Node::start(&store);
     cold.link.hold_back(|verb, _| verb == Verb::List);
@@ -100,7 +100,7 @@ async fn a_warm_reader_finds_a_short_hole_at_once_and_a_long_one_within_seconds(
         }
         lose(&store, hole.map(version));
         if wait == 0 {
-            lose(&store, [OUTLINE.into()]);
+            lose(&store, [HEAD_HINT.into()]);
         }
         for _ in 0..wait {
             nodes[1].read().await.ok();
@@ -117,14 +117,14 @@ async fn a_warm_reader_finds_a_short_hole_at_once_and_a_long_one_within_seconds(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_tail_is_found_by_whoever_read_it_and_by_the_outline() -> Result<()> {
+async fn a_lost_tail_is_found_by_whoever_read_it_and_by_the_head_hint() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 2).await;
     write_all(&nodes[0], 1..21).await?;
     nodes[1].read().await?;
     lose(&store, (15..21).map(version));
 
     assert_names(Node::start(&store).read().await, &version(15));
-    lose(&store, [OUTLINE.into()]);
+    lose(&store, [HEAD_HINT.into()]);
     assert_names(nodes[1].read().await, &version(20));
     assert_names(nodes[1].read().await, &version(15));
     assert_eq!(
@@ -135,7 +135,8 @@ async fn a_lost_tail_is_found_by_whoever_read_it_and_by_the_outline() -> Result<
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_carrier_that_was_paused_does_not_write_into_its_successors_lost_version() -> Result<()> {
+async fn a_committer_that_was_paused_does_not_write_into_its_successors_lost_version() -> Result<()>
+{
     for hole in [10..11, 10..14] {
         let (store, nodes) = farm(0, Profile::near(), 2).await;
         write_all(&nodes[0], 1..10).await?;
@@ -151,9 +152,9 @@ async fn a_carrier_that_was_paused_does_not_write_into_its_successors_lost_versi
     Ok(())
 }
 
-/// Found by the vandal. The carrier's checks saw the later versions, and still passed.
+/// Found by the vandal. The committer's checks saw the later versions, and still passed.
 #[tokio::test(start_paused = true)]
-async fn an_idle_carrier_that_was_replaced_does_not_write_into_a_version_that_is_lost_later()
+async fn an_idle_committer_that_was_replaced_does_not_write_into_a_version_that_is_lost_later()
 -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 2).await;
     write_all(&nodes[0], 1..8).await?;
@@ -176,7 +177,7 @@ async fn a_ledger_that_was_forked_unnoticed_is_damage_to_whoever_reads_across_th
     let tail =
         (10..21).map(version).map(|key| store.contents(&key).pop_first().expect("a version"));
     let tail: Vec<_> = tail.collect();
-    lose(&store, (10..21).map(version).chain([OUTLINE.into()]));
+    lose(&store, (10..21).map(version).chain([HEAD_HINT.into()]));
     let ignorant = Node::start(&store);
     assert_eq!(ignorant.write(99).await?.version.0, 10);
     ignorant.link.pause();
@@ -227,15 +228,15 @@ async fn no_flipped_bit_in_a_version_goes_unnoticed() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_flipped_bit_in_the_outline_stops_a_write_even_if_it_has_no_checksum() -> Result<()> {
+async fn no_flipped_bit_in_the_head_hint_stops_a_write_even_if_it_has_no_checksum() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1).await;
     write_all(&nodes[0], 1..5).await?;
-    let checked = store.contents(OUTLINE).remove(OUTLINE).expect("an outline");
+    let checked = store.contents(HEAD_HINT).remove(HEAD_HINT).expect("a head hint");
     let unchecked = checked.slice(checksum::BYTES..);
     let flips =
         [checked, unchecked].map(|it| (0..40 * 8).step_by(8).map(move |bit| flip(&it, bit)));
-    for (batch, outline) in (5..).zip(flips.into_iter().flatten()) {
-        overwrite(&store, OUTLINE, outline).await?;
+    for (batch, head_hint) in (5..).zip(flips.into_iter().flatten()) {
+        overwrite(&store, HEAD_HINT, head_hint).await?;
         let cold = Node::start(&store);
         cold.write(batch).await?;
         cold.member.leave().await;
@@ -277,18 +278,18 @@ async fn a_damaged_run_of_keys_doubles_nothing_and_stops_only_writes_with_keys()
 }
 
 /// Has one node write `batch` beside a bystander, while a third carries. The store does `harm` to
-/// the first `count` tickets of the one.
-async fn write_with_harmed_tickets(
+/// the first `count` commit requests of the one.
+async fn write_with_harmed_commit_requests(
     batch: i64,
     mut count: usize,
     harm: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Send + 'static,
 ) -> Result<Result<Ack>> {
     let (store, nodes) = farm(0, Profile::near(), 3).await;
-    let [carrier, victim, bystander] = &nodes[..] else { unreachable!() };
-    let mut acks = write_all(carrier, 1..2).await?;
-    let lane = format!("lanes/readings/{}", victim.id());
+    let [committer, victim, bystander] = &nodes[..] else { unreachable!() };
+    let mut acks = write_all(committer, 1..2).await?;
+    let write_queue = format!("lanes/readings/{}", victim.id());
     store.damage_writes(move |key, bytes| {
-        if !key.starts_with(&lane) || count == 0 {
+        if !key.starts_with(&write_queue) || count == 0 {
             return Some(bytes);
         }
         count -= 1;
@@ -306,9 +307,9 @@ async fn write_with_harmed_tickets(
     Ok(outcome)
 }
 
-/// Changes what is in a ticket's frame. With `key`, under a good checksum, as bad memory would.
-fn rewrite(key: Option<&str>, ticket: &[u8], from: &str, to: &str) -> Option<Vec<u8>> {
-    let mut plain = zstd::decode_all(ticket).expect("a ticket is a frame");
+/// Changes what is in a commit request's frame. With `key`, under a good checksum, as bad memory would.
+fn rewrite(key: Option<&str>, commit_request: &[u8], from: &str, to: &str) -> Option<Vec<u8>> {
+    let mut plain = zstd::decode_all(commit_request).expect("a commit request is a frame");
     let at = plain.windows(from.len()).rposition(|it| it == from.as_bytes()).expect(from);
     plain.splice(at..at + from.len(), to.bytes());
     let plain =
@@ -317,26 +318,31 @@ fn rewrite(key: Option<&str>, ticket: &[u8], from: &str, to: &str) -> Option<Vec
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bad_ticket_is_refused_and_sent_again_and_stops_nobody_else() -> Result<()> {
+async fn a_bad_commit_request_is_refused_and_sent_again_and_stops_nobody_else() -> Result<()> {
     const SMALL: i64 = 7;
     const LARGE: i64 = 9;
     for byte in (0..200).step_by(9) {
-        write_with_harmed_tickets(SMALL, 1, move |_, it| Some(flip(it, byte * 8 + 2))).await??;
+        write_with_harmed_commit_requests(SMALL, 1, move |_, it| Some(flip(it, byte * 8 + 2)))
+            .await??;
     }
-    write_with_harmed_tickets(SMALL, 1, |_, _| Some(Vec::new())).await??;
-    write_with_harmed_tickets(SMALL, 1, |_, _| None).await??;
-    write_with_harmed_tickets(SMALL, 1, |_, it| rewrite(None, it, "\x07\0\0\0", "\x06\0\0\0"))
+    write_with_harmed_commit_requests(SMALL, 1, |_, _| Some(Vec::new())).await??;
+    write_with_harmed_commit_requests(SMALL, 1, |_, _| None).await??;
+    write_with_harmed_commit_requests(SMALL, 1, |_, it| {
+        rewrite(None, it, "\x07\0\0\0", "\x06\0\0\0")
+    })
+    .await??;
+    write_with_harmed_commit_requests(SMALL, 1, |key, it| rewrite(Some(key), it, "batch", "botch"))
         .await??;
-    write_with_harmed_tickets(SMALL, 1, |key, it| rewrite(Some(key), it, "batch", "botch"))
-        .await??;
-    write_with_harmed_tickets(LARGE, 1, |key, it| rewrite(Some(key), it, "numRec", "numRed"))
-        .await??;
+    write_with_harmed_commit_requests(LARGE, 1, |key, it| {
+        rewrite(Some(key), it, "numRec", "numRed")
+    })
+    .await??;
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_whose_tickets_are_all_bad_says_so() -> Result<()> {
-    let outcome = write_with_harmed_tickets(7, 3, |_, _| Some(Vec::new())).await?;
+async fn a_writer_whose_commit_requests_are_all_bad_says_so() -> Result<()> {
+    let outcome = write_with_harmed_commit_requests(7, 3, |_, _| Some(Vec::new())).await?;
     assert_names(outcome, "lanes/readings/");
     Ok(())
 }
@@ -382,14 +388,14 @@ async fn an_expired_node_is_shut_out_of_a_table_that_only_its_damaged_heartbeats
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_writer_with_no_usable_outline_does_not_read_every_version_it_missed() -> Result<()>
-{
+async fn an_idle_writer_with_no_usable_head_hint_does_not_read_every_version_it_missed()
+-> Result<()> {
     const MISSED: i64 = 1_500;
-    let without_checksum = |outline: Bytes| Some(outline.slice(32..));
+    let without_checksum = |head_hint: Bytes| Some(head_hint.slice(32..));
     for harm in [without_checksum, |_| None] {
         let (store, nodes) = farm(0, Profile::near(), 2).await;
         let (busy, idle) = (&nodes[0], &nodes[1]);
-        store.damage_writes(move |key, it| if key == OUTLINE { harm(it) } else { Some(it) });
+        store.damage_writes(move |key, it| if key == HEAD_HINT { harm(it) } else { Some(it) });
         idle.write(0).await?;
         for batch in 1..=MISSED {
             busy.write(batch * 10).await?;
@@ -405,16 +411,16 @@ async fn an_idle_writer_with_no_usable_outline_does_not_read_every_version_it_mi
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_that_skips_without_an_outline_does_not_pass_its_receipt() -> Result<()> {
+async fn a_writer_that_skips_without_a_head_hint_does_not_pass_its_commit_result() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 2).await;
     let (busy, idle) = (&nodes[0], &nodes[1]);
-    store.damage_writes(|key, bytes| (key != OUTLINE).then_some(bytes));
+    store.damage_writes(|key, bytes| (key != HEAD_HINT).then_some(bytes));
     idle.write(0).await?;
     for batch in 1..=300 {
         busy.write(batch * 10).await?;
     }
     idle.link.hold_back(|_, key| key.contains("_delta_log"));
-    let write_past_the_receipt = async {
+    let write_past_the_commit_result = async {
         for batch in 301..=340 {
             busy.write(batch * 10).await?;
         }
@@ -422,7 +428,7 @@ async fn a_writer_that_skips_without_an_outline_does_not_pass_its_receipt() -> R
         idle.link.heal();
         Result::Ok(version)
     };
-    let (ack, version) = tokio::try_join!(idle.write(1), write_past_the_receipt)?;
+    let (ack, version) = tokio::try_join!(idle.write(1), write_past_the_commit_result)?;
     assert_eq!(ack.version, version);
     Ok(())
 }
@@ -470,7 +476,7 @@ async fn a_run_that_a_live_copy_missed_is_made_again_from_the_run_before_it() ->
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_warm_reader_finds_a_long_hole_as_soon_as_the_outline_is_past_it() -> Result<()> {
+async fn a_warm_reader_finds_a_long_hole_as_soon_as_the_head_hint_is_past_it() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 2).await;
     write_all(&nodes[0], 1..10).await?;
     nodes[1].read().await?;
@@ -481,43 +487,43 @@ async fn a_warm_reader_finds_a_long_hole_as_soon_as_the_outline_is_past_it() -> 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too() -> Result<()> {
-    for outline in [None, Some(Bytes::new())] {
+async fn a_warm_reader_finds_a_long_hole_though_the_head_hint_is_lost_too() -> Result<()> {
+    for head_hint in [None, Some(Bytes::new())] {
         let (store, nodes) = farm(0, Profile::near(), 2).await;
         write_all(&nodes[0], 1..10).await?;
         nodes[1].read().await?;
         write_all(&nodes[0], 10..21).await?;
         sleep(seconds(2)).await;
         lose(&store, (10..15).map(version));
-        store.damage(OUTLINE, outline);
+        store.damage(HEAD_HINT, head_hint);
         assert_names(nodes[1].read().await, &version(10));
     }
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_set_back() {
+async fn a_warm_reader_finds_a_long_hole_though_the_head_hint_is_set_back() {
     let answer = async {
         let (store, nodes) = farm(0, Profile::near(), 2).await;
         write_all(&nodes[0], 1..10).await?;
         nodes[1].read().await?;
-        let outline = store.contents(OUTLINE).remove(OUTLINE);
+        let head_hint = store.contents(HEAD_HINT).remove(HEAD_HINT);
         write_all(&nodes[0], 10..21).await?;
         sleep(seconds(2)).await;
         lose(&store, (10..15).map(version));
-        store.damage(OUTLINE, Some(outline.expect("there was an outline")));
+        store.damage(HEAD_HINT, Some(head_hint.expect("there was a head hint")));
         Result::Ok(nodes[1].read().await.ok())
     };
     let answer = answer.await.expect("the table is written");
     assert_ne!(answer, Some(whole(1..10)), "B11: a reader answered from before a hole");
 }
 
-/// A reader and a writer that stand just before `hole`, which has no outline beyond it.
+/// A reader and a writer that stand just before `hole`, which has no head hint beyond it.
 async fn before_a_hole(profile: Profile, hole: Range<u64>) -> Result<(SimStore, Node)> {
     let (store, mut nodes) = farm(0, profile, 2).await;
     write_all(&nodes[0], 1..10).await?;
     nodes[1].read().await?;
-    nodes[0].link.hold_back(|verb, key| verb == Verb::Put && key == OUTLINE);
+    nodes[0].link.hold_back(|verb, key| verb == Verb::Put && key == HEAD_HINT);
     for batch in 10..=hole.end {
         nodes[0].write(batch as i64).await?;
     }
@@ -560,7 +566,7 @@ async fn a_statement_in_a_long_hole_is_not_called_undecided() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 2).await;
     write_all(&nodes[0], 1..10).await?;
     nodes[1].read().await?;
-    nodes[0].link.hold_back(|verb, key| verb == Verb::Put && key == OUTLINE);
+    nodes[0].link.hold_back(|verb, key| verb == Verb::Put && key == HEAD_HINT);
     nodes[0].drop_as("1", IfAbsent::Refuse).await?;
     nodes[0].create(&[]).await?;
     nodes[0].write(12).await?;
@@ -570,9 +576,9 @@ async fn a_statement_in_a_long_hole_is_not_called_undecided() -> Result<()> {
     Ok(())
 }
 
-/// Each writer here is a new carrier, and each reader has a ledger that moves on under it.
+/// Each writer here is a new committer, and each reader has a ledger that moves on under it.
 #[tokio::test(start_paused = true)]
-async fn listings_of_the_ledger_that_hang_or_fail_stop_no_reader_and_no_carrier() -> Result<()> {
+async fn listings_of_the_ledger_that_hang_or_fail_stop_no_reader_and_no_committer() -> Result<()> {
     for hangs in [true, false] {
         let (store, nodes) = farm(0, Profile::near(), 3).await;
         let is_listing = |verb, key: &str| verb == Verb::List && key.contains("_delta_log");
@@ -605,7 +611,7 @@ async fn listings_of_the_ledger_that_hang_or_fail_stop_no_reader_and_no_carrier(
 /// Every request of this reader is answered as it would be if those versions had never been written.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "B11: a reader answered from before a hole")]
-async fn a_long_hole_is_found_though_listings_and_the_outline_are_both_behind() {
+async fn a_long_hole_is_found_though_listings_and_the_head_hint_are_both_behind() {
     let stale = Profile { listing_lag: seconds(10), ..Profile::near() };
     let (_store, reader) = before_a_hole(stale, 10..15).await.expect("the table is written");
     assert!(reader.read().await.is_err(), "B11: a reader answered from before a hole");
@@ -613,12 +619,12 @@ async fn a_long_hole_is_found_though_listings_and_the_outline_are_both_behind() 
 
 /// The ledger is then just as it was before that version, so only the node's own note shows the loss.
 #[tokio::test(start_paused = true)]
-async fn a_restarted_node_notices_that_the_last_version_is_lost_with_the_outline() -> Result<()> {
+async fn a_restarted_node_notices_that_the_last_version_is_lost_with_the_head_hint() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1).await;
     write_all(&nodes[0], 1..5).await?;
     let note = nodes[0].tables.next_acknowledged().await[&readings()];
     nodes[0].link.pause();
-    lose(&store, [version(4), OUTLINE.into()]);
+    lose(&store, [version(4), HEAD_HINT.into()]);
     let restarted = Node::start(&store);
     assert!(restarted.tables.verify_acknowledged(&readings(), note).await.is_err());
     assert!(restarted.read().await.is_err_and(|error| error.is_damage()));

@@ -35,7 +35,7 @@ async fn a_table_made_again_never_receives_a_write_that_was_under_way() -> Resul
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ticket_that_lands_after_the_table_was_made_again_is_refused() -> Result<()> {
+async fn a_commit_request_that_lands_after_the_table_was_made_again_is_refused() -> Result<()> {
     let (_store, nodes) = farm(0, Profile::near(), 2).await;
     nodes[1].write(1).await?;
     nodes[1].link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
@@ -95,7 +95,7 @@ async fn an_option_that_makes_no_sense_is_refused_and_the_table_goes_on() -> Res
         ("key_retention", overflowing),
         ("retension", None),
     ] {
-        // With a key it goes into a ticket, for the carrier to refuse.
+        // With a key it goes into a commit request, for the committer to refuse.
         let key = Some(IdempotencyKey::for_statement(name, "ALTER"));
         let alteration = Alteration::default().set_option(name, value);
         let outcome = nodes[0].tables.alter(&snapshot, alteration, key).await;

@@ -25,7 +25,7 @@ pub(crate) fn schema() -> Schema {
     Schema::new(vec![Field::new("batch", DataType::Int64, false)])
 }
 
-/// Most batches travel in their ticket, and every tenth is large enough for a file of its own.
+/// Most batches travel in their commit request, and every tenth is large enough for a file of its own.
 pub(crate) fn rows_in(batch: i64) -> u64 {
     if batch % 10 == 9 { 10_000 } else { 100 }
 }
@@ -120,7 +120,7 @@ pub(crate) struct Audit {
     /// The version in which each batch appeared.
     pub(crate) batches: BTreeMap<i64, Version>,
     /// Who wrote each version.
-    pub(crate) carriers: Vec<String>,
+    pub(crate) committers: Vec<String>,
     /// Data files that no version has added.
     pub(crate) orphans: BTreeSet<String>,
 }
@@ -130,14 +130,14 @@ impl Audit {
     pub(crate) fn of(store: &SimStore) -> Audit {
         let objects = store.contents("tables/readings/");
         let orphans = objects.keys().filter(|key| key.contains("/data/")).cloned().collect();
-        let mut audit = Audit { batches: BTreeMap::new(), carriers: Vec::new(), orphans };
+        let mut audit = Audit { batches: BTreeMap::new(), committers: Vec::new(), orphans };
         let versions = objects.iter().filter(|(key, _)| key.ends_with(".json"));
         for (version, (key, lines)) in (0..).zip(versions) {
             assert!(key.ends_with(&format!("{version:020}.json")), "a gap before {key}");
             for action in serde_json::Deserializer::from_slice(lines).into_iter() {
                 let action: serde_json::Value = action.expect("JSON");
-                let carrier = action["commitInfo"]["apiary"]["carrier"].as_str();
-                audit.carriers.extend(carrier.map(String::from));
+                let committer = action["commitInfo"]["apiary"]["carrier"].as_str();
+                audit.committers.extend(committer.map(String::from));
                 let Some(path) = action["add"]["path"].as_str() else { continue };
                 let file = format!("tables/readings/{path}");
                 audit.orphans.remove(&file);

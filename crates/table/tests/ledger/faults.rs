@@ -27,7 +27,10 @@ async fn write_as_zombie(prefix: &'static str) -> Result<SimStore> {
         sleep(seconds(60)).await;
         assert_eq!(store.contents("tables/readings/_delta_log"), before.0);
         assert!(
-            store.contents("lanes/").iter().all(|(key, ticket)| before.1.get(key) == Some(ticket))
+            store
+                .contents("lanes/")
+                .iter()
+                .all(|(key, commit_request)| before.1.get(key) == Some(commit_request))
         );
     };
     let (written, ()) = tokio::join!(zombie.write(2), wake_when_fenced);
@@ -41,17 +44,17 @@ async fn write_as_zombie(prefix: &'static str) -> Result<SimStore> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ticket_written_after_the_fence_is_refused() -> Result<()> {
+async fn a_commit_request_written_after_the_fence_is_refused() -> Result<()> {
     let audit = Audit::of(&write_as_zombie("lanes/").await?);
     assert_eq!(audit.batches.into_keys().collect::<Vec<_>>(), [1, 3]);
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_version_written_after_the_fence_is_refused_and_the_ticket_before_it_counts() -> Result<()>
-{
+async fn a_version_written_after_the_fence_is_refused_and_the_commit_request_before_it_counts()
+-> Result<()> {
     let audit = Audit::of(&write_as_zombie("tables/readings/_delta_log").await?);
-    assert_ne!(audit.carriers[audit.batches[&2].0 as usize], audit.carriers[0]);
+    assert_ne!(audit.committers[audit.batches[&2].0 as usize], audit.committers[0]);
     Ok(())
 }
 
@@ -74,7 +77,7 @@ async fn a_zombie_cannot_create_a_table_that_nobody_else_has_heard_of() -> Resul
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_carrier_that_leaves_makes_nobody_wait() -> Result<()> {
+async fn a_committer_that_leaves_makes_nobody_wait() -> Result<()> {
     let (_store, nodes) = farm(0, Profile::near(), 2).await;
     nodes[1].write(1).await?;
     timeout(seconds(1), nodes[0].member.leave()).await.expect("it leaves promptly");
@@ -82,7 +85,8 @@ async fn a_carrier_that_leaves_makes_nobody_wait() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_carrier_that_sleeps_through_a_trim_is_not_fooled_by_its_own_ghost() -> Result<()> {
+async fn a_committer_that_sleeps_through_a_trim_is_not_fooled_by_its_own_stale_write() -> Result<()>
+{
     let (store, nodes) = farm(0, Profile::near(), 3).await;
     let (sleeper, awake) = (&nodes[0], &nodes[1]);
     nodes[2].tables.snapshot(&readings()).await?;
@@ -98,8 +102,8 @@ async fn a_carrier_that_sleeps_through_a_trim_is_not_fooled_by_its_own_ghost() -
         awake.bucket().delete(&old.collect::<Vec<_>>()).await?;
         sleeper.link.heal();
         sleep(seconds(1)).await;
-        let ghost = format!("tables/readings/_delta_log/{:020}.json", 1);
-        assert_eq!(store.contents(&ghost).len(), 1, "the sleeper has won a deleted version");
+        let stale_write = format!("tables/readings/_delta_log/{:020}.json", 1);
+        assert_eq!(store.contents(&stale_write).len(), 1, "the sleeper has won a deleted version");
         Result::Ok(version)
     };
     let (written, version) = tokio::join!(sleeper.write(0), trim);
@@ -135,10 +139,11 @@ async fn storm(seed: u64) -> Result<()> {
     };
     let fault = async || {
         while env.now() < calm_at {
-            let carrier = Audit::of(&store).carriers.pop();
-            let is_carrier = |node: &Node| Some(node.id().to_string()) == carrier;
-            let carrier = nodes.borrow().iter().position(is_carrier);
-            let victim = carrier.filter(|_| env.random_fraction() < 0.5).unwrap_or_else(any_index);
+            let committer = Audit::of(&store).committers.pop();
+            let is_committer = |node: &Node| Some(node.id().to_string()) == committer;
+            let committer = nodes.borrow().iter().position(is_committer);
+            let victim =
+                committer.filter(|_| env.random_fraction() < 0.5).unwrap_or_else(any_index);
             let link = nodes.borrow()[victim].link.clone();
             match env.random_u64() % 3 {
                 0 => {

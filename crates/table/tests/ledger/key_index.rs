@@ -80,7 +80,7 @@ async fn reads_of_a_first_write(store: &SimStore, batch: i64) -> Result<(u64, Ac
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_new_carrier_reads_does_not_grow_with_the_keys() -> Result<()> {
+async fn what_a_new_committer_reads_does_not_grow_with_the_keys() -> Result<()> {
     for end in [200, 2_000] {
         let (store, mut acks) = table_of(end).await?;
         assert!(store.contents("keys/").len() as i64 >= end / 20);
@@ -93,7 +93,7 @@ async fn what_a_new_carrier_reads_does_not_grow_with_the_keys() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_carrier_that_stays_comes_to_read_nothing_unless_it_has_no_room() -> Result<()> {
+async fn a_committer_that_stays_comes_to_read_nothing_unless_it_has_no_room() -> Result<()> {
     for cached_keys in [usize::MAX, 100] {
         let (store, _) = table_of(600).await?;
         let node = start(&store, KeySizes { cached_keys, unsealed_versions: 1_000, ..SMALL });

@@ -54,7 +54,7 @@ async fn merge_under<T>(
     for batch in 0..190 {
         acks.push((batch, nodes[0].write(batch).await?));
     }
-    // The carrier stops, so that the second node has to search for itself.
+    // The committer stops, so that the second node has to search for itself.
     sleep(seconds(20)).await;
     let (run, _) = store.contents("keys/").pop_first().expect("the keys have been sealed");
     let is_searching = Arc::new(AtomicBool::new(false));
@@ -105,7 +105,7 @@ async fn a_key_is_kept_for_its_retention_and_forgotten_some_time_after() -> Resu
     nodes[0].tables.drop_table(&readings(), None).await?;
     nodes[0].create(&[("key_retention", "2 hours")]).await?;
     let first = nodes[0].write(0).await?;
-    // A slow writer, whose every write finds that the carrier has gone home.
+    // A slow writer, whose every write finds that the committer has gone home.
     for batch in 1..1_500 {
         sleep(seconds(20)).await;
         nodes[0].write(batch).await?;

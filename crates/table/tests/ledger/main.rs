@@ -3,9 +3,9 @@
 mod acknowledged;
 mod backup;
 mod backup_ids;
-mod briefs;
 mod check;
 mod collection;
+mod compact_headers;
 mod damage;
 mod dates;
 mod definitions;

@@ -125,7 +125,7 @@ impl Farm {
         let [write, query] = waits.each_ref().map(|it| *it.iter().max().unwrap_or(&Duration::MAX));
         println!(
             "{title}: {} writes, longest {write:.1?}; {} queries, longest {query:.1?}; \
-             {} requests and {} MB a second; {} tickets",
+             {} requests and {} MB a second; {} commit requests",
             waits[0].len(),
             waits[1].len(),
             (used.gets + used.puts + used.lists) / count,
@@ -171,7 +171,7 @@ async fn ask(node: Node, jobs: Jobs, record: Arc<Record>) {
     let env = node.bucket().env();
     let scan = async || {
         node.tables.snapshot(&readings()).await.ok()?;
-        jobs.crew().await.ok()?;
+        jobs.worker_set().await.ok()?;
         let stages = vec![Stage { affinities: (0..TASKS).map(Some).collect(), inputs: vec![] }];
         let (statement, plan, pins) = Default::default();
         let spec =

@@ -401,7 +401,7 @@ async fn keys_that_are_nowhere_else_are_counted_as_lost() -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn a_table_whose_only_checkpoint_is_lost_is_rebuilt_from_its_files() -> Result<()> {
-    for has_outline in [true, false] {
+    for has_head_hint in [true, false] {
         let (store, warm) = table_with_a_past().await?;
         sleep(seconds(4_000)).await;
         warm.tables.collect(&readings()).await?;
@@ -409,16 +409,16 @@ async fn a_table_whose_only_checkpoint_is_lost_is_rebuilt_from_its_files() -> Re
         assert!(store.contents("tables/readings/data/").len() > 130);
         let mut objects = store.contents("");
         objects.retain(|key, _| {
-            !key.contains(".checkpoint") && (has_outline || !key.contains("outline"))
+            !key.contains(".checkpoint") && (has_head_hint || !key.contains("outline"))
         });
 
         let store = store_with(&objects).await?;
         let report = repair(&store, Options::default()).await?;
-        assert!(report.is_rebuilt_from_files && report.has_lost_options != has_outline);
+        assert!(report.is_rebuilt_from_files && report.has_lost_options != has_head_hint);
         assert!(report.set_aside.iter().all(|it| it.overlap == Overlap::All));
         let node = Node::start(&store);
         assert_eq!(node.read().await?, batches(0..130));
-        for batch in (0..100).filter(|_| has_outline).chain([130]) {
+        for batch in (0..100).filter(|_| has_head_hint).chain([130]) {
             node.write(batch).await?;
         }
         assert_eq!(node.read().await?, batches(0..131));
@@ -708,16 +708,16 @@ async fn a_repair_takes_no_garbled_read_for_a_loss() -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn a_repair_keeps_the_versions_behind_a_hole_that_no_listing_or_hint_shows() -> Result<()> {
-    const OUTLINE: &str = "hints/readings/outline";
+    const HEAD_HINT: &str = "hints/readings/outline";
     let (store, nodes) = farm(0, Profile::near(), 1, "1 hour").await;
-    let mut outlines = Vec::new();
+    let mut head_hints = Vec::new();
     for batch in 0..8 {
         nodes[0].write(batch).await?;
-        outlines.push(store.contents(OUTLINE).remove(OUTLINE));
+        head_hints.push(store.contents(HEAD_HINT).remove(HEAD_HINT));
     }
     nodes[0].member.leave().await;
     sleep(seconds(60)).await;
-    store.damage(OUTLINE, outlines[3].clone());
+    store.damage(HEAD_HINT, head_hints[3].clone());
     [2, 6].into_iter().for_each(|version| store.damage(&version_key(version), None));
     let (bucket, link) = store.connect();
     link.garble_listings(|line| {

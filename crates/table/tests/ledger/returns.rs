@@ -56,14 +56,14 @@ fn file_of(version: u64) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn rows_and_keys_are_taken_back_whichever_objects_were_missing() -> Result<()> {
-    let outline = || "hints/readings/outline".to_owned();
+    let head_hint = || "hints/readings/outline".to_owned();
     let cases = [
         (vec![file_of(3)], vec![2]),
         (vec![version_key(3), version_key(4)], vec![2, 3]),
         (vec![version_key(3), file_of(3), file_of(6)], vec![2, 5]),
         // Nothing shows that the last two versions ever existed.
         (
-            vec![file_of(3), version_key(9), file_of(9), version_key(10), file_of(10), outline()],
+            vec![file_of(3), version_key(9), file_of(9), version_key(10), file_of(10), head_hint()],
             vec![2, 8, 9],
         ),
     ];
@@ -71,7 +71,7 @@ async fn rows_and_keys_are_taken_back_whichever_objects_were_missing() -> Result
         let (store, old) = ten_batches().await?;
         old.link.pause();
         let mut hidden = hide(&store, prefixes);
-        hidden.remove(&outline());
+        hidden.remove(&head_hint());
         assert!(repair(&store, Options::default()).await?.has_losses());
         let node = Node::start(&store);
         node.write_patiently(10).await;

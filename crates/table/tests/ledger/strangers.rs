@@ -140,7 +140,7 @@ async fn one_reply_from_the_future_does_not_cut_the_history_short() -> Result<()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_carrier_that_misreads_its_own_version_keeps_the_file_that_it_added() -> Result<()> {
+async fn a_committer_that_misreads_its_own_version_keeps_the_file_that_it_added() -> Result<()> {
     type Garble = fn(&[u8]) -> Vec<u8>;
     let garblings: [Garble; 3] = [
         |bytes| [&[bytes[0] ^ 1], &bytes[1..]].concat(),
@@ -167,7 +167,8 @@ async fn a_carrier_that_misreads_its_own_version_keeps_the_file_that_it_added() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_carrier_that_is_shown_pages_for_tickets_moves_no_lane_past_its_writer() -> Result<()> {
+async fn a_committer_that_is_shown_pages_for_commit_requests_moves_no_write_queue_past_its_writer()
+-> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 2, "1 day").await;
     let mut acks = vec![(1, nodes[0].write(1).await?), (2, nodes[1].write(2).await?)];
     let lease = nodes[1].id();

@@ -29,7 +29,7 @@ async fn three_hundred_writers_share_versions_and_leave_no_orphan() -> Result<()
 
     let audit = Audit::of(&store);
     audit.assert_holds(&acknowledged);
-    assert!(audit.carriers.len() < 100, "{} versions", audit.carriers.len());
+    assert!(audit.committers.len() < 100, "{} versions", audit.committers.len());
     assert_eq!(audit.orphans, [].into());
     Ok(())
 }
@@ -97,7 +97,7 @@ async fn a_node_with_too_much_waiting_refuses_more_and_recovers() -> Result<()> 
     Ok(())
 }
 
-/// More tables than a node keeps writers for, so each lane is taken up again where it was left.
+/// More tables than a node keeps writers for, so each write queue is taken up again where it was left.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_writes_to_many_tables_in_turn_keeps_its_lease_and_every_row() -> Result<()> {
     let store = SimStore::new(0, Profile::hostile());

@@ -212,7 +212,7 @@ impl Merger {
 
     /// A guess at the size of a sorted row. Small files are no guide, for they compress badly.
     fn bytes_per_row(&self, snapshot: &Snapshot, inputs: &[Arc<DataFile>]) -> f64 {
-        let is_sorted = |file: &DataFile| file.shelved(snapshot.definition()).is_some();
+        let is_sorted = |file: &DataFile| file.sorted_layout(snapshot.definition()).is_some();
         let is_large = |file: &DataFile| {
             policy::weight_bytes(file, snapshot.definition()) >= self.sizes().substantial_bytes()
         };

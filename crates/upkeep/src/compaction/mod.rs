@@ -37,7 +37,7 @@ pub use self::merger::Merger;
 use self::merger::{Backlog, Ending};
 use self::policy::LeftOut;
 pub use self::span::is_in_a_cell;
-use crate::{Duty, Round};
+use crate::{Round, UpkeepTask};
 
 const PACE: Duration = Duration::from_millis(500);
 /// How often to look again while merges are waiting for their time, or are under way.
@@ -60,7 +60,7 @@ const AFTER_TOO_WIDE: Duration = Duration::from_secs(60 * 60);
 const YOUNG_FOR: Duration = Duration::from_secs(15);
 const AFTER_OVERTAKING: Duration = Duration::from_secs(5 * 60);
 
-/// The duty of compaction.
+/// The upkeep task of compaction.
 #[derive(Debug)]
 pub struct Compactor {
     crew: Crew,
@@ -140,7 +140,7 @@ impl Compactor {
 }
 
 #[async_trait]
-impl Duty for Compactor {
+impl UpkeepTask for Compactor {
     fn name(&self) -> &'static str {
         "compaction"
     }

@@ -3,9 +3,9 @@
 //!
 //! A file's *level* is the most compactions that any of its rows has been through. Files are merged
 //! [`FAN_IN`] at a time with others of their level, and one at [`LAST_LEVEL`] is left for good.
-//! Each file is on a *shelf*:
+//! Each file is on a *compaction group*:
 //!
-//! - The **inbox** has the files as they were written. Its trickle of tiny files and its bulk loads
+//! - The **level 0** has the files as they were written. Its trickle of tiny files and its bulk loads
 //!   are merged apart, so that the one never waits for the other.
 //! - An **era** has sorted files that are too small to be cut by time, and stray rows.
 //! - A **cell** has the pieces that merges have [cut](super::cut) for it. Once the writers have
@@ -51,7 +51,7 @@ const CELL_WAIT_MS: i64 = 600_000;
 const MOVED_ON_MS: i64 = 60_000;
 /// Rows share a file only if they were committed within this part of the table's retention.
 const RETENTION_WINDOWS: i64 = 8;
-/// Merges that judge a density differently leave cells of neighbouring widths, which share a shelf.
+/// Merges that judge a density differently leave cells of neighbouring widths, which share a compaction group.
 const MOST_NESTING: i64 = 4;
 
 /// Fetching a file is as much trouble as merging this many bytes.
@@ -126,17 +126,17 @@ struct Item<'a> {
     weight_bytes: u64,
     level: u8,
     arrived_ms: i64,
-    shelf: Shelf,
+    compaction_group: CompactionGroup,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Shelf {
+struct CompactionGroup {
     /// `None` for rows that have no time, or no era of their own.
     span: Option<Span>,
     retention_window: i64,
 }
 
-impl Shelf {
+impl CompactionGroup {
     fn cell(self) -> Option<Span> {
         self.span.filter(|span| !span.is_era())
     }
@@ -180,7 +180,7 @@ pub(super) fn plan(
         merges: Vec::new(),
     };
     planner.is_quiet = planner.has_rested(&items, QUIET_MS);
-    let newest_in_a_cell = items.iter().rfind(|item| item.shelf.cell().is_some());
+    let newest_in_a_cell = items.iter().rfind(|item| item.compaction_group.cell().is_some());
     let moved_on_ms = newest_in_a_cell.map_or(i64::MIN, |item| item.arrived_ms - MOVED_ON_MS);
 
     items.retain(|item| !left_out.damaged.contains(&item.file.key));
@@ -190,33 +190,37 @@ pub(super) fn plan(
     planner.loading_since_ms = items.iter().find(|item| is_bulk(item)).map(|item| item.arrived_ms);
     items.retain(|item| !left_out.taken.contains(&item.file.key));
     items.retain(|item| !left_out.young.contains(&item.file.key));
-    let (inbox, shelved): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.level == 0);
+    let (level_zero, sorted_layout): (Vec<_>, Vec<_>) =
+        items.into_iter().partition(|item| item.level == 0);
     let has_retention = snapshot.definition().options.retention.is_some();
-    let (aged, inbox): (Vec<_>, Vec<_>) =
-        inbox.into_iter().partition(|item| has_retention && item.file.committed_by_ms().is_some());
-    let (bulk, trickle): (Vec<_>, Vec<_>) = inbox.into_iter().partition(is_bulk);
+    let (aged, level_zero): (Vec<_>, Vec<_>) = level_zero
+        .into_iter()
+        .partition(|item| has_retention && item.file.committed_by_ms().is_some());
+    let (bulk, trickle): (Vec<_>, Vec<_>) = level_zero.into_iter().partition(is_bulk);
     planner.trickle(&trickle);
     // Questions are slow until these have summaries, so in a backlog they go first.
     planner.bulk(bulk);
     planner.sort_again(&aged);
 
-    let (mut eras, cells): (BTreeMap<_, _>, BTreeMap<_, _>) =
-        shelves(shelved).into_iter().partition(|(shelf, _)| shelf.cell().is_none());
+    let (mut eras, cells): (BTreeMap<_, _>, BTreeMap<_, _>) = compaction_groups(sorted_layout)
+        .into_iter()
+        .partition(|(compaction_group, _)| compaction_group.cell().is_none());
     // A merge that is under way may have most of any cell's rows, which would leave the rest
     // looking like strays.
-    for (shelf, items) in cells.into_iter().filter(|_| left_out.taken.is_empty()) {
+    for (compaction_group, items) in cells.into_iter().filter(|_| left_out.taken.is_empty()) {
         let is_closed =
             planner.is_whole(&items) && items.iter().all(|it| it.arrived_ms < moved_on_ms);
         if is_closed && weight(&items) < sizes.substantial_bytes() {
-            let era = Shelf { span: shelf.span.map(Span::era), ..shelf };
+            let era =
+                CompactionGroup { span: compaction_group.span.map(Span::era), ..compaction_group };
             eras.entry(era).or_default().extend(items);
-        } else if let Some(cell) = shelf.cell() {
+        } else if let Some(cell) = compaction_group.cell() {
             planner.cell(cell, items, is_closed);
         }
     }
-    for (shelf, mut items) in eras {
+    for (compaction_group, mut items) in eras {
         items.sort_by_key(|item| item.arrived_ms);
-        planner.era(shelf.span, items);
+        planner.era(compaction_group.span, items);
     }
     if left_out.taken.is_empty() && !planner.merges.iter().any(|merge| merge.is_heavy(sizes)) {
         planner.summarise_again(outdated);
@@ -226,25 +230,27 @@ pub(super) fn plan(
 
 impl<'a> Item<'a> {
     fn of(file: &'a DataFile, snapshot: &Snapshot) -> Item<'a> {
-        let shelved = file.shelved(snapshot.definition());
+        let sorted_layout = file.sorted_layout(snapshot.definition());
         let arrived_ms = file.committed_by_ms().unwrap_or(file.uploaded_ms());
         let retention_ms = snapshot
             .definition()
             .options
             .retention
             .and_then(|age| i64::try_from(age.as_millis()).ok());
-        let shelf = Shelf {
-            span: shelved.as_ref().and_then(|shelved| Span::from_hours(shelved.hours.as_ref()?)),
+        let compaction_group = CompactionGroup {
+            span: sorted_layout
+                .as_ref()
+                .and_then(|sorted_layout| Span::from_hours(sorted_layout.hours.as_ref()?)),
             retention_window: retention_ms
                 .map_or(0, |age| arrived_ms / (age / RETENTION_WINDOWS).max(1)),
         };
-        let level = shelved.map_or(0, |shelved| shelved.level);
+        let level = sorted_layout.map_or(0, |sorted_layout| sorted_layout.level);
         Item {
             file,
             weight_bytes: weight_bytes(file, snapshot.definition()),
             level,
             arrived_ms,
-            shelf,
+            compaction_group,
         }
     }
 }
@@ -262,20 +268,23 @@ fn weight(items: &[Item]) -> u64 {
     items.iter().map(|item| item.weight_bytes).sum()
 }
 
-/// Groups `items` by shelf, keeping their order.
-fn shelves(items: Vec<Item>) -> BTreeMap<Shelf, Vec<Item>> {
-    let in_use: BTreeSet<_> = items.iter().map(|item| item.shelf).collect();
-    let mut shelves: BTreeMap<_, Vec<_>> = BTreeMap::new();
+/// Groups `items` by compaction group, keeping their order.
+fn compaction_groups(items: Vec<Item>) -> BTreeMap<CompactionGroup, Vec<Item>> {
+    let in_use: BTreeSet<_> = items.iter().map(|item| item.compaction_group).collect();
+    let mut compaction_groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for item in items {
-        let wider = item.shelf.cell().into_iter().flat_map(|cell| {
+        let wider = item.compaction_group.cell().into_iter().flat_map(|cell| {
             cell.wider()
                 .filter(move |it| !it.is_era() && it.width_hours <= cell.width_hours * MOST_NESTING)
         });
-        let wider = wider.map(|span| Shelf { span: Some(span), ..item.shelf });
-        let shelf = wider.filter(|shelf| in_use.contains(shelf)).last().unwrap_or(item.shelf);
-        shelves.entry(shelf).or_default().push(item);
+        let wider = wider.map(|span| CompactionGroup { span: Some(span), ..item.compaction_group });
+        let compaction_group = wider
+            .filter(|compaction_group| in_use.contains(compaction_group))
+            .last()
+            .unwrap_or(item.compaction_group);
+        compaction_groups.entry(compaction_group).or_default().push(item);
     }
-    shelves
+    compaction_groups
 }
 
 impl Planner<'_> {
@@ -284,7 +293,7 @@ impl Planner<'_> {
         items.iter().all(|item| self.now_ms.abs_diff(item.arrived_ms) >= for_ms as u64)
     }
 
-    /// Whether no bulk file is likely to have more rows for the shelf that holds `items`.
+    /// Whether no bulk file is likely to have more rows for the compaction group that holds `items`.
     fn is_whole(&self, items: &[Item]) -> bool {
         let is_older =
             |since_ms: i64| items.iter().all(|it| since_ms - it.arrived_ms >= CELL_WAIT_MS);
@@ -318,7 +327,9 @@ impl Planner<'_> {
     /// Files that were sorted for another `series` keep their age, so they are merged only with
     /// others of about that age. `items` are in order of age.
     fn sort_again(&mut self, items: &[Item]) {
-        for peers in items.chunk_by(|a, b| a.shelf.retention_window == b.shelf.retention_window) {
+        for peers in items.chunk_by(|a, b| {
+            a.compaction_group.retention_window == b.compaction_group.retention_window
+        }) {
             self.pack(peers).into_iter().for_each(|group| self.merge(group, None));
         }
     }
@@ -329,9 +340,9 @@ impl Planner<'_> {
         // Files that are not sorted as the table asks are merged anyway.
         items.retain(|item| item.level > 0 && !merged.contains(&item.file.key));
         items.retain(|item| item.weight_bytes <= 2 * self.sizes.merge_bytes);
-        items.sort_by_key(|item| item.shelf.cell().map(|cell| cell.hours().start));
+        items.sort_by_key(|item| item.compaction_group.cell().map(|cell| cell.hours().start));
         for item in items.into_iter().rev().take(OUTDATED_AT_ONCE) {
-            self.merge(&[item], Some(item.shelf.cell().map_or(Cut::Eras, Cut::Keep)));
+            self.merge(&[item], Some(item.compaction_group.cell().map_or(Cut::Eras, Cut::Keep)));
         }
     }
 
@@ -406,7 +417,7 @@ impl Planner<'_> {
         let share = self.sizes.cell_bytes() as f64 / weight(&pieces) as f64;
         let widest = Span::width_within((hours.end - hours.start) as f64 * share);
         let is_too_wide = |item: &Item| {
-            item.level == 1 && item.shelf.span.is_some_and(|it| it.width_hours > widest)
+            item.level == 1 && item.compaction_group.span.is_some_and(|it| it.width_hours > widest)
         };
         let (too_wide, others): (Vec<_>, Vec<_>) = items.iter().partition(|item| is_too_wide(item));
         if too_wide.is_empty() {

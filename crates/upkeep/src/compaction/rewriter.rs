@@ -106,7 +106,7 @@ impl Rewriter<'_> {
 
     async fn step<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         match self.effort {
-            Effort::Light => self.env.compute_meekly(work).await,
+            Effort::Light => self.env.compute_at_low_priority(work).await,
             Effort::Heavy { .. } => self.env.compute_in_background(work).await,
         }
     }
@@ -180,7 +180,8 @@ impl Rewriter<'_> {
     /// Whether `input` is in order already, large enough to be worth keeping open, and has no rows so long
     /// that many such inputs could not be.
     fn is_run(&self, input: &Input) -> bool {
-        let slice_minutes = input.file().shelved(self.definition).and_then(|it| it.slice_minutes);
+        let slice_minutes =
+            input.file().sorted_layout(self.definition).and_then(|it| it.slice_minutes);
         policy::weight_bytes(input.file(), self.definition) >= self.sizes.run_bytes()
             && matches!(self.cut, Cut::Keep(span) if slice_minutes == Some(span.slice_minutes()))
             && input.preview().longest_row_bytes() <= LONGEST_ROW_OF_A_RUN_BYTES

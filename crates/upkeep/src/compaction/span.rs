@@ -39,7 +39,8 @@ pub(super) struct Span {
 
 /// Whether `file` has been cut for a stretch of time of its own, and so will seldom be merged again.
 pub fn is_in_a_cell(file: &DataFile, table: &Definition) -> bool {
-    let span = file.shelved(table).and_then(|shelved| Span::from_hours(&shelved.hours?));
+    let span =
+        file.sorted_layout(table).and_then(|sorted_layout| Span::from_hours(&sorted_layout.hours?));
     span.is_some_and(|span| !span.is_era())
 }
 

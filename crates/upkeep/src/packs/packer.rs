@@ -1,6 +1,6 @@
-//! Making packs, and deleting those that no longer hold, as a duty of upkeep.
+//! Making packs, and deleting those that no longer hold, as an upkeep task of upkeep.
 //!
-//! Two nodes that do this at once overwrite each other's index. The loser's packs are then litter.
+//! Two nodes that do this at once overwrite each other's index. The loser's packs are then garbage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::{Index, Manifest, Member, Pack, folder, index_key};
-use crate::{Duty, Round};
+use crate::{Round, UpkeepTask};
 
 const RETRY: Duration = Duration::from_secs(60);
 /// How many graces lie between the sweeps of a table to which nothing happens.
@@ -73,7 +73,7 @@ pub struct Packer<K> {
 }
 
 #[async_trait]
-impl<K: Maker> Duty for Packer<K> {
+impl<K: Maker> UpkeepTask for Packer<K> {
     fn name(&self) -> &'static str {
         "packing summaries"
     }
@@ -96,7 +96,7 @@ impl<K: Maker> Duty for Packer<K> {
         }
         let Pace { rest, grace, .. } = self.pace;
         // Even a table without packs is swept now and then, since a part or an index may land late.
-        let is_tidy = !swept.may_have_left_litter && after == before;
+        let is_tidy = !swept.may_have_left_garbage && after == before;
         Ok(Round {
             if_changed: again.unwrap_or(2 * rest),
             at_latest: again.or((!is_tidy).then_some(grace)),
@@ -109,7 +109,7 @@ impl<K: Maker> Duty for Packer<K> {
 struct Swept {
     /// Parts that the index names, and that are gone.
     missing: BTreeSet<String>,
-    may_have_left_litter: bool,
+    may_have_left_garbage: bool,
 }
 
 impl<K: Maker> Packer<K> {
@@ -214,7 +214,7 @@ impl<K: Maker> Packer<K> {
     ) -> apiary_table::Result<Swept> {
         let (bucket, env) = (&self.bucket, self.bucket.env());
         if self.swept.lock().get(table).is_some_and(|&at| env.since(at) < self.pace.grace) {
-            return Ok(Swept { may_have_left_litter: true, ..Swept::default() });
+            return Ok(Swept { may_have_left_garbage: true, ..Swept::default() });
         }
         let listed = bucket.list(&folder(table)).await?.into_iter();
         let mut listed: BTreeMap<_, _> = listed.map(|it| (it.key, it.last_modified)).collect();
@@ -226,12 +226,12 @@ impl<K: Maker> Packer<K> {
         }
         let old = listed
             .extract_if(.., |_, written| self.age(written.timestamp_millis()) > self.pace.grace);
-        let litter: Vec<_> = old.map(|(key, _)| key).collect();
-        if !litter.is_empty() {
-            bucket.delete(&litter).await?;
+        let garbage: Vec<_> = old.map(|(key, _)| key).collect();
+        if !garbage.is_empty() {
+            bucket.delete(&garbage).await?;
         }
         self.swept.lock().insert(table.clone(), env.now());
-        Ok(Swept { missing, may_have_left_litter: !listed.is_empty() })
+        Ok(Swept { missing, may_have_left_garbage: !listed.is_empty() })
     }
 
     /// `packs`, and the `files` that are in none of them, in order of time. A pack that no longer

@@ -1,4 +1,4 @@
-//! The duty of deleting partials, or the parts of them that no query can use any more.
+//! The upkeep task of deleting partials, or the parts of them that no query can use any more.
 //!
 //! A cell must not outlive the rows that it totals. Once a file has left its table, whether by `DELETE`,
 //! retention or compaction, each period that it went into is useless. So a partial is written again
@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 
 use super::{FilesHash, Name, Partials, Sources, folder, list};
-use crate::{Duty, Round};
+use crate::{Round, UpkeepTask};
 
 const SWEEPS_PER_LIFETIME: u32 = 28;
 const SWEEPS_PER_HISTORY: u32 = 2;
@@ -42,14 +42,14 @@ struct Current {
 type Seen = BTreeMap<TableName, Option<(FilesHash, Duration)>>;
 
 impl Partials {
-    /// The duty of deleting those that are old, or too many, or of rows that have gone.
+    /// The upkeep task of deleting those that are old, or too many, or of rows that have gone.
     pub fn expiry(&self, tables: Tables) -> Expiry {
         Expiry { partials: self.clone(), tables, current: Mutex::default() }
     }
 }
 
 #[async_trait]
-impl Duty for Expiry {
+impl UpkeepTask for Expiry {
     fn name(&self) -> &'static str {
         "expiring partial results"
     }

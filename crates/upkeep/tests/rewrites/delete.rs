@@ -49,8 +49,8 @@ async fn deletes_that_race_each_other_count_each_row_once() -> Result<()> {
     Ok(())
 }
 
-/// Lets `node`'s tickets through only every ten seconds.
-async fn hold_up_tickets<Never>(node: &Node) -> Never {
+/// Lets `node`'s commit requests through only every ten seconds.
+async fn hold_up_commit_requests<Never>(node: &Node) -> Never {
     loop {
         node.link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
         sleep(seconds(10)).await;
@@ -58,7 +58,7 @@ async fn hold_up_tickets<Never>(node: &Node) -> Never {
     }
 }
 
-/// The DELETE's tickets are held up for so long that compaction would always be there first.
+/// The DELETE's commit requests are held up for so long that compaction would always be there first.
 #[tokio::test(start_paused = true)]
 async fn a_slow_delete_is_not_starved_and_removes_the_matches_of_exactly_one_version() {
     for seed in 0..4 {
@@ -71,8 +71,7 @@ async fn a_slow_delete_is_not_starved_and_removes_the_matches_of_exactly_one_ver
             (sent_at, timeout(seconds(100), slow.delete("d", |id| id % 5 == 0)).await)
         };
         let both = async { tokio::join!(delete, trickle(&nodes[0], 0..800, 10)).0 };
-        let (sent_at, ack) =
-            tokio::select! { biased; done = both => done, never = hold_up_tickets(&slow) => never };
+        let (sent_at, ack) = tokio::select! { biased; done = both => done, never = hold_up_commit_requests(&slow) => never };
         let ack = ack.expect("it ends while ingest goes on").expect("it is applied");
         nodes[0].until_tidy(seconds(60)).await;
 
@@ -135,7 +134,7 @@ async fn deletes_without_end_do_not_starve_a_slow_compaction() {
         biased;
         () = sleep(seconds(120)) => {}
         never = delete_for_ever(&nodes[1]) => never,
-        never = hold_up_tickets(&nodes[0]) => never,
+        never = hold_up_commit_requests(&nodes[0]) => never,
     }
     let audit = Audit::of(&store);
     assert!(audit.files.len() < 10, "{} files are left", audit.files.len());

@@ -13,7 +13,9 @@ use apiary_table::{
 };
 use apiary_upkeep::packs::{Pace, Packer};
 use apiary_upkeep::partials::{Limits, Partials};
-use apiary_upkeep::{Collector, Compactor, Duty, KeyIndexer, Merger, Retention, Status, Upkeep};
+use apiary_upkeep::{
+    Collector, Compactor, KeyIndexer, Merger, Retention, Status, Upkeep, UpkeepTask,
+};
 use arrow::array::{
     ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray,
     TimestampMicrosecondArray,
@@ -121,11 +123,11 @@ impl Node {
             Some(Upkeep::start(member.clone(), tables.clone(), vec![compactor, retention]));
     }
 
-    /// With every duty that the binary has.
+    /// With every upkeep task that the binary has.
     pub(crate) fn begin_all_upkeep(&mut self) {
         let Node { member, tables, merger, jobs, .. } = self;
         let bucket = member.bucket();
-        let duties: Vec<Arc<dyn Duty>> = vec![
+        let upkeep_tasks: Vec<Arc<dyn UpkeepTask>> = vec![
             Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
             Arc::new(Retention::new(tables.clone(), bucket.clone())),
             Arc::new(Collector(tables.clone())),
@@ -133,7 +135,7 @@ impl Node {
             Arc::new(Packer::new(tables.clone(), bucket.clone(), Blanks, Pace::default())),
             Arc::new(Partials::new(bucket.clone(), Limits::default()).expiry(tables.clone())),
         ];
-        let upkeep = Upkeep::start(member.clone(), tables.clone(), duties);
+        let upkeep = Upkeep::start(member.clone(), tables.clone(), upkeep_tasks);
         self.upkeep = Some(upkeep.sweeping(member.clone(), seconds(20 * 60)));
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{DataFile, Shelved, Snapshot};
+use apiary_table::{DataFile, Snapshot, SortedLayout};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
 use tokio::time::sleep;
@@ -15,11 +15,12 @@ use crate::farm::{
 };
 
 /// Checks that each file is as its tags say, and returns those tags with the number of its rows.
-fn check_tags(snapshot: &Snapshot, audit: &Audit) -> Vec<(Shelved, u64)> {
+fn check_tags(snapshot: &Snapshot, audit: &Audit) -> Vec<(SortedLayout, u64)> {
     let check = |file: &Arc<DataFile>| {
-        let (shelved, rows) = (file.shelved(snapshot.definition())?, &audit.files[&file.key]);
+        let (sorted_layout, rows) =
+            (file.sorted_layout(snapshot.definition())?, &audit.files[&file.key]);
         let times = rows["ts"].as_primitive::<TimestampMicrosecondType>();
-        if let Some(hours) = &shelved.hours {
+        if let Some(hours) = &sorted_layout.hours {
             assert!(
                 times
                     .iter()
@@ -27,18 +28,22 @@ fn check_tags(snapshot: &Snapshot, audit: &Audit) -> Vec<(Shelved, u64)> {
             );
         }
         let slice =
-            |time: Option<i64>| Some(time?.div_euclid(shelved.slice_minutes? * 60 * SECOND));
+            |time: Option<i64>| Some(time?.div_euclid(sorted_layout.slice_minutes? * 60 * SECOND));
         let keys = times.iter().zip(rows["sensor"].as_string::<i32>());
-        assert!(keys.map(|(time, sensor)| (slice(time), sensor, time)).is_sorted(), "{shelved:?}");
-        Some((shelved, file.rows))
+        assert!(
+            keys.map(|(time, sensor)| (slice(time), sensor, time)).is_sorted(),
+            "{sorted_layout:?}"
+        );
+        Some((sorted_layout, file.rows))
     };
     snapshot.files().filter_map(check).collect()
 }
 
 /// The spans of the files that have more than a few rows, in order.
-fn large_spans(files: &[(Shelved, u64)]) -> Vec<Range<i64>> {
+fn large_spans(files: &[(SortedLayout, u64)]) -> Vec<Range<i64>> {
     let large = files.iter().filter(|(_, rows)| *rows > 5_000);
-    let mut spans: Vec<_> = large.filter_map(|(shelved, _)| shelved.hours.clone()).collect();
+    let mut spans: Vec<_> =
+        large.filter_map(|(sorted_layout, _)| sorted_layout.hours.clone()).collect();
     spans.sort_by_key(|hours| hours.start);
     spans
 }
@@ -160,7 +165,8 @@ async fn the_late_rows_of_a_load_join_their_cells() {
     }
     let (snapshot, audit) = (nodes[0].snapshot().await, Audit::of(&store));
     let is_wide = |file: &&Arc<DataFile>| {
-        let hours = file.shelved(snapshot.definition()).and_then(|shelved| shelved.hours);
+        let hours =
+            file.sorted_layout(snapshot.definition()).and_then(|sorted_layout| sorted_layout.hours);
         hours.is_none_or(|hours| hours.end - hours.start > 4 * 24)
     };
     let times = snapshot.files().filter(is_wide).flat_map(|file| {

@@ -11,4 +11,4 @@ mod layout;
 mod many_tables;
 mod packs;
 mod retention;
-mod stewards;
+mod upkeep_owners;

@@ -7,7 +7,7 @@ use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
 use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer};
 use apiary_upkeep::partials::{Limits, Partials};
-use apiary_upkeep::{Duty, Upkeep};
+use apiary_upkeep::{Upkeep, UpkeepTask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

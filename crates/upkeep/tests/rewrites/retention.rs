@@ -136,7 +136,7 @@ async fn sort_again_and_expire(seed: u64, exit: Exit) -> Result<()> {
     let began = store.env().now();
     let is_sorted_again = async || {
         let snapshot = nodes[0].snapshot().await;
-        snapshot.files().all(|file| file.shelved(snapshot.definition()).is_some())
+        snapshot.files().all(|file| file.sorted_layout(snapshot.definition()).is_some())
     };
     store.env().sleep_until(began + seconds(15)).await;
     if exit == Exit::Dies && !is_sorted_again().await {

@@ -61,7 +61,7 @@ impl Columns {
         formats.check(schema.fields().len())?;
         let (mut carried, mut fields) = (Vec::new(), Vec::new());
         for (index, field) in schema.fields().iter().enumerate() {
-            let mut field = Field::clone(field).with_data_type(carrier(field.data_type()));
+            let mut field = Field::clone(field).with_data_type(committer(field.data_type()));
             let kind = field_into_pg_type(&Arc::new(field.clone()))?;
             let is_binary = formats.is_binary(index);
             match kind {
@@ -154,11 +154,11 @@ impl Columns {
 
 /// The type that a client is asked to send for a parameter that the planner takes as `data_type`.
 pub(super) fn parameter_type(data_type: &DataType) -> Result<Type> {
-    Ok(field_into_pg_type(&Arc::new(Field::new("", carrier(data_type), true)))?)
+    Ok(field_into_pg_type(&Arc::new(Field::new("", committer(data_type), true)))?)
 }
 
 /// What Postgres has no type for goes as text.
-fn carrier(data_type: &DataType) -> DataType {
+fn committer(data_type: &DataType) -> DataType {
     use DataType::*;
     match data_type {
         Boolean | Int16 | Int32 | Int64 | Float32 | Float64 | Date32 => data_type.clone(),
@@ -174,9 +174,9 @@ fn carrier(data_type: &DataType) -> DataType {
         Time32(_) | Time64(_) => Time64(Microsecond),
         Interval(_) => Interval(IntervalUnit::MonthDayNano),
         Duration(_) => Duration(Microsecond),
-        Dictionary(_, values) => carrier(values),
+        Dictionary(_, values) => committer(values),
         List(item) | LargeList(item) | FixedSizeList(item, _) if !item.data_type().is_nested() => {
-            DataType::new_list(carrier(item.data_type()), true)
+            DataType::new_list(committer(item.data_type()), true)
         }
         _ => Utf8,
     }
@@ -186,7 +186,7 @@ fn carry(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let column = match (column.data_type(), to) {
         (from @ DataType::Timestamp(..), DataType::Utf8) => {
-            let times = cast_with_options(column, &carrier(from), &strictly)?;
+            let times = cast_with_options(column, &committer(from), &strictly)?;
             return texts(&times, from_iso_8601);
         }
         (from, DataType::Utf8) if from.is_nested() => return texts(column, |_| {}),
@@ -201,7 +201,7 @@ fn carry(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 
 /// The text of instants, or of lists of them, in the session's zone.
 fn in_zone(column: &ArrayRef, print: &impl Fn(i64) -> Option<String>) -> Result<ArrayRef> {
-    match carrier(column.data_type()) {
+    match committer(column.data_type()) {
         instants @ DataType::Timestamp(..) => {
             let times = carry(column, &instants)?;
             let times = times.as_primitive::<TimestampMicrosecondType>().iter();

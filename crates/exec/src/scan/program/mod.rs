@@ -19,7 +19,8 @@ use datafusion::physical_expr::{PhysicalExpr, conjunction, split_conjunction};
 use parquet::arrow::parquet_column;
 
 use self::formula::{Formula, Term, TermState};
-pub use self::steps::{Grain, GrainOf};
+pub use self::steps::Grain;
+pub(crate) use self::steps::GrainOf;
 use self::steps::{Steps, Table};
 use super::Selection;
 use super::decode::Window;

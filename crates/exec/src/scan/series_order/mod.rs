@@ -211,10 +211,11 @@ fn most_bytes_at_one_instant(
     for file in files {
         let span = span(table, file);
         let slice = (*span.start()..span.start().saturating_add(1)).into();
-        let rows = match file.shelved(table).and_then(|shelved| shelved.slice_minutes) {
-            Some(_) => skipping::rows_around(table, file, &slice).max(SMALL_ROW_GROUP_ROWS),
-            None => file.rows,
-        };
+        let rows =
+            match file.sorted_layout(table).and_then(|sorted_layout| sorted_layout.slice_minutes) {
+                Some(_) => skipping::rows_around(table, file, &slice).max(SMALL_ROW_GROUP_ROWS),
+                None => file.rows,
+            };
         let bytes = (rows.min(file.rows) * row_bytes(file)) as i64;
         changes.extend([(*span.start(), false, bytes), (*span.end(), true, -bytes)]);
     }

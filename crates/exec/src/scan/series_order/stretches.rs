@@ -12,7 +12,8 @@ impl ScanExec {
     pub fn start_of(&self, piece: &Piece) -> i64 {
         let start = self.selection.snapshot.as_ref().and_then(|snapshot| {
             let (table, file) = (snapshot.definition(), snapshot.file(&piece.file.key)?);
-            let minutes = file.shelved(table).and_then(|shelved| shelved.slice_minutes);
+            let minutes =
+                file.sorted_layout(table).and_then(|sorted_layout| sorted_layout.slice_minutes);
             let slice = minutes.map_or(1, |it| (i128::from(it) * MINUTE_MICROS).max(1));
             let (first, last) = span(table, file).into_inner();
             let [first, last] = [first, last].map(|time| i128::from(time).div_euclid(slice));

@@ -3,15 +3,15 @@
 //! DataFusion's final aggregate and its sort are made to take any amount, a batch at a time. Half a
 //! million groups then pass through hash tables that outgrow the processor's cache, and reach the
 //! sort as slices that are each charged for all the others, so that it spills. When the input fits
-//! in memory, it is quicker and smaller to have all of it first: to [aggregate](piles) it in small
-//! piles, and to [sort](keys) it by integers.
+//! in memory, it is quicker and smaller to have all of it first: to [aggregate](hash_partitions) it in small
+//! hash partitions, and to [sort](keys) it by integers.
 //!
 //! [`BulkExec`] takes the place of such an operator. An aggregate's input that does not fit is first
 //! [split into files](spill) that do. An input that is small, or a sort's that does not fit, is handed
 //! to the operator after all.
 
+mod hash_partitions;
 mod keys;
-mod piles;
 mod spill;
 
 use std::fmt;
@@ -59,14 +59,14 @@ const MOST_SPILLS: u64 = 2;
 /// has any.
 pub fn wherever_it_suits(plan: Plan) -> Result<Option<Plan>> {
     let plan = plan.transform_up(|operator| {
-        let suits = operator.downcast_ref().is_some_and(suits_piles)
+        let suits = operator.downcast_ref().is_some_and(suits_hash_partitions)
             || operator.downcast_ref().is_some_and(suits_keys);
         Ok(if suits { Transformed::yes(BulkExec::of(operator)) } else { Transformed::no(operator) })
     })?;
     Ok(plan.transformed.then_some(plan.data))
 }
 
-fn suits_piles(aggregate: &AggregateExec) -> bool {
+fn suits_hash_partitions(aggregate: &AggregateExec) -> bool {
     matches!(aggregate.mode(), AggregateMode::Final | AggregateMode::FinalPartitioned)
         && !aggregate.group_expr().is_empty()
         && *aggregate.input_order_mode() == InputOrderMode::Linear
@@ -218,8 +218,12 @@ impl Job {
                     if let Some(order) = keys::order(sort.expr(), &gathered)? {
                         return Ok(keys::in_order(gathered, order));
                     }
-                } else if let Some(piles) = piles::deal(&self, &gathered)? {
-                    return Ok(piles::aggregate(self.operator, gathered, piles));
+                } else if let Some(hash_partitions) = hash_partitions::deal(&self, &gathered)? {
+                    return Ok(hash_partitions::aggregate(
+                        self.operator,
+                        gathered,
+                        hash_partitions,
+                    ));
                 }
             }
             let rest = stream::iter((!fits).then_some(input)).flatten().map(|it| unsliced(it?));

@@ -9,7 +9,7 @@ use datafusion::physical_plan::SpillManager;
 use datafusion::physical_plan::metrics::SpillMetrics;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Batches, Gathered, Job, piles, run_on};
+use super::{Batches, Gathered, Job, hash_partitions, run_on};
 
 const FILES: usize = 32;
 
@@ -31,7 +31,7 @@ pub(super) async fn aggregate(job: Job, mut input: Batches) -> Result<Batches> {
             let file = |_| disk.create_in_progress_file("an aggregate");
             files = (0..FILES).map(file).collect::<Result<_>>()?;
         }
-        for (file, rows) in files.iter_mut().zip(piles::by_hash(&job, &buffer, FILES)?) {
+        for (file, rows) in files.iter_mut().zip(hash_partitions::by_hash(&job, &buffer, FILES)?) {
             if !rows.is_empty() {
                 file.append_batch(&buffer.rows_at(rows.into_iter())?)?;
             }

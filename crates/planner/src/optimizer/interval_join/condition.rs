@@ -7,7 +7,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use apiary_dialect::limits::without_tripwire;
+use apiary_dialect::limits::without_cancellation_check;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, SchemaRef};
@@ -72,7 +72,7 @@ impl Condition {
         }
 
         let mut tests = Vec::new();
-        for test in split_conjunction(without_tripwire(filter)) {
+        for test in split_conjunction(without_cancellation_check(filter)) {
             tests.push((Bound::of(test, filter)?, test));
         }
         let [low, high] = [true, false].map(|is_low| take_bound(&mut tests, is_low));

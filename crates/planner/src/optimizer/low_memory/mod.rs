@@ -36,7 +36,7 @@ pub const LARGE_GROUP_ROWS: u64 = 50_000;
 /// A column's values repeat if its dictionary takes less than a byte for this many rows.
 const ROWS_PER_DICTIONARY_BYTE: i64 = 8;
 
-/// The optimised `plan` with its aggregates in their frugal forms, if any has one.
+/// The optimised `plan` with its aggregates in their low-memory forms, if any has one.
 pub fn rewrite(
     state: &SessionState,
     plan: &LogicalPlan,

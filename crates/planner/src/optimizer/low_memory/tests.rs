@@ -40,14 +40,14 @@ async fn answer(session: &SessionContext, sql: &str, frugally: bool) -> Result<S
     let state = session.state();
     let mut plan = state.optimize(&state.create_logical_plan(sql).await?)?;
     if frugally {
-        plan = rewrite(&state, &plan, 100)?.expect("it has a frugal form");
+        plan = rewrite(&state, &plan, 100)?.expect("it has a low-memory form");
     }
     let plan = state.query_planner().create_physical_plan(&plan, &state).await?;
     Ok(pretty_format_batches(&collect(plan, state.task_ctx()).await?)?.to_string())
 }
 
 #[tokio::test]
-async fn frugal_plans_give_the_same_answers() {
+async fn low_memory_plans_give_the_same_answers() {
     let session = session(300_000, usize::MAX);
     for results in [
         // A cast to `REAL` refuses 1e300.
@@ -65,14 +65,14 @@ async fn frugal_plans_give_the_same_answers() {
             format!("SELECT k, {results} FROM t GROUP BY k ORDER BY k"),
             format!("SELECT k, n % 3, {results} FROM t GROUP BY 1, 2 ORDER BY 1, 2"),
         ] {
-            let (frugal, usual) = (answer(&session, &sql, true), answer(&session, &sql, false));
-            assert_eq!(frugal.await.unwrap(), usual.await.unwrap(), "{sql}");
+            let (low_memory, usual) = (answer(&session, &sql, true), answer(&session, &sql, false));
+            assert_eq!(low_memory.await.unwrap(), usual.await.unwrap(), "{sql}");
         }
     }
 }
 
 #[tokio::test]
-async fn frugal_plans_fit_where_the_usual_ones_do_not() {
+async fn low_memory_plans_fit_where_the_usual_ones_do_not() {
     let (small, large) = (session(4_000_000, 32 << 20), session(4_000_000, usize::MAX));
     for sql in ["SELECT median(x) FROM t", "SELECT k, median(x) FROM t GROUP BY k ORDER BY k"] {
         assert!(answer(&small, sql, false).await.is_err(), "{sql}");

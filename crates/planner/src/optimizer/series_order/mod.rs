@@ -42,7 +42,7 @@ pub use self::aggregate::SeriesAggregateExec;
 use self::outer_join::KeepOrderExec;
 use self::requirement::Scans;
 pub use self::window::{
-    EvaluateSortedWindows, FilterWindowArguments, Seams, SeriesWindowExec, SortedWindowExec,
+    Boundaries, EvaluateSortedWindows, FilterWindowArguments, SeriesWindowExec, SortedWindowExec,
 };
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -68,8 +68,8 @@ pub fn relies_on_series_order(operator: &Plan) -> bool {
 }
 
 /// How `operator` can be run on stretches of time, if it is a window in series order that can.
-pub fn seams_of(operator: &Plan) -> Option<Seams> {
-    operator.downcast_ref().and_then(SeriesWindowExec::seams)
+pub fn boundaries_of(operator: &Plan) -> Option<Boundaries> {
+    operator.downcast_ref().and_then(SeriesWindowExec::boundaries)
 }
 
 /// Must run after the sides of joins are chosen, and before sorts are placed.

@@ -18,7 +18,7 @@ use super::Planner;
 use super::lineage::Trace;
 use super::needs::Needs;
 use super::probe::Prober;
-use crate::summary::Grain;
+use crate::summary::Granularity;
 
 /// `plan`, if it is a scan, with plain bounds on its time that drop no row that was wanted.
 pub(super) fn add(planner: &Planner, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -71,11 +71,11 @@ fn passing(
     if prober.may_pass_without_a_time(&*test) {
         return Ok(None);
     }
-    let (mut passing, mut unsure) = (times.widened(Grain::DAY.micros()), times);
-    for grain in [Grain::DAY, Grain::HOUR, Grain::MINUTE] {
-        let Some(ragged) = prober.ragged(grain, &unsure) else { break };
-        let clean = unsure.widened(grain.micros()).without(&ragged);
-        passing = passing.without(&prober.failing(&*test, grain, &clean));
+    let (mut passing, mut unsure) = (times.widened(Granularity::DAY.micros()), times);
+    for granularity in [Granularity::DAY, Granularity::HOUR, Granularity::MINUTE] {
+        let Some(ragged) = prober.ragged(granularity, &unsure) else { break };
+        let clean = unsure.widened(granularity.micros()).without(&ragged);
+        passing = passing.without(&prober.failing(&*test, granularity, &clean));
         unsure = ragged;
     }
     Ok(Some((all.clone(), passing.hull().unwrap_or(all.end..all.end))))

@@ -23,7 +23,7 @@ use super::report::Tally;
 use super::{Planner, Report};
 use crate::summary::packs::{Member, Pack};
 use crate::summary::state::State;
-use crate::summary::{Grain, Rollup, Summarised};
+use crate::summary::{Granularity, Rollup, Summarised};
 
 /// Costs are in raw rows. Merging a cell is worth a few, and one more object many.
 const CELL_COST: u64 = 2;
@@ -56,8 +56,8 @@ enum Unit<'a> {
 #[derive(Clone)]
 struct Offer {
     times: Stretches,
-    /// They are ragged buckets of this grain, unless they are all time.
-    left_by: Option<Grain>,
+    /// They are ragged buckets of this granularity, unless they are all time.
+    left_by: Option<Granularity>,
 }
 
 /// A rollup or a histogram, and how it is to be read.
@@ -233,18 +233,18 @@ impl<'a> Coverer<'a> {
 
     /// What `rollup` would leave of `offer`. Its buckets must not straddle the offer's edges.
     fn ragged(&self, source: &Summarised, rollup: Rollup, offer: &Offer) -> Option<Offer> {
-        if offer.left_by.is_some_and(|coarser| rollup.grain > coarser) {
+        if offer.left_by.is_some_and(|coarser| rollup.granularity > coarser) {
             return None;
         }
         // On the beat, a cell's rows all have the cell's own time, and nothing can tell them apart.
-        let times = match source.manifest.beat >= Some(rollup.grain) {
+        let times = match source.manifest.beat >= Some(rollup.granularity) {
             true => Stretches::default(),
             false => {
                 let times = offer.times.within(&source.span);
-                self.prober.ragged_before(source.span.end, rollup.grain, &times)?
+                self.prober.ragged_before(source.span.end, rollup.granularity, &times)?
             }
         };
-        Some(Offer { times, left_by: Some(rollup.grain) })
+        Some(Offer { times, left_by: Some(rollup.granularity) })
     }
 
     /// Whether to read a pack's `rollup`, rather than a summary of each of that many `files`.
@@ -259,7 +259,7 @@ impl<'a> Coverer<'a> {
         let taken =
             offer.times.without(&rest.times).within(&pack.span).within(&self.asked).micros();
         let is_small = rollup.part.rows * CELL_COST <= files as u64 * OBJECT_COST;
-        rest.times.micros() <= MOST_RAGGED_IN_A_PACK * rollup.grain.micros() as u64
+        rest.times.micros() <= MOST_RAGGED_IN_A_PACK * rollup.granularity.micros() as u64
             && taken > rest.times.within(&pack.span).within(&self.asked).micros()
             && (is_small || taken * LEAST_PART_OF_A_PACK >= pack.span.end.abs_diff(pack.span.start))
     }
@@ -305,11 +305,12 @@ impl<'a> Coverer<'a> {
             Form::Histogram(reading) => format!(" with the histogram of {reading}"),
             Form::Rollup { .. } => String::new(),
         };
-        let what = format!("rollup by {} [{dimensions}]{values}{}", rollup.grain, unit.packed());
+        let what =
+            format!("rollup by {} [{dimensions}]{values}{}", rollup.granularity, unit.packed());
         match offer.left_by {
             None => self.tally.whole(what, unit.files(), rollup.part.rows),
-            Some(grain) => {
-                self.tally.part(what, unit.files(), rollup.part.rows, grain, &offer.times)
+            Some(granularity) => {
+                self.tally.part(what, unit.files(), rollup.part.rows, granularity, &offer.times)
             }
         }
         self.reads_of(form).add(source.scan(rollup.part), offer.times.without(&rest.times));
@@ -326,19 +327,19 @@ impl<'a> Coverer<'a> {
         match offer.left_by {
             _ if offer.times.is_empty() => return,
             None => self.tally.raw(why, file.rows),
-            Some(grain) => self.tally.raw_part(rows, grain, &offer.times),
+            Some(granularity) => self.tally.raw_part(rows, granularity, &offer.times),
         }
         self.raw.add(file.into(), offer.times.clone());
     }
 }
 
-/// The smallest summary of each grain that has all that is needed, from coarse to fine.
+/// The smallest summary of each granularity that has all that is needed, from coarse to fine.
 fn rungs(chooser: &Chooser, source: &Summarised) -> Result<Vec<Rung>, String> {
     let mut rungs = chooser.adequate(source)?;
-    rungs.sort_by_key(|(rollup, _)| (rollup.grain, rollup.part.rows));
+    rungs.sort_by_key(|(rollup, _)| (rollup.granularity, rollup.part.rows));
     // A histogram of days may well be larger than a rollup of hours.
     rungs.dedup_by(|(next, _), (kept, _)| {
-        next.part.rows > kept.part.rows || next.grain == kept.grain
+        next.part.rows > kept.part.rows || next.granularity == kept.granularity
     });
     rungs.reverse();
     Ok(rungs)

@@ -49,7 +49,7 @@ use crate::optimizer::Planning;
 use crate::optimizer::pre_evaluation::TIME_LIMIT;
 use crate::optimizer::ranked_limit::highest_allowed;
 use crate::optimizer::repeatable::{has_subquery, is_repeatable};
-use crate::summary::Grain;
+use crate::summary::Granularity;
 use crate::summary::packs::Indexes;
 
 /// Bounds on the work that is done while planning.
@@ -202,28 +202,28 @@ impl<'a> Picker<'a> {
         }
         let mut times = Vec::new();
         for wanted in &self.wanted {
-            let mut best: Option<(Grain, Draft)> = None;
-            for grain in Grain::ALL.into_iter().rev() {
-                let ranking = wanted.best_buckets(planning, input, &time, grain)?;
+            let mut best: Option<(Granularity, Draft)> = None;
+            for granularity in Granularity::ALL.into_iter().rev() {
+                let ranking = wanted.best_buckets(planning, input, &time, granularity)?;
                 let draft = planner().draft(session::optimize_again(&planning.state, ranking)?)?;
                 let so_far = best.as_ref().map_or(0, |(_, it)| it.report.saving());
                 if draft.report.saving() < so_far.min(ROWS_PER_CELL) || !draft.report.beat_a_swarm()
                 {
                     // A short range may suit short buckets, and not days.
-                    if best.is_some() || grain < Grain::HOUR {
+                    if best.is_some() || granularity < Granularity::HOUR {
                         break;
                     }
                 } else {
-                    best = Some((grain, draft));
+                    best = Some((granularity, draft));
                 }
             }
-            let Some((grain, draft)) = best else { return Ok(None) };
+            let Some((granularity, draft)) = best else { return Ok(None) };
             let ranking = draft.finish(&planning.state)?;
             let Some(buckets) = planning.rows_if_light(ranking, MOST_BUCKETS).await? else {
                 return Ok(None);
             };
             let starts = buckets.column(0).as_primitive::<TimestampMicrosecondType>().iter();
-            times.extend(starts.flatten().map(|it| it..it.saturating_add(grain.micros())));
+            times.extend(starts.flatten().map(|it| it..it.saturating_add(granularity.micros())));
         }
         let times = times.into_iter().collect();
         let narrowed = self.only_at(planning, packs, &times)?;
@@ -395,13 +395,13 @@ impl Wanted {
         Ok(Some(records::Pick { needs, is_first: is_first.unwrap_or(true) }))
     }
 
-    /// A plan for the starts of the buckets of `grain` in which `input` may have wanted rows.
+    /// A plan for the starts of the buckets of `granularity` in which `input` may have wanted rows.
     fn best_buckets(
         &self,
         planning: &Planning,
         input: &LogicalPlan,
         time: &Expr,
-        grain: Grain,
+        granularity: Granularity,
     ) -> Result<LogicalPlan> {
         let SortExpr { expr: reading, asc, nulls_first } = &self.order[0];
         let reading = || without_added_zero(reading).clone();
@@ -415,7 +415,7 @@ impl Wanted {
             filtered(count(lit(1i64)))?.alias(ROWS),
             filtered(count(reading()))?.alias(VALUES),
         ];
-        let stride = ScalarValue::new_interval_mdn(0, 0, grain.micros() * 1_000);
+        let stride = ScalarValue::new_interval_mdn(0, 0, granularity.micros() * 1_000);
         let date_bin = &planning.state.scalar_functions()["date_bin"];
         let bucket = date_bin.call(vec![lit(stride), time.clone()]).alias(BUCKET);
         let name = |index: usize| format!("group{{{index}}}");

@@ -20,7 +20,7 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
 use super::lineage::TABLE;
 use super::needs::Needs;
-use crate::summary::Grain;
+use crate::summary::Granularity;
 
 /// Whatever spans more buckets than this has a stray date in it.
 const MOST_BUCKETS: u64 = 50_000;
@@ -55,7 +55,7 @@ impl Prober {
     /// A zone's offset is the same again after two changes of the clocks, so a long `span` is tried
     /// a week at a time.
     pub(super) fn is_clean(&self, span: &Range<i64>) -> bool {
-        let week = 7 * Grain::DAY.micros();
+        let week = 7 * Granularity::DAY.micros();
         if self.probes.is_empty() || span.end.abs_diff(span.start) / week as u64 > MOST_BUCKETS {
             return self.probes.is_empty();
         }
@@ -66,8 +66,8 @@ impl Prober {
     }
 
     /// The ragged buckets among those that `times` touches, unless they are too many to try.
-    pub(super) fn ragged(&self, grain: Grain, times: &Stretches) -> Option<Stretches> {
-        self.ragged_before(i64::MAX, grain, times)
+    pub(super) fn ragged(&self, granularity: Granularity, times: &Stretches) -> Option<Stretches> {
+        self.ragged_before(i64::MAX, granularity, times)
     }
 
     /// The same for rows that are all before `end`. It is no help to know when they begin, since a
@@ -75,31 +75,31 @@ impl Prober {
     pub(super) fn ragged_before(
         &self,
         end: i64,
-        grain: Grain,
+        granularity: Granularity,
         times: &Stretches,
     ) -> Option<Stretches> {
-        let (length, buckets) = (grain.micros(), times.widened(grain.micros()));
+        let (length, buckets) = (granularity.micros(), times.widened(granularity.micros()));
         if buckets.micros() / length as u64 > MOST_BUCKETS {
             return None;
         }
-        let starts = starts_of(&buckets, grain);
+        let starts = starts_of(&buckets, granularity);
         let lasts = starts.iter().map(|start| start.saturating_add(length).min(end) - 1).collect();
-        Some(chosen(&starts, grain, &!&self.clean(starts.clone(), lasts)))
+        Some(chosen(&starts, granularity, &!&self.clean(starts.clone(), lasts)))
     }
 
     /// Those of some `clean` buckets in which `test`, whose probes these are, is false.
     pub(super) fn failing(
         &self,
         test: &dyn PhysicalExpr,
-        grain: Grain,
+        granularity: Granularity,
         clean: &Stretches,
     ) -> Stretches {
-        let starts = starts_of(clean, grain);
+        let starts = starts_of(clean, granularity);
         let Ok(verdicts) = self.evaluate(test, starts.clone().into()) else {
             return Stretches::default();
         };
         let is_false = verdicts.as_boolean().iter().map(|verdict| verdict == Some(false));
-        chosen(&starts, grain, &is_false.collect())
+        chosen(&starts, granularity, &is_false.collect())
     }
 
     pub(super) fn may_pass_without_a_time(&self, test: &dyn PhysicalExpr) -> bool {
@@ -132,13 +132,17 @@ impl Prober {
     }
 }
 
-fn starts_of(buckets: &Stretches, grain: Grain) -> Vec<i64> {
-    buckets.ranges().iter().flat_map(|it| it.clone().step_by(grain.micros() as usize)).collect()
+fn starts_of(buckets: &Stretches, granularity: Granularity) -> Vec<i64> {
+    buckets
+        .ranges()
+        .iter()
+        .flat_map(|it| it.clone().step_by(granularity.micros() as usize))
+        .collect()
 }
 
-fn chosen(starts: &[i64], grain: Grain, which: &BooleanBuffer) -> Stretches {
+fn chosen(starts: &[i64], granularity: Granularity, which: &BooleanBuffer) -> Stretches {
     which
         .set_indices()
-        .map(|index| starts[index]..starts[index].saturating_add(grain.micros()))
+        .map(|index| starts[index]..starts[index].saturating_add(granularity.micros()))
         .collect()
 }

@@ -6,7 +6,7 @@ use apiary_exec::scan::Stretches;
 use apiary_table::{DataFile, TableName};
 use serde::{Deserialize, Serialize};
 
-use crate::summary::Grain;
+use crate::summary::Granularity;
 
 /// How many times fewer rows must be read for that to count as much less.
 pub(super) const SAVING: u64 = 4;
@@ -134,7 +134,7 @@ pub(super) struct Tally {
     report: Reading,
     whole: BTreeMap<String, usize>,
     /// With the ragged buckets.
-    parts: BTreeMap<(Grain, String), (usize, Stretches)>,
+    parts: BTreeMap<(Granularity, String), (usize, Stretches)>,
     /// With their rows.
     raw: BTreeMap<String, (usize, u64)>,
 }
@@ -151,24 +151,24 @@ impl Tally {
         self.report.read_rows += rows;
     }
 
-    /// Something is `read` for the buckets that a rollup of `grain` left `ragged`.
+    /// Something is `read` for the buckets that a rollup of `granularity` left `ragged`.
     pub(super) fn part(
         &mut self,
         read: String,
         files: usize,
         rows: u64,
-        grain: Grain,
+        granularity: Granularity,
         ragged: &Stretches,
     ) {
-        let (count, all) = self.parts.entry((grain, read)).or_default();
+        let (count, all) = self.parts.entry((granularity, read)).or_default();
         *count += files;
         *all = all.ranges().iter().chain(ragged.ranges()).cloned().collect();
         self.report.read_rows += rows;
     }
 
     /// So many raw `rows` of one file are read for the buckets that a rollup left `ragged`.
-    pub(super) fn raw_part(&mut self, rows: u64, grain: Grain, ragged: &Stretches) {
-        self.part("raw".into(), 1, rows, grain, ragged);
+    pub(super) fn raw_part(&mut self, rows: u64, granularity: Granularity, ragged: &Stretches) {
+        self.part("raw".into(), 1, rows, granularity, ragged);
         self.report.ragged_rows += rows;
     }
 
@@ -185,9 +185,10 @@ impl Tally {
         let raw_files = (self.raw.len(), self.raw.values().map(|(_, rows)| rows).sum());
         let raw = self.raw.into_iter().map(|(why, (files, _))| (format!("raw ({why})"), files));
         let of_files = |(read, files)| format!("{}: {read}", some(files, "file"));
-        let parts = self.parts.into_iter().rev().map(|((grain, read), (files, ragged))| {
-            let buckets = some((ragged.micros() / grain.micros() as u64) as usize, "ragged bucket");
-            format!("{files} of those: {read} in {buckets} of {grain}")
+        let parts = self.parts.into_iter().rev().map(|((granularity, read), (files, ragged))| {
+            let buckets =
+                some((ragged.micros() / granularity.micros() as u64) as usize, "ragged bucket");
+            format!("{files} of those: {read} in {buckets} of {granularity}")
         });
         let notes = self.whole.into_iter().map(of_files).chain(parts).chain(raw.map(of_files));
         let notes = notes.map(|note| format!("{table}, {note}")).collect();

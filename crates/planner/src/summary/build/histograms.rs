@@ -23,7 +23,7 @@ use super::combinations::{Combination, Combinations, Run};
 use super::rollups::end_of_bucket;
 use super::tally::{Entry, MOST_ENTRIES, Tally, encode};
 use crate::summary::bands::Bands;
-use crate::summary::{Grain, Histogram, Omitted, Rollup};
+use crate::summary::{Granularity, Histogram, Omitted, Rollup};
 
 /// How many rows an entry must stand for. It is about as large as one value of one row.
 const ROWS_PER_ENTRY: u64 = 8;
@@ -50,7 +50,7 @@ pub(super) struct Layout(Vec<Stretch>);
 impl Layout {
     /// Adds the next batch, which has these `times` and `runs`.
     pub(super) fn add(&mut self, times: &Times, runs: &[Run]) {
-        let hour = Grain::HOUR.micros();
+        let hour = Granularity::HOUR.micros();
         for Run { combination, rows: Range { mut start, end } } in runs.iter().cloned() {
             while start < end && self.0.len() < MOST_STRETCHES {
                 let time = times.is_valid(start).then(|| times.value(start));
@@ -62,11 +62,11 @@ impl Layout {
         }
     }
 
-    fn cells(&self, all: &Combinations, grain: Grain, dimensions: usize) -> u64 {
+    fn cells(&self, all: &Combinations, granularity: Granularity, dimensions: usize) -> u64 {
         let cell = |it: &Stretch| {
             (
                 all.prefix(it.combination, dimensions),
-                it.hour.map(|it| it.div_euclid(grain.micros())),
+                it.hour.map(|it| it.div_euclid(granularity.micros())),
             )
         };
         HashSet::<_>::from_iter(self.0.iter().map(cell)).len() as u64
@@ -80,8 +80,8 @@ pub(super) struct Histograms<'a> {
     /// The columns of the dimensions, and those of the series.
     dimensions: &'a [usize],
     series: &'a [usize],
-    /// The grains and numbers of dimensions that are worth trying, each after all that are finer.
-    candidates: Vec<(Grain, usize)>,
+    /// The granularities and numbers of dimensions that are worth trying, each after all that are finer.
+    candidates: Vec<(Granularity, usize)>,
 }
 
 impl<'a> Histograms<'a> {
@@ -94,13 +94,16 @@ impl<'a> Histograms<'a> {
         let widths = (0..=dimensions.len()).rev().filter(|_| layout.0.len() < MOST_STRETCHES);
         let mut candidates = Vec::new();
         let mut cells_before = Vec::new();
-        for (grain, width) in widths.flat_map(|it| Grain::OF_HISTOGRAMS.map(|grain| (grain, it))) {
+        for (granularity, width) in
+            widths.flat_map(|it| Granularity::OF_HISTOGRAMS.map(|granularity| (granularity, it)))
+        {
             // One with nearly the cells of a finer one would have nearly its entries too.
-            let cells = layout.cells(combinations, grain, width);
-            let is_alike = |&(finer, theirs): &(Grain, u64)| finer <= grain && theirs < 2 * cells;
+            let cells = layout.cells(combinations, granularity, width);
+            let is_alike =
+                |&(finer, theirs): &(Granularity, u64)| finer <= granularity && theirs < 2 * cells;
             if cells * ROWS_PER_CELL <= source.rows() && !cells_before.iter().any(is_alike) {
-                candidates.push((grain, width));
-                cells_before.push((grain, cells));
+                candidates.push((granularity, width));
+                cells_before.push((granularity, cells));
             }
         }
         Histograms { source, layout, combinations, dimensions, series, candidates }
@@ -117,9 +120,11 @@ impl<'a> Histograms<'a> {
         if !self.repeats(column)? {
             return Ok(Vec::new());
         }
-        for &(grain, dimensions) in &self.candidates {
-            let mut tally = Tally::new(grain, dimensions);
-            let finer = kept.iter().filter(|(it, omitted)| it.grain <= grain && omitted.is_empty());
+        for &(granularity, dimensions) in &self.candidates {
+            let mut tally = Tally::new(granularity, dimensions);
+            let finer = kept
+                .iter()
+                .filter(|(it, omitted)| it.granularity <= granularity && omitted.is_empty());
             let omitted = match finer.min_by_key(|(it, _)| it.entries()) {
                 Some((finer, _)) => {
                     tally.absorb(finer, self.combinations);
@@ -130,7 +135,11 @@ impl<'a> Histograms<'a> {
             };
             let is_as_good = |(other, theirs): &(Tally, Omitted)| {
                 theirs.is_within(&omitted)
-                    && other.grain.does_for(other.entries() as u64, grain, tally.entries() as u64)
+                    && other.granularity.does_for(
+                        other.entries() as u64,
+                        granularity,
+                        tally.entries() as u64,
+                    )
             };
             if !kept.iter().any(is_as_good) {
                 kept.push((tally, omitted));
@@ -138,12 +147,12 @@ impl<'a> Histograms<'a> {
         }
         let field = |column: usize| Field::clone(self.source.schema().field(column));
         let write = |(tally, omitted): (Tally, Omitted)| {
-            let Tally { grain, dimensions, .. } = tally;
+            let Tally { granularity, dimensions, .. } = tally;
             let keys = self.dimensions[..dimensions].iter().chain([&self.source.time]);
             let keys = Vec::from_iter(keys.map(|&it| field(it)));
             let part =
                 tally.write(self.combinations, &keys, (&field(column), bands))?.finish(parts)?;
-            Ok(Histogram { rollup: Rollup { grain, dimensions, part }, omitted })
+            Ok(Histogram { rollup: Rollup { granularity, dimensions, part }, omitted })
         };
         kept.into_iter().map(write).collect()
     }

@@ -5,11 +5,11 @@
 //! that repeats is read once more for its [histograms]. Nothing here depends on the
 //! order of its rows for being right, only for being quick and worth it.
 
-mod census;
 mod combinations;
 mod histograms;
 mod latest;
 mod measure;
+mod range_detection;
 mod rollups;
 mod shape;
 mod tally;
@@ -32,10 +32,10 @@ use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::properties::{BloomFilterPosition, EnabledStatistics};
 use parquet::schema::types::ColumnPath;
 
-use self::census::Banding;
 pub(super) use self::combinations::{Combinations, Run};
 use self::histograms::{Histograms, Layout};
 use self::latest::Latest;
+use self::range_detection::Banding;
 use self::rollups::Rollups;
 pub(super) use self::rollups::sorted;
 use self::shape::Shape;
@@ -147,8 +147,8 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
     let mut parts = Vec::new();
     let Reading { rollups, latest, layout, combinations } =
         read(&source, (&shape, &banding), &measures)?;
-    for (&(grain, dimensions), cells) in shape.rollups.iter().zip(rollups) {
-        manifest.rollups.push(Rollup { grain, dimensions, part: cells.finish(&mut parts)? });
+    for (&(granularity, dimensions), cells) in shape.rollups.iter().zip(rollups) {
+        manifest.rollups.push(Rollup { granularity, dimensions, part: cells.finish(&mut parts)? });
     }
     manifest.latest = latest.map(|it| it.finish(&mut parts)).transpose()?;
 

@@ -13,12 +13,12 @@ use arrow::compute::{SortColumn, lexsort_to_indices, take_record_batch};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::{HashMap, Result, exec_datafusion_err};
 
-use super::census::Outliers;
 use super::combinations::{Combination, Combinations, Run};
 use super::measure::{Measure, Stretch, Values};
+use super::range_detection::Outliers;
 use super::shape::Shape;
 use super::{PartWriter, Source};
-use crate::summary::Grain;
+use crate::summary::Granularity;
 use crate::summary::state::State;
 
 /// How much of a rollup is gathered before it is written.
@@ -38,7 +38,7 @@ pub(super) struct Rollups<'a> {
 struct Rollup {
     /// Its position in the shape.
     position: usize,
-    grain: Grain,
+    granularity: Granularity,
     dimensions: usize,
     /// The rollup that it is merged from, unless it is made from rows.
     finer: Option<usize>,
@@ -79,16 +79,16 @@ impl<'a> Rollups<'a> {
         let states = states.map(state_field).collect::<Result<Vec<Field>>>()?;
 
         let mut wanted: Vec<_> = shape.rollups.iter().copied().enumerate().collect();
-        wanted.sort_by_key(|&(_, (grain, dimensions))| (Reverse(dimensions), grain));
+        wanted.sort_by_key(|&(_, (granularity, dimensions))| (Reverse(dimensions), granularity));
         let mut rollups: Vec<Rollup> = Vec::new();
-        for (position, (grain, dimensions)) in wanted {
+        for (position, (granularity, dimensions)) in wanted {
             let keys = shape.dimensions[..dimensions].iter().chain([&source.time]);
             let keys = keys.map(|&column| field(column).clone().with_nullable(true));
             rollups.push(Rollup {
                 position,
-                grain,
+                granularity,
                 dimensions,
-                finer: rollups.iter().rposition(|finer| finer.grain <= grain),
+                finer: rollups.iter().rposition(|finer| finer.granularity <= granularity),
                 schema: Arc::new(Schema::new(Vec::from_iter(keys.chain(states.clone())))),
                 cells: Vec::new(),
                 numbers: HashMap::new(),
@@ -168,7 +168,7 @@ impl Rollup {
     /// Finds or makes the cell for `time`, and returns its number.
     fn cell(&mut self, prefix: Combination, time: Option<i64>, outliers: Outliers) -> Result<u32> {
         let start = |time: i64| {
-            let start = time.checked_sub(time.rem_euclid(self.grain.micros()));
+            let start = time.checked_sub(time.rem_euclid(self.granularity.micros()));
             start.ok_or_else(|| exec_datafusion_err!("a bucket begins before the earliest time"))
         };
         let key = Key { prefix, bucket: time.map(start).transpose()?, outliers };
@@ -185,7 +185,7 @@ impl Rollup {
         (runs, outliers): (&[Run], &[Outliers]),
         all: &Combinations,
     ) -> Result<Vec<Stretch>> {
-        let (mut stretches, width) = (Vec::new(), self.grain.micros());
+        let (mut stretches, width) = (Vec::new(), self.granularity.micros());
         for Run { combination, rows } in runs {
             let (prefix, mut start) = (all.prefix(*combination, self.dimensions), rows.start);
             while start < rows.end {

@@ -15,8 +15,8 @@ use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::{HashSet, Result};
 
 use super::Source;
-use super::census::{Banding, Census};
-use crate::summary::Grain;
+use super::range_detection::{Banding, RangeDetection};
+use crate::summary::Granularity;
 
 /// A column is steady if it changes within a series no more often than once in this many rows.
 const STEADY_ROWS: u64 = 500;
@@ -41,10 +41,10 @@ const ROWS_PER_FLAGGED_COMBINATION: u64 = 64;
 pub(super) struct Shape {
     /// Columns of the file, from the fewest values to the most, but for flags and counters.
     pub(super) dimensions: Vec<usize>,
-    /// The grain of each rollup, and how many of the dimensions it has.
-    pub(super) rollups: Vec<(Grain, usize)>,
-    /// The coarsest grain of which every time is a multiple.
-    pub(super) beat: Option<Grain>,
+    /// The granularity of each rollup, and how many of the dimensions it has.
+    pub(super) rollups: Vec<(Granularity, usize)>,
+    /// The coarsest granularity of which every time is a multiple.
+    pub(super) beat: Option<Granularity>,
     /// About how many cells the largest rollup has, before outliers are set apart.
     pub(super) cells: u64,
 }
@@ -56,7 +56,7 @@ impl Shape {
         series: &[usize],
         readings: &[usize],
     ) -> Result<Option<(Shape, Banding)>> {
-        let mut censuses = Vec::from_iter(readings.iter().copied().map(Census::new));
+        let mut censuses = Vec::from_iter(readings.iter().copied().map(RangeDetection::new));
         let count = |batch: &RecordBatch| censuses.iter_mut().try_for_each(|it| it.count(batch));
         Ok(Shape::of(source, series, count)?.map(|shape| {
             let banding = Banding::choose(&censuses, source.rows(), shape.cells);
@@ -82,7 +82,7 @@ impl Shape {
         candidates.truncate(MOST_CANDIDATES);
         let mut changes = vec![0; candidates.len()];
         let (mut rows, mut series_hours, mut span) = (0, 0, None::<(i64, i64)>);
-        let mut beats = Vec::from(Grain::ALL);
+        let mut beats = Vec::from(Granularity::ALL);
         for batch in source.reader().build()? {
             let batch = batch?;
             also(&batch)?;
@@ -98,7 +98,8 @@ impl Shape {
                 beats.pop();
             }
             let same_series = !&changes_in(&batch, series)?;
-            let hours = times.unary::<_, Int64Type>(|time| time.div_euclid(Grain::HOUR.micros()));
+            let hours =
+                times.unary::<_, Int64Type>(|time| time.div_euclid(Granularity::HOUR.micros()));
             series_hours += 1 + (&changes_of(&hours)? | &!&same_series).count_set_bits() as u64;
             for (count, &column) in changes.iter_mut().zip(&candidates) {
                 *count += (&changes_in(&batch, &[column])? & &same_series).count_set_bits() as u64;
@@ -110,8 +111,9 @@ impl Shape {
         let [steady, others] =
             [steady, others].map(|it| it.iter().map(|(column, _)| **column).collect());
 
-        let buckets = |grain: Grain| {
-            (last.div_euclid(grain.micros()) - first.div_euclid(grain.micros()) + 1) as u64
+        let buckets = |granularity: Granularity| {
+            (last.div_euclid(granularity.micros()) - first.div_euclid(granularity.micros()) + 1)
+                as u64
         };
         // A counter that seldom ticks is steady, but tells nearly every series from the rest. Ahead of
         // the series it would make the coarser rollups almost as large as the finest, and none would
@@ -167,7 +169,7 @@ impl Shape {
         self.rollups
             .iter()
             .filter(|(_, width)| has(*width))
-            .map(|(grain, _)| *grain <= Grain::HOUR)
+            .map(|(granularity, _)| *granularity <= Granularity::HOUR)
             .max()
     }
 }
@@ -244,28 +246,32 @@ fn count_combinations(source: &Source, sets: &[&[usize]], most: u64) -> Result<V
 fn choose(
     rows: u64,
     combinations: &[u64],
-    buckets: impl Fn(Grain) -> u64,
+    buckets: impl Fn(Granularity) -> u64,
     stretches: u64,
-) -> (Vec<(Grain, usize)>, u64) {
-    let mut chosen: Vec<(Grain, usize, u64)> = Vec::new();
+) -> (Vec<(Granularity, usize)>, u64) {
+    let mut chosen: Vec<(Granularity, usize, u64)> = Vec::new();
     for (dimensions, &combinations) in combinations.iter().enumerate().rev() {
-        for grain in Grain::ALL {
-            let cells = combinations.saturating_mul(buckets(grain));
-            let cells = if grain >= Grain::HOUR { cells.min(stretches) } else { cells };
-            let rows_per_cell = match combinations * u64::from(Grain::DAY.0 / grain.0) {
-                _ if grain >= Grain::HOUR => ROWS_PER_COARSE_CELL,
+        for granularity in Granularity::ALL {
+            let cells = combinations.saturating_mul(buckets(granularity));
+            let cells = if granularity >= Granularity::HOUR { cells.min(stretches) } else { cells };
+            let rows_per_cell = match combinations * u64::from(Granularity::DAY.0 / granularity.0) {
+                _ if granularity >= Granularity::HOUR => ROWS_PER_COARSE_CELL,
                 ..=FEW_CELLS_A_DAY => ROWS_PER_CELL_IF_FEW,
                 _ => ROWS_PER_FINE_CELL,
             };
-            let is_redundant =
-                |&(finer, _, theirs): &(Grain, _, u64)| finer.does_for(theirs, grain, cells);
+            let is_redundant = |&(finer, _, theirs): &(Granularity, _, u64)| {
+                finer.does_for(theirs, granularity, cells)
+            };
             if cells <= rows / rows_per_cell && !chosen.iter().any(is_redundant) {
-                chosen.push((grain, dimensions, cells));
+                chosen.push((granularity, dimensions, cells));
             }
         }
     }
     let most_cells = chosen.iter().map(|(.., cells)| *cells).max().unwrap_or(0);
-    (chosen.into_iter().map(|(grain, dimensions, _)| (grain, dimensions)).collect(), most_cells)
+    (
+        chosen.into_iter().map(|(granularity, dimensions, _)| (granularity, dimensions)).collect(),
+        most_cells,
+    )
 }
 
 #[cfg(test)]
@@ -274,9 +280,11 @@ mod tests {
 
     fn rollups(rows: u64, seconds: u64, combinations: &[u64]) -> String {
         let (chosen, _) =
-            choose(rows, combinations, |grain| seconds.div_ceil(grain.0.into()), rows);
-        let names: Vec<_> =
-            chosen.iter().map(|(grain, dimensions)| format!("{grain}/{dimensions}")).collect();
+            choose(rows, combinations, |granularity| seconds.div_ceil(granularity.0.into()), rows);
+        let names: Vec<_> = chosen
+            .iter()
+            .map(|(granularity, dimensions)| format!("{granularity}/{dimensions}"))
+            .collect();
         names.join(" ")
     }
 
@@ -293,9 +301,9 @@ mod tests {
 
     #[test]
     fn late_rows_get_hours_if_they_come_an_hour_of_a_sensor_at_a_time() {
-        let buckets = |grain: Grain| 60 * 86_400 / u64::from(grain.0);
+        let buckets = |granularity: Granularity| 60 * 86_400 / u64::from(granularity.0);
         let has_hours = |stretches| {
-            choose(1_000_000, &[1, 2_500], buckets, stretches).0.contains(&(Grain::HOUR, 1))
+            choose(1_000_000, &[1, 2_500], buckets, stretches).0.contains(&(Granularity::HOUR, 1))
         };
         assert!(has_hours(11_000) && !has_hours(900_000));
     }

@@ -17,7 +17,7 @@ use datafusion::common::{HashMap, HashSet, Result};
 
 use super::combinations::{Combination, Combinations};
 use super::{PartWriter, ROW_GROUP_ROWS};
-use crate::summary::Grain;
+use crate::summary::Granularity;
 use crate::summary::bands::{Bands, Rank};
 use crate::summary::state::State;
 
@@ -92,7 +92,7 @@ impl Cell {
 
 /// How many rows have each value of a column, in each cell.
 pub(in crate::summary) struct Tally {
-    pub(super) grain: Grain,
+    pub(super) granularity: Granularity,
     pub(super) dimensions: usize,
     cells: Vec<Cell>,
     numbers: HashMap<(Combination, Option<i64>), usize>,
@@ -100,8 +100,8 @@ pub(in crate::summary) struct Tally {
 }
 
 impl Tally {
-    pub(in crate::summary) fn new(grain: Grain, dimensions: usize) -> Tally {
-        Tally { grain, dimensions, cells: Vec::new(), numbers: HashMap::new(), entries: 0 }
+    pub(in crate::summary) fn new(granularity: Granularity, dimensions: usize) -> Tally {
+        Tally { granularity, dimensions, cells: Vec::new(), numbers: HashMap::new(), entries: 0 }
     }
 
     pub(in crate::summary) fn entries(&self) -> usize {
@@ -116,7 +116,7 @@ impl Tally {
         entries: impl Iterator<Item = (Option<i64>, Entry)>,
     ) {
         let prefix = all.prefix(combination, self.dimensions);
-        let bucket = time.map(|it| it.saturating_sub(it.rem_euclid(self.grain.micros())));
+        let bucket = time.map(|it| it.saturating_sub(it.rem_euclid(self.granularity.micros())));
         let number = *self.numbers.entry((prefix, bucket)).or_insert_with(|| {
             self.cells.push(Cell { prefix, bucket, entries: HashMap::new(), nulls: Entry::EMPTY });
             self.cells.len() - 1

@@ -8,7 +8,7 @@ use datafusion::prelude::{DataFrame, SessionContext, ident};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 
 use super::*;
-use crate::summary::Grain;
+use crate::summary::Granularity;
 use crate::summary::state::State;
 
 /// In no order, either side of 1970, with more cells than fit in one row group. The values are
@@ -58,7 +58,7 @@ async fn rollups_hold_the_states_as_they_are_defined() {
     let metadata = ArrowReaderMetadata::load(&bytes, ArrowReaderOptions::new()).unwrap();
     let source = Source { bytes, metadata, time: 0 };
     let rollups = [(60, 2), (900, 2), (86_400, 2), (300, 1), (3_600, 0)];
-    let rollups = rollups.map(|(seconds, dimensions)| (Grain(seconds), dimensions));
+    let rollups = rollups.map(|(seconds, dimensions)| (Granularity(seconds), dimensions));
     let shape = Shape { dimensions: vec![1, 2], rollups: rollups.into(), beat: None, cells: 0 };
     let Reading { rollups: parts, latest, .. } =
         read(&source, (&shape, &Banding::default()), &MEASURES).unwrap();
@@ -68,7 +68,7 @@ async fn rollups_hold_the_states_as_they_are_defined() {
     states.extend(MEASURES.iter().flat_map(|&column| State::all_of(source.schema().field(column))));
     // Doubles cannot tell these integers apart, so their spread is all rounding.
     states.retain(|state| *state != State::M2("ticks".into()));
-    for ((grain, dimensions), part) in rollups.into_iter().zip(parts) {
+    for ((granularity, dimensions), part) in rollups.into_iter().zip(parts) {
         let keys = Vec::from_iter((1..=dimensions).chain([0]).map(|column| source.name(column)));
         let bytes = Bytes::from(part.parquet.unwrap().finish().unwrap());
         let cells = ParquetRecordBatchReader::try_new(bytes, BATCH_ROWS).unwrap();
@@ -76,7 +76,7 @@ async fn rollups_hold_the_states_as_they_are_defined() {
         let built = merged(cells, &keys, &states).await;
 
         let raw = context.read_batch(rows.clone()).unwrap();
-        let bucket = format!("date_bin(INTERVAL '{} seconds', ts)", grain.0);
+        let bucket = format!("date_bin(INTERVAL '{} seconds', ts)", granularity.0);
         let mut columns = Vec::from_iter(keys[..dimensions].iter().map(ident));
         columns.push(raw.parse_sql_expr(&bucket).unwrap().alias("ts"));
         columns.extend(
@@ -84,9 +84,10 @@ async fn rollups_hold_the_states_as_they_are_defined() {
         );
         let defined = merged(raw.select(columns).unwrap(), &keys, &states).await;
 
-        assert_eq!(built.num_rows(), defined.num_rows(), "{grain}");
+        assert_eq!(built.num_rows(), defined.num_rows(), "{granularity}");
         for (field, defined) in defined.schema().fields().iter().zip(defined.columns()) {
-            let (name, built) = (format!("{} by {grain}", field.name()), &built[field.name()]);
+            let (name, built) =
+                (format!("{} by {granularity}", field.name()), &built[field.name()]);
             match defined.data_type() {
                 DataType::Float64 => assert_close(&name, built, defined),
                 other => assert!(

@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use crate::summary::build::{Combinations, Entry, MOST_ENTRIES, PartWriter, Run, Tally, encode};
 use crate::summary::file_set::scan_of;
 use crate::summary::state::State;
-use crate::summary::{Grain, Manifest, Omitted, Summarised};
+use crate::summary::{Granularity, Manifest, Omitted, Summarised};
 
 /// Histograms that are smaller than this cost a query more in requests than in bytes, so they are
 /// worth merging even if that leaves as many entries.
@@ -26,7 +26,7 @@ const BYTES_PER_ENTRY: usize = 100;
 /// One histogram that a pack might have.
 pub(super) struct Candidate {
     pub(super) column: String,
-    pub(super) grain: Grain,
+    pub(super) granularity: Granularity,
     pub(super) dimensions: usize,
     pub(super) omitted: Omitted,
     /// The histogram of each member to make it from.
@@ -45,9 +45,16 @@ impl Candidate {
         let mut candidates = Vec::new();
         for column in members[0].manifest.histograms.keys().filter(|it| !dimensions.contains(it)) {
             for width in (0..=dimensions.len()).rev() {
-                candidates.extend(Grain::OF_HISTOGRAMS.into_iter().filter_map(|grain| {
-                    Candidate::of(members, column, (grain, &dimensions[..width]), memory_bytes)
-                }));
+                candidates.extend(Granularity::OF_HISTOGRAMS.into_iter().filter_map(
+                    |granularity| {
+                        Candidate::of(
+                            members,
+                            column,
+                            (granularity, &dimensions[..width]),
+                            memory_bytes,
+                        )
+                    },
+                ));
             }
         }
         candidates
@@ -56,13 +63,14 @@ impl Candidate {
     fn of(
         members: &[Summarised],
         column: &str,
-        (grain, dimensions): (Grain, &[String]),
+        (granularity, dimensions): (Granularity, &[String]),
         memory_bytes: usize,
     ) -> Option<Candidate> {
         let smallest = members.iter().map(|member| {
             let adequate = member.manifest.histograms_with(column, dimensions);
             let adequate = adequate.filter(|it| {
-                it.rollup.grain <= grain && it.omitted.0.keys().all(|it| dimensions.contains(it))
+                it.rollup.granularity <= granularity
+                    && it.omitted.0.keys().all(|it| dimensions.contains(it))
             });
             let best = adequate.min_by_key(|it| (it.omitted.iter().count(), it.rollup.part.rows));
             best.map(|it| (member, it))
@@ -76,7 +84,7 @@ impl Candidate {
         let worthwhile = (entries / SAVING).max(FEW_ENTRIES * members.len() as u64) as usize;
         Some(Candidate {
             column: column.to_owned(),
-            grain,
+            granularity,
             dimensions: dimensions.len(),
             omitted,
             sources: smallest.iter().map(|(member, it)| member.scan(it.rollup.part)).collect(),
@@ -104,7 +112,7 @@ impl Candidate {
 
         // With time as one more dimension, a run is within one cell.
         let mut combinations = Combinations::new(&schema, &Vec::from_iter(0..keys.len()))?;
-        let mut tally = Tally::new(self.grain, self.dimensions);
+        let mut tally = Tally::new(self.granularity, self.dimensions);
         let plan = scan_of("members", schema, self.sources.clone(), None)?.build()?;
         let mut batches = DataFrame::new(session.clone(), plan).execute_stream().await?;
         while let Some(batch) = batches.try_next().await? {

@@ -21,30 +21,30 @@ use crate::summary::bands::{Band, Bands};
 use crate::summary::build::{PartWriter, sorted};
 use crate::summary::file_set::scan_of;
 use crate::summary::state::State;
-use crate::summary::{Grain, Histogram, Manifest, Part, Rollup, Summarised};
+use crate::summary::{Granularity, Histogram, Manifest, Part, Rollup, Summarised};
 
 /// Finer buckets are asked for over hours or days, which lie in few files.
-const FINEST: Grain = Grain(900);
+const FINEST: Granularity = Granularity(900);
 /// A merge never spills. It holds each value that it reads about three times over.
 const BYTES_PER_VALUE: usize = 24;
 /// However much memory there is, a query for a part of a pack should not read much in vain.
 const MOST_VALUES: usize = 6 << 20;
 
 /// What a pack of some members will have, before anything is read.
-pub struct Recipe {
+pub struct QuerySpec {
     table: Schema,
     /// As yet without parts.
     manifest: Manifest,
     states: Vec<State>,
-    /// Finest first: a grain, a number of dimensions, and the rollup of each member to make it from.
-    rollups: Vec<(Grain, usize, Vec<ScanFile>)>,
+    /// Finest first: a granularity, a number of dimensions, and the rollup of each member to make it from.
+    rollups: Vec<(Granularity, usize, Vec<ScanFile>)>,
     latest: Option<Vec<ScanFile>>,
     histograms: Vec<Candidate>,
 }
 
-impl Recipe {
+impl QuerySpec {
     /// `members` must agree on their time column.
-    pub fn new(definition: &Definition, members: &[Summarised], memory_bytes: usize) -> Recipe {
+    pub fn new(definition: &Definition, members: &[Summarised], memory_bytes: usize) -> QuerySpec {
         let most_values = MOST_VALUES.min(memory_bytes / BYTES_PER_VALUE) as u64;
         let manifests = || members.iter().map(|member| &*member.manifest);
         let Manifest { time_column, mut dimensions, .. } = Manifest::clone(&members[0].manifest);
@@ -69,16 +69,18 @@ impl Recipe {
         };
         let mut rollups = Vec::new();
         for width in (0..=dimensions.len()).rev() {
-            for grain in Grain::ALL.into_iter().filter(|&grain| grain >= FINEST) {
+            for granularity in
+                Granularity::ALL.into_iter().filter(|&granularity| granularity >= FINEST)
+            {
                 let smallest = |manifest: &Manifest| {
                     let adequate = manifest.rollups_with(&dimensions[..width]);
                     adequate
-                        .filter(|it| it.grain <= grain)
+                        .filter(|it| it.granularity <= granularity)
                         .map(|it| it.part)
                         .min_by_key(|it| it.rows)
                 };
                 let parts = gather(&smallest, width + 1 + states.len());
-                rollups.extend(parts.map(|parts| (grain, width, parts)));
+                rollups.extend(parts.map(|parts| (granularity, width, parts)));
             }
         }
         let latest = gather(&|manifest| manifest.latest, table.fields().len());
@@ -99,7 +101,7 @@ impl Recipe {
             bands: bands.collect(),
             histograms: BTreeMap::new(),
         };
-        Recipe { table, manifest, states, rollups, latest, histograms }
+        QuerySpec { table, manifest, states, rollups, latest, histograms }
     }
 
     /// The pack's manifest, and its parts in order of index.
@@ -112,13 +114,15 @@ impl Recipe {
             part.write(&rows)?;
             part.finish(&mut parts)
         };
-        for (grain, dimensions, sources) in self.rollups.clone() {
-            let cells = run(&session, self.cells(&session, grain, dimensions, sources)?).await?;
-            let is_as_good =
-                |it: &Rollup| it.grain.does_for(it.part.rows, grain, cells.num_rows() as u64);
+        for (granularity, dimensions, sources) in self.rollups.clone() {
+            let cells =
+                run(&session, self.cells(&session, granularity, dimensions, sources)?).await?;
+            let is_as_good = |it: &Rollup| {
+                it.granularity.does_for(it.part.rows, granularity, cells.num_rows() as u64)
+            };
             if !manifest.rollups.iter().any(is_as_good) {
                 manifest.rollups.push(Rollup {
-                    grain,
+                    granularity,
                     dimensions,
                     part: store(sorted(&cells, dimensions + 1)?)?,
                 });
@@ -132,18 +136,18 @@ impl Recipe {
             manifest.latest = Some(store(self.latest_of(&rows.await?)?)?);
         }
         for candidate in &self.histograms {
-            let &Candidate { ref column, grain, dimensions, ref omitted, .. } = candidate;
+            let &Candidate { ref column, granularity, dimensions, ref omitted, .. } = candidate;
             let kept = manifest.histograms.get(column).map_or(&[][..], Vec::as_slice);
             let is_wanted = |entries| {
                 !kept.iter().any(|Histogram { rollup, omitted: theirs }| {
                     theirs.is_within(omitted)
-                        && rollup.grain.does_for(rollup.part.rows, grain, entries)
+                        && rollup.granularity.does_for(rollup.part.rows, granularity, entries)
                 })
             };
             let merged =
                 candidate.merge(&session, (&self.table, &self.manifest), is_wanted).await?;
             if let Some(entries) = merged {
-                let rollup = Rollup { grain, dimensions, part: entries.finish(&mut parts)? };
+                let rollup = Rollup { granularity, dimensions, part: entries.finish(&mut parts)? };
                 let histogram = Histogram { rollup, omitted: omitted.clone() };
                 manifest.histograms.entry(column.clone()).or_default().push(histogram);
             }
@@ -155,7 +159,7 @@ impl Recipe {
     fn cells(
         &self,
         session: &SessionState,
-        grain: Grain,
+        granularity: Granularity,
         width: usize,
         sources: Vec<ScanFile>,
     ) -> Result<LogicalPlanBuilder> {
@@ -166,7 +170,7 @@ impl Recipe {
         let state_fields = self.states.iter().map(|state| state.field(&self.table));
         let schema = Schema::new(key_fields.chain(state_fields).collect::<Result<Vec<_>>>()?);
 
-        let stride = ScalarValue::new_interval_mdn(0, 0, grain.micros() * 1_000);
+        let stride = ScalarValue::new_interval_mdn(0, 0, granularity.micros() * 1_000);
         let bucket =
             session.scalar_functions()["date_bin"].call(vec![lit(stride), ident(time_column)]);
         let name = |index: usize| format!("{{{index}}}");

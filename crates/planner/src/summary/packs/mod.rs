@@ -6,7 +6,7 @@ mod merge;
 
 use apiary_upkeep::packs;
 
-pub use self::merge::Recipe;
+pub use self::merge::QuerySpec;
 use super::Manifest;
 
 pub type Pack = packs::Pack<Manifest>;

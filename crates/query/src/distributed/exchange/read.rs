@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use super::frame::{self, Format};
 use super::from_bucket;
 use crate::distributed::output::{Output, object_key};
-use crate::distributed::sizes::{Seat, Sizes};
+use crate::distributed::sizes::{Sizes, TaskBudget};
 
 /// The most requests that one partition has under way, however small they are.
 const MAX_REQUESTS_AHEAD: u64 = 32;
@@ -76,7 +76,8 @@ impl Reader {
     ) -> Self {
         let spans: Vec<_> = outputs.iter().flat_map(|output| spans(output, &buckets)).collect();
         let weights: Vec<_> = spans.iter().map(|span| span.range.end - span.range.start).collect();
-        let partitions = (0..of).map(|index| spans[Seat { index, of }.take(&weights)].to_vec());
+        let partitions =
+            (0..of).map(|index| spans[TaskBudget { index, of }.take(&weights)].to_vec());
         Self { partitions: partitions.collect(), ..self }
     }
 

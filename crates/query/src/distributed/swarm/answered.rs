@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_exec::error::{Error, ErrorKind, Result};
-use apiary_planner::catalog::Basis;
+use apiary_planner::catalog::ReadSnapshot;
 use apiary_swarm::jobs::{AnswerSlot, Handle};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -37,7 +37,7 @@ const ZSTD_LEVEL: i32 = 1;
 struct Answered {
     versions: BTreeMap<String, u64>,
     /// What was read, unless that is what the first job read.
-    basis: Option<Basis>,
+    read_snapshot: Option<ReadSnapshot>,
     /// A short answer, as an Arrow stream that is compressed with zstd and written in base64.
     rows: Option<String>,
 }
@@ -74,21 +74,21 @@ impl ShortAnswer {
 }
 
 impl Swarm {
-    /// What `request` is to be answered with, now that an attempt has come to `ours` by reading `basis`.
+    /// What `request` is to be answered with, now that an attempt has come to `ours` by reading `read_snapshot`.
     /// `None` if its id has begun a long answer of other versions, and nobody has finished that.
     pub(crate) async fn settle(
         &self,
         request: &Request,
         ours: Answer,
-        basis: impl Future<Output = Result<Basis>>,
+        read_snapshot: impl Future<Output = Result<ReadSnapshot>>,
     ) -> Result<Option<Answer>> {
         // An attempt that stayed on this node looks too: the job of an earlier one may have landed since.
         let Some(first) = self.earlier(request).await? else { return Ok(Some(ours)) };
         let is_of_first = Order::decode(&first.plan())?.versions == ours.versions;
-        let basis = if is_of_first { None } else { Some(basis.await?) };
+        let read_snapshot = if is_of_first { None } else { Some(read_snapshot.await?) };
         let (ours, rows) = copy_if_short(ours).await;
         let versions = ours.versions.clone();
-        let answered = Answered { versions, basis, rows };
+        let answered = Answered { versions, read_snapshot, rows };
         let answered = first.record_answer(AnswerSlot::Answered, answered).await?;
         match answered.answer()? {
             Some(short) => Ok(Some(short)),
@@ -120,11 +120,11 @@ impl Swarm {
 
     /// What `request` must read now that its first job's versions cannot be: what it has been
     /// answered with since, or else the newest.
-    pub(crate) async fn later_basis(&self, request: &Request) -> Result<Basis> {
-        let Some(Answered { basis, .. }) = self.answered(request).await? else {
-            return Ok(Basis::default());
+    pub(crate) async fn later_read_snapshot(&self, request: &Request) -> Result<ReadSnapshot> {
+        let Some(Answered { read_snapshot, .. }) = self.answered(request).await? else {
+            return Ok(ReadSnapshot::default());
         };
-        basis.ok_or_else(|| {
+        read_snapshot.ok_or_else(|| {
             let message = "this id was answered from files that have since been collected; \
                            to ask afresh, use a new id";
             Error::new(ErrorKind::Unavailable, message)

@@ -36,9 +36,9 @@ pub(crate) use self::tasks::{OpenJob, RunTask};
 use apiary_exec::buffers::Buffers;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
-use apiary_exec::runtime::{Class, Rows, SwarmLane};
+use apiary_exec::runtime::{Class, Rows, SwarmAdmissionClass};
 use apiary_exec::wire::Columns;
-use apiary_planner::catalog::{Basis, Catalog};
+use apiary_planner::catalog::{Catalog, ReadSnapshot};
 
 use crate::distributed::{Home, StagedPlan, scanning_nodes};
 use crate::plan::Planned;
@@ -46,7 +46,7 @@ use crate::request::{Answer, Request};
 use crate::worker::{Client, Permit, Worker};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
-const SEATS: usize = 2;
+const TASK_BUDGETS: usize = 2;
 
 /// Which queries a node hands to the swarm. It works on other nodes' queries regardless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,7 +63,7 @@ pub enum Spreading {
 pub(crate) struct Swarm {
     worker: Worker,
     buffers: Buffers,
-    lane: SwarmLane,
+    admission_class: SwarmAdmissionClass,
     member: Member,
     pub(crate) jobs: Jobs,
     spreading: Spreading,
@@ -80,7 +80,7 @@ struct Order {
     takers_memory_bytes: usize,
 }
 
-/// How an [`Order`] begins in every release, down to the start time in its recipe. This must not change.
+/// How an [`Order`] begins in every release, down to the start time in its query spec. This must not change.
 #[derive(Deserialize)]
 struct Opening {
     versions: BTreeMap<String, u64>,
@@ -125,14 +125,14 @@ impl Swarm {
         let tasks = TaskRunner { worker: worker.clone(), quarantine };
         let mut runners = BTreeMap::from([(Kind::Query, Arc::new(tasks) as Arc<dyn Runner>)]);
         runners.extend(upkeep.map(|upkeep| (Kind::Upkeep, upkeep)));
-        let jobs = Jobs::start(member.clone(), SEATS, runners);
-        let lane = SwarmLane::new(member.bucket().env().clone());
-        Swarm { worker, buffers, lane, member, jobs, spreading }
+        let jobs = Jobs::start(member.clone(), TASK_BUDGETS, runners);
+        let admission_class = SwarmAdmissionClass::new(member.bucket().env().clone());
+        Swarm { worker, buffers, admission_class, member, jobs, spreading }
     }
 
     /// How many queries wait for leave to become jobs.
     pub(crate) fn queued(&self) -> usize {
-        self.lane.queued()
+        self.admission_class.queued()
     }
 
     /// The job that `request` became when it was first sent, if it became one.
@@ -143,33 +143,35 @@ impl Swarm {
     }
 
     /// What that job read.
-    pub(crate) async fn basis(&self, request: &Request) -> Result<Basis> {
-        let Some(job) = self.earlier(request).await? else { return Ok(Basis::default()) };
-        Ok(Order::decode(&job.plan())?.staged.recipe.basis()?)
+    pub(crate) async fn read_snapshot(&self, request: &Request) -> Result<ReadSnapshot> {
+        let Some(job) = self.earlier(request).await? else { return Ok(ReadSnapshot::default()) };
+        Ok(Order::decode(&job.plan())?.staged.query_spec.read_snapshot()?)
     }
 
     /// What the job read that another build made of `request`, as far as that is still in the history.
     /// This node cannot join that job, but it can come to the same answer.
-    pub(crate) async fn basis_of_another_build(
+    pub(crate) async fn read_snapshot_of_another_build(
         &self,
         request: &Request,
         tables: &Tables,
-    ) -> Result<Basis> {
-        let Some(id) = &request.query_id else { return Ok(Basis::default()) };
+    ) -> Result<ReadSnapshot> {
+        let Some(id) = &request.query_id else { return Ok(ReadSnapshot::default()) };
         let plan = self.jobs.plan_of_another_build(id, &request.identity()).await?;
         let opening = plan.and_then(|plan| postcard::from_bytes::<Opening>(&plan).ok());
         let Some(Opening { versions, start_time, .. }) = opening else {
-            return Ok(Basis::default());
+            return Ok(ReadSnapshot::default());
         };
         let mut snapshots = BTreeMap::new();
         for (name, version) in versions {
             let (table, as_of) = (TableName::parse(&name)?, AsOf::Version(Version(version)));
             match tables.snapshot_as_of(&table, as_of).await {
-                Err(apiary_table::Error::NoSuchVersion { .. }) => return Ok(Basis::default()),
+                Err(apiary_table::Error::NoSuchVersion { .. }) => {
+                    return Ok(ReadSnapshot::default());
+                }
                 found => snapshots.insert(name, found?.0),
             };
         }
-        Ok(Basis { snapshots, start_time })
+        Ok(ReadSnapshot { snapshots, start_time })
     }
 
     /// Runs `query` wherever it is best run. It becomes a job only once `before_posting` has succeeded.
@@ -206,7 +208,7 @@ impl Swarm {
                 drop((query, permit));
                 catalog.doubts.settle().await?;
                 rewrites.make_final();
-                let _turn = self.lane.enter(&request.account).await?;
+                let _turn = self.admission_class.enter(&request.account).await?;
                 let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
                 let takers_memory_bytes = self.worker.node_bytes();
                 let spec = Order { versions, schema, staged, takers_memory_bytes }
@@ -222,7 +224,7 @@ impl Swarm {
                 return self.answer(job, &client, rewrites).await;
             }
             // A try that is cut short is followed by another, so its id must not be seen to have failed.
-            None if permit.is_express() => match query.start(permit).await {
+            None if permit.is_fast_path() => match query.start(permit).await {
                 Err(error) if error.is_cut_short => return Err(error),
                 rows => self.follow(request, async { rows }).await?,
             },
@@ -262,9 +264,9 @@ impl Swarm {
         candidate: &Candidate,
         permit: &Permit,
     ) -> Result<Option<StagedPlan>> {
-        let homes_of = |crew: Vec<Node>| {
+        let homes_of = |worker_set: Vec<Node>| {
             // If not all are needed, it is always the same ones that scan.
-            let mut homes: Vec<_> = crew.iter().map(home).collect();
+            let mut homes: Vec<_> = worker_set.iter().map(home).collect();
             homes.sort_unstable();
             homes.truncate(scanning_nodes(catalog.rows_of_largest()));
             homes
@@ -274,13 +276,13 @@ impl Swarm {
             return Ok(None);
         }
         // One round trip is little to a query this large, and lets in a node that has just come.
-        // The crew is nearly always as it was, so the plan is made meanwhile.
-        let likely = homes_of(self.jobs.last_known_crew());
-        let (crew, staged) = tokio::join!(
-            self.jobs.crew(),
+        // The worker set is nearly always as it was, so the plan is made meanwhile.
+        let likely = homes_of(self.jobs.last_known_worker_set());
+        let (worker_set, staged) = tokio::join!(
+            self.jobs.worker_set(),
             self.stage_among(likely.clone(), sql, candidate, permit)
         );
-        match homes_of(crew?) {
+        match homes_of(worker_set?) {
             homes if homes == likely => staged,
             homes => self.stage_among(homes, sql, candidate, permit).await,
         }

@@ -22,9 +22,9 @@ const CACHE_BYTES: u64 = 16 << 20;
 /// A place where a task can kill its process without killing the node.
 #[async_trait]
 pub trait Quarantine: Send + Sync + 'static {
-    /// What [`run_quarantined`] makes of `errand` in a process of its own, or [`Fault::Lethal`] if
+    /// What [`run_quarantined`] makes of `worker_request` in a process of its own, or [`Fault::Lethal`] if
     /// that process dies. Dropping the future ends the process.
-    async fn run(&self, errand: Vec<u8>) -> Result<Vec<u8>, Fault>;
+    async fn run(&self, worker_request: Vec<u8>) -> Result<Vec<u8>, Fault>;
 }
 
 /// The node's side.
@@ -33,21 +33,24 @@ pub(super) async fn send(
     staged: &StagedPlan,
     assignment: &Assignment,
 ) -> Result<Bytes, Fault> {
-    let errand = postcard::to_stdvec(&(staged, assignment)).expect("an errand is plain data");
-    let report = quarantine.run(errand).await?;
+    let worker_request =
+        postcard::to_stdvec(&(staged, assignment)).expect("a worker request is plain data");
+    let report = quarantine.run(worker_request).await?;
     postcard::from_bytes(&report).map_err(|error| Fault::Node(format!("not a report: {error}")))?
 }
 
 /// The other process's side. It reads the task's inputs and writes its rows, as any run does. They
 /// count only if the node publishes the result that is in the report.
 pub async fn run_quarantined(
-    errand: &[u8],
+    worker_request: &[u8],
     bucket: Bucket,
     compute: Compute,
     config: Config,
 ) -> Result<Vec<u8>, Error> {
-    let (staged, assignment): (StagedPlan, Assignment) = postcard::from_bytes(errand)
-        .map_err(|error| Error::new(ErrorKind::Internal, format!("not an errand: {error}")))?;
+    let (staged, assignment): (StagedPlan, Assignment) = postcard::from_bytes(worker_request)
+        .map_err(|error| {
+            Error::new(ErrorKind::Internal, format!("not a worker request: {error}"))
+        })?;
     let runner = Arc::new(Runner::new(bucket.env().clone(), compute, config)?);
     let reader = Arc::new(Reader::new(bucket.object_store(), CACHE_BYTES));
     let resources = Resources::new(bucket, reader, runner);

@@ -87,8 +87,8 @@ impl Call for Stage {
         let (query, spread) = (candidate.query.get()?, candidate.over(homes.len(), &cx));
         let staged = cx.run(async move {
             let Query { planning, logical, .. } = &*query;
-            let is_frugal = low_memory::is_called_for(&planning.state, logical).await?;
-            Ok(StagedPlan::new(planning, &sql, &spread, homes, is_frugal, id).await?)
+            let is_low_memory = low_memory::is_called_for(&planning.state, logical).await?;
+            Ok(StagedPlan::new(planning, &sql, &spread, homes, is_low_memory, id).await?)
         });
         cx.rewrites().apply_async(Rewrite::Stages, staged).await
     }

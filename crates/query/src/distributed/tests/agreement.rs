@@ -53,7 +53,7 @@ pub(super) fn random_sizes(seed: u64) -> Sizes {
         task_rows: pick(&[1, 1, 5_000])..u64::MAX,
         piece_rows: pick(&[1, 300, u64::MAX]),
         direct_tasks: pick(&[2, 3, 64, 64]) as usize,
-        frugal_group_rows: seed.is_multiple_of(2).then_some(pick(&[1, 100])),
+        low_memory_group_rows: seed.is_multiple_of(2).then_some(pick(&[1, 100])),
         slack_rows: seed % 3 * 500,
         task_bytes: pick(&[1, 1, 4_000])..u64::MAX,
         broadcast_bytes: pick(&[0, 2_000, 1 << 20]) as usize,

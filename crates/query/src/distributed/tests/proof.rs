@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::agreement::tables;
 use super::rig::{Rig, forced};
 use crate::distributed::output::Output;
-use crate::distributed::sizes::Seat;
+use crate::distributed::sizes::TaskBudget;
 use crate::distributed::{Outputs, StagedPlan};
 
 /// Stage 0 scans and shuffles; stage 1 finishes the groups.
@@ -44,7 +44,7 @@ fn edit(descriptor: &Bytes, change: impl FnOnce(&mut Output)) -> Bytes {
 fn renumber(winners: &mut [Bytes]) {
     let of = winners.len();
     for (index, winner) in winners.iter_mut().enumerate() {
-        *winner = edit(winner, |output| output.seat = Seat { index, of });
+        *winner = edit(winner, |output| output.task_budget = TaskBudget { index, of });
     }
 }
 
@@ -128,7 +128,7 @@ async fn workers_that_were_told_of_other_files_than_the_snapshots_are_found_out(
     });
     let slipped = StagedPlan::with_sizes(&rig.planning(), SQL, forced(), plan.id).await.unwrap();
 
-    plan.recipe = slipped.recipe;
+    plan.query_spec = slipped.query_spec;
     let error = rig.run(&plan).await.unwrap_err().to_string();
     assert!(error.contains("plans the query differently"), "{error}");
 

@@ -53,7 +53,7 @@ async fn rig() -> Rig {
     rig
 }
 
-/// With the seams mended by tasks, by the node that answers, and beside relays.
+/// With the boundaries mended by tasks, by the node that answers, and beside relays.
 fn all_sizes() -> [Sizes; 3] {
     let sizes = || Sizes { piece_rows: 300, ..forced() };
     [sizes(), Sizes { finish_bytes: 1 << 30, ..sizes() }, Sizes { direct_tasks: 2, ..sizes() }]
@@ -136,7 +136,7 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
 
 /// In whatever order rows of one time are taken, each but a sensor's last comes before just one other.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn rows_that_tie_are_in_one_order_on_both_sides_of_a_seam() {
+async fn rows_that_tie_are_in_one_order_on_both_sides_of_a_boundary() {
     let rig = rig().await;
     let w = "OVER (PARTITION BY sensor ORDER BY ts)";
     let sql = format!(

@@ -286,8 +286,8 @@ async fn more_data_than_a_node_has_memory_is_split_further_or_refused() {
     let error = ask("SELECT median(x) FROM t").await.unwrap_err();
     assert!(matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)), "{error}");
 
-    let frugal = Sizes { frugal_group_rows: Some(1), ..sizes.clone() };
-    let rows = rig.ask("SELECT median(x), count(DISTINCT x) FROM t", frugal).await.unwrap();
+    let low_memory = Sizes { low_memory_group_rows: Some(1), ..sizes.clone() };
+    let rows = rig.ask("SELECT median(x), count(DISTINCT x) FROM t", low_memory).await.unwrap();
     assert_eq!(rows, [["7999999.5", "16000000"]]);
 }
 

@@ -47,7 +47,7 @@ fn readings(start: &str, step: f64, rows: u64) -> String {
 async fn compact_into(node: &Node, hours: Option<std::ops::Range<i64>>) {
     let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
     let definition = snapshot.definition();
-    let inputs = snapshot.files().filter(|file| file.shelved(definition).is_none()).cloned();
+    let inputs = snapshot.files().filter(|file| file.sorted_layout(definition).is_none()).cloned();
     let (mut compaction, contents) =
         node.tables.compact(&snapshot, inputs.collect()).await.unwrap();
     let batches = contents.into_iter().flat_map(|file| file.batches().unwrap());

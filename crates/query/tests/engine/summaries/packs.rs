@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use apiary_bucket::Env;
 use apiary_table::TableName;
-use apiary_upkeep::Duty;
+use apiary_upkeep::UpkeepTask;
 
 use super::questions::Questions;
 use super::{check, compact_into, empty_farm, explain, readings};

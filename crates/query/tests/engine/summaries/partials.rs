@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use apiary_bucket::Env;
 use apiary_query::Keeping;
-use apiary_upkeep::Duty;
+use apiary_upkeep::UpkeepTask;
 use apiary_upkeep::partials::Name;
 
 use super::questions::Questions;
@@ -90,8 +90,8 @@ async fn late_rows_deletions_compaction_and_new_columns_cost_only_the_files_that
 }
 
 /// How many cells the bucket has once upkeep has had a round, and when the next is due.
-async fn cells_after_upkeep(node: &Node, duty: &impl Duty) -> (u64, Option<Duration>) {
-    let round = duty.tend(&"readings".parse().unwrap()).await.unwrap();
+async fn cells_after_upkeep(node: &Node, upkeep_task: &impl UpkeepTask) -> (u64, Option<Duration>) {
+    let round = upkeep_task.tend(&"readings".parse().unwrap()).await.unwrap();
     let cells = objects(node).await.iter().map(|key| Name::parse(key).unwrap().cells).sum();
     (cells, round.at_latest)
 }
@@ -99,27 +99,27 @@ async fn cells_after_upkeep(node: &Node, duty: &impl Duty) -> (u64, Option<Durat
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn totals_of_deleted_rows_go_within_the_history_and_other_totals_stay() {
     let node = four_days().await;
-    let duty = node.engine.partials().expiry(node.tables.clone());
+    let upkeep_task = node.engine.partials().expiry(node.tables.clone());
     let sql = "SELECT sum(depth * price), count(*) FROM readings WHERE depth * price > 3";
     ask(&node, sql).await;
     let half_a_day = Some(Duration::from_secs(12 * 3_600));
-    assert_eq!(cells_after_upkeep(&node, &duty).await, (4 * 24, half_a_day));
+    assert_eq!(cells_after_upkeep(&node, &upkeep_task).await, (4 * 24, half_a_day));
 
     node.ask("DELETE FROM readings WHERE sensor = 's1' AND ts > '2026-10-04T10:00'").await.unwrap();
-    assert_eq!(cells_after_upkeep(&node, &duty).await, (3 * 24, half_a_day));
+    assert_eq!(cells_after_upkeep(&node, &upkeep_task).await, (3 * 24, half_a_day));
     let other = keeping(Node::start(&node.store));
     let plan = ask(&other, sql).await;
     assert!(plan.contains(&format!("3 files: rollup by 1h, {KEPT}")), "{plan}");
-    assert_eq!(cells_after_upkeep(&node, &duty).await.0, 4 * 24);
+    assert_eq!(cells_after_upkeep(&node, &upkeep_task).await.0, 4 * 24);
 
     let joined =
         "SELECT crop, avg(depth * price * area) FROM readings JOIN fields USING (field) GROUP BY 1";
     ask(&other, joined).await;
-    assert!(cells_after_upkeep(&node, &duty).await.0 > 4 * 24);
+    assert!(cells_after_upkeep(&node, &upkeep_task).await.0 > 4 * 24);
     node.ask("DELETE FROM fields WHERE field = 1").await.unwrap();
-    assert_eq!(cells_after_upkeep(&node, &duty).await.0, 4 * 24);
+    assert_eq!(cells_after_upkeep(&node, &upkeep_task).await.0, 4 * 24);
     node.ask("DELETE FROM readings").await.unwrap();
-    assert_eq!(cells_after_upkeep(&node, &duty).await.0, 0);
+    assert_eq!(cells_after_upkeep(&node, &upkeep_task).await.0, 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

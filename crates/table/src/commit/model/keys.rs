@@ -13,8 +13,8 @@ use arrow::datatypes::{DataType, Field, Schema};
 use stateright::{Model, Property};
 
 use super::{assert_breaks, assert_sound, node};
+use crate::commit::commit_request::{CommitRequest, Operation, Reason, Request};
 use crate::commit::draft::{Draft, Found};
-use crate::commit::ticket::{Operation, Reason, Request, Ticket};
 use crate::delta::actions::Add;
 use crate::ledger::{Change, Outcome, Stamp, State};
 use crate::upsert::check::{KeyCheck, Nearby};
@@ -53,9 +53,9 @@ enum Flaw {
     MatchedFilesNotNamed,
     /// A writer claims to have examined files that came after its snapshot.
     LaterFilesClaimed,
-    /// The carrier knows only the first key of each file.
+    /// The committer knows only the first key of each file.
     RangesLeaveKeysOut,
-    /// The carrier checks a request against the table, and not against the others in its version.
+    /// The committer checks a request against the table, and not against the others in its version.
     RequestsCheckedApart,
 }
 
@@ -207,17 +207,27 @@ impl Keyed {
         let nearby = Nearby::of(state, checks, |file, _| {
             Some(Arc::new(ranges(files[&file.add.path].keys().take(known_keys))))
         });
-        let stamp = Stamp { carrier: node(9), at_ms: 0 };
+        let stamp = Stamp { committer: node(9), at_ms: 0 };
         let mut draft = Draft::new(state, stamp, BTreeMap::new()).knowing(nearby, None);
-        for (lane, request) in (0..).zip(requests) {
-            let ticket = Ticket::Requests { basis: state.next, requests: vec![request.clone()] };
-            let found = Found { node: node(lane), slot: Slot::FIRST, ticket: Arc::new(ticket) };
+        for (write_queue, request) in (0..).zip(requests) {
+            let commit_request = CommitRequest::Requests {
+                base_version: state.next,
+                requests: vec![request.clone()],
+            };
+            let found = Found {
+                node: node(write_queue),
+                slot: Slot::FIRST,
+                commit_request: Arc::new(commit_request),
+            };
             let _waits = !draft.admit(&found);
         }
         let (entry, _) = draft.finish();
         state.after(&entry).expect("a drafted version can be applied");
-        let receipt = |lane| entry.receipts.iter().find(|it| it.node == node(lane));
-        (0..requests.len() as u64).map(|lane| Some(receipt(lane)?.outcomes[0])).collect()
+        let commit_result =
+            |write_queue| entry.commit_results.iter().find(|it| it.node == node(write_queue));
+        (0..requests.len() as u64)
+            .map(|write_queue| Some(commit_result(write_queue)?.outcomes[0]))
+            .collect()
     }
 
     fn commit(&self, world: &mut World, clients: &[usize]) {

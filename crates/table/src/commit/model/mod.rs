@@ -3,10 +3,10 @@
 //! The simulation runs the real code along a few random schedules. These models run every schedule,
 //! of a few nodes and a few versions. The order of the requests to the store, with the checks of
 //! the floor, is written out again here. The other decisions are the production rules: [`Draft`], [`State::after`],
-//! [`Standing`](super::carrier::Standing), [`Outline`](super::Outline), and the collector's and the
+//! [`Standing`](super::committer::Standing), [`HeadHint`](super::HeadHint), and the collector's and the
 //! statements' rules.
 //!
-//! - [`ledger`]: lanes, fences and the horizon; floors, ghost versions and skipping ahead.
+//! - [`ledger`]: write queues, fences and the watermark; floors, stale write versions and skipping ahead.
 //! - [`keys`]: writes whose keys overlap, beside changes to the rows that they match.
 //! - [`retries`]: attempts at one statement, while others drop and create its table.
 //!
@@ -28,8 +28,8 @@ use arrow::datatypes::{DataType, Field, Schema};
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use twox_hash::XxHash64;
 
+use super::commit_request::{CommitRequest, Request};
 use super::draft::{Draft, Found};
-use super::ticket::{Request, Ticket};
 use crate::ledger::{Entry, Stamp, State};
 use crate::{Definition, Result, TableName, Version};
 
@@ -66,27 +66,31 @@ impl Replica {
         })
     }
 
-    /// The state after the version that `committer` would make of `tickets`.
-    fn commit(&self, committer: NodeId, tickets: &[Found]) -> Result<Replica> {
+    /// The state after the version that `committer` would make of `commit_requests`.
+    fn commit(&self, committer: NodeId, commit_requests: &[Found]) -> Result<Replica> {
         let keys = self.state.recent_keys.values().flat_map(|keys| keys.iter());
         let keys = keys.map(|used| (used.key.name, *used)).collect();
-        let mut draft = Draft::new(&self.state, Stamp { carrier: committer, at_ms: 0 }, keys);
-        for found in tickets {
-            assert!(draft.admit(found), "no model offers tickets that cannot share a version");
+        let mut draft = Draft::new(&self.state, Stamp { committer: committer, at_ms: 0 }, keys);
+        for found in commit_requests {
+            assert!(
+                draft.admit(found),
+                "no model offers commit requests that cannot share a version"
+            );
         }
         let (entry, _) = draft.finish();
         let hash = XxHash64::oneshot(0, &entry.encode(&self.state.table));
         self.after(Arc::new(entry), hash)
     }
 
-    /// A ticket for `request`, at the front of the lane of a `node` that is never fenced.
-    fn ticket(&self, node: NodeId, request: Request) -> Found {
-        let ticket = Ticket::Requests { basis: self.state.next, requests: vec![request] };
-        Found { node, slot: self.lane(node), ticket: Arc::new(ticket) }
+    /// A commit request for `request`, at the front of the write queue of a `node` that is never fenced.
+    fn commit_request(&self, node: NodeId, request: Request) -> Found {
+        let commit_request =
+            CommitRequest::Requests { base_version: self.state.next, requests: vec![request] };
+        Found { node, slot: self.write_queue(node), commit_request: Arc::new(commit_request) }
     }
 
-    fn lane(&self, node: NodeId) -> Slot {
-        self.state.lane(node).next
+    fn write_queue(&self, node: NodeId) -> Slot {
+        self.state.write_queue(node).next
     }
 
     fn next(&self) -> Version {

@@ -1,13 +1,13 @@
 //! Attempts at one statement, while other clients drop and create its table.
 //!
-//! The [ledger's model](super::ledger) shows that a ticket is decided once, against the newest
+//! The [ledger's model](super::ledger) shows that a commit request is decided once, against the newest
 //! version, so here that is one step. An attempt may begin at any time and stop for any length of
-//! time between two steps, which covers frozen nodes and tickets or bindings that land late.
+//! time between two steps, which covers frozen nodes and commit requests or bindings that land late.
 
 use stateright::{Model, Property};
 
 use super::{Replica, assert_breaks, assert_sound, definition, node};
-use crate::commit::ticket::{Operation, Request};
+use crate::commit::commit_request::{Operation, Request};
 use crate::idempotency::Key;
 use crate::idempotency::statement::{Binding, Route, Verdict};
 use crate::ledger::Outcome;
@@ -178,9 +178,10 @@ impl Retries {
 
 impl World {
     fn decide(&mut self, request: Request) -> Outcome {
-        let ticket = self.ledger.ticket(node(1), request);
-        self.ledger = self.ledger.commit(node(1), &[ticket]).expect("the draft obeys the rules");
-        self.ledger.entry().receipts[0].outcomes[0]
+        let commit_request = self.ledger.commit_request(node(1), request);
+        self.ledger =
+            self.ledger.commit(node(1), &[commit_request]).expect("the draft obeys the rules");
+        self.ledger.entry().commit_results[0].outcomes[0]
     }
 
     fn answers(&self) -> impl Iterator<Item = Verdict> {

@@ -111,7 +111,7 @@ impl Merge<'_> {
             let began = env.now();
             bucket.put(&key, object).await?;
             segment.parts.push(part);
-            // Tickets go up the same link.
+            // Commit requests go up the same link.
             env.sleep(env.since(began)).await;
         }
         if written != keys {

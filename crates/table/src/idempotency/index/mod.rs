@@ -14,7 +14,7 @@
 //! index that is old, damaged or missing costs time, and builds that know nothing of it can go on
 //! sealing, merging and expiring runs.
 //!
-//! Upkeep [extends](extend) the index, away from the carrier's link.
+//! Upkeep [extends](extend) the index, away from the committer's link.
 
 mod extend;
 mod segment;

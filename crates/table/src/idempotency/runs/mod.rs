@@ -73,11 +73,11 @@ pub(crate) fn count_keys<'a>(runs: impl Iterator<Item = &'a Run>) -> usize {
     runs.fold(0, |keys, run| keys.saturating_add(run.keys))
 }
 
-/// Runs are listed oldest first, and each has the keys from its predecessor's basis up to its own.
+/// Runs are listed oldest first, and each has the keys from its predecessor's base version up to its own.
 pub(crate) fn versions_in(runs: &[Run], index: usize) -> RangeInclusive<Version> {
-    let basis = |run: &Run| leading_version(&run.id).unwrap_or_default();
-    let end = basis(&runs[index]);
-    let first = runs[..index].iter().map(basis).rfind(|&earlier| earlier < end);
+    let base_version = |run: &Run| leading_version(&run.id).unwrap_or_default();
+    let end = base_version(&runs[index]);
+    let first = runs[..index].iter().map(base_version).rfind(|&earlier| earlier < end);
     first.unwrap_or_default()..=end.previous().unwrap_or_default()
 }
 
@@ -207,7 +207,8 @@ fn checksums_of(records: &[u8]) -> Vec<u8> {
 /// The runs of `state` whose keys must still be remembered at `now`.
 fn unexpired_runs(state: &State, now: DateTime<Utc>, measured: &MeasuredTime) -> Vec<Run> {
     let Some(table) = &state.definition else { return state.key_runs.to_vec() };
-    let (retention, mut earlier) = (table.options.key_retention, table.bequest(Kept::Keys));
+    let (retention, mut earlier) =
+        (table.options.key_retention, table.inherited_retention(Kept::Keys));
     let dates_ms = state.key_runs.iter().map(|run| run.sealed_at.timestamp_millis());
     let since_ms = dates::credible_since_ms(dates_ms, now.timestamp_millis(), retention);
     let is_kept = |run: &&Run| {

@@ -12,7 +12,7 @@ use apiary_bucket::{Listed, Slot, Survey};
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::commit::Outline;
+use crate::commit::HeadHint;
 use crate::ledger::rebase::is_rebased_at;
 use crate::ledger::{Entry, Ledger, Position, State};
 use crate::name::leading_version;
@@ -27,7 +27,7 @@ pub(crate) struct Log {
     pub(crate) key_runs: Vec<Listed>,
     pub(crate) versions: BTreeSet<Version>,
     pub(crate) checkpoints: BTreeSet<Version>,
-    pub(crate) outline: Option<Outline>,
+    pub(crate) head_hint: Option<HeadHint>,
     /// Where a node that found versions gone has said that the ledger once stood.
     pub(crate) reported: Option<Position>,
     pub(crate) floors: Survey<Slot>,
@@ -64,8 +64,8 @@ impl Log {
         };
         let versions = in_log(&|version| table.version_key(version));
         let mut checkpoints = in_log(&|version| table.checkpoint_key(version));
-        let (outline, reported) =
-            futures::try_join!(Outline::read_hint(&ledger), ledger.reported_loss())?;
+        let (head_hint, reported) =
+            futures::try_join!(HeadHint::read_hint(&ledger), ledger.reported_loss())?;
 
         let mut values = BTreeSet::new();
         let floors = ledger.floor.survey(|floor| values.extend([Version(floor.0)])).await?;
@@ -75,7 +75,7 @@ impl Log {
         let is_rebase = |version: &Version| is_rebased_at(*version, &traces);
         let has_writes_since = |rebase: Version| {
             versions.range(rebase..).any(|version| !is_rebase(version))
-                || outline.as_ref().is_some_and(|outline| outline.next > rebase)
+                || head_hint.as_ref().is_some_and(|head_hint| head_hint.next > rebase)
         };
 
         let mut unfinished = BTreeSet::new();
@@ -106,7 +106,7 @@ impl Log {
         let witnesses = (named.filter_map(|key| Some((leading_version(key)?, key.clone()))))
             .chain(last(&versions).map(|it| (it.next(), table.version_key(it))))
             .chain(last(&checkpoints).map(|it| (it.next(), table.checkpoint_key(it))))
-            .chain(outline.as_ref().map(|outline| (outline.next, table.outline_key())))
+            .chain(head_hint.as_ref().map(|head_hint| (head_hint.next, table.head_hint_key())))
             .chain(reported.map(|position| (position.next, table.lost_key())))
             .chain((floor > Version(0)).then(|| (floor.next(), table.floor_prefix())));
         let witness = witnesses.max().unwrap_or_default();
@@ -116,7 +116,7 @@ impl Log {
             key_runs,
             versions,
             checkpoints,
-            outline,
+            head_hint,
             reported,
             floors,
             floor,
@@ -136,7 +136,7 @@ impl Log {
             key_runs: self.key_runs.clone(),
             versions: self.versions.range(floor..).copied().collect(),
             checkpoints: self.checkpoints.range(floor..).copied().collect(),
-            outline: self.outline.clone(),
+            head_hint: self.head_hint.clone(),
             floors: self.floors.clone(),
             floor,
             witness: self.witness.clone().max((floor.next(), ledger.table.floor_prefix())),

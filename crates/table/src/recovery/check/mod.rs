@@ -18,7 +18,7 @@ pub use self::catalog::CatalogSurvey;
 use self::log::Log;
 use self::replay::{Aids, Named, Replay};
 pub use self::statements::StatementSurvey;
-use crate::commit::ticket::Ticket;
+use crate::commit::commit_request::CommitRequest;
 use crate::ledger::{Ledger, State};
 use crate::recovery::bulk::{map_within_memory, unless_damaged};
 use crate::recovery::needed::{Needed, Role};
@@ -92,7 +92,7 @@ impl Check {
             check.findings.damage.insert(name.checkpoint_key(version), why.into());
         }
         check.objects(bucket, depth).await?;
-        check.tickets().await?;
+        check.commit_requests().await?;
         check.hints().await?;
         check.returns().await?;
         Ok(check)
@@ -167,27 +167,28 @@ impl Check {
         Ok(())
     }
 
-    /// Looks at the requests that still wait in their lanes.
-    async fn tickets(&mut self) -> Result<()> {
+    /// Looks at the requests that still wait in their write queues.
+    async fn commit_requests(&mut self) -> Result<()> {
         let Ledger { bucket, table, .. } = &self.log.ledger;
         let is_waiting = |key: &str, state: &State| {
-            TableName::parse_ticket_key(key)
-                .is_some_and(|(node, slot)| !state.is_fenced(node) && slot >= state.lane(node).next)
+            TableName::parse_commit_request_key(key).is_some_and(|(node, slot)| {
+                !state.is_fenced(node) && slot >= state.write_queue(node).next
+            })
         };
-        let mut lines = bucket.list(&table.lanes_prefix()).await?;
+        let mut lines = bucket.list(&table.write_queues_prefix()).await?;
         lines.retain(|line| is_waiting(&line.key, &self.replay.state));
         let read = async |line: Listed| {
             let Some(object) = bucket.reading_twice().get(&line.key).await? else {
                 return Ok(None);
             };
-            let ticket = Ticket::decode(&line.key, &object.bytes);
-            for file in ticket.requests().iter().flat_map(|request| request.files()) {
+            let commit_request = CommitRequest::decode(&line.key, &object.bytes);
+            for file in commit_request.requests().iter().flat_map(|request| request.files()) {
                 let key = table.file_key(&file.path);
                 if !self.replay.state.condemns(&key) && !bucket.has(&key).await? {
                     return Ok(Some((line.key, Some(key))));
                 }
             }
-            Ok(matches!(ticket, Ticket::Unreadable).then_some((line.key, None)))
+            Ok(matches!(commit_request, CommitRequest::Unreadable).then_some((line.key, None)))
         };
         let faults = map_within_memory(lines, |line| line.size_bytes, read).await?;
         let faults = Vec::from_iter(faults.into_iter().flatten());
@@ -228,7 +229,7 @@ impl Check {
 
     async fn hints(&mut self) -> Result<()> {
         let Ledger { bucket, table, .. } = &self.log.ledger;
-        for key in [table.outline_key(), table.last_checkpoint_key()] {
+        for key in [table.head_hint_key(), table.last_checkpoint_key()] {
             if let Some(hint) = bucket.reading_twice().get(&key).await?
                 && let Err(error) = checksum::decode::<serde::de::IgnoredAny>(&key, &hint.bytes)
             {

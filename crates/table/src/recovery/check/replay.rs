@@ -21,7 +21,7 @@ use super::log::{Log, Step};
 use crate::delta::actions::Add;
 use crate::delta::checkpoint::MISPLACED;
 use crate::idempotency::UsedKey;
-use crate::ledger::{Change, Entry, Headline, State};
+use crate::ledger::{Change, Entry, OperationName, State};
 use crate::name::leading_version;
 use crate::{DataFile, Definition, Error, Result, Version};
 
@@ -60,8 +60,8 @@ pub(crate) struct Replay {
     pub(crate) lost: Vec<RangeInclusive<Version>>,
     /// The versions that could be read, and are not what was first written in their slots.
     pub(crate) replaced: BTreeSet<Version>,
-    /// The horizon just before the first loss of either kind.
-    pub(crate) horizon_before_loss: Version,
+    /// The watermark just before the first loss of either kind.
+    pub(crate) watermark_before_loss: Version,
     /// Whether nodes could not follow this ledger, even if a checkpoint makes up for it.
     pub(crate) is_broken: bool,
     /// The versions whose DELETE had to be left out, wholly or in part.
@@ -84,7 +84,7 @@ pub(crate) struct Replay {
 
 impl Replay {
     /// Replays `log` beside the collector. If a trim overtakes the replay, which then ends early or meets a
-    /// ghost, `log` is trimmed too and it begins again at once: a survey may take longer than the history.
+    /// stale write, `log` is trimmed too and it begins again at once: a survey may take longer than the history.
     /// Damage is believed only at the floor that was surveyed, so `None` asks for a new survey.
     pub(crate) async fn beside_trims(log: &mut Log, aids: &Aids) -> Result<Option<Replay>> {
         let surveyed = log.floor;
@@ -115,7 +115,7 @@ impl Replay {
             named: BTreeMap::new(),
             lost: Vec::new(),
             replaced: BTreeSet::new(),
-            horizon_before_loss: Version(0),
+            watermark_before_loss: Version(0),
             is_broken: false,
             undone_deletes: BTreeSet::new(),
             undone_writes: BTreeSet::new(),
@@ -177,7 +177,7 @@ impl Replay {
         match futures::try_join!(log.checkpoint(log.floor), log.read(log.floor, 1))? {
             (Ok(state), entry) => {
                 self.adopt(&state);
-                // The floor's own entry is what stops a sleeper from building on a ghost.
+                // The floor's own entry is what stops a sleeper from building on a stale write.
                 if let Some(Step::Lost(_, error)) = entry.first() {
                     self.note(error);
                     self.is_broken = true;
@@ -233,16 +233,16 @@ impl Replay {
             self.named.clear();
         }
         if self.last_loss().is_none() && follows.is_none() {
-            self.horizon_before_loss = self.state.horizon;
+            self.watermark_before_loss = self.state.watermark;
         }
         self.lost.push(follows.map_or(first, |earlier| *earlier.start())..=last);
         (self.state.next, self.is_exact, self.is_broken) = (last.next(), false, true);
-        // They may have created or altered the table, and the outline repeats the definition.
-        if let Some(outline) = &log.outline
-            && outline.definition.is_some()
-            && (outline.next > first || self.state.definition.is_none())
+        // They may have created or altered the table, and the head hint repeats the definition.
+        if let Some(head_hint) = &log.head_hint
+            && head_hint.definition.is_some()
+            && (head_hint.next > first || self.state.definition.is_none())
         {
-            self.define(outline.definition.clone());
+            self.define(head_hint.definition.clone());
         }
     }
 
@@ -295,7 +295,7 @@ impl Replay {
         if let Some(position) = reported.filter(|it| it.stamp.is_some_and(|it| it != entry.stamp)) {
             self.note(&position.replaced(&log.ledger.table));
             if self.last_loss().is_none() {
-                self.horizon_before_loss = self.state.horizon;
+                self.watermark_before_loss = self.state.watermark;
             }
             self.replaced.insert(entry.version);
             self.is_broken = true;
@@ -324,19 +324,19 @@ impl Replay {
                     if let Error::Bucket(apiary_bucket::Error::Damaged { key, .. }) = &error {
                         self.replaced.extend(leading_version(key));
                     }
-                    (self.is_broken, self.horizon_before_loss) = (true, self.state.horizon);
+                    (self.is_broken, self.watermark_before_loss) = (true, self.state.watermark);
                 }
             }
         }
         (self.state.next, self.is_exact) = (entry.version.next(), false);
-        if entry.headline >= Headline::Create {
+        if entry.operation_name >= OperationName::Create {
             self.table_since = entry.version;
         }
         for change in &entry.changes {
             match change {
                 Change::AddFile(_) | Change::RemoveFile { .. } => {}
                 Change::Define(definition) => self.define(definition.clone()),
-                // Lanes and keys may have moved in the lost versions, so a refusal means nothing.
+                // Write queues and keys may have moved in the lost versions, so a refusal means nothing.
                 change => drop(self.state.apply(change.clone())),
             }
         }
@@ -351,9 +351,10 @@ impl Replay {
     }
 
     fn decide_anew(&mut self, rewrite: &Rewrite, is_admitted: bool, entry: &Entry) {
-        let is_delete =
-            matches!(entry.headline, Headline::Delete | Headline::Update | Headline::Alter)
-                && rewrite.changes_rows;
+        let is_delete = matches!(
+            entry.operation_name,
+            OperationName::Delete | OperationName::Update | OperationName::Alter
+        ) && rewrite.changes_rows;
         let mut left_out = RowChange::of(rewrite, entry);
         let has_new_rows = rewrite.changes_rows && left_out.has_new_rows;
         left_out.inputs.retain(|path| !is_admitted || !self.state.files.contains_key(&**path));
@@ -362,7 +363,9 @@ impl Replay {
         }
         if is_admitted {
             for &path in &rewrite.inputs {
-                if self.state.files.remove(path).is_none() && entry.headline != Headline::Drop {
+                if self.state.files.remove(path).is_none()
+                    && entry.operation_name != OperationName::Drop
+                {
                     // Its rows may still be in the table, in files that it was to replace.
                     self.undone_deletes.extend(is_delete.then_some(entry.version));
                     self.deleted_unseen.insert(path.to_owned());
@@ -429,8 +432,9 @@ impl RowChange {
     fn of(rewrite: &Rewrite, entry: &Entry) -> RowChange {
         RowChange {
             version: entry.version,
-            is_delete: !matches!(entry.headline, Headline::Expire | Headline::Drop),
-            has_new_rows: entry.headline >= Headline::Update && !rewrite.outputs.is_empty(),
+            is_delete: !matches!(entry.operation_name, OperationName::Expire | OperationName::Drop),
+            has_new_rows: entry.operation_name >= OperationName::Update
+                && !rewrite.outputs.is_empty(),
             inputs: rewrite.inputs.iter().map(|&path| path.to_owned()).collect(),
             outputs: rewrite.outputs.iter().map(|&add| add.clone()).collect(),
         }
@@ -460,9 +464,9 @@ impl<'a> Rewrite<'a> {
                 }
                 (Change::AddFile(add), Some(open)) => {
                     let is_same_writer = open.outputs.iter().all(|&it| writer(it) == writer(add));
-                    let can_add = !add.data_change || entry.headline >= Headline::Delete;
+                    let can_add = !add.data_change || entry.operation_name >= OperationName::Delete;
                     // Above a DELETE, the version is one transaction's.
-                    let has_room = entry.headline > Headline::Delete
+                    let has_room = entry.operation_name > OperationName::Delete
                         || open.outputs.len() < open.most_outputs();
                     (add.data_change, is_same_writer && can_add && has_room)
                 }

@@ -2,7 +2,7 @@
 //!
 //! A lost version may have deleted a row whose key a later version wrote again. The file with the old row is
 //! then live beside the new one. It was not merged with anything after that loss, so of two rows with one key,
-//! the later is in the file with the later basis.
+//! the later is in the file with the later base version.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ impl Plan {
         let ledger = Arc::new(Ledger::new(bucket.clone(), table.clone()));
         let searcher = Searcher { ledger, common: Arc::default(), definition, key };
 
-        let origin = Origin { node: NodeId::random(bucket.env()), basis: version };
+        let origin = Origin { node: NodeId::random(bucket.env()), base_version: version };
         let files = Vec::from_iter(self.state.files.values().cloned());
         for (path, is_kept) in superseded(&searcher, &files).await? {
             let file = self.state.files.remove(path.as_str()).expect("it is one of the state's");

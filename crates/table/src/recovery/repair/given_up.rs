@@ -187,7 +187,8 @@ impl Loss {
         let is_unnamed = |line: &&Listed| {
             let is_unseen = |path: String| !self.seen.contains(&path_hash(&path));
             line.key.starts_with(&table.data_prefix())
-                && leading_version(&line.key).is_some_and(|basis| Some(basis) <= self.unnamed_up_to)
+                && leading_version(&line.key)
+                    .is_some_and(|base_version| Some(base_version) <= self.unnamed_up_to)
                 && TableName::file_path_of(&line.key).is_some_and(is_unseen)
         };
         Ok(Returned {

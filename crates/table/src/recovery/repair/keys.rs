@@ -78,7 +78,7 @@ impl Keys {
                 are_applied,
             }));
         }
-        // A run holds every key that was used before its basis.
+        // A run holds every key that was used before its base version.
         let sealed_before = log.key_runs.iter().filter_map(|it| leading_version(&it.key)).max();
         let sealed_before = sealed_before.unwrap_or_default();
         for versions in &replay.lost {

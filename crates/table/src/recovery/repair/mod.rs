@@ -10,7 +10,7 @@
 //! 2. The ledger is read again. It now has every write that will ever have been acknowledged.
 //! 3. What the collector would delete and a person might want is copied to `repairs/`, together
 //!    with the [`Report`]. What is lost is [recorded](given_up), in case the store has only mislaid it.
-//! 4. The leases that name the table are fenced, since their lanes are about to be forgotten.
+//! 4. The leases that name the table are fenced, since their write queues are about to be forgotten.
 //! 5. The salvaged state is claimed as the floor's checkpoint, which ends the outage.
 //!
 //! Nothing is deleted before step 5, and a second run skips the floor that a first one left without
@@ -110,8 +110,12 @@ impl Repair {
 
         let ledger = &plan.log.ledger;
         let holding = Holding { kind: HOLDING_KIND.into(), name: ledger.table.to_string() };
-        let open_lanes = plan.state.lanes.iter().filter(|(_, lane)| lane.fenced_in.is_none());
-        let writers = open_lanes.map(|(&node, _)| node).collect();
+        let open_write_queues = plan
+            .state
+            .write_queues
+            .iter()
+            .filter(|(_, write_queue)| write_queue.fenced_in.is_none());
+        let writers = open_write_queues.map(|(&node, _)| node).collect();
         let fenced = apiary_swarm::repair::fence_holders(&ledger.bucket, &holding, writers).await?;
         if !ledger.rebase(&plan.state, version, fenced).await?
             || !ledger.is_intact_from(version).await?

@@ -104,7 +104,7 @@ impl Plan {
             || plan.log.unfinished_repair.is_some()
             || plan.log.floors.has_lost_its_head()
             || plan.log.floors.missing().next().is_some()
-            || plan.findings.damage.keys().any(|key| key.starts_with(&table.lanes_prefix()));
+            || plan.findings.damage.keys().any(|key| key.starts_with(&table.write_queues_prefix()));
         plan.plan_small_objects(&replay);
         plan.plan_files(inspector, &mut replay).await?;
         if !replay.lost.is_empty() {
@@ -193,7 +193,7 @@ impl Plan {
         self.will_put_back(superseded.collect(), Source::Recomputed);
         self.will_put_back(flipped, Source::Checksum);
         let table = &self.state.table;
-        let hints = [table.outline_key(), table.last_checkpoint_key()].into_iter();
+        let hints = [table.head_hint_key(), table.last_checkpoint_key()].into_iter();
         // A ledger that begins anew gets new hints.
         let is_stale = |key: &String| self.findings.harmless.contains_key(key);
         self.report.deleted = hints.filter(is_stale).filter(|_| !replay.is_broken).collect();
@@ -252,7 +252,7 @@ impl Plan {
     ) -> Result<()> {
         let lines = strays::candidates(&self.log, replay);
         self.report.is_rebuilt_from_files = replay.has_lost_its_base(&self.log);
-        let was_dropped = self.log.outline.as_ref().is_some_and(|it| it.definition.is_none());
+        let was_dropped = self.log.head_hint.as_ref().is_some_and(|it| it.definition.is_none());
         let has_rows = !replay.state.files.is_empty() || adopts && !was_dropped;
         if replay.state.definition.is_none() && has_rows {
             replay.state.definition = backup.and_then(|it| it.definition.clone());

@@ -29,7 +29,7 @@ impl Plan {
         let Some(keys) = self.rebuilt_keys.take() else { return Ok(()) };
         let bucket = &self.log.ledger.bucket;
         let sealed_at = bucket.witness_time(&self.state.table.collected_key()).await?;
-        // With this basis they are safe from a collector that is still at work on the old ledger.
+        // With this base version they are safe from a collector that is still at work on the old ledger.
         self.state.next = version;
         let mut runs = Vec::new();
         for keys in keys.chunks(KeySizes::default().run_keys) {
@@ -45,7 +45,7 @@ impl Plan {
     /// Gives the state a new file for the sound rows of each damaged one.
     pub(super) async fn write_remains(&mut self, version: Version) -> Result<()> {
         let Ledger { bucket, table, .. } = &self.log.ledger;
-        let origin = Origin { node: NodeId::random(bucket.env()), basis: version };
+        let origin = Origin { node: NodeId::random(bucket.env()), base_version: version };
         for file in &self.partly_lost {
             let remains = self.remains(file, &self.state.definition).await?;
             let changed = || Error::damaged(&file.key, "it has changed during the repair");

@@ -56,20 +56,20 @@ pub(super) fn candidates<'a>(log: &'a Log, replay: &Replay) -> Vec<&'a Listed> {
         line.key == table.file_key(&path)
             && !replay.named.contains_key(path.as_str())
             && !replay.deleted_unseen.contains(&path)
-            // No lost version can have added a file from before the horizon.
+            // No lost version can have added a file from before the watermark.
             && (replay.has_lost_its_base(log)
-                || leading_version(&path) >= Some(replay.horizon_before_loss))
+                || leading_version(&path) >= Some(replay.watermark_before_loss))
     };
     let mut strays: Vec<_> = log.files.iter().filter(is_stray).collect();
-    // A rewrite begins after its inputs were committed, so its outputs have a later basis.
+    // A rewrite begins after its inputs were committed, so its outputs have a later base version.
     strays.sort_by_key(|line| (leading_version(&line.key) > last_lost, Reverse(&line.key)));
     strays
 }
 
 /// Whether one of the lost versions could have added the file at `key`.
 pub(super) fn may_have_been_added(key: &str, replay: &Replay) -> bool {
-    let basis = leading_version(key).unwrap_or(Version(u64::MAX));
-    replay.last_loss().is_some_and(|last| basis <= last)
+    let base_version = leading_version(key).unwrap_or(Version(u64::MAX));
+    replay.last_loss().is_some_and(|last| base_version <= last)
 }
 
 /// A table with the columns of the first of `strays` that is sound.

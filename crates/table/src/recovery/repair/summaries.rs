@@ -1,6 +1,6 @@
 //! Writing a lost summary again, which running nodes do by themselves.
 //!
-//! Only the very bytes that the ledger's checksum names are written, so this needs no ticket and no
+//! Only the very bytes that the ledger's checksum names are written, so this needs no commit request and no
 //! pin. If the file has been collected meanwhile, the next collection takes them away again (C1).
 
 use std::sync::Arc;

@@ -20,7 +20,7 @@ use super::{LostFile, Overlap, Report, SetAside, strays};
 use crate::data_file::{FileBuilder, row_hashes};
 use crate::delta::actions::Add;
 use crate::idempotency::UsedKey;
-use crate::ledger::{Change, Entry, Headline, Ledger, State};
+use crate::ledger::{Change, Entry, Ledger, OperationName, State};
 use crate::name::{Origin, leading_version};
 use crate::recovery::bulk::unless_damaged;
 use crate::recovery::check::log::Log;
@@ -136,7 +136,7 @@ impl TakeBack {
         let (ledger, table) =
             (&log.ledger, state.definition.clone().expect("a table that has losses exists"));
         // Whatever came before a table was created or dropped is of another table.
-        let is_new_table = |entry: &Entry| entry.headline >= Headline::Create;
+        let is_new_table = |entry: &Entry| entry.operation_name >= OperationName::Create;
         let entries =
             &returned.versions[returned.versions.iter().rposition(is_new_table).unwrap_or(0)..];
         let mut changes = Vec::from_iter(entries.iter().flat_map(RowChange::all_in));
@@ -312,7 +312,7 @@ impl TakeBack {
         state: &mut State,
         version: Version,
     ) -> Result<()> {
-        let origin = Origin { node: NodeId::random(ledger.bucket.env()), basis: version };
+        let origin = Origin { node: NodeId::random(ledger.bucket.env()), base_version: version };
         let Some(table) = state.definition.clone() else { return Ok(()) };
         for Piece { loss, add, is_wanted } in &self.pieces {
             let contents = contents_again(&self.losses[*loss], ledger, add).await?;

@@ -151,7 +151,7 @@ async fn load_history(
     for (table, _) in Data::TABLES {
         client.until_tidy(table, TIDYING_LIMIT).await.context("the table does not become tidy")?;
     }
-    // A small load has too little litter to be worth the wait.
+    // A small load has too little garbage to be worth the wait.
     tokio::time::sleep(COLLECTION_WAIT.min(began.elapsed() / 5)).await;
     set_history(client, "").await?;
     let readings = client.table(READINGS).await?;

@@ -7,13 +7,13 @@
 //! A key of `PARTITION BY` that rises with time, such as the day, is called a *period* here. It needs
 //! no state of its own, because a series is done with one period when it begins the next.
 
+mod boundaries;
 mod buffer;
 mod call;
 mod filter;
 mod frame;
 mod functions;
 mod rows;
-mod seams;
 mod series;
 mod sorted;
 
@@ -37,14 +37,14 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, Wi
 use datafusion::physical_plan::{ExecutionPlanProperties, InputOrderMode, Partitioning};
 use futures::TryStreamExt;
 
+pub use self::boundaries::Boundaries;
 use self::buffer::Buffer;
 use self::call::Call;
 pub use self::filter::FilterWindowArguments;
-pub use self::seams::Seams;
 pub use self::series::SeriesWindowExec;
 pub use self::sorted::{EvaluateSortedWindows, SortedWindowExec};
 use apiary_dialect::functions::time::is_utc;
-use apiary_dialect::limits::restrained_window;
+use apiary_dialect::limits::limited_window;
 use apiary_exec::runtime::meter::Meter;
 use apiary_exec::scan::Direction;
 
@@ -182,7 +182,7 @@ impl Window {
             false => Arc::new(WindowAggExec::try_new(calls, sorted, true)?),
         };
         let ours = SortedWindowExec::in_place_of(&window);
-        let window = ours.or_else(|| restrained_window(&window)).unwrap_or(window);
+        let window = ours.or_else(|| limited_window(&window)).unwrap_or(window);
         if window.output_partitioning().partition_count() == partitions {
             return Ok(window);
         }
@@ -272,7 +272,7 @@ fn rises_with(expr: &Expr, time: usize) -> bool {
         return expr.downcast_ref().map(Column::index) == Some(time);
     };
     match (call.name(), call.args()) {
-        ("date_of" | seams::STRETCH_OF, [it]) => rises_with(it, time),
+        ("date_of" | boundaries::STRETCH_OF, [it]) => rises_with(it, time),
         ("date_trunc" | "date_bin" | "time_bucket", [width, it]) => {
             width.is::<Literal>() && rises_with(it, time)
         }

@@ -11,7 +11,7 @@ use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 
-use super::{Expr, Input, Plan, Seams, Window, calls_of};
+use super::{Boundaries, Expr, Input, Plan, Window, calls_of};
 use crate::optimizer::series_order::requirement::{self, Requirement, Scans, copied_column};
 
 /// Yields the rows of its input with a column for each function, still in series order.
@@ -37,7 +37,7 @@ impl SeriesWindowExec {
             let keys = window.series.iter().filter_map(|key| copied_column(key, input)).collect();
             let requirement = Requirement { keys, time: window.time, direction: window.direction };
             let window = Arc::new(window);
-            let scans = Scans { may_be_shared_by_time: Seams::of(&window).is_some(), ..scans };
+            let scans = Scans { may_be_shared_by_time: Boundaries::of(&window).is_some(), ..scans };
             if let Some(input) = requirement.meet(input, scans)? {
                 return Ok(Some(Self::above(input, window)));
             }
@@ -56,8 +56,8 @@ impl SeriesWindowExec {
         self.window.after_a_sort(Arc::clone(&self.input), None)
     }
 
-    pub(in crate::optimizer::series_order) fn seams(&self) -> Option<Seams> {
-        Seams::of(&self.window)
+    pub(in crate::optimizer::series_order) fn boundaries(&self) -> Option<Boundaries> {
+        Boundaries::of(&self.window)
     }
 
     /// Its rows stay in order only within each of its own series.

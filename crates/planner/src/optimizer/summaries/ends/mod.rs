@@ -36,7 +36,7 @@ use super::needs::Needs;
 use super::report::Tally;
 use super::{Planner, Report};
 use crate::optimizer::Planning;
-use crate::summary::Grain;
+use crate::summary::Granularity;
 use crate::summary::packs::Indexes;
 
 /// More rows of each series than this are no small part of a table.
@@ -277,7 +277,7 @@ impl Search {
     }
 
     fn day(&self) -> Expr {
-        cast(column_of_table(self.time.name()), DataType::Int64) / lit(Grain::DAY.micros())
+        cast(column_of_table(self.time.name()), DataType::Int64) / lit(Granularity::DAY.micros())
     }
 
     fn end(&self, day: &Day) -> i64 {

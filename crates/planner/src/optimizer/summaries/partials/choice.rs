@@ -29,7 +29,7 @@ use super::{Keeper, Keeping};
 use crate::catalog::PinnedTable;
 use crate::optimizer::Planning;
 use crate::summary::file_set::scan_of;
-use crate::summary::{Grain, Summarised};
+use crate::summary::{Granularity, Summarised};
 
 /// Files of fewer rows than this are read sooner than a partial result is looked for, or written.
 const LEAST_ROWS: u64 = 1_000_000;
@@ -51,7 +51,7 @@ pub(super) struct Work<'a> {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Choice {
-    grain: Grain,
+    granularity: Granularity,
     /// The numbers of the subject's filters that make its range.
     range: Vec<usize>,
     /// Each partial result that is read, and for which rows.
@@ -81,19 +81,20 @@ pub(super) async fn make(
     } else {
         Sizing::of(session, subject, &work.keys)?
     };
-    let Some(sizing @ Sizing { grain, .. }) = sizing else { return Ok(None) };
+    let Some(sizing @ Sizing { granularity, .. }) = sizing else { return Ok(None) };
 
     let spans = settled_spans(subject, &files, &sizing);
-    let range = subject.range(session, grain, &spans.iter().map(|(_, it)| it.clone()).collect())?;
+    let range =
+        subject.range(session, granularity, &spans.iter().map(|(_, it)| it.clone()).collect())?;
     let mut wanted = Extent::default();
     for (file, span) in &spans {
-        wanted.add(&file.key, periods(&range.whole.within(span), grain));
+        wanted.add(&file.key, periods(&range.whole.within(span), granularity));
     }
-    let rows_of = |extent: &Extent| rows_in(subject, extent, grain);
+    let rows_of = |extent: &Extent| rows_in(subject, extent, granularity);
     if rows_of(&wanted) < least_rows {
         return Ok(None);
     }
-    let context = (grain, keeper.build, &**session.config_options());
+    let context = (granularity, keeper.build, &**session.config_options());
     let input = subject.without(&range.conditions)?;
     let Some(input) = Relation::of(&input, subject.snapshot()) else { return Ok(None) };
     let shape = shape::of(work.operator, &input, subject.snapshot(), context);
@@ -128,11 +129,18 @@ pub(super) async fn make(
         shape,
         source_rows: (rows_of(&extent) as f64 * sizing.share) as u64,
         room_bytes: keeper.partials.limits().bytes_for(subject.snapshot()),
-        sources: Sources { extent, period_micros: grain.micros(), others },
+        sources: Sources { extent, period_micros: granularity.micros(), others },
     });
     let read: Vec<_> = taken.into_iter().map(|(it, part)| (found[it].1.clone(), part)).collect();
     let is_of_use = intent.is_some() || !read.is_empty();
-    Ok(is_of_use.then_some(Choice { grain, range: range.conditions, read, fresh, intent, renews }))
+    Ok(is_of_use.then_some(Choice {
+        granularity,
+        range: range.conditions,
+        read,
+        fresh,
+        intent,
+        renews,
+    }))
 }
 
 /// The tables that the statement reads besides `subject`. The plan may no longer name them, since small ones
@@ -165,7 +173,7 @@ fn settled_spans<'a>(
     let spans = files.iter().filter(|file| file.rows >= sizing.least_rows).filter_map(|&file| {
         let span = skipping::span(subject.snapshot().definition(), file)?;
         let is_sane = [span.start, span.end].iter().all(|it| YEARS_1750_TO_2190.contains(it));
-        let periods = span.end.abs_diff(span.start) / sizing.grain.micros() as u64;
+        let periods = span.end.abs_diff(span.start) / sizing.granularity.micros() as u64;
         (is_sane && periods <= MOST_PERIODS_OF_A_FILE).then_some((file, span))
     });
     spans.collect()
@@ -192,10 +200,10 @@ async fn find(
 }
 
 /// About how many rows `extent` has.
-fn rows_in(subject: &Subject, extent: &Extent, grain: Grain) -> u64 {
+fn rows_in(subject: &Subject, extent: &Extent, granularity: Granularity) -> u64 {
     let snapshot = subject.snapshot();
     let rows = extent.files().filter_map(|(key, periods)| {
-        let times = stretches(periods.iter().copied(), grain);
+        let times = stretches(periods.iter().copied(), granularity);
         Some(skipping::rows_around(snapshot.definition(), snapshot.file(key)?, &times))
     });
     rows.sum()
@@ -212,13 +220,13 @@ impl Choice {
         compute: impl Fn(LogicalPlan) -> Result<LogicalPlanBuilder>,
         report: &mut Report,
     ) -> Result<LogicalPlan> {
-        let Choice { grain, range, read, fresh, intent, renews } = self;
+        let Choice { granularity, range, read, fresh, intent, renews } = self;
         let (mut covered, files) = (fresh.clone(), subject.trace.files(session)?);
         read.iter().for_each(|(_, part)| covered.add_all(part));
-        let rest = subject.reads_beside(&files, &covered, grain);
+        let rest = subject.reads_beside(&files, &covered, granularity);
         let mut tally = Tally::of(&subject.whole_files(session)?);
         let why = report.retract_raw(subject.trace.name(), subject.trace.table.is_whole());
-        tally_up(&mut tally, (session, subject), grain, &why, (&read, &fresh, &rest));
+        tally_up(&mut tally, (session, subject), granularity, &why, (&read, &fresh, &rest));
         report.add(tally.report(subject.trace.name()));
 
         let (mut branches, mut to_keep) = (Vec::new(), Vec::new());
@@ -226,7 +234,7 @@ impl Choice {
             let period = Field::new(PERIOD, subject.time.data_type().clone(), true);
             let mut reads = Reads::nothing(&period);
             for (file, part) in read {
-                reads.add(file, stretches(part.periods(), grain));
+                reads.add(file, stretches(part.periods(), granularity));
             }
             let schema = Schema::new([vec![period], cell].concat());
             let name = format!("{} (kept)", subject.trace.name());
@@ -234,14 +242,15 @@ impl Choice {
             if renews { &mut to_keep } else { &mut branches }.push(scan);
         }
         if !fresh.is_empty() {
-            let (plan, reads) = (subject.without(&range)?, subject.reads_of(&fresh, grain));
-            to_keep.push(compute(subject.over(session, &plan, reads, grain)?)?.build()?);
+            let (plan, reads) = (subject.without(&range)?, subject.reads_of(&fresh, granularity));
+            to_keep.push(compute(subject.over(session, &plan, reads, granularity)?)?.build()?);
         }
         if let Some(intent) = intent {
             branches.push(Keep::plan(union(to_keep)?, intent));
         }
         if !rest.files.is_empty() {
-            branches.push(compute(subject.over(session, &subject.plan, rest, grain)?)?.build()?);
+            branches
+                .push(compute(subject.over(session, &subject.plan, rest, granularity)?)?.build()?);
         }
         union(branches)
     }
@@ -257,7 +266,7 @@ fn union(branches: Vec<LogicalPlan>) -> Result<LogicalPlan> {
 fn tally_up(
     tally: &mut Tally,
     (session, subject): (&SessionState, &Subject),
-    grain: Grain,
+    granularity: Granularity,
     why: &str,
     (read, fresh, rest): (&[(ScanFile, Extent)], &Extent, &Reads),
 ) {
@@ -267,10 +276,14 @@ fn tally_up(
         let files: BTreeSet<_> =
             read.iter().flat_map(|(_, it)| it.files()).map(|it| it.0).collect();
         let cells = read.iter().map(|(file, _)| file.rows).sum();
-        tally.whole(format!("rollup by {grain}, kept from earlier queries"), files.len(), cells);
+        tally.whole(
+            format!("rollup by {granularity}, kept from earlier queries"),
+            files.len(),
+            cells,
+        );
     }
     for (key, periods) in fresh.files() {
-        let times = stretches(periods.iter().copied(), grain);
+        let times = stretches(periods.iter().copied(), granularity);
         let rows = skipping::rows_around(table, file(key), &times);
         tally.raw(&format!("{why}; the result is kept for the next query"), rows);
     }

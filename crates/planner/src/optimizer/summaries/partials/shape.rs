@@ -20,7 +20,7 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan, TableScan, Volatility, i
 
 use crate::catalog::PinnedTable;
 use crate::optimizer::pre_evaluation::are_known_rows;
-use crate::summary::Grain;
+use crate::summary::Granularity;
 
 /// A joined table of more rows would be read once for each branch, and changes too often.
 const MOST_JOINED_ROWS: u64 = 100_000;
@@ -51,10 +51,10 @@ pub(super) fn of(
     operator: Digest,
     input: &Relation,
     subject: &Snapshot,
-    (grain, build, options): (Grain, Build, &ConfigOptions),
+    (granularity, build, options): (Granularity, Build, &ConfigOptions),
 ) -> Shape {
     let (time, zone) = (&subject.definition().options.time_column, &options.execution.time_zone);
-    let all = digest((operator, input.rows(), grain.micros(), time, build.0, zone));
+    let all = digest((operator, input.rows(), granularity.micros(), time, build.0, zone));
     Shape(u128::from_le_bytes(*all.first_chunk().expect("a hash has 32 bytes")))
 }
 

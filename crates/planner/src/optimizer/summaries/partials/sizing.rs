@@ -15,7 +15,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use super::super::lineage::table_column;
 use super::super::probe::Prober;
 use super::subject::Subject;
-use crate::summary::{Grain, Summarised};
+use crate::summary::{Granularity, Summarised};
 
 /// Each is a whole number of the slices into which compaction cuts a file, if those are no longer.
 const PERIOD_MINUTES: [u32; 10] = [5, 15, 30, 60, 120, 240, 480, 1_440, 2_880, 5_760];
@@ -31,7 +31,7 @@ const VALUES: f64 = 300.0;
 const SMALL: u64 = 8;
 
 pub(super) struct Sizing {
-    pub(super) grain: Grain,
+    pub(super) granularity: Granularity,
     /// About how many of the table's rows make one cell.
     pub(super) rows_per_cell: f64,
     /// About what part of the table's series the query names.
@@ -45,10 +45,12 @@ impl Sizing {
     pub(super) fn regardless(subject: &Subject) -> Sizing {
         let snapshot = subject.snapshot();
         let span = typical_file(snapshot).and_then(|it| skipping::span(snapshot.definition(), it));
-        let is_sparse =
-            |span: Range<i64>| span.end.abs_diff(span.start) >> 5 > Grain::DAY.micros() as u64;
-        let grain = if span.is_some_and(is_sparse) { Grain::DAY } else { Grain::HOUR };
-        Sizing { grain, rows_per_cell: f64::INFINITY, share: 1.0, least_rows: 0 }
+        let is_sparse = |span: Range<i64>| {
+            span.end.abs_diff(span.start) >> 5 > Granularity::DAY.micros() as u64
+        };
+        let granularity =
+            if span.is_some_and(is_sparse) { Granularity::DAY } else { Granularity::HOUR };
+        Sizing { granularity, rows_per_cell: f64::INFINITY, share: 1.0, least_rows: 0 }
     }
 
     /// For cells by `keys`, which are in terms of the table. `None` if they would be too many.
@@ -69,7 +71,7 @@ impl Sizing {
         let groups = groups(subject, &others, &typical);
         let rows_per_cell = |minutes: f64| rows_per_minute * minutes.min(own_minutes) / groups;
 
-        let slice = file.shelved(table).and_then(|it| it.slice_minutes).unwrap_or(1);
+        let slice = file.sorted_layout(table).and_then(|it| it.slice_minutes).unwrap_or(1);
         let is_long_enough = |&minutes: &u32| {
             let (is_of_slices, minutes) = (i64::from(minutes) % slice == 0, f64::from(minutes));
             is_of_slices
@@ -79,7 +81,7 @@ impl Sizing {
         let longest = PERIOD_MINUTES[PERIOD_MINUTES.len() - 1];
         let minutes = PERIOD_MINUTES.into_iter().find(is_long_enough).unwrap_or(longest);
         let sizing = Sizing {
-            grain: Grain::of_minutes(minutes),
+            granularity: Granularity::of_minutes(minutes),
             rows_per_cell: rows_per_cell(minutes.into()),
             share: share(subject, &typical),
             least_rows: file.rows / SMALL,
@@ -100,7 +102,7 @@ fn typical_file(snapshot: &Snapshot) -> Option<&DataFile> {
 }
 
 fn minutes(file: &Summarised) -> f64 {
-    file.span.end.abs_diff(file.span.start) as f64 / Grain::MINUTE.micros() as f64
+    file.span.end.abs_diff(file.span.start) as f64 / Granularity::MINUTE.micros() as f64
 }
 
 /// How long `keys`, which are of time alone, stay the same; `None` if not even for a minute.
@@ -117,14 +119,14 @@ fn minutes_of_a_group(
     keys.iter().try_for_each(|key| needs.steady(key))?;
     let prober = Prober::new(session, &needs)?;
     let start = typical.span.start;
-    let sample = Stretches::from(start..start.saturating_add(4 * Grain::DAY.micros()));
+    let sample = Stretches::from(start..start.saturating_add(4 * Granularity::DAY.micros()));
     // A local day cuts through every day but through no hour, and is taken to last an hour.
-    let is_mostly_clean = |grain: &Grain| {
-        let ragged = prober.ragged(*grain, &sample);
-        ragged.is_some_and(|it| 2 * it.micros() <= sample.widened(grain.micros()).micros())
+    let is_mostly_clean = |granularity: &Granularity| {
+        let ragged = prober.ragged(*granularity, &sample);
+        ragged.is_some_and(|it| 2 * it.micros() <= sample.widened(granularity.micros()).micros())
     };
-    let grain = Grain::ALL.into_iter().rev().find(is_mostly_clean);
-    Ok(grain.map(|grain| (grain.micros() / Grain::MINUTE.micros()) as f64))
+    let granularity = Granularity::ALL.into_iter().rev().find(is_mostly_clean);
+    Ok(granularity.map(|granularity| (granularity.micros() / Granularity::MINUTE.micros()) as f64))
 }
 
 /// About how many combinations of `keys` there are at any one time.
@@ -151,7 +153,8 @@ fn combinations(file: &Summarised, dimensions: &[String]) -> f64 {
         return 1.0;
     }
     let of_rollups = file.manifest.rollups_with(dimensions).map(|rollup| {
-        let buckets = minutes(file) * Grain::MINUTE.micros() as f64 / rollup.grain.micros() as f64;
+        let buckets = minutes(file) * Granularity::MINUTE.micros() as f64
+            / rollup.granularity.micros() as f64;
         rollup.part.rows as f64 / buckets.round().max(1.0)
     });
     let all = file.manifest.latest.map_or(VALUES, |latest| latest.rows as f64);

@@ -17,7 +17,7 @@ use super::super::cover::Reads;
 use super::super::lineage::{Trace, table_column};
 use super::super::needs::Needs;
 use super::super::probe::Prober;
-use crate::summary::Grain;
+use crate::summary::Granularity;
 
 /// The column that has the start of a row's period.
 pub(super) const PERIOD: &str = "period{}";
@@ -70,14 +70,14 @@ impl Subject {
         !expr.column_refs().is_empty() && expr.column_refs().into_iter().all(is_time)
     }
 
-    /// The query's range, among the periods of `grain` that `times` touches.
+    /// The query's range, among the periods of `granularity` that `times` touches.
     pub(super) fn range(
         &self,
         session: &SessionState,
-        grain: Grain,
+        granularity: Granularity,
         times: &Stretches,
     ) -> Result<Range> {
-        let all = times.widened(grain.micros());
+        let all = times.widened(granularity.micros());
         let mut range = Range { conditions: Vec::new(), whole: all.clone() };
         for (number, filter) in self.trace.filters.iter().enumerate() {
             if !self.is_of_time(filter) {
@@ -90,10 +90,10 @@ impl Subject {
             }
             let prober = Prober::new(session, &needs)?;
             let is_few =
-                |ragged: &Stretches| ragged.micros() <= MOST_RAGGED * grain.micros() as u64;
-            let Some(ragged) = prober.ragged(grain, &all).filter(is_few) else { continue };
+                |ragged: &Stretches| ragged.micros() <= MOST_RAGGED * granularity.micros() as u64;
+            let Some(ragged) = prober.ragged(granularity, &all).filter(is_few) else { continue };
             let fails = prober.compile(session, &filter.clone().is_not_true())?;
-            let holds = prober.failing(&*fails, grain, &all.without(&ragged));
+            let holds = prober.failing(&*fails, granularity, &all.without(&ragged));
             range.conditions.push(number);
             range.whole = range.whole.without(&all.without(&holds));
         }
@@ -132,11 +132,11 @@ impl Subject {
         session: &SessionState,
         plan: &LogicalPlan,
         reads: Reads,
-        grain: Grain,
+        granularity: Granularity,
     ) -> Result<LogicalPlan> {
         let trace = Trace::of_any_part(plan)?.filter(|it| it.has_table_of(&self.trace));
         let trace = trace.ok_or_else(|| internal_datafusion_err!("a trace has gone astray"))?;
-        let length = lit(ScalarValue::new_interval_mdn(0, 0, grain.micros() * 1_000));
+        let length = lit(ScalarValue::new_interval_mdn(0, 0, granularity.micros() * 1_000));
         let epoch = lit(ScalarValue::from(0i64).cast_to(self.time.data_type())?);
         let period = session.scalar_functions()["date_bin"].call(vec![
             length,
@@ -149,11 +149,11 @@ impl Subject {
     }
 
     /// The rows of `extent`.
-    pub(super) fn reads_of(&self, extent: &Extent, grain: Grain) -> Reads {
+    pub(super) fn reads_of(&self, extent: &Extent, granularity: Granularity) -> Reads {
         let mut reads = Reads::nothing(&self.time);
         for (key, periods) in extent.files() {
             let file = self.snapshot().file(key).expect("it is of this snapshot");
-            let times = stretches(periods.iter().copied(), grain);
+            let times = stretches(periods.iter().copied(), granularity);
             let is_all = self.left_of(file, &times).is_none();
             reads.add((&**file).into(), if is_all { Stretches::ALL_TIME.into() } else { times });
         }
@@ -161,10 +161,15 @@ impl Subject {
     }
 
     /// The rows of `files` that are not in `extent`.
-    pub(super) fn reads_beside(&self, files: &[&DataFile], extent: &Extent, grain: Grain) -> Reads {
+    pub(super) fn reads_beside(
+        &self,
+        files: &[&DataFile],
+        extent: &Extent,
+        granularity: Granularity,
+    ) -> Reads {
         let mut reads = Reads::nothing(&self.time);
         for &file in files {
-            let taken = stretches(extent.periods_of(&file.key), grain);
+            let taken = stretches(extent.periods_of(&file.key), granularity);
             let portion = self.trace.table.portion_of(file).cloned();
             if let Some(left) = portion.or_else(|| self.left_of(file, &taken)) {
                 reads.add(file.into(), left);
@@ -190,12 +195,18 @@ impl Subject {
 }
 
 /// The times in `periods`.
-pub(super) fn stretches(periods: impl IntoIterator<Item = i64>, grain: Grain) -> Stretches {
-    periods.into_iter().map(|it| it * grain.micros()..(it + 1) * grain.micros()).collect()
+pub(super) fn stretches(
+    periods: impl IntoIterator<Item = i64>,
+    granularity: Granularity,
+) -> Stretches {
+    periods
+        .into_iter()
+        .map(|it| it * granularity.micros()..(it + 1) * granularity.micros())
+        .collect()
 }
 
 /// The periods that `times` touches.
-pub(super) fn periods(times: &Stretches, grain: Grain) -> impl Iterator<Item = i64> {
-    let period = move |time: i64| time.div_euclid(grain.micros());
+pub(super) fn periods(times: &Stretches, granularity: Granularity) -> impl Iterator<Item = i64> {
+    let period = move |time: i64| time.div_euclid(granularity.micros());
     times.ranges().iter().flat_map(move |it| period(it.start)..=period(it.end - 1))
 }

@@ -5,9 +5,9 @@
 //! That covers pauses, crashes and a write that lands after it was given up. Late copies and late
 //! DELETEs are not listed one by one. The store is given more freedom than any order of them has:
 //!
-//! - Once the collector's rule has given up a slot of the lane, a read finds there anything that was
+//! - Once the collector's rule has given up a slot of the write queue, a read finds there anything that was
 //!   ever sent to it, and a claim may win or lose.
-//! - Below the floor a version is absent, true, or any ghost that was ever written, and a claim may win.
+//! - Below the floor a version is absent, true, or any stale write that was ever written, and a claim may win.
 //! - At any time, some peer may wake up and commit from any state that there ever was.
 //!
 //! This file has the state and the properties, and [`steps`] has what each node does.
@@ -23,18 +23,18 @@ use stateright::{Model, Property};
 use self::steps::Action;
 use super::{Replica, assert_breaks, assert_sound, definition, node};
 use crate::Version;
-use crate::commit::ticket::{Operation, Request};
+use crate::commit::commit_request::{Operation, Request};
 
 /// How large a model is, and what may happen in it.
 #[derive(Debug, Clone, Copy, PartialEq)]
 struct Ledger {
     /// After the one that creates the table.
     versions: u64,
-    tickets: u64,
+    commit_requests: u64,
     may_fence: bool,
-    may_raise_horizon: bool,
+    may_raise_watermark: bool,
     may_trim: bool,
-    /// Whether the writer reads the ledger for its receipts.
+    /// Whether the writer reads the ledger for its commit results.
     has_follower: bool,
     has_reader: bool,
     flaw: Option<Flaw>,
@@ -42,13 +42,13 @@ struct Ledger {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Flaw {
-    /// A writer that finds its lane closed only heartbeats. Apiary once worked so.
-    ClosedLaneIgnored,
+    /// A writer that finds its write queue closed only heartbeats. Apiary once worked so.
+    ClosedWriteQueueIgnored,
     WriterSkipsFloorCheck,
     ReaderSkipsFloorCheck,
-    /// A writer takes its lane's basis after its heartbeat has landed, and not before.
-    BasisReadAfterHeartbeat,
-    /// A node without a lane commits without a heartbeat first.
+    /// A writer takes its write queue's base version after its heartbeat has landed, and not before.
+    BaseVersionReadAfterHeartbeat,
+    /// A node without a write queue commits without a heartbeat first.
     CommitterSkipsHeartbeat,
 }
 
@@ -57,11 +57,11 @@ struct World {
     /// The first write to each version's slot, which is the true one.
     history: Vec<Replica>,
     /// Later writes, into slots that had been deleted.
-    ghosts: Vec<Replica>,
+    stale_writes: Vec<Replica>,
     floor: Version,
-    /// In the writer's lane.
+    /// In the writer's write queue.
     fences_sent: BTreeSet<Slot>,
-    /// The tickets below this had landed before the writer's lease expired.
+    /// The commit requests below this had landed before the writer's lease expired.
     landed_in_time: Slot,
     lease: Lease,
     writer: Writer,
@@ -76,7 +76,7 @@ struct World {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Content {
-    Ticket,
+    CommitRequest,
     Fence,
 }
 
@@ -90,9 +90,9 @@ enum Lease {
 
 #[derive(Debug, Clone, PartialEq, Hash)]
 struct Writer {
-    basis: Option<Version>,
+    base_version: Option<Version>,
     has_heartbeat: bool,
-    /// The tickets from `answered` up to `sent` are waited for.
+    /// The commit requests from `answered` up to `sent` are waited for.
     answered: Slot,
     sent: Slot,
     /// The version that it reads next.
@@ -147,17 +147,20 @@ impl World {
         self.history.contains(replica)
     }
 
-    /// The writer's tickets that true versions have decided, in order.
+    /// The writer's commit requests that true versions have decided, in order.
     fn decided(&self) -> impl Iterator<Item = Slot> {
-        let receipts = self.history.iter().flat_map(|version| &version.entry().receipts);
-        receipts.filter(|receipt| receipt.node == writer_node()).map(|receipt| receipt.slot)
+        let commit_results =
+            self.history.iter().flat_map(|version| &version.entry().commit_results);
+        commit_results
+            .filter(|commit_result| commit_result.node == writer_node())
+            .map(|commit_result| commit_result.slot)
     }
 
     fn require(&mut self, promise: Promise, holds: bool) {
         self.broken = self.broken.or((!holds).then_some(promise));
     }
 
-    fn was_lane_forgotten(&self) -> bool {
+    fn was_write_queue_forgotten(&self) -> bool {
         let is_fenced = |version: &Replica| version.state.is_fenced(writer_node());
         self.history.windows(2).any(|pair| is_fenced(&pair[0]) && !is_fenced(&pair[1]))
     }
@@ -170,17 +173,17 @@ impl Model for Ledger {
     fn init_states(&self) -> Vec<World> {
         let empty = Replica::empty();
         let create = Request::new(None, Operation::Create(definition(0)));
-        let created = empty.commit(peer_node(), &[empty.ticket(peer_node(), create)]);
+        let created = empty.commit(peer_node(), &[empty.commit_request(peer_node(), create)]);
         let (first, next) = (Slot::FIRST, Version(1));
         vec![World {
             history: vec![created.expect("a table can be created")],
-            ghosts: Vec::new(),
+            stale_writes: Vec::new(),
             floor: Version(0),
             fences_sent: BTreeSet::new(),
             landed_in_time: first,
             lease: Lease::Open,
             writer: Writer {
-                basis: None,
+                base_version: None,
                 has_heartbeat: false,
                 answered: first,
                 sent: first,
@@ -215,7 +218,7 @@ impl Model for Ledger {
     }
 
     fn within_boundary(&self, world: &World) -> bool {
-        world.ghosts.len() <= 1
+        world.stale_writes.len() <= 1
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -223,30 +226,32 @@ impl Model for Ledger {
         let always: [(_, Check); 6] = [
             (ONE_HISTORY, |_, world| world.broken != Some(Promise::W1)),
             (TRUE_ANSWERS, |_, world| world.broken != Some(Promise::W2)),
-            (TICKETS_ONCE, |_, world| world.decided().zip(0..).all(|(slot, turn)| slot.0 == turn)),
+            (COMMIT_REQUESTS_ONCE, |_, world| {
+                world.decided().zip(0..).all(|(slot, turn)| slot.0 == turn)
+            }),
             (EXPIRED_IS_SILENT, |_, world| world.broken != Some(Promise::L1)),
             (FRESH_READS, |_, world| world.broken != Some(Promise::R1)),
             (NO_ENDLESS_WAIT, Ledger::writer_can_finish_alone),
         ];
         let sometimes: [(_, bool, Check); 5] = [
-            ("every ticket is answered", self.has_follower, |model, world| {
-                world.writer.answered.0 == model.tickets
+            ("every commit request is answered", self.has_follower, |model, world| {
+                world.writer.answered.0 == model.commit_requests
             }),
-            ("the writer expires with a ticket decided", self.may_fence, |_, world| {
+            ("the writer expires with a commit request decided", self.may_fence, |_, world| {
                 world.lease == Lease::Expired && world.decided().count() > 0
             }),
             (
-                "a late ticket meets a forgotten lane",
-                self.may_fence && self.may_raise_horizon,
+                "a late commit request meets a forgotten write queue",
+                self.may_fence && self.may_raise_watermark,
                 |_, world| {
-                    world.was_lane_forgotten() && world.head().state.is_fenced(writer_node())
+                    world.was_write_queue_forgotten() && world.head().state.is_fenced(writer_node())
                 },
             ),
-            ("the writer reads a ghost", self.may_trim && self.has_follower, |_, world| {
+            ("the writer reads a stale write", self.may_trim && self.has_follower, |_, world| {
                 world.writer.in_hand.as_ref().is_some_and(|version| !world.is_true(version))
             }),
             (
-                "the reader reads a ghost",
+                "the reader reads a stale write",
                 self.has_reader,
                 |_, world| matches!(&world.reader, Reader::Reading { replica, .. } if !world.is_true(replica)),
             ),
@@ -259,44 +264,46 @@ impl Model for Ledger {
 
 const ONE_HISTORY: &str = "W1: each version is built on the true one before it";
 const TRUE_ANSWERS: &str = "W2: a client is answered from a true version";
-const TICKETS_ONCE: &str = "W4: tickets are decided in order, once";
+const COMMIT_REQUESTS_ONCE: &str = "W4: commit requests are decided in order, once";
 const EXPIRED_IS_SILENT: &str = "L1: nothing counts that a node sent after it expired";
 const FRESH_READS: &str = "R1: a reader gets a true state, with all that was committed before";
 const NO_ENDLESS_WAIT: &str = "a writer that is left alone stops waiting";
 
 const FENCES: Ledger = Ledger {
     versions: 4,
-    tickets: 2,
+    commit_requests: 2,
     may_fence: true,
-    may_raise_horizon: true,
+    may_raise_watermark: true,
     may_trim: false,
     has_follower: false,
     has_reader: false,
     flaw: None,
 };
 const SKIPS: Ledger = Ledger { may_fence: false, has_follower: true, ..FENCES };
-const FLOORS: Ledger = Ledger { may_raise_horizon: false, may_trim: true, ..SKIPS };
-const READS: Ledger = Ledger { tickets: 1, has_follower: false, has_reader: true, ..FLOORS };
-const FENCES_AND_FLOORS: Ledger = Ledger { versions: 3, tickets: 1, may_fence: true, ..FLOORS };
-const EVERYTHING: Ledger = Ledger { may_raise_horizon: true, ..FENCES_AND_FLOORS };
+const FLOORS: Ledger = Ledger { may_raise_watermark: false, may_trim: true, ..SKIPS };
+const READS: Ledger =
+    Ledger { commit_requests: 1, has_follower: false, has_reader: true, ..FLOORS };
+const FENCES_AND_FLOORS: Ledger =
+    Ledger { versions: 3, commit_requests: 1, may_fence: true, ..FLOORS };
+const EVERYTHING: Ledger = Ledger { may_raise_watermark: true, ..FENCES_AND_FLOORS };
 
 #[test]
-fn lanes_fences_and_the_horizon_keep_their_promises() {
+fn write_queues_fences_and_the_watermark_keep_their_promises() {
     assert_sound(FENCES);
 }
 
 #[test]
-fn a_writer_that_skips_ahead_learns_that_its_lane_was_closed() {
+fn a_writer_that_skips_ahead_learns_that_its_write_queue_was_closed() {
     assert_sound(SKIPS);
 }
 
 #[test]
-fn floors_protect_a_writer_that_skips_ahead_among_ghosts() {
+fn floors_protect_a_writer_that_skips_ahead_among_stale_writes() {
     assert_sound(FLOORS);
 }
 
 #[test]
-fn floors_protect_a_reader_among_ghosts() {
+fn floors_protect_a_reader_among_stale_writes() {
     assert_sound(READS);
 }
 
@@ -309,7 +316,7 @@ fn fences_and_floors_keep_their_promises_together() {
 #[ignore = "takes minutes, and gigabytes"]
 fn larger_models_keep_their_promises() {
     assert_sound(EVERYTHING);
-    assert_sound(Ledger { tickets: 2, ..FENCES_AND_FLOORS });
+    assert_sound(Ledger { commit_requests: 2, ..FENCES_AND_FLOORS });
     for model in [FENCES, SKIPS, FLOORS, READS] {
         assert_sound(Ledger { versions: model.versions + 1, ..model });
     }
@@ -317,7 +324,7 @@ fn larger_models_keep_their_promises() {
 
 #[test]
 fn the_checker_finds_the_writer_that_skipped_its_fence_and_hung() {
-    assert_breaks(Ledger { flaw: Some(Flaw::ClosedLaneIgnored), ..SKIPS }, NO_ENDLESS_WAIT);
+    assert_breaks(Ledger { flaw: Some(Flaw::ClosedWriteQueueIgnored), ..SKIPS }, NO_ENDLESS_WAIT);
 }
 
 #[test]
@@ -325,7 +332,7 @@ fn the_checker_finds_planted_flaws() {
     for (model, flaw, property) in [
         (FLOORS, Flaw::WriterSkipsFloorCheck, TRUE_ANSWERS),
         (READS, Flaw::ReaderSkipsFloorCheck, FRESH_READS),
-        (FENCES, Flaw::BasisReadAfterHeartbeat, EXPIRED_IS_SILENT),
+        (FENCES, Flaw::BaseVersionReadAfterHeartbeat, EXPIRED_IS_SILENT),
         (FENCES, Flaw::CommitterSkipsHeartbeat, EXPIRED_IS_SILENT),
     ] {
         assert_breaks(Ledger { flaw: Some(flaw), ..model }, property);

@@ -9,19 +9,19 @@ use super::{
     Committer, Content, Flaw, Lease, Ledger, Promise, Reader, World, peer_node, writer_node,
 };
 use crate::collect::is_spent;
-use crate::commit::Outline;
-use crate::commit::carrier::Standing;
+use crate::commit::HeadHint;
+use crate::commit::commit_request::{CommitRequest, Operation, Request};
+use crate::commit::committer::Standing;
 use crate::commit::draft::Found;
 use crate::commit::model::Replica;
-use crate::commit::ticket::{Operation, Request, Ticket};
 use crate::delta::actions::Add;
 use crate::name::Origin;
 use crate::{TableName, Version};
 
 #[derive(Debug, Clone, PartialEq)]
 pub(super) enum Action {
-    // `Context::open_lane` and `Context::post`.
-    ReadBasis,
+    // `Context::open_write_queue` and `Context::post`.
+    ReadBaseVersion,
     Heartbeat,
     Post { wins: bool },
     // `Follower`.
@@ -48,10 +48,10 @@ pub(super) enum Action {
 /// What goes into a version.
 #[derive(Debug, Clone, PartialEq)]
 pub(super) struct Load {
-    /// From the writer's lane, beginning where the ledger stands in it.
-    lane: Vec<Content>,
-    /// A peer's request to raise the horizon. If to 0, it stands for any other node's write.
-    horizon: Option<Version>,
+    /// From the writer's write queue, beginning where the ledger stands in it.
+    write_queue: Vec<Content>,
+    /// A peer's request to raise the watermark. If to 0, it stands for any other node's write.
+    watermark: Option<Version>,
 }
 
 impl World {
@@ -59,20 +59,24 @@ impl World {
     fn get(&self, version: Version) -> Vec<Option<Replica>> {
         let mut answers = vec![self.history.get(version.0 as usize).cloned()];
         if version < self.floor {
-            let ghosts = self.ghosts.iter().filter(|ghost| ghost.entry().version == version);
-            answers.extend(ghosts.cloned().map(Some).chain([None]));
+            let stale_writes = self
+                .stale_writes
+                .iter()
+                .filter(|stale_write| stale_write.entry().version == version);
+            answers.extend(stale_writes.cloned().map(Some).chain([None]));
         }
         answers
     }
 
     /// What the writer sends to `slot`, or a fencer does.
-    fn ticket(&self, slot: Slot, content: Content) -> Ticket {
-        let (Content::Ticket, Some(basis)) = (content, self.writer.basis) else {
-            return Ticket::Fence;
+    fn commit_request(&self, slot: Slot, content: Content) -> CommitRequest {
+        let (Content::CommitRequest, Some(base_version)) = (content, self.writer.base_version)
+        else {
+            return CommitRequest::Fence;
         };
         let table = self.history[0].state.definition.as_ref().expect("it was created").id;
         let files = vec![Add {
-            path: TableName::new_file_path(Origin { node: writer_node(), basis }, slot.0),
+            path: TableName::new_file_path(Origin { node: writer_node(), base_version }, slot.0),
             partition_values: Default::default(),
             size: 1,
             modification_time: 0,
@@ -88,20 +92,20 @@ impl World {
             inline: None,
             time_column: None,
         };
-        Ticket::Requests { basis, requests: vec![Request::new(None, operation)] }
+        CommitRequest::Requests { base_version, requests: vec![Request::new(None, operation)] }
     }
 
     /// Whatever has ever been in `slot`, which a slow reader may still have in its hands.
     fn ever_in(&self, slot: Slot) -> impl Iterator<Item = Content> + use<> {
-        let ticket = (slot < self.writer.sent).then_some(Content::Ticket);
-        ticket.into_iter().chain(self.fences_sent.contains(&slot).then_some(Content::Fence))
+        let commit_request = (slot < self.writer.sent).then_some(Content::CommitRequest);
+        commit_request.into_iter().chain(self.fences_sent.contains(&slot).then_some(Content::Fence))
     }
 
     /// Whether some round of the collector, however long ago, may have sent a DELETE for `slot`.
     fn was_given_up(&self, slot: Slot) -> bool {
         self.history.iter().any(|Replica { state, .. }| {
             is_spent(state, writer_node(), slot).unwrap_or_else(|| {
-                self.ever_in(slot).any(|it| self.ticket(slot, it).is_stray(state.horizon))
+                self.ever_in(slot).any(|it| self.commit_request(slot, it).is_stray(state.watermark))
             })
         })
     }
@@ -137,8 +141,8 @@ impl Ledger {
             }
             None => {}
         }
-        for base in world.history.iter().chain(&world.ghosts) {
-            let loads = self.loads(world, base, self.may_raise_horizon);
+        for base in world.history.iter().chain(&world.stale_writes) {
+            let loads = self.loads(world, base, self.may_raise_watermark);
             actions.extend(loads.map(|load| Action::PeerCommits(base.clone(), load)));
         }
         match (world.lease, world.fencing_at) {
@@ -166,15 +170,15 @@ impl Ledger {
 
     fn offer_writer(&self, world: &World, actions: &mut Vec<Action>) {
         let writer = &world.writer;
-        let is_basis_first = self.flaw != Some(Flaw::BasisReadAfterHeartbeat);
-        match (writer.basis, writer.has_heartbeat) {
+        let is_base_version_first = self.flaw != Some(Flaw::BaseVersionReadAfterHeartbeat);
+        match (writer.base_version, writer.has_heartbeat) {
             _ if writer.has_stopped => return,
-            (None, has_heartbeat) if is_basis_first || has_heartbeat => {
-                actions.push(Action::ReadBasis);
+            (None, has_heartbeat) if is_base_version_first || has_heartbeat => {
+                actions.push(Action::ReadBaseVersion);
             }
             (_, false) => actions.push(Action::Heartbeat),
-            _ if writer.sent.0 < self.tickets => {
-                let outcomes = world.claim(writer.sent, Content::Ticket).into_iter();
+            _ if writer.sent.0 < self.commit_requests => {
+                let outcomes = world.claim(writer.sent, Content::CommitRequest).into_iter();
                 actions.extend(outcomes.map(|wins| Action::Post { wins }));
             }
             _ => {}
@@ -195,29 +199,31 @@ impl Ledger {
     fn loads(&self, world: &World, base: &Replica, may_raise: bool) -> impl Iterator<Item = Load> {
         let (version, head) = (base.next(), world.head().next());
         let can_win = version < world.floor || (version == head && head.0 <= self.versions);
-        let mut lanes = Vec::from_iter(can_win.then(Vec::new));
+        let mut write_queues = Vec::from_iter(can_win.then(Vec::new));
         if can_win && !base.state.is_fenced(writer_node()) {
-            let mut tickets = Vec::new();
-            for slot in (base.lane(writer_node()).0..=world.writer.sent.0).map(Slot) {
-                lanes.extend(world.ever_in(slot).map(|last| [&tickets[..], &[last]].concat()));
-                tickets.push(Content::Ticket);
+            let mut commit_requests = Vec::new();
+            for slot in (base.write_queue(writer_node()).0..=world.writer.sent.0).map(Slot) {
+                write_queues.extend(
+                    world.ever_in(slot).map(|last| [&commit_requests[..], &[last]].concat()),
+                );
+                commit_requests.push(Content::CommitRequest);
             }
         }
-        let higher = (base.state.horizon.0 + 1..=version.0).filter(move |_| may_raise);
-        let horizons = higher.chain([0]).map(Version).map(Some).chain([None]);
-        let loads = horizons.flat_map(move |horizon| {
-            lanes.clone().into_iter().map(move |lane| Load { lane, horizon })
+        let higher = (base.state.watermark.0 + 1..=version.0).filter(move |_| may_raise);
+        let watermarks = higher.chain([0]).map(Version).map(Some).chain([None]);
+        let loads = watermarks.flat_map(move |watermark| {
+            write_queues.clone().into_iter().map(move |write_queue| Load { write_queue, watermark })
         });
-        // Another node's write beside the writer's tickets would make no difference to them.
-        loads.filter(|load| match load.horizon {
-            None => !load.lane.is_empty(),
-            Some(horizon) => horizon > Version(0) || load.lane.is_empty(),
+        // Another node's write beside the writer's commit requests would make no difference to them.
+        loads.filter(|load| match load.watermark {
+            None => !load.write_queue.is_empty(),
+            Some(watermark) => watermark > Version(0) || load.write_queue.is_empty(),
         })
     }
 
     pub(super) fn take(&self, world: &mut World, action: Action) {
         match action {
-            Action::ReadBasis => world.writer.basis = Some(world.head().next()),
+            Action::ReadBaseVersion => world.writer.base_version = Some(world.head().next()),
             Action::Heartbeat if world.lease == Lease::Open => world.writer.has_heartbeat = true,
             Action::Heartbeat => world.stop_writer(),
             Action::Post { wins: false } => world.stop_writer(),
@@ -228,7 +234,7 @@ impl Ledger {
                 }
             }
             Action::SkipToHint(version) => {
-                let hint = Outline::of(&world.history[version.0 as usize].state, None);
+                let hint = HeadHint::of(&world.history[version.0 as usize].state, None);
                 if hint.has_yet_to_answer(writer_node(), world.writer.answered) {
                     (world.writer.next, world.writer.unchecked_from) = (hint.next, hint.next);
                 }
@@ -256,7 +262,9 @@ impl Ledger {
             Action::FencerReadsLedger if world.head().state.is_fenced(writer_node()) => {
                 world.lease = Lease::Expired;
             }
-            Action::FencerReadsLedger => world.fencing_at = Some(world.head().lane(writer_node())),
+            Action::FencerReadsLedger => {
+                world.fencing_at = Some(world.head().write_queue(writer_node()))
+            }
             Action::PlaceFence { wins: true } => world.fences_sent.extend(world.fencing_at.take()),
             Action::PlaceFence { wins: false } => {
                 world.fencing_at = world.fencing_at.map(Slot::next)
@@ -282,7 +290,7 @@ impl Ledger {
             None => return,
         };
         let writer = &mut world.writer;
-        writer.answered = writer.answered.max(version.lane(writer_node()));
+        writer.answered = writer.answered.max(version.write_queue(writer_node()));
         (writer.next, writer.unchecked_from) = (version.next(), version.next());
         if is_fenced {
             world.stop_writer();
@@ -293,7 +301,7 @@ impl Ledger {
     fn step_in(&self, world: &mut World) {
         let replica = world.head().clone();
         match Standing::of(writer_node(), &replica.state) {
-            Standing::Fenced if self.flaw == Some(Flaw::ClosedLaneIgnored) => {}
+            Standing::Fenced if self.flaw == Some(Flaw::ClosedWriteQueueIgnored) => {}
             Standing::Fenced => world.stop_writer(),
             standing => {
                 let needs_heartbeat = standing == Standing::Unknown
@@ -348,8 +356,10 @@ impl Ledger {
             }
             self.take(&mut world, Action::StepIn);
             self.take(&mut world, Action::ConfirmLease);
-            if world.committer.is_some() && world.head().lane(writer_node()) < world.writer.sent {
-                let load = Load { lane: vec![Content::Ticket], horizon: None };
+            if world.committer.is_some()
+                && world.head().write_queue(writer_node()) < world.writer.sent
+            {
+                let load = Load { write_queue: vec![Content::CommitRequest], watermark: None };
                 self.take(&mut world, Action::WriterCommits(load));
             }
         }
@@ -357,17 +367,18 @@ impl Ledger {
     }
 }
 
-/// `Carrier::commit`, where the claim wins. Returns the committer's new state.
+/// `Committer::commit`, where the claim wins. Returns the committer's new state.
 fn commit(world: &mut World, node: NodeId, base: &Replica, load: Load) -> Option<Replica> {
-    let slots = (base.lane(writer_node()).0..).map(Slot);
-    let lane = slots.zip(load.lane).map(|(slot, content)| Found {
+    let slots = (base.write_queue(writer_node()).0..).map(Slot);
+    let write_queue = slots.zip(load.write_queue).map(|(slot, content)| Found {
         node: writer_node(),
         slot,
-        ticket: Arc::new(world.ticket(slot, content)),
+        commit_request: Arc::new(world.commit_request(slot, content)),
     });
-    let request = load.horizon.map(|to| Request::new(None, Operation::Condemn(to)));
-    let tickets: Vec<_> = lane.chain(request.map(|it| base.ticket(peer_node(), it))).collect();
-    let Ok(built) = base.commit(node, &tickets) else {
+    let request = load.watermark.map(|to| Request::new(None, Operation::Condemn(to)));
+    let commit_requests: Vec<_> =
+        write_queue.chain(request.map(|it| base.commit_request(peer_node(), it))).collect();
+    let Ok(built) = base.commit(node, &commit_requests) else {
         // Such a version is never written, but the rules should not have drafted it.
         world.require(Promise::W1, !world.is_true(base));
         return None;
@@ -379,8 +390,8 @@ fn commit(world: &mut World, node: NodeId, base: &Replica, load: Load) -> Option
         let is_posthumous = node == writer_node() && world.lease == Lease::Expired;
         let is_in_time = world.decided().all(|slot| slot < world.landed_in_time);
         world.require(Promise::L1, is_in_time && !is_posthumous);
-    } else if !world.is_true(&built) && !world.ghosts.contains(&built) {
-        world.ghosts.push(built.clone());
+    } else if !world.is_true(&built) && !world.stale_writes.contains(&built) {
+        world.stale_writes.push(built.clone());
     }
     Some(built)
 }

@@ -18,57 +18,57 @@ use crate::{Build, FEWEST_ON_CALL, Node, Roster};
 /// Enough that stand-bys are seldom busy with the same job, and that no likely failure takes them all.
 pub(super) const SMALLEST: usize = FEWEST_ON_CALL;
 
-/// The nodes up to some place in the order. A wider circle holds all of a narrower one.
+/// The nodes up to some place in the order. A wider participant set holds all of a narrower one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Circle(u64);
+pub(super) struct ParticipantSet(u64);
 
-impl Default for Circle {
-    fn default() -> Circle {
-        Circle::EVERYBODY
+impl Default for ParticipantSet {
+    fn default() -> ParticipantSet {
+        ParticipantSet::EVERYBODY
     }
 }
 
-impl Circle {
-    pub(super) const EVERYBODY: Circle = Circle(u64::MAX);
+impl ParticipantSet {
+    pub(super) const EVERYBODY: ParticipantSet = ParticipantSet(u64::MAX);
     /// Lies within every other.
-    pub(super) const CENTRE: Circle = Circle(0);
+    pub(super) const CENTRE: ParticipantSet = ParticipantSet(0);
 
     /// The narrowest that holds `node`.
-    pub(super) fn of(node: &Node) -> Circle {
-        Circle(node.place())
+    pub(super) fn of(node: &Node) -> ParticipantSet {
+        ParticipantSet(node.place())
     }
 
-    /// The narrowest that holds one of `crew` for each task of a stage, and all whom the tasks name.
-    pub(super) fn for_job(stages: &[Stage], crew: &[Node]) -> Circle {
+    /// The narrowest that holds one of `worker_set` for each task of a stage, and all whom the tasks name.
+    pub(super) fn for_job(stages: &[Stage], worker_set: &[Node]) -> ParticipantSet {
         let widest_stage = stages.iter().map(|stage| stage.affinities.len()).max().unwrap_or(0);
         let size = widest_stage.max(SMALLEST);
-        if size >= crew.len() {
-            return Circle::EVERYBODY;
+        if size >= worker_set.len() {
+            return ParticipantSet::EVERYBODY;
         }
-        let mut order: Vec<_> = crew.iter().map(Circle::of).collect();
+        let mut order: Vec<_> = worker_set.iter().map(ParticipantSet::of).collect();
         let large_enough = *order.select_nth_unstable(size - 1).1;
         let affinities = stages.iter().flat_map(|stage| &stage.affinities);
         let affinities: BTreeSet<_> = affinities.flatten().collect();
-        let named = crew.iter().filter(|node| affinities.contains(&node.id.as_u64()));
-        named.map(Circle::of).fold(large_enough, Circle::max)
+        let named = worker_set.iter().filter(|node| affinities.contains(&node.id.as_u64()));
+        named.map(ParticipantSet::of).fold(large_enough, ParticipantSet::max)
     }
 
     /// The nodes of `build` that are on call.
-    pub(super) fn on_call(roster: &Roster, build: Build) -> Circle {
+    pub(super) fn on_call(roster: &Roster, build: Build) -> ParticipantSet {
         let count = roster.on_call();
         if roster.nodes().len() <= count {
-            return Circle::EVERYBODY;
+            return ParticipantSet::EVERYBODY;
         }
-        let mut order: Vec<_> = roster.alive_of(build).map(Circle::of).collect();
+        let mut order: Vec<_> = roster.alive_of(build).map(ParticipantSet::of).collect();
         if order.len() <= count {
-            Circle::EVERYBODY
+            ParticipantSet::EVERYBODY
         } else {
             *order.select_nth_unstable(count - 1).1
         }
     }
 
     pub(super) fn holds(self, node: &Node) -> bool {
-        Circle::of(node) <= self
+        ParticipantSet::of(node) <= self
     }
 
     /// How many of the living it holds.

@@ -1,20 +1,20 @@
-//! Which tasks this node runs next. Each running task takes a seat.
+//! Which tasks this node runs next. Each running task takes a task permit.
 //!
-//! Upkeep has one seat of its own: its tasks are long, so in a query's seat they would hold it up,
+//! Upkeep has one task permit of its own: its tasks are long, so in a query's task permit they would hold it up,
 //! and behind queries they could wait for ever. They give way by running at a low priority instead.
 //!
 //! The node's own tasks go before those that it could take off others.
 //! Among equals, jobs get equal *time*, by start-time fair queueing. A new job is thus next, and one
 //! with short tasks runs many of them for each task of a scan.
 //!
-//! A task keeps its seat to its end, which may be seconds away. So a job that has no seat at all gets one
+//! A task keeps its task permit to its end, which may be seconds away. So a job that has no task permit at all gets one
 //! more for a task of this node's own, and the [`Runner`](super::Runner) decides how they share the threads.
 //!
 //! In a crowd, equal time would have every job finish late together. So there only jobs within their head
-//! start get such a seat. Of the usual ones all but one go to the oldest job, on every node alike.
+//! start get such a task permit. Of the usual ones all but one go to the oldest job, on every node alike.
 //!
 //! A brief task spends most of its time on round trips: its claim, its inputs, its output. While a
-//! crowd's tasks are brief the seats are doubled, so that those waits overlap.
+//! crowd's tasks are brief the task permits are doubled, so that those waits overlap.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -32,12 +32,12 @@ const HEAD_START: Duration = Duration::from_secs(1);
 /// More jobs than this, waiting or seated at one node, are a crowd.
 const CROWD: usize = 8;
 /// Each running task holds memory, whether or not it has a thread.
-const MOST_EXTRA_SEATS: usize = 6;
+const MOST_EXTRA_TASK_PERMITS: usize = 6;
 /// Jobs that are past their head start leave the rest of those to new ones.
-const MOST_EXTRA_SEATS_IF_OLD: usize = 3;
-/// A task that holds its seat for fewer round trips than this is brief.
+const MOST_EXTRA_TASK_PERMITS_IF_OLD: usize = 3;
+/// A task that holds its task permit for fewer round trips than this is brief.
 const BRIEF_ROUND_TRIPS: u32 = 25;
-/// About how many tasks the usual time in a seat is an average of.
+/// About how many tasks the usual time in a task permit is an average of.
 const TASKS_REMEMBERED: u32 = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,20 +59,20 @@ pub(super) struct Request {
     pub(super) need: Need,
     /// Whether this node is first in line for the task.
     pub(super) is_own: bool,
-    /// Takes every seat, so that if the node dies, no other task gets the blame.
+    /// Takes every task permit, so that if the node dies, no other task gets the blame.
     pub(super) alone: bool,
 }
 
-pub(super) struct Seats(Arc<Watched<Hall>>);
+pub(super) struct TaskPermits(Arc<Watched<Hall>>);
 
-type Ticket = u64;
+type CommitRequest = u64;
 
-/// On what grounds a seat is given.
+/// On what grounds a task permit is given.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Order {
     EqualTime,
     OldestFirst,
-    /// Its job had no other. It is not one of the usual seats.
+    /// Its job had no other. It is not one of the usual task permits.
     Extra,
 }
 
@@ -83,70 +83,70 @@ struct Seated {
 }
 
 struct Hall {
-    seats: usize,
-    waiting: BTreeMap<Ticket, Request>,
-    seated: BTreeMap<Ticket, Seated>,
+    task_permits: usize,
+    waiting: BTreeMap<CommitRequest, Request>,
+    seated: BTreeMap<CommitRequest, Seated>,
     /// For each job that is waiting or seated, the time of its finished tasks, on top of where it
-    /// came in. Seats that it got for its age do not count.
+    /// came in. Task permits that it got for its age do not count.
     used: BTreeMap<JobKey, Duration>,
     /// How far all the queries that are here have come. A new job comes in a little below this.
     level: Duration,
-    /// How long the tasks of queries have held their seats of late.
+    /// How long the tasks of queries have held their task permits of late.
     usual_stay: Duration,
     bucket: Bucket,
-    last_ticket: Ticket,
+    last_commit_request: CommitRequest,
 }
 
 /// Given up when dropped.
-pub(super) struct Seat {
+pub(super) struct TaskPermit {
     hall: Arc<Watched<Hall>>,
-    ticket: Ticket,
+    commit_request: CommitRequest,
 }
 
-impl Seats {
-    pub(super) fn new(seats: usize, bucket: Bucket) -> Seats {
+impl TaskPermits {
+    pub(super) fn new(task_permits: usize, bucket: Bucket) -> TaskPermits {
         let (waiting, seated, used) = Default::default();
         let hall = Hall {
-            seats: seats.max(1),
+            task_permits: task_permits.max(1),
             waiting,
             seated,
             used,
             level: HEAD_START,
             usual_stay: Duration::ZERO,
             bucket,
-            last_ticket: 0,
+            last_commit_request: 0,
         };
-        Seats(Arc::new(Watched::new(hall)))
+        TaskPermits(Arc::new(Watched::new(hall)))
     }
 
-    pub(super) async fn take(&self, request: Request) -> Seat {
-        let ticket = self.0.change(|hall| {
-            hall.last_ticket += 1;
-            hall.waiting.insert(hall.last_ticket, request);
+    pub(super) async fn take(&self, request: Request) -> TaskPermit {
+        let commit_request = self.0.change(|hall| {
+            hall.last_commit_request += 1;
+            hall.waiting.insert(hall.last_commit_request, request);
             hall.used.entry(request.job).or_insert(hall.level - HEAD_START);
             hall.fill();
-            hall.last_ticket
+            hall.last_commit_request
         });
-        let seat = Seat { hall: self.0.clone(), ticket };
-        self.0.until(|hall| hall.seated.contains_key(&ticket).then_some(())).await;
-        seat
+        let task_permit = TaskPermit { hall: self.0.clone(), commit_request };
+        self.0.until(|hall| hall.seated.contains_key(&commit_request).then_some(())).await;
+        task_permit
     }
 }
 
-impl Seat {
-    /// Leaves the seat to others until `wait` is over, and then queues for it again.
+impl TaskPermit {
+    /// Leaves the task permit to others until `wait` is over, and then queues for it again.
     pub(super) async fn vacate_for<T>(&mut self, wait: impl Future<Output = T>) -> T {
-        let request = self.hall.read(|hall| hall.seated[&self.ticket].request);
+        let request = self.hall.read(|hall| hall.seated[&self.commit_request].request);
         self.give_up();
         let outcome = wait.await;
-        *self = Seats(self.hall.clone()).take(request).await;
+        *self = TaskPermits(self.hall.clone()).take(request).await;
         outcome
     }
 
     fn give_up(&self) {
         self.hall.change(|hall| {
-            hall.waiting.remove(&self.ticket);
-            if let Some(seated) = hall.seated.remove(&self.ticket) {
+            hall.waiting.remove(&self.commit_request);
+            if let Some(seated) = hall.seated.remove(&self.commit_request) {
                 hall.account_for(&seated);
             }
             hall.fill();
@@ -154,7 +154,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for TaskPermit {
     fn drop(&mut self) {
         self.give_up();
     }
@@ -172,10 +172,10 @@ impl Hall {
     }
 
     fn fill(&mut self) {
-        while let Some((ticket, request, order)) = self.next() {
+        while let Some((commit_request, request, order)) = self.next() {
             let since = self.bucket.env().now();
-            self.waiting.remove(&ticket);
-            self.seated.insert(ticket, Seated { request, since, order });
+            self.waiting.remove(&commit_request);
+            self.seated.insert(commit_request, Seated { request, since, order });
         }
         let seated = self.seated.values().map(|seated| &seated.request);
         let present = self.waiting.values().chain(seated);
@@ -185,23 +185,27 @@ impl Hall {
         self.level = self.level.max(least.unwrap_or_default());
     }
 
-    fn next(&self) -> Option<(Ticket, Request, Order)> {
+    fn next(&self) -> Option<(CommitRequest, Request, Order)> {
         let firsts = [Kind::Query, Kind::Upkeep].map(|kind| self.first(kind));
         // Nothing is seated ahead of a task that waits for the hall to empty.
         let alone = firsts.into_iter().flatten().find(|(_, first)| first.alone);
         let mut candidates =
             alone.map_or(firsts, |alone| [Some(alone), None]).into_iter().flatten();
         match candidates.find(|(_, request)| self.has_room(request)) {
-            Some((ticket, request)) => Some((ticket, request, self.order(request.kind))),
+            Some((commit_request, request)) => {
+                Some((commit_request, request, self.order(request.kind)))
+            }
             None if alone.is_some() => None,
-            None => self.first_for_an_extra_seat().map(|(ticket, it)| (ticket, it, Order::Extra)),
+            None => self
+                .first_for_an_extra_task_permit()
+                .map(|(commit_request, it)| (commit_request, it, Order::Extra)),
         }
     }
 
-    fn first_for_an_extra_seat(&self) -> Option<(Ticket, Request)> {
+    fn first_for_an_extra_task_permit(&self) -> Option<(CommitRequest, Request)> {
         let taken = self.seated.values().filter(|seated| seated.order == Order::Extra).count();
-        let suits_old = taken < MOST_EXTRA_SEATS_IF_OLD && !self.is_crowded();
-        if taken >= MOST_EXTRA_SEATS || self.seated.values().any(|it| it.request.alone) {
+        let suits_old = taken < MOST_EXTRA_TASK_PERMITS_IF_OLD && !self.is_crowded();
+        if taken >= MOST_EXTRA_TASK_PERMITS || self.seated.values().any(|it| it.request.alone) {
             return None;
         }
         let deserves_one = |request: &Request| {
@@ -209,15 +213,17 @@ impl Hall {
                 && self.seated.values().all(|seated| seated.request.job != request.job)
                 && (suits_old || self.used[&request.job] < self.level)
         };
-        let waiting = self.waiting.iter().map(|(ticket, request)| (*ticket, *request));
+        let waiting =
+            self.waiting.iter().map(|(commit_request, request)| (*commit_request, *request));
         waiting
             .filter(|(_, it)| deserves_one(it))
             .min_by_key(|(_, it)| (it.job_tasks, self.used[&it.job]))
     }
 
-    fn first(&self, of_kind: Kind) -> Option<(Ticket, Request)> {
+    fn first(&self, of_kind: Kind) -> Option<(CommitRequest, Request)> {
         let (now, order) = (self.bucket.env().now(), self.order(of_kind));
-        let waiting = self.waiting.iter().map(|(ticket, request)| (*ticket, *request));
+        let waiting =
+            self.waiting.iter().map(|(commit_request, request)| (*commit_request, *request));
         let waiting = waiting.filter(|(_, request)| request.kind == of_kind);
         waiting.min_by_key(|(_, Request { job, submitted, job_tasks, task, need, .. })| {
             let seniority = (order == Order::OldestFirst).then_some((*submitted, *job));
@@ -235,7 +241,7 @@ impl Hall {
         self.used.len() > CROWD
     }
 
-    /// How the next seat of this kind is given.
+    /// How the next task permit of this kind is given.
     fn order(&self, kind: Kind) -> Order {
         let one_is_shared = self.seated_of(kind).any(|seated| seated.order == Order::EqualTime);
         if one_is_shared && self.is_crowded() { Order::OldestFirst } else { Order::EqualTime }
@@ -256,12 +262,12 @@ impl Hall {
         let room = match request {
             Request { kind: Kind::Upkeep, .. } => 1,
             Request { need: Need::Due, .. } if self.is_crowded() && self.tasks_are_brief() => {
-                self.seats * 2
+                self.task_permits * 2
             }
-            Request { need: Need::Due, .. } => self.seats,
-            Request { need: Need::Spare, .. } => self.seats.div_ceil(2),
+            Request { need: Need::Due, .. } => self.task_permits,
+            Request { need: Need::Spare, .. } => self.task_permits.div_ceil(2),
         };
-        // A node is not idle while it has any seat taken.
+        // A node is not idle while it has any task permit taken.
         let counts = |seated: &&Seated| seated.order != Order::Extra || request.need == Need::Spare;
         self.seated_of(request.kind).filter(counts).count() < room
     }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use twox_hash::XxHash64;
 
 use super::account::Account;
-use super::admission::{EXPRESS_PLACES, Place};
+use super::admission::{FAST_PATH_PLACES, Place};
 use crate::error::Error;
 
 /// What a statement may use of the processors, and for how long it may wait for the store in one step.
@@ -26,7 +26,7 @@ const TICK: Duration = Duration::from_millis(5);
 /// For how long a statement is known to be heavy. It may only have found the caches cold.
 const KNOWN_FOR: Duration = Duration::from_secs(3);
 
-/// The hashes of the statements that have lately used up their time here. The lane's pace bounds them.
+/// The hashes of the statements that have lately used up their time here. The admission class's pace bounds them.
 #[derive(Debug, Default)]
 pub(super) struct KnownHeavy(Mutex<Vec<(u64, Moment)>>);
 
@@ -68,16 +68,16 @@ impl Drop for Try {
 }
 
 fn has_room(tried: &[u64], hash: u64) -> bool {
-    tried.iter().filter(|&&it| it == hash).count() < EXPRESS_PLACES - 1
+    tried.iter().filter(|&&it| it == hash).count() < FAST_PATH_PLACES - 1
 }
 
 pub fn statement_hash(sql: &str) -> u64 {
     XxHash64::oneshot(0, sql.as_bytes())
 }
 
-/// One statement's try in the express lane.
+/// One statement's try in the fast path.
 #[derive(Debug)]
-pub(super) struct Express {
+pub(super) struct FastPath {
     /// By the threads' own clocks, so that a busy machine makes no statement look heavy.
     cpu_nanos: AtomicU64,
     was_cut_short: AtomicBool,
@@ -88,12 +88,12 @@ pub(super) struct Express {
     known_heavy: Arc<KnownHeavy>,
 }
 
-impl Express {
-    pub(super) fn keeping(queued: Place, tried: Try, known_heavy: Arc<KnownHeavy>) -> Express {
+impl FastPath {
+    pub(super) fn keeping(queued: Place, tried: Try, known_heavy: Arc<KnownHeavy>) -> FastPath {
         queued.note_running(true);
         let (cpu_nanos, was_cut_short) = Default::default();
         let (hash, queued, tried) = (tried.1, Mutex::new(Some(queued)), Mutex::new(Some(tried)));
-        Express { cpu_nanos, was_cut_short, queued, tried, hash, known_heavy }
+        FastPath { cpu_nanos, was_cut_short, queued, tried, hash, known_heavy }
     }
 
     /// Adds processor time that the statement has used.
@@ -134,7 +134,7 @@ impl Express {
 
 /// The position in the queue that a statement keeps during its try, until this is dropped.
 #[derive(Debug)]
-pub struct QueuePosition(pub(super) Arc<Express>);
+pub struct QueuePosition(pub(super) Arc<FastPath>);
 
 impl Drop for QueuePosition {
     fn drop(&mut self) {

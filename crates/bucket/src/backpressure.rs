@@ -30,7 +30,7 @@ const FEWEST_AT_ONCE: f64 = 2.0;
 const PERMITS: u32 = 1_024;
 
 #[derive(Debug)]
-pub(crate) struct Strain {
+pub(crate) struct Backpressure {
     env: Env,
     reads: Mutex<Reads>,
     room: Arc<Semaphore>,
@@ -50,14 +50,14 @@ struct Reads {
 
 /// A read that is being timed, until this is dropped.
 pub(crate) struct Timing<'a> {
-    strain: &'a Strain,
+    backpressure: &'a Backpressure,
     number: u64,
 }
 
 impl Timing<'_> {
     pub(crate) fn finish(self) {
-        let mut reads = self.strain.reads.lock();
-        let took = self.strain.env.since(reads.unanswered[&self.number]);
+        let mut reads = self.backpressure.reads.lock();
+        let took = self.backpressure.env.since(reads.unanswered[&self.number]);
         reads.latest.push_front(took);
         if reads.latest.iter().take(ALL_CLEAR).all(|took| *took < SLOW / 2) {
             reads.latest.clear();
@@ -69,13 +69,17 @@ impl Timing<'_> {
 
 impl Drop for Timing<'_> {
     fn drop(&mut self) {
-        self.strain.reads.lock().unanswered.remove(&self.number);
+        self.backpressure.reads.lock().unanswered.remove(&self.number);
     }
 }
 
-impl Strain {
-    pub(crate) fn new(env: Env) -> Strain {
-        Strain { env, reads: Mutex::default(), room: Arc::new(Semaphore::new(PERMITS as usize)) }
+impl Backpressure {
+    pub(crate) fn new(env: Env) -> Backpressure {
+        Backpressure {
+            env,
+            reads: Mutex::default(),
+            room: Arc::new(Semaphore::new(PERMITS as usize)),
+        }
     }
 
     pub(crate) fn time_read(&self) -> Timing<'_> {
@@ -83,7 +87,7 @@ impl Strain {
         reads.count += 1;
         let number = reads.count;
         reads.unanswered.insert(number, self.env.now());
-        Timing { strain: self, number }
+        Timing { backpressure: self, number }
     }
 
     pub(crate) fn note_reported(&self, slowness: Option<Duration>) {

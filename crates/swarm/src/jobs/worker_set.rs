@@ -16,12 +16,12 @@ use chrono::{DateTime, TimeDelta, Utc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::circle::Circle;
+use super::participant_set::ParticipantSet;
 use super::view::View;
 use super::{Kind, keys};
 use crate::{Build, Member, Node, NodeId, Roster};
 
-/// Finding the crew takes two round trips. A node that has needed it this lately finds it while it
+/// Finding the worker set takes two round trips. A node that has needed it this lately finds it while it
 /// plans each query, in case that becomes a job.
 const IN_DEMAND_FOR: Duration = Duration::from_secs(60);
 const CURRENT_FOR: Duration = Duration::from_millis(500);
@@ -57,7 +57,7 @@ impl Rest {
     }
 }
 
-pub(super) struct Crew {
+pub(super) struct WorkerSet {
     bucket: Bucket,
     needed_at: Mutex<Option<Moment>>,
     /// Held while the roster and the rests are read.
@@ -65,10 +65,10 @@ pub(super) struct Crew {
     rests: Mutex<BTreeMap<NodeId, Rest>>,
 }
 
-impl Crew {
-    pub(super) fn new(bucket: Bucket) -> Crew {
+impl WorkerSet {
+    pub(super) fn new(bucket: Bucket) -> WorkerSet {
         let (needed_at, read_at, rests) = Default::default();
-        Crew { bucket, needed_at, read_at, rests }
+        WorkerSet { bucket, needed_at, read_at, rests }
     }
 
     pub(super) async fn current(&self, member: &Member) -> Result<Vec<Node>> {
@@ -81,7 +81,7 @@ impl Crew {
         self.needed_at.lock().is_some_and(|at| self.bucket.env().since(at) < IN_DEMAND_FOR)
     }
 
-    /// Makes sure that [`Crew::current`] will need no request for a little while.
+    /// Makes sure that [`WorkerSet::current`] will need no request for a little while.
     pub(super) async fn prepare(&self, member: &Member) -> Result<()> {
         self.refresh(member, CURRENT_FOR / 2).await
     }
@@ -106,7 +106,7 @@ impl Crew {
     /// The nodes of `roster` that are alive, run `build`, are on call and are not resting.
     pub(super) fn among(&self, roster: &Roster, build: Build) -> Vec<Node> {
         let (now, rests) = (self.bucket.store_time(), self.rests.lock());
-        let on_call = Circle::on_call(roster, build);
+        let on_call = ParticipantSet::on_call(roster, build);
         let on_call = roster.alive_of(build).filter(|node| on_call.holds(node));
         let mut places = (on_call.clone().count() + NODES_PER_REST / 2) / NODES_PER_REST;
         let works = |node: &&Node| {

@@ -51,7 +51,7 @@ pub fn real_condition(join: &HashJoinExec) -> Option<&JoinFilter> {
 }
 
 /// What `filter` was before the wire was laid.
-pub fn without_tripwire(filter: &JoinFilter) -> &Arc<dyn PhysicalExpr> {
+pub fn without_cancellation_check(filter: &JoinFilter) -> &Arc<dyn PhysicalExpr> {
     filter.expression().downcast_ref::<Wired>().map_or(filter.expression(), |it| &it.condition)
 }
 

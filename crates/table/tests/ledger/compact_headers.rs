@@ -1,4 +1,4 @@
-//! Tables with so many writers that each reads only the first bytes of the outline and of versions.
+//! Tables with so many writers that each reads only the first bytes of the head hint and of versions.
 
 use apiary_bucket::checksum;
 use apiary_bucket::sim::{Profile, SimStore};
@@ -50,11 +50,11 @@ async fn bytes_per_write(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_among_many_reads_little_and_does_without_briefs_if_the_carrier_writes_none()
+async fn a_writer_among_many_reads_little_and_does_without_compact_headers_if_the_committer_writes_none()
 -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), WRITERS).await;
     let mut acks = Vec::new();
-    let with_briefs = bytes_per_write(&store, &nodes, &mut acks).await?;
+    let with_compact_headers = bytes_per_write(&store, &nodes, &mut acks).await?;
 
     store.damage_writes(|key, bytes| {
         let Some(json) = str::from_utf8(&bytes).ok().filter(|it| it.contains(r#""brief":"#)) else {
@@ -63,13 +63,17 @@ async fn a_writer_among_many_reads_little_and_does_without_briefs_if_the_carrier
         Some(checksum::prepend(key, json.trim_start().replacen("brief", "other", 1).as_bytes()))
     });
     let without = bytes_per_write(&store, &nodes, &mut acks).await?;
-    assert!(with_briefs * 2 < without, "{with_briefs} bytes, and {without} without");
+    assert!(
+        with_compact_headers * 2 < without,
+        "{with_compact_headers} bytes, and {without} without"
+    );
     Audit::of(&store).assert_holds(&acks);
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn writers_that_read_briefs_learn_of_an_alteration_whenever_it_comes() -> Result<()> {
+async fn writers_that_read_compact_headers_learn_of_an_alteration_whenever_it_comes() -> Result<()>
+{
     let (store, nodes) = farm(0, Profile::hostile(), WRITERS).await;
     let mut acks = write_steadily(&store, &nodes, 0..3).await?;
     for (round, history) in [(3, "2d"), (5, "3d")] {

@@ -1,7 +1,7 @@
 //! Which node looks after a table, and when.
 //!
 //! The nodes of the roster stand in a line for each table, by rendezvous hashing. The first *tends*
-//! it: it follows the ledger, does the duties, and now and then leaves a *report* to say so. The
+//! it: it follows the ledger, does the upkeep tasks, and now and then leaves a *report* to say so. The
 //! others only read that report, the one at place `n` every `n²` times [`FIRST_LOOK`], so the whole
 //! swarm asks less than twice as often as the second in line. One that finds the report as it was
 //! last time, although the table has changed or work was left, tends the table until that work is
@@ -15,7 +15,7 @@
 //! until a report shows that somebody has seen that version.
 //!
 //! Once a dropped table has nothing left to collect, the first in line reports that it is *gone*, and the
-//! stewards stop following it. They look again if they win a version, if the catalog gains an entry, as it
+//! upkeep owners stop following it. They look again if they win a version, if the catalog gains an entry, as it
 //! does when the table is made again, and now and then for uploads that have landed late.
 
 use std::panic::AssertUnwindSafe;
@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::{Duty, Round};
+use crate::{Round, UpkeepTask};
 
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 const FIRST_LOOK: Duration = Duration::from_secs(15);
@@ -45,13 +45,13 @@ const SLOWEST_LEDGER_POLL: Duration = Duration::from_secs(30);
 /// After a lull of some length, a change is noticed within this part of that length.
 const LULL_PER_POLL: u32 = 8;
 const SLOWEST_RETRY: Duration = Duration::from_secs(60);
-/// A duty that wants another round within this is still at work, and the table is not yet settled.
+/// An upkeep task that wants another round within this is still at work, and the table is not yet settled.
 const BUSY_IF_DUE_WITHIN: Duration = Duration::from_secs(60);
 /// A ledger is quiet once it has stood still for this long.
 const QUIET_AFTER: Duration = Duration::from_secs(60);
 const LONGEST_BEGINNING: Duration = Duration::from_secs(2);
 const UNSTRETCHED_TABLES: usize = 4;
-/// A dropped table is gone once its ledger has stood still for this long, and no duty waits for anything.
+/// A dropped table is gone once its ledger has stood still for this long, and no upkeep task waits for anything.
 const GONE_AFTER: Duration = Duration::from_secs(5 * 60);
 const TEND_THE_GONE_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -61,18 +61,18 @@ fn pause_after(lull: Duration, slowest: Duration) -> Duration {
 }
 
 /// One node's care for one table.
-pub(crate) struct Steward {
+pub(crate) struct UpkeepOwner {
     pub(crate) member: Member,
     pub(crate) tables: Tables,
     pub(crate) table: TableName,
-    pub(crate) duties: Arc<[Arc<dyn Duty>]>,
-    /// How many stewards this node has.
+    pub(crate) upkeep_tasks: Arc<[Arc<dyn UpkeepTask>]>,
+    /// How many upkeep owners this node has.
     pub(crate) table_count: Arc<AtomicUsize>,
     /// The last version of the table that this node has won.
     pub(crate) last_won: Watched<Option<Version>>,
     /// A node that starts has every table to tend, and memory for the first rounds of only a few at once.
     pub(crate) beginnings: Arc<Semaphore>,
-    /// A node cannot keep hundreds of wide tables open, so their stewards take turns to read them.
+    /// A node cannot keep hundreds of wide tables open, so their upkeep owners take turns to read them.
     pub(crate) room: Arc<TableRoom>,
     /// The most that the table's columns have been seen to take.
     pub(crate) columns_bytes: Mutex<Option<usize>>,
@@ -86,7 +86,7 @@ struct Report {
     by: NodeId,
     /// Makes each report differ from the last.
     nonce: u64,
-    /// The version at which every duty had nothing to do but wait, if there is one.
+    /// The version at which every upkeep task had nothing to do but wait, if there is one.
     settled_at: Option<Version>,
     /// The newest version that the node has seen. Earlier builds do not say.
     #[serde(default)]
@@ -103,11 +103,11 @@ enum Call {
     Gone(Version),
 }
 
-/// How the duties stand on the node that is tending.
+/// How the upkeep tasks stand on the node that is tending.
 struct Progress {
     head: Option<Version>,
-    duties: Vec<Standing>,
-    /// For each duty, whether something was known to fall due after its last round.
+    upkeep_tasks: Vec<Standing>,
+    /// For each upkeep task, whether something was known to fall due after its last round.
     have_plans: Vec<bool>,
 }
 
@@ -120,7 +120,7 @@ enum Standing {
     Resting,
 }
 
-impl Steward {
+impl UpkeepOwner {
     fn env(&self) -> &Env {
         self.member.bucket().env()
     }
@@ -158,7 +158,7 @@ impl Steward {
     }
 
     pub(crate) async fn run(&self) {
-        // There are thousands of stewards. Each part and request is boxed, to take memory only while it runs.
+        // There are thousands of upkeep owners. Each part and request is boxed, to take memory only while it runs.
         loop {
             let last = match Box::pin(self.stand_by()).await {
                 Call::Tend(neglected) => Box::pin(self.tend(neglected)).await,
@@ -171,16 +171,17 @@ impl Steward {
         }
     }
 
-    /// Does the duties for as long as that is needed. If the table is then gone, returns its last version.
+    /// Does the upkeep tasks for as long as that is needed. If the table is then gone, returns its last version.
     async fn tend(&self, neglected: Option<Report>) -> Option<Version> {
         tracing::debug!(table = %self.table, place = self.place(), "tending");
         let turn = self.beginnings.acquire().await;
-        let count = self.duties.len();
-        let (duties, have_plans) = (vec![Standing::Busy; count], vec![true; count]);
-        let progress = Watched::new(Progress { head: None, duties, have_plans });
-        let rounds = (0..count).map(|duty| self.do_rounds(duty, &progress));
+        let count = self.upkeep_tasks.len();
+        let (upkeep_tasks, have_plans) = (vec![Standing::Busy; count], vec![true; count]);
+        let progress = Watched::new(Progress { head: None, upkeep_tasks, have_plans });
+        let rounds = (0..count).map(|upkeep_task| self.do_rounds(upkeep_task, &progress));
         let begin = Box::pin(async {
-            let has_begun = |it: &Progress| (!it.duties.contains(&Standing::Busy)).then_some(());
+            let has_begun =
+                |it: &Progress| (!it.upkeep_tasks.contains(&Standing::Busy)).then_some(());
             self.env().timeout(LONGEST_BEGINNING, progress.until(has_begun)).await;
             drop(turn);
         });
@@ -305,13 +306,13 @@ impl Steward {
                 return None;
             }
             let (head, settled_at, is_failing) =
-                progress.read(|Progress { head, duties, .. }| {
+                progress.read(|Progress { head, upkeep_tasks, .. }| {
                     let settled = |&head: &_| {
-                        duties
+                        upkeep_tasks
                             .iter()
                             .all(|it| [Standing::SettledAt(head), Standing::Resting].contains(it))
                     };
-                    (*head, head.filter(settled), duties.contains(&Standing::Failing))
+                    (*head, head.filter(settled), upkeep_tasks.contains(&Standing::Failing))
                 });
             still.take_if(|(version, _)| *version != head);
             let (_, since) = *still.get_or_insert((head, self.env().now()));
@@ -345,7 +346,7 @@ impl Steward {
         }
     }
 
-    /// Returns if the table's history is shortened. Duties plan their rounds by it, so they must begin again.
+    /// Returns if the table's history is shortened. Upkeep tasks plan their rounds by it, so they must begin again.
     async fn follow_ledger(&self, progress: &Watched<Progress>) {
         let env = self.env();
         let (mut changed, mut history) = (env.now(), None);
@@ -366,7 +367,8 @@ impl Steward {
             env.sleep(env.jitter(pause_after(env.since(changed), SLOWEST_LEDGER_POLL))).await;
             if env.since(changed) > QUIET_AFTER {
                 // While we report that we are busy, nobody steps in for a version that we have missed.
-                let is_busy = |it: &Progress| it.duties.contains(&Standing::Busy).then_some(());
+                let is_busy =
+                    |it: &Progress| it.upkeep_tasks.contains(&Standing::Busy).then_some(());
                 tokio::select! {
                     biased;
                     () = self.until_won_after(won) => {}
@@ -378,24 +380,26 @@ impl Steward {
     }
 
     /// `None` if it fails.
-    async fn round_of(&self, duty: &dyn Duty) -> Option<Round> {
-        // A duty may be dropped at any point, so one that has panicked can be run again too.
-        let round = AssertUnwindSafe(self.in_room(|| duty.tend(&self.table))).catch_unwind().await;
+    async fn round_of(&self, upkeep_task: &dyn UpkeepTask) -> Option<Round> {
+        // An upkeep task may be dropped at any point, so one that has panicked can be run again too.
+        let round =
+            AssertUnwindSafe(self.in_room(|| upkeep_task.tend(&self.table))).catch_unwind().await;
         let round = round.unwrap_or_else(|_| Err(Error::internal("it panicked")));
         round
             .inspect_err(
-                |error| tracing::warn!(table = %self.table, %error, "{} failed", duty.name()),
+                |error| tracing::warn!(table = %self.table, %error, "{} failed", upkeep_task.name()),
             )
             .ok()
     }
 
     async fn do_rounds(&self, index: usize, progress: &Watched<Progress>) {
-        let (env, duty) = (self.env(), &*self.duties[index]);
-        let stand = |standing| progress.change(|progress| progress.duties[index] = standing);
+        let (env, upkeep_task) = (self.env(), &*self.upkeep_tasks[index]);
+        let stand = |standing| progress.change(|progress| progress.upkeep_tasks[index] = standing);
         let mut retry = FASTEST_POLL;
         loop {
             let head = progress.until(|progress| progress.head).await;
-            let Some(Round { if_changed, at_latest, routine }) = self.round_of(duty).await else {
+            let Some(Round { if_changed, at_latest, routine }) = self.round_of(upkeep_task).await
+            else {
                 stand(Standing::Failing);
                 env.sleep(env.jitter(retry)).await;
                 retry = SLOWEST_RETRY.min(retry * 2);
@@ -410,7 +414,7 @@ impl Steward {
             } else {
                 Standing::SettledAt(head)
             });
-            // One timer after the other, since each duty of each table keeps room for all that it has at once.
+            // One timer after the other, since each upkeep task of each table keeps room for all that it has at once.
             let wait = at_latest.into_iter().chain(routine.map(|wait| wait * self.stretch())).min();
             env.sleep(wait.map_or(if_changed, |wait| wait.min(if_changed))).await;
             let change =

@@ -1,14 +1,14 @@
-//! Evaluating a window on each stretch of time by itself, and mending the rows at their seams.
+//! Evaluating a window on each stretch of time by itself, and mending the rows at their boundaries.
 //!
 //! If no frame reaches more than a few rows, all rows of a series in a stretch get the right answer
 //! but for the first few and the last few. Those are *unfinished*. With the rows that their frames
-//! reach, they are the *seams*. The seams of all stretches have, for each unfinished row, the same
-//! neighbours as the whole table has, so the same window over just the seams finishes them.
+//! reach, they are the *boundaries*. The boundaries of all stretches have, for each unfinished row, the same
+//! neighbours as the whole table has, so the same window over just the boundaries finishes them.
 //!
 //! ```text
 //! lag(x), one series    | 1 2 3 4 5 | 6 7 8 9 |
 //! finished              |   2 3 4 5 |   7 8 9 |
-//! seams                 | 1       5 | 6     9 |      of which 1 and 6 are unfinished
+//! boundaries                 | 1       5 | 6     9 |      of which 1 and 6 are unfinished
 //! ```
 
 use std::sync::Arc;
@@ -35,21 +35,21 @@ use super::{Expr, Input, Plan, SeriesWindowExec, Window};
 /// The name of the function that gives the number of a time's stretch.
 pub(super) const STRETCH_OF: &str = "stretch_of";
 
-/// With longer frames the seams would be much of the table.
+/// With longer frames the boundaries would be much of the table.
 const MOST_ROWS_REACHED: i64 = 64;
 
 /// How a window is evaluated by stretches.
 #[derive(Debug, Clone)]
-pub struct Seams {
+pub struct Boundaries {
     window: Arc<Window>,
     /// How many rows the frames reach back, and ahead.
     before: i64,
     after: i64,
 }
 
-impl Seams {
+impl Boundaries {
     /// `None` unless each function looks only at a few neighbouring rows.
-    pub(super) fn of(window: &Arc<Window>) -> Option<Seams> {
+    pub(super) fn of(window: &Arc<Window>) -> Option<Boundaries> {
         let (mut before, mut after) = (0, 0);
         for call in &window.calls {
             let Frame { start: Bound::Rows(start), end: Bound::Rows(end) } = call.frame else {
@@ -61,7 +61,7 @@ impl Seams {
             (before, after) = (before.max(-start).max(-end), after.max(start).max(end));
         }
         let suits = window.periods.is_empty() && before + after <= MOST_ROWS_REACHED;
-        suits.then(|| Seams { window: Arc::clone(window), before, after })
+        suits.then(|| Boundaries { window: Arc::clone(window), before, after })
     }
 
     /// The columns of the window's input.
@@ -69,7 +69,7 @@ impl Seams {
         &self.window.schema.fields()[..self.window.operands.fields().len()]
     }
 
-    /// That of the seams: the input's columns, each row's number in its series and stretch, and
+    /// That of the boundaries: the input's columns, each row's number in its series and stretch, and
     /// whether it is unfinished.
     pub fn schema(&self) -> SchemaRef {
         let own = [("__row_number", DataType::Int64), ("__is_unfinished", DataType::Boolean)];
@@ -86,7 +86,7 @@ impl Seams {
     }
 
     /// The window over `input` in each of the stretches that begin at `starts`, which ascend. Its
-    /// batches are for [`Seams::split`].
+    /// batches are for [`Boundaries::split`].
     pub fn by_stretches(&self, input: Plan, starts: Vec<i64>) -> Result<Plan> {
         let (Window { series, time, originals, .. }, columns) = (&*self.window, input.schema());
         let times: Expr = Arc::new(Column::new(columns.field(*time).name(), *time));
@@ -111,15 +111,15 @@ impl Seams {
         Ok(SeriesWindowExec::above(input, Arc::new(window)))
     }
 
-    /// A row is unfinished if it lacks the first of these, and in a seam if it lacks the last.
+    /// A row is unfinished if it lacks the first of these, and in a boundary if it lacks the last.
     fn rows_looked_ahead(&self) -> impl Iterator<Item = i64> {
-        let Seams { before, after, .. } = *self;
+        let Boundaries { before, after, .. } = *self;
         [(after > 0).then_some(after), (before > 0).then_some(before + after)].into_iter().flatten()
     }
 
-    /// The finished rows of `batch`, as the window yields them, and its seams.
+    /// The finished rows of `batch`, as the window yields them, and its boundaries.
     pub fn split(&self, batch: &RecordBatch) -> Result<(RecordBatch, RecordBatch)> {
-        let Seams { before, after, .. } = *self;
+        let Boundaries { before, after, .. } = *self;
         let (output, markers) = batch.columns().split_at(self.window.schema.fields().len());
         let (numbers, rows) = (markers[0].as_primitive::<Int64Type>().values(), batch.num_rows());
         let first = |count| BooleanBuffer::collect_bool(rows, |row| numbers[row] <= count);
@@ -128,31 +128,34 @@ impl Seams {
             None => BooleanBuffer::new_unset(rows),
         };
         let is_unfinished = if after > 0 { &first(before) | &lacks(1) } else { first(before) };
-        let mut is_seam = is_unfinished.clone();
+        let mut is_boundary = is_unfinished.clone();
         if after > 0 {
-            is_seam |= &first(before + after);
+            is_boundary |= &first(before + after);
         }
         if before > 0 {
-            is_seam |= &lacks(markers.len() - 1);
+            is_boundary |= &lacks(markers.len() - 1);
         }
 
         let is_finished = BooleanArray::from(!&is_unfinished);
         let own = [Arc::clone(&markers[0]), Arc::new(BooleanArray::from(is_unfinished))];
-        let seams = [&output[..self.input_fields().len()], &own].concat();
+        let boundaries = [&output[..self.input_fields().len()], &own].concat();
         let output = RecordBatch::try_new(Arc::clone(&self.window.schema), output.to_vec())?;
         Ok((
             filter_record_batch(&output, &is_finished)?,
-            filter_record_batch(&RecordBatch::try_new(self.schema(), seams)?, &is_seam.into())?,
+            filter_record_batch(
+                &RecordBatch::try_new(self.schema(), boundaries)?,
+                &is_boundary.into(),
+            )?,
         ))
     }
 
-    /// The window's rows that were unfinished, given all `seams` of their series in any order.
-    pub fn mend(&self, seams: Plan) -> Result<Plan> {
+    /// The window's rows that were unfinished, given all `boundaries` of their series in any order.
+    pub fn mend(&self, boundaries: Plan) -> Result<Plan> {
         let (inputs, schema) = (self.input_fields().len(), self.schema());
         let column = |index| Arc::new(Column::new(schema.field(index).name(), index)) as Expr;
         // Rows that tie must come in the order in which their stretch had them.
         let as_before = PhysicalSortExpr::new_default(column(inputs));
-        let window = self.window.after_a_sort(seams, Some(as_before))?;
+        let window = self.window.after_a_sort(boundaries, Some(as_before))?;
         let columns = (0..inputs).chain(schema.fields().len()..window.schema().fields().len());
         let unfinished = FilterExecBuilder::new(column(inputs + 1), window);
         let unfinished = unfinished.apply_projection(Some(columns.collect()))?.build()?;

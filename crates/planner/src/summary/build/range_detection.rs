@@ -14,7 +14,7 @@ const MOST_EXTRA_CELLS: u64 = 2;
 const ROWS_PER_VISIT: u64 = 32;
 
 /// Where the values of one column lie, roughly.
-pub(super) struct Census {
+pub(super) struct RangeDetection {
     column: usize,
     /// By [`Rank::step`].
     steps: Vec<Share>,
@@ -40,10 +40,10 @@ fn doubles(column: &ArrayRef) -> Result<Float64Array> {
     Ok(cast(column, &DataType::Float64)?.as_primitive::<Float64Type>().clone())
 }
 
-impl Census {
-    pub(super) fn new(column: usize) -> Census {
+impl RangeDetection {
+    pub(super) fn new(column: usize) -> RangeDetection {
         let empty = Share { band: Band(Rank(i64::MAX), Rank(i64::MIN)), rows: 0, visits: 0 };
-        Census { column, steps: vec![empty; Rank::STEPS], last_step: Rank::STEPS }
+        RangeDetection { column, steps: vec![empty; Rank::STEPS], last_step: Rank::STEPS }
     }
 
     pub(super) fn count(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -77,8 +77,8 @@ impl Census {
 
 impl Banding {
     /// Sets apart as many clusters as a rollup of so many `cells` and `rows` can afford, the cheapest first.
-    pub(super) fn choose(censuses: &[Census], rows: u64, cells: u64) -> Banding {
-        let mut clusters = Vec::from_iter(censuses.iter().map(Census::clusters));
+    pub(super) fn choose(censuses: &[RangeDetection], rows: u64, cells: u64) -> Banding {
+        let mut clusters = Vec::from_iter(censuses.iter().map(RangeDetection::clusters));
         let mut usual = Vec::from_iter(clusters.iter_mut().map(|it| Some(it.pop()?.band)));
         let others = clusters.into_iter().enumerate().flat_map(|(index, clusters)| {
             clusters.into_iter().map(move |it| (it.visits, index, it.band))
@@ -109,7 +109,7 @@ impl Banding {
             for (outliers, value) in outliers.iter_mut().zip(&values) {
                 if let Some(rank) = value.map(Rank::of).filter(|&it| !usual.contains(it)) {
                     let place = bands.outlying().iter().position(|it| it.contains(rank));
-                    *outliers |= 1 << (bit + place.expect("the census saw every value"));
+                    *outliers |= 1 << (bit + place.expect("the range detection saw every value"));
                 }
             }
             bit += bands.outlying().len();

@@ -17,7 +17,7 @@ type Tags = BTreeMap<String, String>;
 
 /// The place in the table's layout of a file that compaction has sorted.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Shelved {
+pub struct SortedLayout {
     /// The stretch of time that it was cut for, in hours since 1970. Its rows all lie inside.
     pub hours: Option<Range<i64>>,
     /// Its rows are in order of aligned slices of this length, and of series and time within each.
@@ -31,7 +31,7 @@ pub struct Shelved {
     pub stated_by_ms: Option<i64>,
 }
 
-impl Shelved {
+impl SortedLayout {
     pub(crate) fn tags(&self, definition: &Definition) -> Tags {
         let tags = [
             (SORTED_BY, Some(sorted_by(definition))),
@@ -44,7 +44,7 @@ impl Shelved {
         tags.into_iter().filter_map(|(tag, value)| Some((tag.to_owned(), value?))).collect()
     }
 
-    pub(super) fn from_tags(tags: &Tags, definition: &Definition) -> Option<Shelved> {
+    pub(super) fn from_tags(tags: &Tags, definition: &Definition) -> Option<SortedLayout> {
         if *tags.get(SORTED_BY)? != sorted_by(definition) {
             return None;
         }
@@ -55,11 +55,11 @@ impl Shelved {
         let level = tags.get(LEVEL)?.parse().ok()?;
         let slice_minutes = tags.get(SLICE_MINUTES).and_then(|minutes| minutes.parse().ok());
         let (committed_by_ms, stated_by_ms) = (committed_by_ms(tags)?, stated_by_ms(tags));
-        Some(Shelved { hours, slice_minutes, level, committed_by_ms, stated_by_ms })
+        Some(SortedLayout { hours, slice_minutes, level, committed_by_ms, stated_by_ms })
     }
 }
 
-/// Unlike the rest of [`Shelved`], the age of a file holds however the table is sorted now.
+/// Unlike the rest of [`SortedLayout`], the age of a file holds however the table is sorted now.
 pub(super) fn committed_by_ms(tags: &Tags) -> Option<i64> {
     tags.get(COMMITTED_BY)?.parse().ok()
 }
@@ -75,8 +75,8 @@ pub(super) fn age_tags(tags: &Tags) -> Tags {
 
 /// Those of a file's tags that also hold for a copy with fewer rows, in the same order.
 pub(super) fn inherited(tags: &Tags, definition: &Definition) -> Tags {
-    match Shelved::from_tags(tags, definition) {
-        Some(shelved) => shelved.tags(definition),
+    match SortedLayout::from_tags(tags, definition) {
+        Some(sorted_layout) => sorted_layout.tags(definition),
         None => age_tags(tags),
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use apiary_table::{Result, TableName};
 use async_trait::async_trait;
 
-/// One kind of upkeep. Duties run side by side, so a slow one holds up no other.
+/// One kind of upkeep. Upkeep tasks run side by side, so a slow one holds up no other.
 #[async_trait]
-pub trait Duty: Send + Sync + 'static {
+pub trait UpkeepTask: Send + Sync + 'static {
     /// What the logs call it.
     fn name(&self) -> &'static str;
 
@@ -18,7 +18,7 @@ pub trait Duty: Send + Sync + 'static {
     async fn tend(&self, table: &TableName) -> Result<Round>;
 }
 
-/// When the next round of a duty is wanted.
+/// When the next round of an upkeep task is wanted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Round {
     /// After this long, if the table has gained a version since the last round began.

@@ -1,4 +1,4 @@
-//! What the winner of a version does afterwards, where no writer waits for it: update the outline,
+//! What the winner of a version does afterwards, where no writer waits for it: update the head hint,
 //! write checkpoints, and delete what the version has made useless.
 //!
 //! A chore that is missed costs time or space, never an answer. But none may be done for a version
@@ -10,15 +10,15 @@ use std::time::Duration;
 use apiary_bucket::Task;
 use tokio::sync::mpsc;
 
-use super::outline::Outline;
+use super::head_hint::HeadHint;
 use crate::ledger::{Change, Entry, Ledger, State};
 use crate::{Result, TableName, Version};
 
 const ROUND_EVERY: Duration = Duration::from_secs(1);
-/// An answered ticket stays in the bucket for at least this long.
+/// An answered commit request stays in the bucket for at least this long.
 pub(crate) const KEPT_FOR: Duration = ROUND_EVERY;
-/// Reading this many versions is cheaper than writing an outline to skip them.
-const OUTLINE_EVERY_VERSIONS: u64 = 2;
+/// Reading this many versions is cheaper than writing a head hint to skip them.
+const HEAD_HINT_EVERY_VERSIONS: u64 = 2;
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
 /// A version that this node won.
@@ -29,24 +29,25 @@ pub(crate) struct Won {
     pub(crate) after: Arc<State>,
 }
 
-struct Chores {
+struct PostCommitWork {
     ledger: Arc<Ledger>,
     outlined: Option<Version>,
     /// Deleted a round late, so that a listing already under way does not look stale for lack of
-    /// them, and a carrier just behind us loses its version rather than missing a file.
-    litter: Vec<String>,
+    /// them, and a committer just behind us loses its version rather than missing a file.
+    garbage: Vec<String>,
     checkpointing: Option<Task<()>>,
 }
 
 pub(crate) async fn run(ledger: Arc<Ledger>, mut wins: mpsc::UnboundedReceiver<Won>) {
     let env = ledger.bucket.env().clone();
-    let mut chores = Chores { ledger, outlined: None, litter: Vec::new(), checkpointing: None };
+    let mut post_commit_work =
+        PostCommitWork { ledger, outlined: None, garbage: Vec::new(), checkpointing: None };
     let mut swept = env.now();
     loop {
         let mut round = Vec::new();
-        let only_litter = wins.is_empty() && !chores.litter.is_empty();
-        if !only_litter && wins.recv_many(&mut round, usize::MAX).await == 0 {
-            if let Some(checkpointing) = chores.checkpointing {
+        let only_garbage = wins.is_empty() && !post_commit_work.garbage.is_empty();
+        if !only_garbage && wins.recv_many(&mut round, usize::MAX).await == 0 {
+            if let Some(checkpointing) = post_commit_work.checkpointing {
                 checkpointing.await;
             }
             return;
@@ -56,34 +57,34 @@ pub(crate) async fn run(ledger: Arc<Ledger>, mut wins: mpsc::UnboundedReceiver<W
             swept = env.now();
         }
         let next_round = env.now() + ROUND_EVERY;
-        if let Err(error) = chores.do_round(&round, sweep).await {
-            tracing::debug!(table = %chores.ledger.table, %error, "chores left undone");
+        if let Err(error) = post_commit_work.do_round(&round, sweep).await {
+            tracing::debug!(table = %post_commit_work.ledger.table, %error, "post-commit work left undone");
         }
         drop(round);
         env.sleep_until(next_round).await;
     }
 }
 
-impl Chores {
+impl PostCommitWork {
     async fn do_round(&mut self, wins: &[Won], sweep: bool) -> Result<()> {
         let ledger = self.ledger.clone();
-        let old_litter = std::mem::take(&mut self.litter);
+        let old_garbage = std::mem::take(&mut self.garbage);
         let tidy_up = async {
             let Some((first, last)) = wins.first().zip(wins.last()) else { return Ok(()) };
             if !ledger.is_intact_after(first.before.position()).await? {
                 return Ok(());
             }
-            self.litter.extend(wins.iter().flat_map(|won| made_useless(&ledger.table, won)));
+            self.garbage.extend(wins.iter().flat_map(|won| made_useless(&ledger.table, won)));
             if let Some(won) = wins.iter().rfind(|won| won.after.is_due_a_checkpoint()) {
                 self.checkpoint(won.after.clone());
             }
-            self.outline(wins, last).await?;
+            self.head_hint(wins, last).await?;
             if sweep {
-                self.litter.extend(stray_tickets(&ledger, &last.after).await?);
+                self.garbage.extend(stray_commit_requests(&ledger, &last.after).await?);
             }
             Ok(())
         };
-        let (tidied, deleted) = futures::join!(tidy_up, ledger.bucket.delete(&old_litter));
+        let (tidied, deleted) = futures::join!(tidy_up, ledger.bucket.delete(&old_garbage));
         deleted.map_err(Into::into).and(tidied)
     }
 
@@ -99,32 +100,37 @@ impl Chores {
         }));
     }
 
-    async fn outline(&mut self, wins: &[Won], last: &Won) -> Result<()> {
+    async fn head_hint(&mut self, wins: &[Won], last: &Won) -> Result<()> {
         let mut changes = wins.iter().flat_map(|won| &won.entry.changes);
         let is_recent =
-            |outlined: Version| last.entry.version.0 < outlined.0 + OUTLINE_EVERY_VERSIONS;
+            |outlined: Version| last.entry.version.0 < outlined.0 + HEAD_HINT_EVERY_VERSIONS;
         if self.outlined.is_some_and(is_recent)
-            && !changes.any(|change| matches!(change, Change::Define(_) | Change::RaiseHorizon(_)))
+            && !changes
+                .any(|change| matches!(change, Change::Define(_) | Change::RaiseWatermark(_)))
         {
             return Ok(());
         }
         self.outlined = Some(last.entry.version);
-        Outline::of(&last.after, Some(last.entry.stamp)).write_hint(&self.ledger).await
+        HeadHint::of(&last.after, Some(last.entry.stamp)).write_hint(&self.ledger).await
     }
 }
 
-/// The tickets that a version answered, and the runs of keys that it replaced. A fence stays.
+/// The commit requests that a version answered, and the runs of keys that it replaced. A fence stays.
 fn made_useless(table: &TableName, Won { entry, before, after }: &Won) -> Vec<String> {
-    let tickets = entry.receipts.iter().map(|receipt| table.ticket_key(receipt.node, receipt.slot));
+    let commit_requests = entry
+        .commit_results
+        .iter()
+        .map(|commit_result| table.commit_request_key(commit_result.node, commit_result.slot));
     let runs = before.key_runs.iter().filter(|run| !after.key_runs.contains(run));
-    tickets.chain(runs.map(|run| table.key_run_key(&run.id))).collect()
+    commit_requests.chain(runs.map(|run| table.key_run_key(&run.id))).collect()
 }
 
-/// Answered tickets that are still there, because their carrier died or a copy landed late.
-async fn stray_tickets(ledger: &Ledger, state: &State) -> Result<Vec<String>> {
-    let lines = ledger.bucket.list(&ledger.table.lanes_prefix()).await?;
+/// Answered commit requests that are still there, because their committer died or a copy landed late.
+async fn stray_commit_requests(ledger: &Ledger, state: &State) -> Result<Vec<String>> {
+    let lines = ledger.bucket.list(&ledger.table.write_queues_prefix()).await?;
     let is_answered = |key: &String| {
-        TableName::parse_ticket_key(key).is_some_and(|(node, slot)| slot < state.lane(node).next)
+        TableName::parse_commit_request_key(key)
+            .is_some_and(|(node, slot)| slot < state.write_queue(node).next)
     };
     Ok(lines.into_iter().map(|line| line.key).filter(is_answered).collect())
 }

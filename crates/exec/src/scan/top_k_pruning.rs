@@ -43,7 +43,7 @@ pub struct TopK {
 }
 
 impl TopK {
-    /// Bounds the memory of a [`Leaders`], which is not declared.
+    /// Bounds the memory of a [`TopKPruning`], which is not declared.
     pub const MAX_ROWS: usize = 100_000;
 
     fn merit_of_null(&self) -> Merit {
@@ -79,7 +79,7 @@ impl TopK {
 }
 
 /// The best keys among the rows that one partition has yielded.
-pub(super) struct Leaders {
+pub(super) struct TopKPruning {
     order: TopK,
     field: Field,
     merits: BinaryHeap<Reverse<Merit>>,
@@ -87,10 +87,10 @@ pub(super) struct Leaders {
     contenders: (Merit, Mapper),
 }
 
-impl Leaders {
-    pub(super) fn new(order: TopK, selection: &Selection) -> Leaders {
+impl TopKPruning {
+    pub(super) fn new(order: TopK, selection: &Selection) -> TopKPruning {
         let field = selection.output_schema.field(order.column).clone();
-        Leaders { order, field, merits: BinaryHeap::new(), contenders: Default::default() }
+        TopKPruning { order, field, merits: BinaryHeap::new(), contenders: Default::default() }
     }
 
     /// Narrows `window` to the rows that may be among the first, and says whether there are any.
@@ -141,7 +141,7 @@ impl Leaders {
         self.bar().is_some_and(|bar| self.promise(file, row_group) < bar)
     }
 
-    /// The least merit that a row needs in order to matter, once there are enough leaders.
+    /// The least merit that a row needs in order to matter, once there are enough top-k pruning.
     fn bar(&self) -> Option<Merit> {
         let own = self.last_place().map(|last| last + Merit::from(!self.order.breaks_ties));
         // Rows that tie with another's are kept, since that may be from an earlier run of this plan.

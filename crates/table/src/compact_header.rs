@@ -1,10 +1,10 @@
-//! Briefs: what a writer needs of a JSON object, packed into its first bytes.
+//! Compact headers: what a writer needs of a JSON object, packed into its first bytes.
 //!
-//! Each of 300 writers reads the outline and about three versions for every write. That is 20 KB, of
+//! Each of 300 writers reads the head hint and about three versions for every write. That is 20 KB, of
 //! which it needs a few numbers, and it was most of what an idle farm downloaded. So those objects open with
-//! a field `brief`, and a writer asks for that much of them. Other readers ignore the field.
+//! a field `compact_header`, and a writer asks for that much of them. Other readers ignore the field.
 //!
-//! The object's checksum cannot vouch for a part of it, so a brief has one of its own. One that is
+//! The object's checksum cannot vouch for a part of it, so a compact header has one of its own. One that is
 //! absent, cut off or damaged costs a second request, for the whole object.
 
 use base64::Engine;
@@ -12,19 +12,19 @@ use base64::engine::general_purpose::STANDARD_NO_PAD;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The name says how the brief is packed. If that changes, so must the name.
+/// The name says how the compact header is packed. If that changes, so must the name.
 const FIELD: &[u8] = br#""brief":""#;
 /// The field comes after the object's checksum, and in a version after its time.
 const FIELD_WITHIN_BYTES: usize = 96;
 
 /// The value of the field, for the object at `key`.
-pub(crate) fn encode<T: Serialize>(key: &str, brief: &T) -> String {
-    let mut bytes = postcard::to_stdvec(brief).expect("a brief is plain data");
+pub(crate) fn encode<T: Serialize>(key: &str, compact_header: &T) -> String {
+    let mut bytes = postcard::to_stdvec(compact_header).expect("a compact header is plain data");
     bytes.extend(checksum(key, &bytes));
     STANDARD_NO_PAD.encode(bytes)
 }
 
-/// The brief in the `opening` of the object at `key`, if all of it is there and sound.
+/// The compact header in the `opening` of the object at `key`, if all of it is there and sound.
 pub(crate) fn decode<T: DeserializeOwned>(key: &str, opening: &[u8]) -> Option<T> {
     let mut places = opening.windows(FIELD.len()).take(FIELD_WITHIN_BYTES);
     let text = &opening[places.position(|place| place == FIELD)? + FIELD.len()..];
@@ -45,7 +45,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_brief_that_is_cut_off_flipped_or_misplaced_is_none() {
+    fn a_compact_header_that_is_cut_off_flipped_or_misplaced_is_none() {
         let numbers = vec![1_u64, 300, 1 << 60];
         let opening = format!(r#"{{"brief":"{}""#, encode("key", &numbers)).into_bytes();
         assert_eq!(decode("key", &opening), Some(numbers));

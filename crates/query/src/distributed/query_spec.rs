@@ -15,7 +15,7 @@ use apiary_bucket::Env;
 use apiary_dialect::session;
 use apiary_dialect::time_zone::TimeZone;
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
-use apiary_planner::catalog::{Basis, PinnedTable};
+use apiary_planner::catalog::{PinnedTable, ReadSnapshot};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::optimizer::facts::{Facts, Notes};
 use apiary_planner::summary::packs::Indexes;
@@ -31,14 +31,14 @@ use super::planner::{parse, plan_for_tasks};
 use super::sizes::Sizes;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Recipe {
+pub(super) struct QuerySpec {
     sql: String,
     /// Those that are not DataFusion's defaults.
     settings: Vec<(String, String)>,
     /// What `now()` returns. Other builds read the fields up to this one, so their order must not change.
     start_time: Option<DateTime<Utc>>,
     time_zone: TimeZone,
-    /// [`Tables`] as compressed JSON. A node holds the recipes of all the jobs that it follows, and
+    /// [`Tables`] as compressed JSON. A node holds the query specs of all the jobs that it follows, and
     /// unpacks one only to run a task.
     tables: Vec<u8>,
     notes: Notes,
@@ -52,7 +52,7 @@ struct Tables {
     packs: Option<Indexes>,
 }
 
-impl Recipe {
+impl QuerySpec {
     /// Writes down all that `sql` was planned with.
     pub(super) async fn record(planning: &Planning, sql: &str) -> Result<Self> {
         let Planning { state, packs, facts, .. } = planning;
@@ -89,7 +89,7 @@ impl Recipe {
     }
 
     /// A fresh plan, and the context to run it in. The node that records goes this way too, so
-    /// whatever a recipe lacks, no node's plan has.
+    /// whatever a query spec lacks, no node's plan has.
     pub(super) async fn replay(
         &self,
         node: &TaskContext,
@@ -128,8 +128,8 @@ impl Recipe {
         Ok(state)
     }
 
-    pub(super) fn basis(&self) -> Result<Basis> {
-        Ok(Basis { snapshots: self.tables()?.snapshots, start_time: self.start_time })
+    pub(super) fn read_snapshot(&self) -> Result<ReadSnapshot> {
+        Ok(ReadSnapshot { snapshots: self.tables()?.snapshots, start_time: self.start_time })
     }
 
     fn tables(&self) -> Result<Tables> {

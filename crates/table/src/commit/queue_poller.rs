@@ -1,16 +1,16 @@
-//! How the carrier finds tickets.
+//! How the committer finds commit requests.
 //!
-//! Tickets are only ever *taken* by a GET of the next slot in a lane, so they arrive in order and
+//! Commit requests are only ever *taken* by a GET of the next slot in a write queue, so they arrive in order and
 //! none is skipped. All the rest of this module decides when such a GET is worth its price:
 //!
 //! - **Rhythm.** Boards flush on a timer, and busy clients write again as soon as they are
-//!   answered. A lane is probed keenly around the time that its last gap predicts.
-//! - **Listing.** With many lanes, one LIST is cheaper than a GET for each. If the store is near
-//!   there is time to spare, and only busy lanes are probed at all: the rest come in one burst after
+//!   answered. A write queue is probed keenly around the time that its last gap predicts.
+//! - **Listing.** With many write queues, one LIST is cheaper than a GET for each. If the store is near
+//!   there is time to spare, and only busy write queues are probed at all: the rest come in one burst after
 //!   each listing, which makes one version of them.
-//! - **Doubt.** A listing that lacks a ticket which we have already read is stale. For a while
-//!   after that, and whenever there are too few lanes for a LIST to pay, every lane is probed.
-//! - **[Bells](super::bells)** wake lanes that nobody is watching.
+//! - **Doubt.** A listing that lacks a commit request which we have already read is stale. For a while
+//!   after that, and whenever there are too few write queues for a LIST to pay, every write queue is probed.
+//! - **[Wake-up hints](super::wake_hints)** wake write queues that nobody is watching.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -24,11 +24,11 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::bells::Listener;
-use super::chores::KEPT_FOR;
+use super::commit_request::CommitRequest;
 use super::draft::Found;
-use super::tempo::{self, BUSY_GAP, FEW_LANES, REST_AFTER, is_near};
-use super::ticket::Ticket;
+use super::polling_rate::{self, BUSY_GAP, FEW_WRITE_QUEUES, REST_AFTER, is_near};
+use super::post_commit_work::KEPT_FOR;
+use super::wake_hints::Listener;
 use crate::ledger::State;
 use crate::{Error, Result, TableName};
 
@@ -36,16 +36,16 @@ const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
 const MOST_READ_AHEAD: u64 = 8;
-/// How many tickets a listing is checked against.
+/// How many commit requests a listing is checked against.
 const WITNESSES: usize = 32;
-/// The memory that decoded tickets may take while they wait for the carrier. Beyond it each lane
-/// holds one ticket, still compressed, and the rest of a backlog stays in the bucket.
+/// The memory that decoded commit requests may take while they wait for the committer. Beyond it each write queue
+/// holds one commit request, still compressed, and the rest of a backlog stays in the bucket.
 const QUEUE_BYTES: usize = 4 << 20;
 
-/// The search for one table's tickets. It stops when dropped.
-pub(crate) struct Scout {
+/// The search for one table's commit requests. It stops when dropped.
+pub(crate) struct QueuePoller {
     shared: Arc<Shared>,
-    lanes: Arc<Lanes>,
+    write_queues: Arc<WriteQueues>,
     searches: Mutex<Vec<Task<()>>>,
 }
 
@@ -57,35 +57,35 @@ struct Shared {
     listing: Mutex<Listing>,
 }
 
-/// A ticket on its way to the carrier, and its place in the queue.
+/// A commit request on its way to the committer, and its place in the queue.
 pub(crate) type Queued = (Found, OwnedSemaphorePermit);
 
 enum Probed {
     Read(Bytes),
-    HandedOver(Arc<Ticket>),
+    HandedOver(Arc<CommitRequest>),
 }
 
 #[derive(Default)]
 struct Listing {
-    /// Whether lanes may leave it to the listing to notice their tickets.
+    /// Whether write queues may leave it to the listing to notice their commit requests.
     relied_on: bool,
-    /// The tickets that were read last, and when. A fresh listing shows those not yet deleted.
+    /// The commit requests that were read last, and when. A fresh listing shows those not yet deleted.
     must_show: VecDeque<((NodeId, Slot), Moment)>,
 }
 
-struct Lanes {
+struct WriteQueues {
     shared: Arc<Shared>,
-    /// The state in which the carrier began. Only the carrier moves lanes on from there.
+    /// The state in which the committer began. Only the committer moves write queues on from there.
     start: Arc<State>,
     watched: Mutex<BTreeMap<NodeId, Watched>>,
     list_now: Notify,
 }
 
-/// A lane, and the task that follows it.
-type Watched = (Arc<Lane>, Task<()>);
+/// A write queue, and the task that follows it.
+type Watched = (Arc<WriteQueue>, Task<()>);
 
 #[derive(Default)]
-struct Lane {
+struct WriteQueue {
     clues: Mutex<Clues>,
     wake: Notify,
 }
@@ -96,52 +96,52 @@ struct Clues {
     next: Slot,
     /// One past the last slot known to have been filled.
     filled_below: Slot,
-    /// Tickets that this node wrote itself, and need not read back.
-    handed_over: BTreeMap<Slot, Arc<Ticket>>,
+    /// Commit requests that this node wrote itself, and need not read back.
+    handed_over: BTreeMap<Slot, Arc<CommitRequest>>,
     rhythm: Option<Rhythm>,
-    /// When its bell rang, if no ticket has been found since.
+    /// When its wake-up hint rang, if no commit request has been found since.
     rung: Option<Moment>,
 }
 
 #[derive(Clone, Copy)]
 struct Rhythm {
-    /// When the lane's last ticket was found.
+    /// When the write queue's last commit request was found.
     last: Moment,
     /// How long after the one before.
     gap: Option<Duration>,
 }
 
-impl Scout {
-    /// A scout that watches no lane until it is told to.
+impl QueuePoller {
+    /// A queue poller that watches no write queue until it is told to.
     pub(crate) fn new(
         bucket: Bucket,
         start: Arc<State>,
-    ) -> (Scout, mpsc::UnboundedReceiver<Queued>) {
+    ) -> (QueuePoller, mpsc::UnboundedReceiver<Queued>) {
         let (found, receiver) = mpsc::unbounded_channel();
         let table = start.table.clone();
         let room = Arc::new(Semaphore::new(QUEUE_BYTES));
         let shared = Arc::new(Shared { bucket, table, found, room, listing: Mutex::default() });
-        let lanes = Arc::new(Lanes {
+        let write_queues = Arc::new(WriteQueues {
             shared: shared.clone(),
             start,
             watched: Mutex::default(),
             list_now: Notify::new(),
         });
-        (Scout { shared, lanes, searches: Mutex::default() }, receiver)
+        (QueuePoller { shared, write_queues, searches: Mutex::default() }, receiver)
     }
 
-    /// Passes on a ticket that this node has put in a lane: its own, or a fence.
-    pub(crate) fn hand_over(&self, Found { node, slot, ticket }: Found) {
-        self.lanes.tell(node, |clues, _| {
+    /// Passes on a commit request that this node has put in a write queue: its own, or a fence.
+    pub(crate) fn hand_over(&self, Found { node, slot, commit_request }: Found) {
+        self.write_queues.tell(node, |clues, _| {
             if slot >= clues.next {
                 clues.filled_below = clues.filled_below.max(slot.next());
-                clues.handed_over.insert(slot, ticket);
+                clues.handed_over.insert(slot, commit_request);
             }
             slot >= clues.next
         });
     }
 
-    /// Starts looking for everybody's tickets, beginning with the lanes that were used of late.
+    /// Starts looking for everybody's commit requests, beginning with the write queues that were used of late.
     pub(crate) fn widen(&self) {
         let mut searches = self.searches.lock();
         if !searches.is_empty() {
@@ -149,62 +149,80 @@ impl Scout {
         }
         let bucket = &self.shared.bucket;
         let recently_ms = (bucket.store_time() - REST_AFTER).timestamp_millis();
-        for (&node, _) in
-            self.lanes.start.lanes.iter().filter(|(_, lane)| lane.last_used_ms > recently_ms)
+        for (&node, _) in self
+            .write_queues
+            .start
+            .write_queues
+            .iter()
+            .filter(|(_, write_queue)| write_queue.last_used_ms > recently_ms)
         {
-            self.lanes.tell(node, |clues, now| {
+            self.write_queues.tell(node, |clues, now| {
                 clues.rhythm.get_or_insert(Rhythm { last: now, gap: None });
                 true
             });
         }
-        searches.push(bucket.spawn(self.lanes.clone().listen()));
-        searches.push(bucket.spawn(self.lanes.clone().list()));
+        searches.push(bucket.spawn(self.write_queues.clone().listen()));
+        searches.push(bucket.spawn(self.write_queues.clone().list()));
     }
 
-    /// How many lanes have been used of late.
-    pub(crate) fn lanes_awake(&self) -> usize {
-        self.lanes.awake()
+    /// How many write queues have been used of late.
+    pub(crate) fn write_queues_awake(&self) -> usize {
+        self.write_queues.awake()
     }
 
-    /// Whether some ticket is known to be in its lane, and is still being read.
+    /// Whether some commit request is known to be in its write queue, and is still being read.
     pub(crate) fn expects_more(&self) -> bool {
         let is_expected = |clues: &Clues| clues.next < clues.filled_below;
-        self.lanes.watched.lock().values().any(|(lane, _)| is_expected(&lane.clues.lock()))
+        self.write_queues
+            .watched
+            .lock()
+            .values()
+            .any(|(write_queue, _)| is_expected(&write_queue.clues.lock()))
     }
 }
 
-impl Lanes {
-    /// Updates what is known of `node`'s lane, and has it probed at once if `update` says so.
+impl WriteQueues {
+    /// Updates what is known of `node`'s write queue, and has it probed at once if `update` says so.
     fn tell(&self, node: NodeId, update: impl FnOnce(&mut Clues, Moment) -> bool) {
         if self.start.is_fenced(node) {
             return;
         }
         let mut watched = self.watched.lock();
-        let (lane, _) = watched.entry(node).or_insert_with(|| {
-            let lane = Arc::new(Lane::default());
-            lane.clues.lock().next = self.start.lane(node).next;
-            (lane.clone(), self.shared.bucket.spawn(self.shared.clone().follow(node, lane)))
+        let (write_queue, _) = watched.entry(node).or_insert_with(|| {
+            let write_queue = Arc::new(WriteQueue::default());
+            write_queue.clues.lock().next = self.start.write_queue(node).next;
+            (
+                write_queue.clone(),
+                self.shared.bucket.spawn(self.shared.clone().follow(node, write_queue)),
+            )
         });
-        if update(&mut lane.clues.lock(), self.shared.bucket.env().now()) {
-            lane.wake.notify_one();
+        if update(&mut write_queue.clues.lock(), self.shared.bucket.env().now()) {
+            write_queue.wake.notify_one();
         }
     }
 
     fn awake(&self) -> usize {
         let now = self.shared.bucket.env().now();
-        self.watched.lock().values().filter(|(lane, _)| lane.clues.lock().is_awake(now)).count()
+        self.watched
+            .lock()
+            .values()
+            .filter(|(write_queue, _)| write_queue.clues.lock().is_awake(now))
+            .count()
     }
 
     async fn listen(self: Arc<Self>) {
         let bucket = &self.shared.bucket;
-        let mut bells = Listener::new(bucket.clone(), self.shared.table.clone());
+        let mut wake_hints = Listener::new(bucket.clone(), self.shared.table.clone());
         loop {
-            let mut rung = bells.main_bell().await;
+            let mut rung = wake_hints.main_wake_hint().await;
             if rung.is_empty() {
-                // A listing that is relied on finds a new lane too, and as soon as it finds any other.
+                // A listing that is relied on finds a new write queue too, and as soon as it finds any other.
                 let is_listed = self.shared.listing.lock().relied_on && is_near(bucket);
-                let pause =
-                    if is_listed { tempo::list_every(bucket) } else { probe_interval(bucket) / 2 };
+                let pause = if is_listed {
+                    polling_rate::list_every(bucket)
+                } else {
+                    probe_interval(bucket) / 2
+                };
                 bucket.env().sleep(pause).await;
             }
             while !rung.is_empty() {
@@ -216,7 +234,7 @@ impl Lanes {
                         true
                     });
                 }
-                rung = bells.side_bells().await;
+                rung = wake_hints.side_wake_hints().await;
             }
         }
     }
@@ -225,7 +243,7 @@ impl Lanes {
         let env = self.shared.bucket.env();
         loop {
             let started = env.now();
-            let list_every = tempo::list_every(&self.shared.bucket);
+            let list_every = polling_rate::list_every(&self.shared.bucket);
             let mut listing = std::pin::pin!(self.list_once());
             let slow = list_every + self.shared.bucket.round_trip() * 6;
             let listed = match env.timeout(slow, &mut listing).await {
@@ -236,11 +254,13 @@ impl Lanes {
                     listing.await.and(Err(Error::Unconfirmed))
                 }
             };
-            let pays = self.awake() > FEW_LANES;
+            let pays = self.awake() > FEW_WRITE_QUEUES;
             self.rely_on_listing(pays && matches!(listed, Ok(Some(_))));
             let pause = match listed {
-                // Under heavy traffic a listing runs to pages, and rhythm finds the tickets.
-                Ok(Some(tickets)) => list_every.max(Duration::from_millis(tickets as u64 / 2)),
+                // Under heavy traffic a listing runs to pages, and rhythm finds the commit requests.
+                Ok(Some(commit_requests)) => {
+                    list_every.max(Duration::from_millis(commit_requests as u64 / 2))
+                }
                 Ok(None) => DOUBT_FOR,
                 Err(_) => list_every,
             };
@@ -251,52 +271,54 @@ impl Lanes {
         }
     }
 
-    /// Wakes the lanes in which a listing shows new tickets. Returns how many it showed, or `None`
+    /// Wakes the write queues in which a listing shows new commit requests. Returns how many it showed, or `None`
     /// if it was stale.
     async fn list_once(&self) -> Result<Option<usize>> {
         let Shared { bucket, table, listing, .. } = &*self.shared;
         let mut must_show = std::mem::take(&mut listing.lock().must_show);
         must_show.retain(|(_, read)| bucket.env().since(*read) < KEPT_FOR / 2);
-        let lines = bucket.list(&table.lanes_prefix()).await?;
-        let shown: BTreeSet<_> =
-            lines.iter().filter_map(|line| TableName::parse_ticket_key(&line.key)).collect();
+        let lines = bucket.list(&table.write_queues_prefix()).await?;
+        let shown: BTreeSet<_> = lines
+            .iter()
+            .filter_map(|line| TableName::parse_commit_request_key(&line.key))
+            .collect();
         for &(node, slot) in &shown {
             self.tell(node, |clues, _| {
                 clues.filled_below = clues.filled_below.max(slot.next());
                 slot >= clues.next
             });
         }
-        let is_fresh = must_show.iter().all(|(ticket, _)| shown.contains(ticket));
+        let is_fresh = must_show.iter().all(|(commit_request, _)| shown.contains(commit_request));
         Ok(is_fresh.then_some(shown.len()))
     }
 
     fn rely_on_listing(&self, relied_on: bool) {
         if std::mem::replace(&mut self.shared.listing.lock().relied_on, relied_on) && !relied_on {
-            self.watched.lock().values().for_each(|(lane, _)| lane.wake.notify_one());
+            self.watched.lock().values().for_each(|(write_queue, _)| write_queue.wake.notify_one());
         }
     }
 }
 
-/// How long a ticket may lie unnoticed when nothing points to it. A store that is close by is polled
+/// How long a commit request may lie unnoticed when nothing points to it. A store that is close by is polled
 /// more often, but not in proportion: those requests are a small board's processor time.
 fn probe_interval(bucket: &Bucket) -> Duration {
     (bucket.round_trip() * 10).clamp(Duration::from_millis(100), Duration::from_millis(250))
 }
 
 impl Shared {
-    /// Passes on the tickets of one lane, in order, up to its fence.
-    async fn follow(self: Arc<Self>, node: NodeId, lane: Arc<Lane>) {
+    /// Passes on the commit requests of one write queue, in order, up to its fence.
+    async fn follow(self: Arc<Self>, node: NodeId, write_queue: Arc<WriteQueue>) {
         let env = self.bucket.env();
         let mut streak = 0;
         loop {
             let has_room = self.room.available_permits() > QUEUE_BYTES / 2;
             let read_ahead = if has_room { streak.clamp(1, MOST_READ_AHEAD) } else { 1 };
-            let tickets = self.probe(node, &lane, read_ahead).await;
-            let count = tickets.len() as u64;
-            let has_more = lane.clues.lock().advance(count, env.now());
-            for (slot, ticket) in tickets {
-                if !self.pass_on(node, slot, ticket).await {
-                    lane.clues.lock().rhythm = None;
+            let commit_requests = self.probe(node, &write_queue, read_ahead).await;
+            let count = commit_requests.len() as u64;
+            let has_more = write_queue.clues.lock().advance(count, env.now());
+            for (slot, commit_request) in commit_requests {
+                if !self.pass_on(node, slot, commit_request).await {
+                    write_queue.clues.lock().rhythm = None;
                     return;
                 }
             }
@@ -305,55 +327,62 @@ impl Shared {
                 continue;
             }
             streak = 0;
-            match self.pause(&lane) {
-                Some(pause) => drop(env.timeout(pause, lane.wake.notified()).await),
-                None => lane.wake.notified().await,
+            match self.pause(&write_queue) {
+                Some(pause) => drop(env.timeout(pause, write_queue.wake.notified()).await),
+                None => write_queue.wake.notified().await,
             }
         }
     }
 
-    /// Queues a ticket for the carrier. False if the lane is at its end.
-    async fn pass_on(&self, node: NodeId, slot: Slot, ticket: Probed) -> bool {
-        let bytes = match &ticket {
-            Probed::Read(encoded) => Ticket::decoded_bytes(encoded).min(QUEUE_BYTES),
+    /// Queues a commit request for the committer. False if the write queue is at its end.
+    async fn pass_on(&self, node: NodeId, slot: Slot, commit_request: Probed) -> bool {
+        let bytes = match &commit_request {
+            Probed::Read(encoded) => CommitRequest::decoded_bytes(encoded).min(QUEUE_BYTES),
             Probed::HandedOver(_) => 0,
         };
         let room = self.room.clone().acquire_many_owned(bytes as u32).await;
-        let ticket = match ticket {
-            Probed::Read(encoded) => {
-                Arc::new(Ticket::decode(&self.table.ticket_key(node, slot), &encoded))
-            }
-            Probed::HandedOver(ticket) => ticket,
+        let commit_request = match commit_request {
+            Probed::Read(encoded) => Arc::new(CommitRequest::decode(
+                &self.table.commit_request_key(node, slot),
+                &encoded,
+            )),
+            Probed::HandedOver(commit_request) => commit_request,
         };
-        let is_fence = *ticket == Ticket::Fence;
-        let queued = (Found { node, slot, ticket }, room.expect("the semaphore is never closed"));
+        let is_fence = *commit_request == CommitRequest::Fence;
+        let queued =
+            (Found { node, slot, commit_request }, room.expect("the semaphore is never closed"));
         self.found.send(queued).is_ok() && !is_fence
     }
 
-    /// Up to `most` tickets from the front of a lane. A failure is as good as none.
-    async fn probe(&self, node: NodeId, lane: &Lane, most: u64) -> Vec<(Slot, Probed)> {
+    /// Up to `most` commit requests from the front of a write queue. A failure is as good as none.
+    async fn probe(
+        &self,
+        node: NodeId,
+        write_queue: &WriteQueue,
+        most: u64,
+    ) -> Vec<(Slot, Probed)> {
         let (next, count, mut handed_over) = {
-            let mut clues = lane.clues.lock();
+            let mut clues = write_queue.clues.lock();
             let next = clues.next;
             clues.handed_over.retain(|slot, _| *slot >= next);
-            // What this node put in a lane is the last thing there.
+            // What this node put in a write queue is the last thing there.
             let count =
                 if clues.handed_over.is_empty() { most } else { clues.filled_below.0 - next.0 };
             (next, count.min(MOST_READ_AHEAD), clues.handed_over.clone())
         };
-        let read = |slot: Slot, ticket: Option<Arc<Ticket>>| async move {
-            if let Some(ticket) = ticket {
-                return Some((slot, Probed::HandedOver(ticket)));
+        let read = |slot: Slot, commit_request: Option<Arc<CommitRequest>>| async move {
+            if let Some(commit_request) = commit_request {
+                return Some((slot, Probed::HandedOver(commit_request)));
             }
-            let key = self.table.ticket_key(node, slot);
+            let key = self.table.commit_request_key(node, slot);
             let mut object = self.bucket.get(&key).await.ok()??;
             if super::envelope::open(&object.bytes).is_none() {
                 // The reply may have been garbled on its way.
                 object = self.bucket.get(&key).await.ok()??;
             }
-            // To refuse a ticket that is not there would move the lane past its writer, for good.
-            if !Ticket::begins_like_one(&object.bytes) {
-                let lines = self.bucket.list(&self.table.lanes_prefix()).await.ok()?;
+            // To refuse a commit request that is not there would move the write queue past its writer, for good.
+            if !CommitRequest::begins_like_one(&object.bytes) {
+                let lines = self.bucket.list(&self.table.write_queues_prefix()).await.ok()?;
                 lines.iter().find(|line| line.key == key)?;
             }
             let must_show = &mut self.listing.lock().must_show;
@@ -364,21 +393,21 @@ impl Shared {
         let slots = (next.0..next.0 + count).map(Slot);
         let mut reads: FuturesOrdered<_> =
             slots.map(|slot| read(slot, handed_over.remove(&slot))).collect();
-        let mut tickets = Vec::new();
+        let mut commit_requests = Vec::new();
         while let Some(found) = reads.next().await.flatten() {
-            tickets.push(found);
+            commit_requests.push(found);
         }
-        tickets
+        commit_requests
     }
 
-    /// How long to leave a lane before probing it again, unless it is resting.
-    fn pause(&self, lane: &Lane) -> Option<Duration> {
+    /// How long to leave a write queue before probing it again, unless it is resting.
+    fn pause(&self, write_queue: &WriteQueue) -> Option<Duration> {
         let (env, round_trip) = (self.bucket.env(), self.bucket.round_trip());
-        let (clues, now) = (lane.clues.lock(), env.now());
+        let (clues, now) = (write_queue.clues.lock(), env.now());
 
         let keen = round_trip.clamp(Duration::from_millis(5), Duration::from_millis(25));
         let keen_for = round_trip * 4 + Duration::from_millis(100);
-        // A ring is sent along with its ticket, and may have overtaken it.
+        // A ring is sent along with its commit request, and may have overtaken it.
         if clues.rung.is_some_and(|rung| now - rung < keen_for) {
             return Some(keen);
         }
@@ -392,7 +421,7 @@ impl Shared {
         let keenly = match gap {
             Some(gap) if gap < BUSY_GAP && now - last < BUSY_GAP => (now - last).max(gap) / 4,
             _ if is_listed && is_near(&self.bucket) => routine,
-            // The last ticket was itself found a little late.
+            // The last commit request was itself found a little late.
             Some(gap) if now - last < gap + keen_for => {
                 gap.saturating_sub(round_trip * 2 + (now - last))
             }
@@ -407,7 +436,7 @@ impl Clues {
         self.rhythm.is_some_and(|rhythm| now - rhythm.last < REST_AFTER)
     }
 
-    /// Takes note of `count` tickets having been read, and says whether more are likely to wait.
+    /// Takes note of `count` commit requests having been read, and says whether more are likely to wait.
     fn advance(&mut self, count: u64, now: Moment) -> bool {
         if count == 0 {
             return false;

@@ -1,8 +1,8 @@
-//! The carrier: the node that is turning tickets into versions.
+//! The committer: the node that is turning commit requests into versions.
 //!
-//! Being the carrier is a habit, not an office. A node starts carrying when a ticket that it waits
+//! Being the committer is a habit, not an office. A node starts carrying when a commit request that it waits
 //! on seems forgotten, goes on for as long as it wins each version, and stops at its first loss or
-//! when it has been idle for [`LINGER`]. Two carriers at once waste a little work and nothing more,
+//! when it has been idle for [`LINGER`]. Two committers at once waste a little work and nothing more,
 //! because each builds version N+1 from its state after N and only one of them gets the slot.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -14,13 +14,13 @@ use apiary_swarm::{LeaseLost, NodeId};
 use arrow::array::RecordBatch;
 use tokio::sync::mpsc;
 
-use super::chores::Won;
+use super::commit_request::Operation;
 use super::draft::{Draft, Found};
 use super::loss_check::LossCheck;
 use super::overlaps::{Member, Overlaps};
+use super::post_commit_work::Won;
+use super::queue_poller::{QueuePoller, Queued};
 use super::range_fetcher::RangeFetcher;
-use super::scout::{Queued, Scout};
-use super::ticket::Operation;
 use super::writer::Context;
 use crate::data_file::{self, FileBuilder};
 use crate::delta::actions::Add;
@@ -30,17 +30,17 @@ use crate::ledger::{Change, Damage, Entry, Stamp, State};
 use crate::name::Origin;
 use crate::{Error, Result, Version};
 
-/// How long a carrier stays after its last version.
+/// How long a committer stays after its last version.
 pub(crate) const LINGER: Duration = Duration::from_secs(15);
 
-/// Each version costs two PUTs and leaves a small file, so tickets are left to gather for this long
+/// Each version costs two PUTs and leaves a small file, so commit requests are left to gather for this long
 /// for each other writer, up to a limit, or until there is a crowd of them.
-const PACE_PER_LANE: Duration = Duration::from_millis(30);
+const PACE_PER_WRITE_QUEUE: Duration = Duration::from_millis(30);
 const SLOWEST_PACE: Duration = Duration::from_millis(250);
 const CROWD: usize = 32;
-/// Tickets that one listing showed are read side by side. The last is waited for only this long.
+/// Commit requests that one listing showed are read side by side. The last is waited for only this long.
 const LONGEST_BURST: Duration = Duration::from_millis(50);
-/// Between looks at whether the work that all the tickets wait for is done.
+/// Between looks at whether the work that all the commit requests wait for is done.
 const LEAST_PAUSE: Duration = Duration::from_millis(2);
 
 /// The rows in one version are limited so that uploading them is not mistaken for our death.
@@ -48,11 +48,11 @@ const LEAST_LOAD_BYTES: usize = 256 << 10;
 const MOST_LOAD_BYTES: usize = 8 << 20;
 const QUICK_UPLOAD: Duration = Duration::from_millis(400);
 
-struct Carrier<'a> {
+struct Committer<'a> {
     context: &'a Context,
     state: Arc<State>,
     loss_check: LossCheck,
-    scout: Scout,
+    queue_poller: QueuePoller,
     found: mpsc::UnboundedReceiver<Queued>,
     waiting: VecDeque<Found>,
     /// How many of those, at the front, could not share the last version.
@@ -60,7 +60,7 @@ struct Carrier<'a> {
     keys: Lookup,
     ranges: RangeFetcher<'a>,
     overlaps: Overlaps<'a>,
-    /// The tickets to resolve once the version in hand has been won.
+    /// The commit requests to resolve once the version in hand has been won.
     overlapping: Vec<Member>,
     sealing: Option<Task<Result<Sealed>>>,
     load_bytes: usize,
@@ -72,26 +72,26 @@ struct Carrier<'a> {
 pub(super) enum Standing {
     Open,
     Fenced,
-    /// A node whose fence has been forgotten looks like one that never had a lane. Only a heartbeat
+    /// A node whose fence has been forgotten looks like one that never had a write queue. Only a heartbeat
     /// that lands after the state was read can tell them apart.
     Unknown,
 }
 
 impl Standing {
     pub(super) fn of(node: NodeId, state: &State) -> Standing {
-        match state.lanes.get(&node) {
-            Some(lane) if lane.fenced_in.is_some() => Standing::Fenced,
-            None if state.horizon > Version(0) => Standing::Unknown,
+        match state.write_queues.get(&node) {
+            Some(write_queue) if write_queue.fenced_in.is_some() => Standing::Fenced,
+            None if state.watermark > Version(0) => Standing::Unknown,
             _ => Standing::Open,
         }
     }
 }
 
-/// Carries until another node wins a version, or there is nothing to do. `own_tickets` are those
-/// that this node puts in lanes, which need not be searched for.
+/// Carries until another node wins a version, or there is nothing to do. `own_commit_requests` are those
+/// that this node puts in write queues, which need not be searched for.
 pub(crate) async fn carry(
     context: &Context,
-    mut own_tickets: mpsc::UnboundedReceiver<Found>,
+    mut own_commit_requests: mpsc::UnboundedReceiver<Found>,
 ) -> Result<()> {
     let asked_at = context.ledger.bucket.env().now();
     let state = context.ledger.latest().await?;
@@ -99,18 +99,18 @@ pub(crate) async fn carry(
         Standing::Open => {}
         Standing::Unknown => context.lease.confirm().await?,
         // The follower may have skipped the version that says so, and would wait for ever. No
-        // heartbeat would tell us either, if the lane was closed for its age and the lease is sound.
+        // heartbeat would tell us either, if the write queue was closed for its age and the lease is sound.
         Standing::Fenced => {
             context.lease.abandon();
             return Err(LeaseLost(context.lease.node()).into());
         }
     }
-    let (scout, found) = Scout::new(context.ledger.bucket.clone(), state.clone());
-    let mut carrier = Carrier {
+    let (queue_poller, found) = QueuePoller::new(context.ledger.bucket.clone(), state.clone());
+    let mut committer = Committer {
         context,
         loss_check: LossCheck::start(context.ledger.clone(), state.position(), asked_at),
         state,
-        scout,
+        queue_poller,
         found,
         waiting: VecDeque::new(),
         keys: Lookup::new(context.ledger.bucket.clone(), context.common.key_sizes()),
@@ -122,16 +122,16 @@ pub(crate) async fn carry(
         load_bytes: LEAST_LOAD_BYTES * 2,
         last_round: None,
     };
-    while carrier.gather(&mut own_tickets).await && carrier.commit().await? {}
+    while committer.gather(&mut own_commit_requests).await && committer.commit().await? {}
     Ok(())
 }
 
-impl Carrier<'_> {
+impl Committer<'_> {
     /// Waits until a version is worth writing. False if there is nothing to put in one.
-    async fn gather(&mut self, own_tickets: &mut mpsc::UnboundedReceiver<Found>) -> bool {
+    async fn gather(&mut self, own_commit_requests: &mut mpsc::UnboundedReceiver<Found>) -> bool {
         let bucket = &self.context.ledger.bucket;
         let env = bucket.env();
-        // A node that stepped in for a ticket which proves to be committed already has no job here.
+        // A node that stepped in for a commit request which proves to be committed already has no job here.
         let idle_limit = if self.last_round.is_some() {
             LINGER
         } else {
@@ -139,20 +139,20 @@ impl Carrier<'_> {
         };
         let mut deadline = env.now() + idle_limit;
         let mut waiting_bytes: usize =
-            self.waiting.iter().map(|found| found.ticket.size_bytes()).sum();
+            self.waiting.iter().map(|found| found.commit_request.size_bytes()).sum();
         let mut paced = None;
         while waiting_bytes < self.load_bytes {
             if self.waiting.len() >= CROWD || self.left_over > 0 {
                 deadline = env.now();
             } else if !self.waiting.is_empty() {
                 let (earliest, latest) = *paced.get_or_insert_with(|| self.pace());
-                deadline = if self.scout.expects_more() { latest } else { earliest };
+                deadline = if self.queue_poller.expects_more() { latest } else { earliest };
             }
             tokio::select! {
                 biased;
-                Some(own) = own_tickets.recv() => self.scout.hand_over(own),
+                Some(own) = own_commit_requests.recv() => self.queue_poller.hand_over(own),
                 Some((found, _room)) = self.found.recv() => {
-                    waiting_bytes += found.ticket.size_bytes();
+                    waiting_bytes += found.commit_request.size_bytes();
                     self.waiting.push_back(found);
                 }
                 () = env.sleep_until(deadline) => break,
@@ -165,25 +165,25 @@ impl Carrier<'_> {
         !self.waiting.is_empty() || self.sealing.is_some()
     }
 
-    /// The earliest and the latest time for the next version, whose first ticket has just come.
+    /// The earliest and the latest time for the next version, whose first commit request has just come.
     fn pace(&self) -> (Moment, Moment) {
         let now = self.context.ledger.bucket.env().now();
-        let others = self.scout.lanes_awake().saturating_sub(1) as u32;
-        let pace = SLOWEST_PACE.min(PACE_PER_LANE * others);
+        let others = self.queue_poller.write_queues_awake().saturating_sub(1) as u32;
+        let pace = SLOWEST_PACE.min(PACE_PER_WRITE_QUEUE * others);
         let earliest = self.last_round.map_or(now, |last| last + pace);
         (earliest, earliest.max(now + LONGEST_BURST.min(pace)))
     }
 
-    /// Tries for the next version with the tickets that are waiting. False if we are to stop.
+    /// Tries for the next version with the commit requests that are waiting. False if we are to stop.
     async fn commit(&mut self) -> Result<bool> {
         let Context { ledger, lease, common, .. } = self.context;
         lease.renewed().await?;
-        // If we slept through a trim, the chores have seen the floor by now. Ghosts help nobody.
+        // If we slept through a trim, the post-commit work have seen the floor by now. Stale writes help nobody.
         if ledger.floor.mark().lowest_kept().0 > self.state.next.0 {
             return Ok(false);
         }
 
-        let Some((mut entry, rows, tickets)) = self.draft().await? else {
+        let Some((mut entry, rows, commit_requests)) = self.draft().await? else {
             ledger.bucket.env().sleep(LEAST_PAUSE.max(ledger.bucket.round_trip() / 2)).await;
             return Ok(true);
         };
@@ -221,24 +221,24 @@ impl Carrier<'_> {
             self.sealing = Some(ledger.bucket.spawn(seal));
         }
         self.keys.warm_up(&after);
-        self.ranges.learn(&after, &entry, &tickets);
-        self.overlaps.forget(&tickets);
+        self.ranges.learn(&after, &entry, &commit_requests);
+        self.overlaps.forget(&commit_requests);
         self.overlaps.begin(&after, std::mem::take(&mut self.overlapping));
         // Until it has won a version, a node is one of several that may have stepped in together.
-        self.scout.widen();
+        self.queue_poller.widen();
         self.context.won(Won { entry, before, after });
         Ok(!self.state.is_fenced(lease.node()))
     }
 
-    /// The next version, its inline rows and the tickets that it decides. `None` if they must all wait.
+    /// The next version, its inline rows and the commit requests that it decides. `None` if they must all wait.
     async fn draft(&mut self) -> Result<Option<(Entry, Vec<RecordBatch>, Vec<Found>)>> {
         let Context { ledger, lease, .. } = self.context;
-        let requests = self.waiting.iter().flat_map(|found| found.ticket.requests());
+        let requests = self.waiting.iter().flat_map(|found| found.commit_request.requests());
         let names: BTreeSet<_> = requests.flat_map(|request| request.key_names()).collect();
         let used_keys = self.keys.find(&self.state, &names).await;
 
         let at_ms = ledger.bucket.store_time().timestamp_millis();
-        let (stamp, state) = (Stamp { carrier: lease.node(), at_ms }, self.state.clone());
+        let (stamp, state) = (Stamp { committer: lease.node(), at_ms }, self.state.clone());
         let draft = match used_keys {
             // If the run is gone because a later version replaced it, this version will lose its race.
             Err(Error::Bucket(apiary_bucket::Error::Damaged { key, reason })) => {
@@ -258,7 +258,7 @@ impl Carrier<'_> {
         Ok(Some((entry, rows, admitted)))
     }
 
-    /// Moves to `draft` the waiting tickets that are ready and can share a version, and returns them.
+    /// Moves to `draft` the waiting commit requests that are ready and can share a version, and returns them.
     async fn fill(&mut self, draft: &mut Draft<'_>) -> Vec<Found> {
         let mut admitted = Vec::new();
         match self.overlaps.finished().await {
@@ -274,14 +274,17 @@ impl Carrier<'_> {
         // Clients wait for appends, so a rewrite goes after them unless it has been left over once.
         let (mut held_back, mut overlapping) = (BTreeSet::new(), Vec::new());
         for is_last_pass in [false, true] {
-            let (mut stopped_lanes, mut grouped_lanes) = (BTreeSet::new(), BTreeSet::new());
+            let (mut stopped_write_queues, mut grouped_write_queues) =
+                (BTreeSet::new(), BTreeSet::new());
             overlapping.clear();
             for (place, found) in std::mem::take(&mut self.waiting).into_iter().enumerate() {
-                let mut operations = found.ticket.requests().iter().map(|it| &it.operation);
+                let mut operations = found.commit_request.requests().iter().map(|it| &it.operation);
                 let is_rewrite = operations.any(|it| matches!(it, Operation::Rewrite { .. }));
                 let has_turn = is_last_pass || !is_rewrite || place < self.left_over;
-                let (is_first, follows_group) =
-                    (!stopped_lanes.contains(&found.node), grouped_lanes.remove(&found.node));
+                let (is_first, follows_group) = (
+                    !stopped_write_queues.contains(&found.node),
+                    grouped_write_queues.remove(&found.node),
+                );
                 if self.ranges.holds_back(&found) || self.overlaps.is_working_on(&found) {
                     held_back.insert(found.node);
                 } else if self.overlaps.can_take(&found)
@@ -289,13 +292,13 @@ impl Carrier<'_> {
                     && let Some(applicable) = draft.applicable(&found)
                 {
                     held_back.insert(found.node);
-                    grouped_lanes.insert(found.node);
+                    grouped_write_queues.insert(found.node);
                     overlapping.push((found.clone(), applicable));
                 } else if has_turn && is_first && draft.admit(&found) {
                     admitted.push(found);
                     continue;
                 }
-                stopped_lanes.insert(found.node);
+                stopped_write_queues.insert(found.node);
                 self.waiting.push_back(found);
             }
         }
@@ -317,10 +320,10 @@ impl Carrier<'_> {
         let Some(definition) = self.state.definition.as_ref().filter(|_| !rows.is_empty()) else {
             return Ok(None);
         };
-        let bytes: usize = rows.iter().map(super::ticket::batch_bytes).sum();
+        let bytes: usize = rows.iter().map(super::commit_request::batch_bytes).sum();
         let started = env.now();
         let file = FileBuilder::for_table(definition)?.push(rows, bucket).await?;
-        let origin = Origin { node: lease.node(), basis: self.state.next };
+        let origin = Origin { node: lease.node(), base_version: self.state.next };
         let (add, ranges) = file.upload(bucket, &ledger.table, origin).await?;
         if let Some((key, ranges)) = definition.row_key().zip(ranges) {
             common.key_ranges().insert(&ledger.table.file_key(&add.path), &key, Arc::new(ranges));

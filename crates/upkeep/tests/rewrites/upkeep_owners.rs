@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use apiary_bucket::sim::{Event, Profile, SimStore};
 use apiary_table::{Alteration, Result, TableName};
-use apiary_upkeep::{Duty, Round, Upkeep};
+use apiary_upkeep::{Round, Upkeep, UpkeepTask};
 use async_trait::async_trait;
 use tokio::time::sleep;
 
@@ -69,11 +69,11 @@ async fn an_idle_table_costs_each_node_a_few_reads_a_minute() {
     );
 }
 
-/// A duty whose first round panics. It counts its rounds.
+/// An upkeep task whose first round panics. It counts its rounds.
 struct Clumsy(AtomicUsize);
 
 #[async_trait]
-impl Duty for Clumsy {
+impl UpkeepTask for Clumsy {
     fn name(&self) -> &'static str {
         "clumsiness"
     }
@@ -85,20 +85,20 @@ impl Duty for Clumsy {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_duty_that_panics_is_run_again() {
+async fn an_upkeep_task_that_panics_is_run_again() {
     let (_store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
-    let duty = Arc::new(Clumsy(AtomicUsize::new(0)));
+    let upkeep_task = Arc::new(Clumsy(AtomicUsize::new(0)));
     let _upkeep =
-        Upkeep::start(nodes[0].member.clone(), nodes[0].tables.clone(), vec![duty.clone()]);
+        Upkeep::start(nodes[0].member.clone(), nodes[0].tables.clone(), vec![upkeep_task.clone()]);
     sleep(seconds(30)).await;
-    assert_eq!(duty.0.load(Ordering::Relaxed), 2);
+    assert_eq!(upkeep_task.0.load(Ordering::Relaxed), 2);
 }
 
-/// A duty that wants a round only twice a day, as that of expiring partials does. It counts its rounds.
+/// An upkeep task that wants a round only twice a day, as that of expiring partials does. It counts its rounds.
 struct Seldom(AtomicUsize);
 
 #[async_trait]
-impl Duty for Seldom {
+impl UpkeepTask for Seldom {
     fn name(&self) -> &'static str {
         "waiting"
     }
@@ -113,16 +113,17 @@ impl Duty for Seldom {
 #[tokio::test(start_paused = true)]
 async fn a_shorter_history_brings_the_next_round_forward_and_a_write_does_not() -> Result<()> {
     let (_store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
-    let (node, duty) = (&nodes[0], Arc::new(Seldom(AtomicUsize::new(0))));
-    let _upkeep = Upkeep::start(node.member.clone(), node.tables.clone(), vec![duty.clone()]);
+    let (node, upkeep_task) = (&nodes[0], Arc::new(Seldom(AtomicUsize::new(0))));
+    let _upkeep =
+        Upkeep::start(node.member.clone(), node.tables.clone(), vec![upkeep_task.clone()]);
     sleep(seconds(30)).await;
     node.write(&rows(0..1)).await;
     sleep(seconds(60)).await;
-    assert_eq!(duty.0.load(Ordering::Relaxed), 1);
+    assert_eq!(upkeep_task.0.load(Ordering::Relaxed), 1);
     let shorter = Alteration::default().set_option("history", Some("10 seconds"));
     node.tables.alter(&node.snapshot().await, shorter, None).await?;
     sleep(seconds(60)).await;
-    assert_eq!(duty.0.load(Ordering::Relaxed), 2);
+    assert_eq!(upkeep_task.0.load(Ordering::Relaxed), 2);
     Ok(())
 }
 
@@ -164,7 +165,7 @@ async fn a_table_that_was_dropped_long_ago_is_no_longer_polled() {
     assert_eq!(polls.load(Ordering::Relaxed), 0, "B78: a dropped table is polled for ever");
 }
 
-/// The node that makes it again does no upkeep, so no steward learns of it by winning a version.
+/// The node that makes it again does no upkeep, so no upkeep owner learns of it by winning a version.
 #[tokio::test(start_paused = true)]
 async fn a_table_that_is_made_again_long_after_its_drop_is_tended_again() {
     let (store, mut nodes) = farm(0, Profile::near(), 4, &[("history", "5s")]).await;

@@ -1,8 +1,8 @@
-//! Tickets: what a writer leaves in its lane for the carrier.
+//! Commit requests: what a writer leaves in its write queue for the committer.
 //!
-//! A ticket is one zstd frame that holds a line of JSON, followed by the rows of its small batches
+//! A commit request is one zstd frame that holds a line of JSON, followed by the rows of its small batches
 //! as Arrow streams. Large batches are already Parquet files, which the JSON only names. What is
-//! in the frame begins with the usual [`checksum`], which also ties the ticket to its slot.
+//! in the frame begins with the usual [`checksum`], which also ties the commit request to its slot.
 
 use std::collections::BTreeSet;
 use std::io::Read;
@@ -27,24 +27,25 @@ use crate::idempotency::{Key, KeyName};
 use crate::upsert::check::KeyCheck;
 use crate::{Alteration, Definition, Error, Result, Version};
 
-/// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
+/// Far above anything that a writer makes, so that damage cannot exhaust a committer's memory.
 const MOST_DECODED_BYTES: u64 = 64 << 20;
-/// How the JSON of a ticket with requests began in format 1.
+/// How the JSON of a commit request with requests began in format 1.
 const FORMAT_1_REQUESTS: &[u8] = br#"{"requests":"#;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum Ticket {
-    /// Requests to be decided together and in order. Only appends share a ticket.
+pub(crate) enum CommitRequest {
+    /// Requests to be decided together and in order. Only appends share a commit request.
     #[serde(rename = "requests_2")]
     Requests {
-        /// A version that did not exist yet at a time when the lane's owner was not fenced.
-        basis: Version,
+        /// A version that did not exist yet at a time when the write queue's owner was not fenced.
+        #[serde(rename = "basis")]
+        base_version: Version,
         requests: Vec<Request>,
     },
-    /// The lane ends here. Anyone may write this; every other ticket is the lane owner's.
+    /// The write queue ends here. Anyone may write this; every other commit request is the write queue owner's.
     Fence,
-    /// Stands for a ticket that could not be decoded, so that it does not block its lane.
+    /// Stands for a commit request that could not be decoded, so that it does not block its write queue.
     #[serde(skip)]
     Unreadable,
 }
@@ -79,7 +80,7 @@ pub(crate) enum Operation {
     },
     /// Changes nothing, but takes a version and records the request's key. The table need not exist.
     Nothing,
-    /// Raises the horizon to this. It takes a version even if the horizon is there already.
+    /// Raises the watermark to this. It takes a version even if the watermark is there already.
     Condemn(Version),
     Alter {
         table: Uuid,
@@ -102,7 +103,7 @@ pub(crate) enum Operation {
         /// The count that the client is given. Rows that were stored already may have been left out.
         rows: u64,
         files: Vec<Add>,
-        /// Whether the rows travel in the ticket.
+        /// Whether the rows travel in the commit request.
         is_inline: bool,
         #[serde(skip)]
         inline: Option<RecordBatch>,
@@ -182,25 +183,25 @@ pub(crate) fn batch_bytes(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| bytes(column).unwrap_or(0)).sum()
 }
 
-impl Ticket {
-    /// Whether a lane that the ledger does not know may have been forgotten since this was written.
-    pub(crate) fn predates(&self, horizon: Version) -> bool {
+impl CommitRequest {
+    /// Whether a write queue that the ledger does not know may have been forgotten since this was written.
+    pub(crate) fn predates(&self, watermark: Version) -> bool {
         match self {
-            Ticket::Requests { basis, .. } => *basis < horizon,
-            Ticket::Unreadable => Version(0) < horizon,
-            Ticket::Fence => false,
+            CommitRequest::Requests { base_version, .. } => *base_version < watermark,
+            CommitRequest::Unreadable => Version(0) < watermark,
+            CommitRequest::Fence => false,
         }
     }
 
-    /// Whether it may be deleted from a lane that the ledger does not know. A fencer puts its fence back.
-    pub(crate) fn is_stray(&self, horizon: Version) -> bool {
-        *self == Ticket::Fence || self.predates(horizon)
+    /// Whether it may be deleted from a write queue that the ledger does not know. A fencer puts its fence back.
+    pub(crate) fn is_stray(&self, watermark: Version) -> bool {
+        *self == CommitRequest::Fence || self.predates(watermark)
     }
 
     pub(crate) fn requests(&self) -> &[Request] {
         match self {
-            Ticket::Requests { requests, .. } => requests,
-            Ticket::Fence | Ticket::Unreadable => &[],
+            CommitRequest::Requests { requests, .. } => requests,
+            CommitRequest::Fence | CommitRequest::Unreadable => &[],
         }
     }
 
@@ -228,7 +229,7 @@ impl Ticket {
         encode().map(|frame| envelope::seal(&frame)).map_err(Error::internal)
     }
 
-    /// Whether `bytes` are those of a ticket, sound or not, rather than of something else entirely.
+    /// Whether `bytes` are those of a commit request, sound or not, rather than of something else entirely.
     pub(crate) fn begins_like_one(bytes: &[u8]) -> bool {
         envelope::is_recognised(bytes)
     }
@@ -240,31 +241,33 @@ impl Ticket {
         stated.map_or(encoded.len(), |bytes| bytes as usize)
     }
 
-    pub(crate) fn decode(key: &str, bytes: &[u8]) -> Ticket {
-        Ticket::try_decode(key, bytes).unwrap_or_else(|error| {
-            tracing::error!(key, %error, "refusing a ticket that cannot be read");
-            Ticket::Unreadable
+    pub(crate) fn decode(key: &str, bytes: &[u8]) -> CommitRequest {
+        CommitRequest::try_decode(key, bytes).unwrap_or_else(|error| {
+            tracing::error!(key, %error, "refusing a commit request that cannot be read");
+            CommitRequest::Unreadable
         })
     }
 
     fn try_decode(
         key: &str,
         bytes: &[u8],
-    ) -> std::result::Result<Ticket, Box<dyn std::error::Error>> {
+    ) -> std::result::Result<CommitRequest, Box<dyn std::error::Error>> {
         let mut plain = Vec::new();
         let frame = envelope::open(bytes).ok_or("it does not match its checksum")?;
         zstd::Decoder::with_buffer(frame)?.take(MOST_DECODED_BYTES).read_to_end(&mut plain)?;
         checksum::verify(key, &plain)?;
         let newline = plain.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
-        // Its writer has not been answered and is shut out by the upgrade, so the lane ends here.
+        // Its writer has not been answered and is shut out by the upgrade, so the write queue ends here.
         if plain.trim_ascii_start().starts_with(FORMAT_1_REQUESTS) {
-            return Ok(Ticket::Fence);
+            return Ok(CommitRequest::Fence);
         }
         let mut streams = Buffer::from(&plain[newline + 1..]);
-        let mut ticket = serde_json::from_slice(&plain[..newline])?;
-        let Ticket::Requests { requests, .. } = &mut ticket else { return Ok(ticket) };
+        let mut commit_request = serde_json::from_slice(&plain[..newline])?;
+        let CommitRequest::Requests { requests, .. } = &mut commit_request else {
+            return Ok(commit_request);
+        };
         if requests.len() > 1 && !requests.iter().all(Request::is_append) {
-            return Err("only appends may share a ticket".into());
+            return Err("only appends may share a commit request".into());
         }
         for request in requests {
             if let Operation::Append { is_inline: true, inline, rows, .. } = &mut request.operation
@@ -273,14 +276,14 @@ impl Ticket {
                 *inline = Some(batch.ok_or("it has the wrong number of rows")?);
             }
         }
-        Ok(ticket)
+        Ok(commit_request)
     }
 }
 
 /// The one batch of the stream that `streams` begins with.
 ///
 /// A board with bad memory can seal damaged rows under a good checksum. On those Arrow's reader
-/// allocates whatever they declare and its decoder may panic, which would stop every carrier in turn.
+/// allocates whatever they declare and its decoder may panic, which would stop every committer in turn.
 fn next_stream(
     streams: &mut Buffer,
 ) -> std::result::Result<Option<RecordBatch>, Box<dyn std::error::Error>> {
@@ -301,12 +304,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_ticket_of_format_1_ends_its_lane() {
+    fn a_commit_request_of_format_1_ends_its_write_queue() {
         let json = br#"{"requests":{"basis":3,"requests":[{"key":null,"operation":"drop"}]}}
 "#;
         for plain in [&json[..], &checksum::prepend("key", json)] {
-            let ticket = zstd::bulk::compress(plain, 1).unwrap();
-            assert_eq!(Ticket::decode("key", &ticket), Ticket::Fence);
+            let commit_request = zstd::bulk::compress(plain, 1).unwrap();
+            assert_eq!(CommitRequest::decode("key", &commit_request), CommitRequest::Fence);
         }
     }
 
@@ -319,9 +322,9 @@ mod tests {
         let operation =
             Operation::Append { table, rows: 2, files, is_inline: true, inline, time_column: None };
         let requests = vec![Request::new(None, operation); 2];
-        let ticket = Ticket::Requests { basis: Version(1), requests };
-        let encoded = ticket.encode("key").unwrap();
-        assert_eq!(Ticket::decode("key", &encoded), ticket);
+        let commit_request = CommitRequest::Requests { base_version: Version(1), requests };
+        let encoded = commit_request.encode("key").unwrap();
+        assert_eq!(CommitRequest::decode("key", &encoded), commit_request);
 
         let plain = zstd::decode_all(&encoded[..]).unwrap().split_off(checksum::BYTES);
         let mut unreadable = 0;
@@ -329,7 +332,8 @@ mod tests {
             let mut damaged = plain.clone();
             damaged[at] ^= change;
             let damaged = zstd::bulk::compress(&checksum::prepend("key", &damaged), 1).unwrap();
-            unreadable += usize::from(Ticket::decode("key", &damaged) == Ticket::Unreadable);
+            unreadable +=
+                usize::from(CommitRequest::decode("key", &damaged) == CommitRequest::Unreadable);
         }
         assert!(unreadable > plain.len());
     }

@@ -1,0 +1,86 @@
+//! Wake-up hints, by which a writer asks the committer to look at its write queue.
+//!
+//! The committer watches only write queues that have been used of late, and may not trust listings, so a
+//! new or rested write queue must draw attention to itself. A wake-up hint is a key that is simply overwritten
+//! with a node's id. A ring can be lost to the next, in which case the writer rings again.
+//!
+//! The committer polls only the main wake-up hint. A writer that rings again also rings one of many side
+//! wake-up hints, which the committer reads whenever the main one has changed. A quiet table thus costs one
+//! GET a poll, and hundreds of writers that start together do not all drown each other out.
+
+use apiary_bucket::Bucket;
+use apiary_swarm::NodeId;
+use futures::future::{join, join_all};
+use serde::{Deserialize, Serialize};
+
+use crate::TableName;
+
+const MAIN_WAKE_HINT: u64 = 0;
+const SIDE_WAKE_HINTS: u64 = 48;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Ring {
+    #[serde(rename = "lane")]
+    write_queue: NodeId,
+    /// Tells this ring from the same write queue's last.
+    nonce: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Loudness {
+    MainWakeHint,
+    SideWakeHintToo,
+}
+
+/// Asks the committer to look at `write_queue`. Failure is no worse than being drowned out.
+pub(crate) async fn ring(
+    bucket: &Bucket,
+    table: &TableName,
+    write_queue: NodeId,
+    loudness: Loudness,
+) {
+    let nonce = bucket.env().random_u64();
+    let strike = |wake_hint| async move {
+        bucket.put_hint(&table.wake_hint_key(wake_hint), &Ring { write_queue, nonce }).await.ok();
+    };
+    match loudness {
+        Loudness::MainWakeHint => strike(MAIN_WAKE_HINT).await,
+        Loudness::SideWakeHintToo => {
+            join(strike(1 + nonce % SIDE_WAKE_HINTS), strike(MAIN_WAKE_HINT)).await;
+        }
+    }
+}
+
+/// The committer's memory of how it last found each wake-up hint.
+pub(crate) struct Listener {
+    bucket: Bucket,
+    table: TableName,
+    heard: Vec<Option<Ring>>,
+}
+
+impl Listener {
+    pub(crate) fn new(bucket: Bucket, table: TableName) -> Listener {
+        Listener { bucket, table, heard: vec![None; 1 + SIDE_WAKE_HINTS as usize] }
+    }
+
+    /// The write queue that has rung the main wake-up hint since we last listened.
+    pub(crate) async fn main_wake_hint(&mut self) -> Vec<NodeId> {
+        self.listen(MAIN_WAKE_HINT..=MAIN_WAKE_HINT).await
+    }
+
+    /// The write queues that have rung side wake-up hints since we last listened.
+    pub(crate) async fn side_wake_hints(&mut self) -> Vec<NodeId> {
+        self.listen(1..=SIDE_WAKE_HINTS).await
+    }
+
+    async fn listen(&mut self, wake_hints: std::ops::RangeInclusive<u64>) -> Vec<NodeId> {
+        let keys: Vec<_> =
+            wake_hints.clone().map(|wake_hint| self.table.wake_hint_key(wake_hint)).collect();
+        let rings = join_all(keys.iter().map(|key| self.bucket.get_hint::<Ring>(key))).await;
+        let news = wake_hints.zip(rings).filter_map(|(wake_hint, ring)| {
+            let ring = ring.ok()??;
+            (self.heard[wake_hint as usize].replace(ring) != Some(ring)).then_some(ring.write_queue)
+        });
+        news.collect()
+    }
+}
