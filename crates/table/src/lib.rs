@@ -36,8 +36,9 @@ pub use append::{Ack, Append, MAX_ROW_BYTES};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use data_file::{
-    Checksums, Contents, DataFile, FileChecksum, Incompressible, ParquetWriter, SortedLayout,
-    Summaries, Summariser, ValueSizes, WholeChecksum, encodings, row_bytes,
+    Checksums, Contents, DataFile, FileChecksum, Incompressible, PageFilters, ParquetWriter,
+    SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes, WholeChecksum, encodings,
+    row_bytes,
 };
 pub use definition::{
     Alteration, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN, TableOptions,

@@ -15,13 +15,13 @@
 //! [decoded](decode) that it needs. Under a sort with a limit it stops once it has found the [`top_k_pruning`].
 //! For a window it can yield its rows in [`series_order`].
 
-mod bloom;
 mod cache;
 mod decode;
 pub mod estimate;
 mod forecast;
 mod gather;
 mod nan;
+mod pages;
 pub mod partials;
 mod partition;
 mod portion;
@@ -68,6 +68,7 @@ pub use cache::DiskCounts;
 pub use forecast::Forecast;
 pub use gather::Gather;
 pub use nan::one_nan;
+pub use pages::WantedValues;
 pub use portion::{Portions, Stretches};
 pub use program::{Computation, Grain};
 pub use reader::{CacheCounts, Reader};

@@ -27,6 +27,7 @@ use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::decode::{Decoder, LastDictionary, Window};
+use super::pages::WantedValues;
 use super::portion::Overlap;
 use super::program::{Access, Program, Residue};
 use super::ranges::InRanges;
@@ -115,6 +116,7 @@ pub(super) struct Partition {
     selection: Arc<Selection>,
     reader: Arc<Reader>,
     pruners: Option<Pruners>,
+    wanted_values: WantedValues,
     program: Program,
     /// One for each of its [columns](Partition::columns).
     last_dictionaries: Vec<Arc<LastDictionary>>,
@@ -197,6 +199,7 @@ impl Partition {
         Ok(Arc::new(Partition {
             reader: Reader::of(context)?,
             pruners: Pruners::of(&selection),
+            wanted_values: WantedValues::of(selection.predicate.as_ref()),
             program: Program::new(&selection)?,
             last_dictionaries: (0..=selection.output_schema.fields().len())
                 .map(|_| Arc::default())
@@ -240,7 +243,7 @@ impl Partition {
         if let Some(pruners) = self.pruners.as_ref().filter(|_| open.whole.is_none()) {
             let (schema, metrics) = (open.metadata.schema(), &self.parquet_metrics);
             let indexes = &plan.row_group_indexes();
-            let row_groups = RowGroups { file: &open.metadata, blooms: &open.blooms, indexes };
+            let row_groups = RowGroups { file: &open.metadata, indexes };
             let verdicts = pruners.row_groups.prune(&row_groups);
             for (&index, may_match) in indexes.iter().zip(verdicts.unwrap_or_default()) {
                 if may_match {
@@ -253,13 +256,14 @@ impl Partition {
             // Statistics are found by a column's position in `schema`, so it must be the file's.
             plan = pruners.pages.prune_plan_with_page_index(plan, schema, leaves, footer, metrics);
         }
-        for (test, columns) in self.selection.filter.iter().flat_map(InRanges::among) {
-            for index in plan.row_group_indexes() {
-                match test.pages(&columns, &open.metadata, index) {
-                    Some(pages) if pages.selects_any() => plan.scan_selection(index, pages),
-                    Some(_) => plan.skip(index),
-                    None => {}
-                }
+        let in_ranges = Vec::from_iter(self.selection.filter.iter().flat_map(InRanges::among));
+        for index in plan.row_group_indexes() {
+            let by_values = self.wanted_values.iter().map(|it| open.rows_with(index, it.0, it.1));
+            let by_ranges =
+                in_ranges.iter().map(|(test, columns)| test.pages(columns, open, index));
+            by_values.chain(by_ranges).flatten().for_each(|it| plan.scan_selection(index, it));
+            if matches!(&plan.inner()[index], RowGroupAccess::Selection(it) if !it.selects_any()) {
+                plan.skip(index);
             }
         }
         let mut plan = plan.into_inner();
@@ -321,7 +325,7 @@ impl Partition {
         fields.zip(&residue.access).chain(portions.map(|it| (&it.time, &Access::Read)))
     }
 
-    /// In order. There are none if the file is small, and so at hand.
+    /// Column chunks or pages, in order. There are none if the file is small, and so at hand.
     fn chunks_to_fetch(&self, row_group: &RowGroup, residue: &Residue) -> Result<Vec<Range<u64>>> {
         let open = &row_group.open;
         if open.whole.is_some() {
@@ -334,10 +338,10 @@ impl Partition {
         let roots: Vec<_> = roots.collect();
         let mut ranges = self.reader.guarded(&open.file, || {
             let columns = ProjectionMask::roots(open.metadata.parquet_schema(), roots);
-            let chunks = open.metadata.metadata().row_group(row_group.index).columns().iter();
-            let wanted = chunks.enumerate().filter(|it| columns.leaf_included(it.0));
-            let ranges = wanted.map(|(_, chunk)| chunk.byte_range());
-            Ok(ranges.map(|(start, length)| start..start + length).collect::<Vec<_>>())
+            let leaves = 0..open.metadata.parquet_schema().num_columns();
+            let wanted = leaves.filter(|&leaf| columns.leaf_included(leaf));
+            let ranges = |leaf| open.ranges_of(row_group.index, leaf, row_group.rows.as_ref());
+            Ok(wanted.flat_map(ranges).collect::<Vec<_>>())
         })?;
         ranges.sort_by_key(|range| range.start);
         Ok(ranges)

@@ -18,9 +18,11 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr, split_conjunction};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, RowSelection, RowSelector};
+use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 
 use super::Stretches;
+use super::pages::filter_of;
+use super::reader::OpenFile;
 
 /// Whether `time` is one of `times`.
 pub fn in_ranges(time: Expr, times: Stretches) -> Expr {
@@ -82,9 +84,10 @@ impl InRanges {
     pub(super) fn pages(
         &self,
         columns: &[&str],
-        file: &ArrowReaderMetadata,
+        open: &OpenFile,
         index: usize,
     ) -> Option<RowSelection> {
+        let file = &open.metadata;
         let ([time, key], footer) = (columns, file.metadata()) else { return None };
         let statistics =
             |name| StatisticsConverter::try_new(name, file.schema(), file.parquet_schema()).ok();
@@ -118,7 +121,13 @@ impl InRanges {
             true => RowSelector::select(rows as usize),
             false => RowSelector::skip(rows as usize),
         });
-        Some(pages.collect())
+        let by_bounds: RowSelection = pages.collect();
+        let is_alike = keys.arrow_field().data_type().is_string() == data_type.is_string();
+        let values = filter_of(wanted.iter().copied().cloned()).filter(|_| is_alike);
+        Some(match values.and_then(|values| open.rows_with(index, key, &values)) {
+            Some(by_filters) => by_bounds.intersection(&by_filters),
+            None => by_bounds,
+        })
     }
 
     fn test_by_key(&self, times: &[i64], keys: &ArrayRef) -> Result<BooleanBufferBuilder> {

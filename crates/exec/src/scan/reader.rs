@@ -1,4 +1,4 @@
-//! Footers and column chunks, fetched in few requests and cached in memory and on [disk].
+//! Footers, column chunks and pages, fetched in few requests and cached in memory and on [disk].
 //!
 //! Data files never change and their keys are never reused, so nothing cached can be stale. Only
 //! bytes that matched their file's checksums go to the disk, so a bad reply cannot outlive a restart.
@@ -30,7 +30,6 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ScanFile;
-use super::bloom::Blooms;
 use super::cache::{Disk, DiskCounts};
 use crate::error::UnreadableFile;
 use crate::runtime::DiskCache;
@@ -38,7 +37,7 @@ use crate::runtime::DiskCache;
 /// A file up to this size is fetched whole: one request instead of two or more.
 const SMALL_FILE_BYTES: u64 = Checksums::READ_WHOLE_BYTES;
 
-/// Column chunks closer than this share a request.
+/// Column chunks and pages that are closer than this share a request.
 const MAX_GAP_BYTES: u64 = 32 * 1024;
 
 /// Requests in flight for the whole node, each of which holds a connection.
@@ -57,10 +56,9 @@ pub(super) type Cause = Box<dyn std::error::Error + Send + Sync>;
 pub(super) struct OpenFile {
     pub(super) file: ScanFile,
     pub(super) metadata: ArrowReaderMetadata,
-    pub(super) blooms: Blooms,
     /// All of the file, if it is small.
     pub(super) whole: Option<Bytes>,
-    checksums: Checksums,
+    pub(super) checksums: Checksums,
     /// What was read to open it.
     opened_with: Vec<Range<u64>>,
 }
@@ -132,7 +130,7 @@ struct BySize;
 
 impl Weighter<Arc<str>, Arc<OpenFile>> for BySize {
     fn weight(&self, _: &Arc<str>, open: &Arc<OpenFile>) -> u64 {
-        let footer_bytes = open.metadata.metadata().memory_size() + open.blooms.size_bytes;
+        let footer_bytes = open.metadata.metadata().memory_size() + open.checksums.memory_bytes();
         let bytes = footer_bytes + open.whole.as_ref().map_or(0, Bytes::len);
         bytes as u64 + ENTRY_OVERHEAD_BYTES
     }
@@ -213,12 +211,13 @@ impl Reader {
         self.chunks.clear();
     }
 
-    /// How much of the end of `file` is fetched to open it. For a large file this is a guess at
-    /// the size of its footer and page index; too small a guess costs another request.
+    /// How much of the end of `file` is fetched to open it. Unless the length of its tail was
+    /// recorded this is a guess, and too small a guess costs another request.
     pub(super) fn opening_bytes(file: &ScanFile) -> u64 {
-        match file.size_bytes {
-            size if size <= SMALL_FILE_BYTES => size,
-            size => (size / 128).clamp(32 * 1024, 1024 * 1024),
+        match (file.size_bytes, file.checksum) {
+            (size, _) if size <= SMALL_FILE_BYTES => size,
+            (size, Some(FileChecksum::OfTail { bytes, .. })) => size.min(bytes.into()),
+            (size, _) => (size / 128).clamp(32 * 1024, 1024 * 1024),
         }
     }
 
@@ -241,14 +240,13 @@ impl Reader {
 
     async fn read_footer(&self, file: &ScanFile) -> Result<Arc<OpenFile>, Cause> {
         let small = file.size_bytes <= SMALL_FILE_BYTES;
-        let (mut end, mut footer, checksums) = again_if_damaged(|| self.read_end(file)).await?;
+        let (mut end, mut footer, mut checksums) = again_if_damaged(|| self.read_end(file)).await?;
         let rows: i64 = footer.row_groups().iter().map(|group| group.num_rows()).sum();
         if rows as u64 != file.rows {
             return Err(format!("it holds {rows} rows, and the ledger says {}", file.rows).into());
         }
-        let mut blooms = Blooms::default();
         if !small {
-            blooms = Blooms::in_tail(&footer, end.start, &end.bytes);
+            checksums = checksums.with_pages(&footer, end.start, &end.bytes);
             let decoder =
                 ParquetMetaDataPushDecoder::try_new_with_metadata(file.size_bytes, footer)?;
             footer = self.decode(file, &mut end, decoder, PageIndexPolicy::Optional).await?;
@@ -262,7 +260,7 @@ impl Reader {
             ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new().with_schema(views))?;
         let whole = small.then_some(end.bytes);
         let opened_with = end.parts.iter().map(|part| part.range.clone()).collect();
-        let open = OpenFile { file: file.clone(), metadata, blooms, whole, checksums, opened_with };
+        let open = OpenFile { file: file.clone(), metadata, whole, checksums, opened_with };
         for EndPart { range, fetched } in end.parts {
             fetched.into_iter().for_each(|bytes| self.note_miss(&open, &range, bytes));
         }
@@ -302,9 +300,9 @@ impl Reader {
         const PIECE_BYTES: u64 = 2 << 20;
         Ok(match file.checksum {
             None => true,
-            Some(FileChecksum::OfEnd(expected)) => {
-                Checksums::identify(file.size_bytes, &end.bytes) == Some(expected)
-            }
+            Some(
+                FileChecksum::OfEnd(expected) | FileChecksum::OfTail { checksum: expected, .. },
+            ) => Checksums::identify(file.size_bytes, &end.bytes) == Some(expected),
             // This costs a read of the whole file, until upkeep has written it again.
             Some(FileChecksum::OfWhole(expected)) => {
                 let mut whole = WholeChecksum::default();
@@ -360,7 +358,7 @@ impl Reader {
         }
     }
 
-    /// The column chunks at `ranges`, which ascend.
+    /// The column chunks or pages at `ranges`, which ascend.
     pub(super) async fn chunks(
         &self,
         open: &OpenFile,
@@ -371,7 +369,7 @@ impl Reader {
         let mut found = Vec::with_capacity(ranges.len());
         let (mut not_in_memory, mut missing) = (Vec::new(), Vec::new());
         for range in ranges {
-            match self.chunks.get(&key(range)) {
+            match self.in_memory(open, range) {
                 Some(chunk) => {
                     self.note_memory_hit(file, range);
                     found.push((range.clone(), chunk));
@@ -399,7 +397,19 @@ impl Reader {
         Ok(found)
     }
 
-    /// Fetches the neighbouring chunks at `ranges` with one request, and verifies them.
+    /// The chunk or page at `range`, if it is in memory. A page may be there as part of its chunk.
+    fn in_memory(&self, open: &OpenFile, range: &Range<u64>) -> Option<Bytes> {
+        let get =
+            |range: &Range<u64>| self.chunks.get(&(Arc::clone(&open.file.key), range.clone()));
+        get(range).or_else(|| {
+            let chunk =
+                open.checksums.chunk_around(range.start).filter(|it| range.end <= it.end)?;
+            let within = |offset: u64| (offset - chunk.start) as usize;
+            Some(get(&chunk)?.slice(within(range.start)..within(range.end)))
+        })
+    }
+
+    /// Fetches the neighbouring chunks or pages at `ranges` with one request, and verifies them.
     async fn fetch_chunks(
         &self,
         open: &OpenFile,
@@ -410,7 +420,7 @@ impl Reader {
         let chunk = |range: &Range<u64>| {
             let within = (range.start - start) as usize..(range.end - start) as usize;
             let chunk = bytes.get(within).ok_or("its columns overlap")?;
-            if !open.checksums.matches_chunk(range.start, chunk) {
+            if !open.checksums.matches_chunk_or_page(range.start, chunk) {
                 return Err(WRONG_CHECKSUM.into());
             }
             // A slice would keep the whole response alive, and the cache would not know.

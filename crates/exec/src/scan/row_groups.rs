@@ -14,8 +14,6 @@ use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::RowGroupMetaData;
 
-use super::bloom::Blooms;
-
 /// The least and greatest of a column's values in one row group, and how many are NULL.
 #[derive(Clone)]
 pub(super) struct Bounds {
@@ -46,7 +44,6 @@ impl Bounds {
 /// Some row groups of `file`, by number.
 pub(super) struct RowGroups<'a> {
     pub(super) file: &'a ArrowReaderMetadata,
-    pub(super) blooms: &'a Blooms,
     pub(super) indexes: &'a [usize],
 }
 
@@ -83,13 +80,7 @@ impl PruningStatistics for RowGroups<'_> {
         Some(Arc::new(UInt64Array::from_iter_values(self.each().map(|it| it.num_rows() as u64))))
     }
 
-    /// False where none of `values` occurs, and otherwise unknown.
-    fn contained(&self, column: &Column, values: &HashSet<ScalarValue>) -> Option<BooleanArray> {
-        let statistics = self.of(column)?;
-        let (leaf, data_type) =
-            (statistics.parquet_column_index()?, statistics.arrow_field().data_type());
-        let verdict = |&index: &usize| self.blooms.rule_out(index, leaf, values).then_some(false);
-        let are_comparable = values.iter().all(|value| value.data_type() == *data_type);
-        are_comparable.then(|| self.indexes.iter().map(verdict).collect())
+    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
     }
 }

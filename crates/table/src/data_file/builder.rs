@@ -26,9 +26,9 @@ const ROW_GROUP_MEMORY_BYTES: usize = 16 << 20;
 /// Less than this is not worth a row group's request, so a sparse slice shares one with the next.
 const LEAST_ROW_GROUP_ROWS: usize = 32 << 10;
 const MICROS_PER_MINUTE: i64 = 60_000_000;
-/// A look-up fetches one row group of a sorted file, and a scan makes a request for each.
+/// A scan makes a request for each row group of a sorted file.
 const SORTED_ROW_GROUP_ROWS: usize = 1 << 20;
-/// A look-up decodes one page of each column.
+/// A look-up fetches one page of each column.
 const SORTED_PAGE_ROWS: usize = 16 << 10;
 
 /// Builds one data file in memory.
@@ -111,10 +111,14 @@ impl FileBuilder {
             minutes,
             current: 0..0,
         });
+        let builder = FileBuilder::with(properties, definition, capacity_bytes)?;
+        let series = definition.options.series.iter();
+        let series = series.flat_map(|name| definition.stored_schema().index_of(name));
         Ok(FileBuilder {
+            parquet: builder.parquet.with_page_filters(series),
             slices,
             row_group_bytes: ROW_GROUP_MEMORY_BYTES.max(capacity_bytes / 2),
-            ..FileBuilder::with(properties, definition, capacity_bytes)?
+            ..builder
         })
     }
 

@@ -134,7 +134,7 @@ impl RowGroups {
 
 /// The footer in the `end` of `file`, if all that follows the last column chunk is there and sound.
 fn sound_footer(file: &DataFile, end: &Bytes) -> Option<(ParquetMetaData, Checksums)> {
-    if let Some(super::FileChecksum::OfEnd(expected)) = file.checksum()
+    if let Some(expected) = file.checksum().and_then(super::FileChecksum::of_end)
         && Checksums::identify(file.size_bytes, end) != Some(expected)
     {
         return None;

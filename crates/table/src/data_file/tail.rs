@@ -23,6 +23,8 @@ const META_DATA: i64 = 3;
 const TOTAL_COMPRESSED_SIZE: i64 = 7;
 const DATA_PAGE_OFFSET: i64 = 9;
 const DICTIONARY_PAGE_OFFSET: i64 = 11;
+/// That of a page's length in its header.
+const COMPRESSED_PAGE_SIZE: i64 = 3;
 
 // The types of Thrift's compact protocol.
 const STOP: u8 = 0;
@@ -67,6 +69,19 @@ impl Checksums {
         Checksums::matches_tail(tail)
             .then(|| ParquetMetaDataReader::new().parse_and_finish(end).ok())?
     }
+}
+
+/// The pages of a column `chunk`, each with its header.
+pub(super) fn pages_of(mut chunk: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (mut rest, mut body_bytes) = (Thrift(chunk), 0);
+        rest.fields(|this, id, kind| match id {
+            COMPRESSED_PAGE_SIZE => this.integer().map(|it| body_bytes = it as usize),
+            _ => this.skip(kind, MOST_DEPTH),
+        })?;
+        let header_bytes = chunk.len() - rest.0.len();
+        chunk.split_off(..header_bytes + body_bytes)
+    })
 }
 
 /// The rest of a message. Every step consumes a byte or fails, so no count in it can make a walk long.

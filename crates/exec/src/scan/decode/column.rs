@@ -8,7 +8,9 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::Field;
 use bytes::Bytes;
 use parquet::DecodeResult;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader, RowSelector};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ParquetRecordBatchReader, RowSelectionPolicy, RowSelector,
+};
 use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
 use parquet::arrow::{ProjectionMask, parquet_column};
 
@@ -22,6 +24,8 @@ pub(super) struct Source {
     pub(super) file: ArrowReaderMetadata,
     pub(super) row_group: usize,
     pub(super) chunks: Vec<(Range<u64>, Bytes)>,
+    /// The rows that may be asked for, in order. The pages of others may be missing.
+    pub(super) rows: Vec<Range<usize>>,
     pub(super) batch_rows: usize,
 }
 
@@ -47,9 +51,11 @@ impl Column {
             && stored.data_type() == field.data_type()
             && Pages::can_decode(metadata, field.data_type())
         {
-            let chunk = chunks.iter().find(|(range, _)| range.contains(&metadata.byte_range().0));
-            let (range, bytes) = chunk.ok_or("its pages lie outside their columns")?;
-            let chunk = Chunk { start: range.start, bytes: bytes.clone() };
+            let (start, length) = metadata.byte_range();
+            let own = chunks.iter().filter(|(it, _)| it.start < start + length && start < it.end);
+            let locations = (file.metadata().offset_index())
+                .and_then(|it| Some(it.get(*row_group)?.get(leaf)?.page_locations().clone()));
+            let chunk = (Chunk(own.cloned().collect()), locations);
             return Ok(Column::Pages(Box::new(Pages::new(
                 metadata,
                 chunk,
@@ -96,9 +102,15 @@ pub(super) struct Batches {
 }
 
 impl Batches {
+    /// The unbroken run of rows that may be asked for in which `row` is.
+    fn run_around(&self, row: usize) -> &Range<usize> {
+        &self.source.rows[self.source.rows.partition_point(|rows| rows.end <= row)]
+    }
+
     fn around(&self, row: usize) -> Range<usize> {
-        let start = row - row % self.source.batch_rows;
-        start..start + self.source.batch_rows
+        let run = self.run_around(row);
+        let start = row - (row - run.start) % self.source.batch_rows;
+        start..run.end.min(start + self.source.batch_rows)
     }
 
     fn read(&mut self, rows: Range<usize>) -> Result<ArrayRef, Cause> {
@@ -118,17 +130,15 @@ impl Batches {
     }
 
     fn reader_from(&self, start: usize) -> Result<ParquetRecordBatchReader, Cause> {
-        let Source { file, row_group, chunks, batch_rows } = &*self.source;
+        let Source { file, row_group, chunks, batch_rows, .. } = &*self.source;
         let root = file.schema().index_of(self.field.name())?;
-        let mut builder = ParquetPushDecoderBuilder::new_with_metadata(file.clone())
+        let rest = self.run_around(start).end - start;
+        let builder = ParquetPushDecoderBuilder::new_with_metadata(file.clone())
             .with_row_groups(vec![*row_group])
             .with_projection(ProjectionMask::roots(file.parquet_schema(), [root]))
-            .with_batch_size(*batch_rows);
-        if start > 0 {
-            let rest = file.metadata().row_group(*row_group).num_rows() as usize - start;
-            let rows = vec![RowSelector::skip(start), RowSelector::select(rest)];
-            builder = builder.with_row_selection(rows.into());
-        }
+            .with_batch_size(*batch_rows)
+            .with_row_selection(vec![RowSelector::skip(start), RowSelector::select(rest)].into())
+            .with_row_selection_policy(RowSelectionPolicy::Selectors);
         let mut decoder = builder.build()?;
         let (ranges, chunks) = chunks.iter().cloned().unzip();
         decoder.push_ranges(ranges, chunks)?;

@@ -58,25 +58,25 @@ impl Decoder {
             account.note_fitting_rows(fitting_rows);
         }
         let batch_rows = batch_rows.min(fitting_rows);
-        let source =
-            Arc::new(Source { file: open.metadata.clone(), row_group: index, chunks, batch_rows });
+        let mut end = 0;
+        let rows = Vec::from_iter(rows.iter().filter_map(|rows| {
+            end += rows.row_count;
+            (!rows.skip && rows.row_count > 0).then(|| end - rows.row_count..end)
+        }));
+        let (file, rows_left) = (open.metadata.clone(), rows.clone().into());
+        let source = Arc::new(Source { file, row_group: index, chunks, rows, batch_rows });
         let column = |((field, access), last): ((_, &Access), _)| match access {
             Access::Unused => Ok(None),
             Access::Constant(value) => Ok(Some(Column::Constant(Arc::clone(value)))),
             Access::Read => Column::open(&source, field, last).map(Some),
         };
-        let mut end = 0;
-        let rows_left = rows.iter().filter_map(|rows| {
-            end += rows.row_count;
-            (!rows.skip && rows.row_count > 0).then(|| end - rows.row_count..end)
-        });
         Ok(Decoder {
             reader: Arc::clone(reader),
             open: Arc::clone(open),
             columns: reader.guarded(&open.file, || {
                 columns.into_iter().zip(last_dictionaries).map(column).collect()
             })?,
-            rows_left: rows_left.collect(),
+            rows_left,
             batch_rows,
         })
     }

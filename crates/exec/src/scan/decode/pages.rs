@@ -17,6 +17,7 @@ use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{Page, PageReader};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::page_index::offset_index::PageLocation;
 use parquet::file::reader::{ChunkReader, Length, SerializedPageReader};
 use zstd::bulk::Decompressor;
 use zstd::zstd_safe;
@@ -28,15 +29,20 @@ use crate::scan::vector::{Dictionary, Vector};
 
 const INVALID_PAGE: &str = "it has an invalid page";
 
-/// Some bytes of a file, which begin at `start`.
-pub(super) struct Chunk {
-    pub(super) start: u64,
-    pub(super) bytes: Bytes,
+/// What has been fetched of a column chunk: all of it, or some pages. Each has its place in the file.
+pub(super) struct Chunk(pub(super) Vec<(Range<u64>, Bytes)>);
+
+impl Chunk {
+    fn rest_from(&self, start: u64) -> Result<Bytes, ParquetError> {
+        let outside = || ParquetError::General("a page lies outside its column".into());
+        let (range, bytes) = self.0.iter().find(|it| it.0.contains(&start)).ok_or_else(outside)?;
+        Ok(bytes.slice((start - range.start) as usize..))
+    }
 }
 
 impl Length for Chunk {
     fn len(&self) -> u64 {
-        self.start + self.bytes.len() as u64
+        self.0.iter().map(|(range, _)| range.end).max().unwrap_or(0)
     }
 }
 
@@ -44,12 +50,11 @@ impl ChunkReader for Chunk {
     type T = bytes::buf::Reader<Bytes>;
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        Ok(self.get_bytes(start, self.len().saturating_sub(start) as usize)?.reader())
+        Ok(self.rest_from(start)?.reader())
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        let outside = || ParquetError::General("a page lies outside its column".into());
-        self.bytes.get_bytes(start.checked_sub(self.start).ok_or_else(outside)?, length)
+        self.rest_from(start)?.get_bytes(0, length)
     }
 }
 
@@ -114,7 +119,7 @@ impl Pages {
 
     pub(super) fn new(
         metadata: &ColumnChunkMetaData,
-        chunk: Chunk,
+        (chunk, locations): (Chunk, Option<Vec<PageLocation>>),
         data_type: &DataType,
         last_dictionary: Arc<LastDictionary>,
     ) -> Result<Pages, Cause> {
@@ -123,7 +128,12 @@ impl Pages {
         let rows = metadata.num_values() as usize;
         let as_stored = metadata.clone().into_builder().set_compression(Compression::UNCOMPRESSED);
         Ok(Pages {
-            pages: SerializedPageReader::new(Arc::new(chunk), &as_stored.build()?, rows, None)?,
+            pages: SerializedPageReader::new(
+                Arc::new(chunk),
+                &as_stored.build()?,
+                rows,
+                locations,
+            )?,
             is_compressed: metadata.compression() != Compression::UNCOMPRESSED,
             chunk_bytes: metadata.uncompressed_size() as usize,
             chunk_rows: rows,

@@ -29,7 +29,7 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::basic::{Compression, Encoding, ZstdLevel};
-use parquet::file::properties::{BloomFilterPosition, EnabledStatistics};
+use parquet::file::properties::EnabledStatistics;
 use parquet::schema::types::ColumnPath;
 
 pub(super) use self::combinations::{Combinations, Run};
@@ -48,12 +48,12 @@ const LEAST_ROWS: i64 = 20_000;
 const BATCH_ROWS: usize = 8_192;
 /// Rows that are wide, or have long text, are read fewer at a time.
 const BATCH_BYTES: usize = 2 << 20;
-/// Small pages, so that a question about one field decodes little else.
+/// Small pages, so that a question about one field or one sensor fetches little else.
 const PAGE_ROWS: usize = 2_048;
-/// And small row groups, so that it fetches little else.
-const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
-/// A question about one series reads this share of the row groups that lack it.
-const BLOOM_FALSE_POSITIVES: f64 = 0.01;
+/// Large row groups, since each adds some kilobytes to the footer, and requests to a scan.
+const ROW_GROUP_ROWS: usize = 32 * PAGE_ROWS;
+/// Whoever reads one page of a column fetches its dictionary too.
+const STATE_DICTIONARY_BYTES: usize = 12 << 10;
 /// Each has a context of its own, and a rollup has five columns for each of the table's.
 const MOST_ZSTD_COLUMNS: usize = 1_024;
 /// Only so many columns get bands and histograms, which each take a pass and room in the ledger.
@@ -229,20 +229,16 @@ fn parquet_writer(schema: SchemaRef) -> Result<ParquetWriter> {
         .set_statistics_enabled(EnabledStatistics::Page)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_data_page_row_count_limit(PAGE_ROWS)
-        .set_write_batch_size(PAGE_ROWS)
-        .set_bloom_filter_position(BloomFilterPosition::End);
-    // A rollup's columns are its dimensions, its time and its states. It is in order of the first.
-    let keys = schema.index_of(&State::Rows.name()).unwrap_or(0);
-    for dimension in schema.fields().iter().take(keys.saturating_sub(1)).skip(1) {
-        let column = ColumnPath::new(vec![dimension.name().clone()]);
-        properties = properties.set_column_bloom_filter_fpp(column, BLOOM_FALSE_POSITIVES);
-    }
+        .set_write_batch_size(PAGE_ROWS);
+    // A rollup's columns are its dimensions, its time and its states.
+    let dimensions = schema.index_of(&State::Rows.name()).unwrap_or(0).saturating_sub(1);
     for field in schema.fields() {
         let column = ColumnPath::new(vec![field.name().clone()]);
         // Nothing is ever pruned by a state.
         if field.name().ends_with('}') {
-            properties =
-                properties.set_column_statistics_enabled(column.clone(), EnabledStatistics::None);
+            properties = properties
+                .set_column_statistics_enabled(column.clone(), EnabledStatistics::None)
+                .set_column_dictionary_page_size_limit(column.clone(), STATE_DICTIONARY_BYTES);
         }
         // The first times of a cell's entries lie close together, in no order.
         if field.name().ends_with('}') && matches!(field.data_type(), DataType::Timestamp(..)) {
@@ -253,5 +249,5 @@ fn parquet_writer(schema: SchemaRef) -> Result<ParquetWriter> {
             properties = properties.set_column_dictionary_enabled(column, false);
         }
     }
-    Ok(ParquetWriter::new(Vec::new(), schema, properties.build())?)
+    Ok(ParquetWriter::new(Vec::new(), schema, properties.build())?.with_page_filters(0..dimensions))
 }

@@ -1,5 +1,7 @@
 //! A question about one series should fetch little of the others' cells, and miss none of its own.
 
+use apiary_table::{Checksums, TableName};
+
 use super::{check, compact_into};
 use crate::{Node, store};
 
@@ -49,4 +51,50 @@ async fn one_sensor_is_found_in_any_field_without_fetching_the_rest() {
     ] {
         bytes_fetched_for(others).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_sensors_rows_are_fetched_by_the_page_and_damage_to_any_of_those_is_noticed() {
+    let farm = Node::start(&store());
+    // The last three columns are of types that the `parquet` crate decodes for us.
+    let create = "CREATE TABLE readings (ts TIMESTAMP, field INT, sensor VARCHAR, moisture DOUBLE,
+                    small SMALLINT, price DECIMAL(9, 2), is_wet BOOLEAN)
+                  WITH (time_column = 'ts', series = 'field,sensor')";
+    let rows = "SELECT CAST(to_timestamp_seconds(1790812800 + step) AS TIMESTAMPTZ) AS ts,
+                  CASE WHEN n <> 7 THEN n % 40 WHEN step < 300 THEN 0 ELSE 39 END AS field,
+                  's' || n AS sensor, CASE WHEN step % 9 > 0 THEN round(sin(n * 600 + step), 3) END,
+                  n * step * 7919 % 3001, CAST(n * step % 977 AS DECIMAL(9, 2)), n * step % 7 < 3
+                FROM generate_series(0, 799) AS sensors(n), generate_series(0, 599) AS steps(step)";
+    farm.ask(create).await.unwrap();
+    farm.ask(&format!("INSERT INTO readings {rows}")).await.unwrap();
+    compact_into(&farm, None).await;
+    let snapshot = farm.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
+    let file = snapshot.files().next().unwrap();
+
+    let sql = |source: &str, filter: &str| {
+        format!("SELECT * FROM {source} WHERE {filter} ORDER BY sensor, ts")
+    };
+    for filter in ["sensor = 's123'", "sensor = 's7'", "sensor IN ('s1', 's799')", "field = 20"] {
+        let cold = Node::start(&farm.store);
+        let expected = farm.ask(&sql(&format!("({rows})"), filter)).await.unwrap();
+        assert_eq!(cold.ask(&sql("readings", filter)).await.unwrap(), expected, "{filter}");
+        let bytes = cold.bucket.usage().bytes_read;
+        assert!(bytes < file.size_bytes / 5, "{filter} fetched {bytes} of {}", file.size_bytes);
+    }
+
+    let (sql, mut noticed) = (sql("readings", "sensor = 's7'"), 0);
+    let sound = farm.bucket.get(&file.key).await.unwrap().unwrap().bytes;
+    let footer = Checksums::verified_footer(&sound).unwrap();
+    // Sensor 7 is in the first page of each column, which follows the dictionary if there is one.
+    for chunk in &footer.row_group(0).columns()[3..] {
+        for page in chunk.dictionary_page_offset().into_iter().chain([chunk.data_page_offset()]) {
+            let mut damaged = sound.to_vec();
+            damaged[page as usize + 40] ^= 1;
+            farm.bucket.put(&file.key, damaged.into()).await.unwrap();
+            let error = Node::start(&farm.store).ask(&sql).await.unwrap_err().to_string();
+            assert!(error.contains(&file.key) && error.contains("checksum"), "{error}");
+            noticed += 1;
+        }
+    }
+    assert!(noticed >= 6);
 }

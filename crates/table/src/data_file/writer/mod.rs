@@ -29,7 +29,7 @@ use parquet::schema::types::ColumnDescPtr;
 use self::chunk::{Chunk, Compressor};
 use self::numbers::Numbers;
 use self::text::Text;
-use super::Checksums;
+use super::{Checksums, PageFilters, page_filters};
 
 /// Writes one Parquet file of flat columns, in memory.
 pub struct ParquetWriter {
@@ -42,6 +42,8 @@ pub struct ParquetWriter {
     columns: Vec<Column>,
     rows: usize,
     compressor: Compressor,
+    filtered: Vec<page_filters::Collector>,
+    filters: PageFilters,
 }
 
 enum Column {
@@ -139,7 +141,27 @@ impl ParquetWriter {
             columns: Vec::new(),
             rows: 0,
             compressor,
+            filtered: Vec::new(),
+            filters: PageFilters::default(),
         })
+    }
+
+    /// Gives these `columns` [`PageFilters`]. No row may have been written yet.
+    pub fn with_page_filters(self, columns: impl IntoIterator<Item = usize>) -> Self {
+        let page_rows = self.file.properties().data_page_row_count_limit();
+        let collector = |column| page_filters::Collector::new(column, page_rows);
+        ParquetWriter { filtered: columns.into_iter().map(collector).collect(), ..self }
+    }
+
+    fn add_to_filters(&mut self, batch: &RecordBatch, start: usize, rows: usize) {
+        self.filtered
+            .iter_mut()
+            .for_each(|it| it.push(&batch.column(it.column).slice(start, rows)));
+    }
+
+    fn end_filters(&mut self) {
+        let index = self.file.flushed_row_groups().len();
+        self.filtered.iter_mut().for_each(|it| it.end_row_group(index, &mut self.filters));
     }
 
     /// Encodes `batch`, which must have the file's columns.
@@ -155,6 +177,7 @@ impl ParquetWriter {
             for (column, (field, values)) in self.columns.iter_mut().zip(fields) {
                 column.write(field, &values.slice(written, rows), &mut self.compressor)?;
             }
+            self.add_to_filters(batch, written, rows);
             (written, self.rows) = (written + rows, self.rows + rows);
             if self.rows == most_rows {
                 self.end_row_group()?;
@@ -170,6 +193,8 @@ impl ParquetWriter {
         for start in (0..batch.num_rows()).step_by(most_rows) {
             let rows = most_rows.min(batch.num_rows() - start);
             self.begin_row_group()?;
+            self.add_to_filters(batch, start, rows);
+            self.end_filters();
             let mut group = self.file.next_row_group()?;
             let fields = self.schema.fields().iter().zip(batch.columns());
             for (mut column, (field, values)) in self.columns.drain(..).zip(fields) {
@@ -199,6 +224,7 @@ impl ParquetWriter {
         if std::mem::take(&mut self.rows) == 0 {
             return Ok(());
         }
+        self.end_filters();
         let mut group = self.file.next_row_group()?;
         for column in self.columns.drain(..) {
             column.finish(&mut group, &mut self.compressor)?;
@@ -245,7 +271,7 @@ impl ParquetWriter {
     /// Ends the file, with its [`Checksums`] in its footer.
     pub fn seal(mut self) -> Result<Vec<u8>> {
         self.end_row_group()?;
-        Checksums::seal_row_groups(self.file)
+        Checksums::seal_row_groups(self.file, self.filters)
     }
 }
 

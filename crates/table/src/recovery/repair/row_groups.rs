@@ -26,8 +26,8 @@ pub(super) fn salvage(file: &DataFile, bytes: Bytes, definition: &Definition) ->
     let rows = |groups: &[&RowGroupMetaData]| groups.iter().map(|it| it.num_rows() as u64).sum();
     // Another file than the one that the ledger names has nothing to offer.
     let is_another = file.size_bytes > Checksums::READ_WHOLE_BYTES
-        && matches!(file.checksum(), Some(crate::FileChecksum::OfEnd(it))
-            if Some(it) != Checksums::identify(file.size_bytes, &bytes));
+        && (file.checksum().and_then(crate::FileChecksum::of_end))
+            .is_some_and(|it| Some(it) != Checksums::identify(file.size_bytes, &bytes));
     if is_another || footer.file_metadata().num_rows() as u64 != file.rows {
         return None;
     }
