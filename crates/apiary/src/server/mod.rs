@@ -20,6 +20,7 @@ mod mount;
 mod options;
 mod postgres;
 pub mod quarantine;
+#[expect(clippy::module_inception, reason = "it is the part of the server that listens")]
 mod server;
 mod spill;
 mod tls;

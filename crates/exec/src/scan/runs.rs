@@ -61,6 +61,10 @@ impl Runs {
         self.0.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn rows(&self) -> usize {
         self.0.last().map_or(0, |&end| end as usize)
     }

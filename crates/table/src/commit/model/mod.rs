@@ -70,7 +70,7 @@ impl Replica {
     fn commit(&self, committer: NodeId, commit_requests: &[Found]) -> Result<Replica> {
         let keys = self.state.recent_keys.values().flat_map(|keys| keys.iter());
         let keys = keys.map(|used| (used.key.name, *used)).collect();
-        let mut draft = Draft::new(&self.state, Stamp { committer: committer, at_ms: 0 }, keys);
+        let mut draft = Draft::new(&self.state, Stamp { committer, at_ms: 0 }, keys);
         for found in commit_requests {
             assert!(
                 draft.admit(found),
