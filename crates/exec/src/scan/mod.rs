@@ -64,7 +64,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use parquet::file::metadata::ParquetMetaData;
 use serde::{Deserialize, Serialize};
 
-pub use cache::DiskCounts;
+pub use cache::{Disk, DiskCounts};
 pub use forecast::Forecast;
 pub use gather::Gather;
 pub use nan::one_nan;

@@ -91,11 +91,11 @@ impl CacheCounts {
             misses: self.misses + earlier.misses,
             missed_bytes: self.missed_bytes + earlier.missed_bytes,
             disk: DiskCounts {
-                held_bytes: disk.held_bytes,
                 written_bytes: disk.written_bytes + earlier_disk.written_bytes,
                 writes_skipped: disk.writes_skipped + earlier_disk.writes_skipped,
                 reads_given_up: disk.reads_given_up + earlier_disk.reads_given_up,
                 faults: disk.faults + earlier_disk.faults,
+                ..disk
             },
         }
     }
@@ -192,6 +192,11 @@ impl Reader {
     pub fn of(context: &TaskContext) -> Result<Arc<Self>, DataFusionError> {
         (context.session_config().get_extension())
             .ok_or_else(|| internal_datafusion_err!("the session has no reader of data files"))
+    }
+
+    /// The cache on disk, if there is one.
+    pub fn disk(&self) -> Option<&Disk> {
+        self.disk.as_ref()
     }
 
     /// Hits and misses so far.

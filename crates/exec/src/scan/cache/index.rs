@@ -4,132 +4,214 @@
 //! evicted, so one large scan cannot flush what many queries use. And none is evicted before its
 //! trial has lasted [`TRIAL`]: a scan that is larger than the cache then finds part of its data each
 //! time round, where plain LRU would rewrite the whole card and never hit.
+//!
+//! The board's *share* stands apart from both. It is what placement has sent here, so it is never
+//! evicted, and anything else makes room for it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use apiary_bucket::Moment;
 
-use super::Name;
+use super::extent::Extent;
 
 const TRIAL: Duration = Duration::from_secs(300);
 
-/// Beyond this share of the cache, the proven ranges that were used longest ago go back on trial.
+/// Beyond this part of what the share leaves, the proven ranges that were used longest ago go back on trial.
 const PROVEN_PERCENT: u64 = 80;
+
+/// The rest is left for the summaries and footers that this board's own questions need.
+const SHARE_PERCENT: u64 = 80;
 
 /// File systems hand out whole blocks.
 pub(super) const BLOCK_BYTES: u64 = 4096;
 
+/// The index takes some 200 bytes of memory for each file. On a large disk small files therefore count
+/// for more than they take, so that there are never more than this many.
+const MOST_FILES: u64 = 128 << 10;
+
 #[derive(Debug)]
 pub(super) struct Index {
     capacity_bytes: u64,
-    entries: HashMap<Name, Entry>,
+    entries: BTreeMap<Extent, Entry>,
     on_trial: Queue,
     proven: Queue,
+    in_share: Queue,
+    /// What belongs to the share, held or not. In order, and apart from each other.
+    share: Vec<Extent>,
     turns: u64,
 }
 
 #[derive(Debug, Clone, Copy)]
 struct Entry {
-    bytes: u64,
     standing: Standing,
     turn: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Standing {
-    /// Left by an earlier process, and not used since. It goes before any that is on trial.
+    /// Left by an earlier process or an earlier share, and not used since. It may go at any time.
     Inherited,
     OnTrial {
         until: Moment,
     },
     Proven,
+    InShare,
 }
 
 #[derive(Debug, Default)]
 struct Queue {
-    by_turn: BTreeMap<u64, Name>,
+    by_turn: BTreeMap<u64, Extent>,
     bytes: u64,
 }
 
 impl Index {
     pub(super) fn new(capacity_bytes: u64) -> Index {
-        let (entries, on_trial, proven) = Default::default();
-        Index { capacity_bytes, entries, on_trial, proven, turns: 0 }
+        let (entries, on_trial, proven, in_share, share) = Default::default();
+        Index { capacity_bytes, entries, on_trial, proven, in_share, share, turns: 0 }
     }
 
     pub(super) fn held_bytes(&self) -> u64 {
-        self.on_trial.bytes + self.proven.bytes
+        self.on_trial.bytes + self.proven.bytes + self.in_share.bytes
     }
 
-    pub(super) fn contains(&self, name: Name) -> bool {
-        self.entries.contains_key(&name)
+    pub(super) fn share_bytes(&self) -> u64 {
+        self.in_share.bytes
     }
 
-    /// Fills an empty index with files and their lengths, oldest first. Names those that must go.
-    pub(super) fn inherit(&mut self, found: impl Iterator<Item = (Name, u64)>) -> Vec<Name> {
-        found.for_each(|(name, bytes)| self.place(name, bytes, Standing::Inherited));
+    pub(super) fn share_capacity_bytes(&self) -> u64 {
+        self.capacity_bytes / 100 * SHARE_PERCENT
+    }
+
+    fn weight(&self, extent: Extent) -> u64 {
+        extent.file_bytes().max(self.capacity_bytes / MOST_FILES).next_multiple_of(BLOCK_BYTES)
+    }
+
+    /// The files that have some of `wanted`, in order.
+    fn overlapping(&self, wanted: Extent) -> impl Iterator<Item = Extent> {
+        let at = |start| Extent { start, end: 0, ..wanted };
+        let before = self.entries.range(..at(wanted.start)).next_back();
+        let files = before.into_iter().chain(self.entries.range(at(wanted.start)..at(wanted.end)));
+        files
+            .map(|(&it, _)| it)
+            .filter(move |it| it.object == wanted.object && it.end > wanted.start)
+    }
+
+    /// The parts of `wanted` that no file has.
+    pub(super) fn missing(&self, wanted: Extent) -> Vec<Extent> {
+        let (mut missing, mut start) = (Vec::new(), wanted.start);
+        for held in self.overlapping(wanted).chain([Extent { start: wanted.end, ..wanted }]) {
+            missing.extend((start < held.start).then_some(Extent {
+                start,
+                end: held.start,
+                ..held
+            }));
+            start = start.max(held.end);
+        }
+        missing
+    }
+
+    /// Fills an empty index with files, oldest first. Names those that must go.
+    pub(super) fn inherit(&mut self, found: impl Iterator<Item = Extent>) -> Vec<Extent> {
+        found.for_each(|extent| self.place(extent, Standing::Inherited));
         self.evict_for(0, |_| true).expect("an empty cache has room for nothing")
     }
 
-    /// Notes a use of `name`, and says whether it is here.
-    pub(super) fn touch(&mut self, name: Name, now: Moment) -> bool {
-        let Some(&Entry { bytes, .. }) = self.entries.get(&name) else { return false };
-        self.place(name, bytes, Standing::Proven);
-        while self.proven.bytes > self.capacity_bytes / 100 * PROVEN_PERCENT
+    /// Replaces the share.
+    pub(super) fn set_share(&mut self, mut share: Vec<Extent>) {
+        share.sort_unstable();
+        share.dedup_by(|next, kept| {
+            let touches = next.object == kept.object && next.start <= kept.end;
+            kept.end = if touches { kept.end.max(next.end) } else { kept.end };
+            touches
+        });
+        self.share = share;
+        let former = self.in_share.by_turn.values().copied().filter(|&it| !self.is_of_share(it));
+        let held = self.share.iter().flat_map(|&part| self.overlapping(part));
+        let new = held.filter(|extent| self.entries[extent].standing != Standing::InShare);
+        for extent in former.chain(new).collect::<Vec<_>>() {
+            self.place(extent, Standing::Inherited);
+        }
+    }
+
+    fn is_of_share(&self, extent: Extent) -> bool {
+        let is_before = |it: &Extent| (it.object, it.end) <= (extent.object, extent.start);
+        let next = self.share.get(self.share.partition_point(is_before));
+        next.is_some_and(|it| it.object == extent.object && it.start < extent.end)
+    }
+
+    fn fits_in_share(&self, extent: Extent) -> bool {
+        self.is_of_share(extent)
+            && self.in_share.bytes + self.weight(extent) <= self.share_capacity_bytes()
+    }
+
+    /// If all of `wanted` is here, notes a use of the files that have it, and names them.
+    pub(super) fn touch(&mut self, wanted: Extent, now: Moment) -> Option<Vec<Extent>> {
+        let files =
+            self.missing(wanted).is_empty().then(|| Vec::from_iter(self.overlapping(wanted)))?;
+        files.iter().for_each(|&file| self.place(file, Standing::Proven));
+        while self.proven.bytes > (self.capacity_bytes - self.in_share.bytes) / 100 * PROVEN_PERCENT
             && let Some((_, &idlest)) = self.proven.by_turn.first_key_value()
         {
-            self.insert(idlest, self.entries[&idlest].bytes, now);
+            self.insert(idlest, now);
         }
-        true
+        Some(files)
     }
 
-    /// Forgets and names enough ranges for `bytes` more to fit, or none if too few may go.
-    pub(super) fn make_room(&mut self, bytes: u64, now: Moment) -> Option<Vec<Name>> {
-        self.evict_for(
-            bytes,
-            |standing| !matches!(standing, Standing::OnTrial { until } if now < until),
-        )
+    /// Forgets and names enough files for `extent` to fit, or none if too few may go.
+    pub(super) fn make_room(&mut self, extent: Extent, now: Moment) -> Option<Vec<Extent>> {
+        let comes_first = self.fits_in_share(extent);
+        self.evict_for(self.weight(extent), |standing| match standing {
+            Standing::Inherited => true,
+            Standing::OnTrial { until } => comes_first || now >= until,
+            Standing::Proven => comes_first,
+            Standing::InShare => false,
+        })
     }
 
-    fn evict_for(&mut self, bytes: u64, may_go: impl Fn(Standing) -> bool) -> Option<Vec<Name>> {
-        let mut total = self.held_bytes() + bytes.next_multiple_of(BLOCK_BYTES);
-        let (mut candidates, mut evicted) = (self.on_trial.by_turn.values(), Vec::new());
+    fn evict_for(&mut self, bytes: u64, may_go: impl Fn(Standing) -> bool) -> Option<Vec<Extent>> {
+        let (mut total, mut evicted) = (self.held_bytes() + bytes, Vec::new());
+        let mut candidates = self.on_trial.by_turn.values().chain(self.proven.by_turn.values());
         while total > self.capacity_bytes {
-            let name = *candidates.next().filter(|name| may_go(self.entries[name].standing))?;
-            total -= self.entries[&name].bytes;
-            evicted.push(name);
+            let file = *candidates.next().filter(|file| may_go(self.entries[file].standing))?;
+            total -= self.weight(file);
+            evicted.push(file);
         }
-        evicted.iter().for_each(|&name| self.remove(name));
+        evicted.iter().for_each(|&file| self.remove(file));
         Some(evicted)
     }
 
-    pub(super) fn insert(&mut self, name: Name, bytes: u64, now: Moment) {
-        self.place(name, bytes, Standing::OnTrial { until: now + TRIAL });
+    pub(super) fn insert(&mut self, extent: Extent, now: Moment) {
+        self.place(extent, Standing::OnTrial { until: now + TRIAL });
     }
 
-    pub(super) fn remove(&mut self, name: Name) {
-        if let Some(Entry { bytes, standing, turn }) = self.entries.remove(&name) {
+    pub(super) fn remove(&mut self, extent: Extent) {
+        if let Some(Entry { standing, turn }) = self.entries.remove(&extent) {
+            let weight = self.weight(extent);
             let queue = self.queue(standing);
             queue.by_turn.remove(&turn);
-            queue.bytes -= bytes;
+            queue.bytes -= weight;
         }
     }
 
-    /// Puts `name` at the back of the queue for `standing`.
-    fn place(&mut self, name: Name, bytes: u64, standing: Standing) {
-        self.remove(name);
+    /// Puts `extent` in the share if it belongs there, and else at the back of the queue for `standing`.
+    fn place(&mut self, extent: Extent, standing: Standing) {
+        self.remove(extent);
         self.turns += 1;
-        let entry =
-            Entry { bytes: bytes.next_multiple_of(BLOCK_BYTES), standing, turn: self.turns };
+        let standing = if self.fits_in_share(extent) { Standing::InShare } else { standing };
+        let (entry, weight) = (Entry { standing, turn: self.turns }, self.weight(extent));
         let queue = self.queue(standing);
-        queue.by_turn.insert(entry.turn, name);
-        queue.bytes += entry.bytes;
-        self.entries.insert(name, entry);
+        queue.by_turn.insert(entry.turn, extent);
+        queue.bytes += weight;
+        self.entries.insert(extent, entry);
     }
 
     fn queue(&mut self, standing: Standing) -> &mut Queue {
-        if standing == Standing::Proven { &mut self.proven } else { &mut self.on_trial }
+        match standing {
+            Standing::Inherited | Standing::OnTrial { .. } => &mut self.on_trial,
+            Standing::Proven => &mut self.proven,
+            Standing::InShare => &mut self.in_share,
+        }
     }
 }
 
@@ -140,17 +222,22 @@ mod tests {
     use apiary_bucket::Env;
 
     use super::*;
+    use crate::scan::cache::extent::ObjectId;
 
     const ROOM: u64 = 100;
+
+    fn extent(name: u128) -> Extent {
+        ObjectId(name).extent(&(0..1_000))
+    }
 
     /// Reads `names`, and counts the hits and the writes.
     fn scan(index: &mut Index, names: Range<u128>, now: Moment) -> (u64, u64) {
         let (mut hits, mut writes) = (0, 0);
-        for name in names.map(Name) {
-            if index.touch(name, now) {
+        for name in names.map(extent) {
+            if index.touch(name, now).is_some() {
                 hits += 1;
-            } else if index.make_room(BLOCK_BYTES, now).is_some() {
-                index.insert(name, BLOCK_BYTES, now);
+            } else if index.make_room(name, now).is_some() {
+                index.insert(name, now);
                 writes += 1;
             }
             assert!(index.held_bytes() <= ROOM * BLOCK_BYTES);
@@ -182,10 +269,27 @@ mod tests {
     #[test]
     fn what_is_no_longer_used_gives_way_in_the_end() {
         let (mut index, start) = (Index::new(ROOM * BLOCK_BYTES), Env::system().now());
-        let surplus = index.inherit((0..120).map(|name| (Name(name), 1)));
-        assert!(surplus.into_iter().eq((0..20).map(Name)));
+        let surplus = index.inherit((0..120).map(extent));
+        assert!(surplus.into_iter().eq((0..20).map(extent)));
         assert_eq!(scan(&mut index, 20..120, start), (ROOM, 0));
         let hits = (1..10).map(|round| scan(&mut index, 500..560, start + TRIAL * round).0);
         assert_eq!(hits.max(), Some(60));
+    }
+
+    #[test]
+    fn the_share_evicts_what_is_in_use_and_stays_until_it_is_replaced() {
+        let (mut index, start) = (Index::new(ROOM * BLOCK_BYTES), Env::system().now());
+        scan(&mut index, 500..600, start);
+        scan(&mut index, 500..600, start);
+        index.set_share((0..90).map(extent).collect());
+        assert_eq!(scan(&mut index, 0..90, start), (0, SHARE_PERCENT));
+        for round in 1..10 {
+            scan(&mut index, 700..900, start + TRIAL * round);
+        }
+        assert_eq!(scan(&mut index, 0..80, start + TRIAL * 10), (80, 0));
+
+        index.set_share((70..80).map(extent).collect());
+        assert_eq!(index.share_bytes(), 10 * BLOCK_BYTES);
+        assert!(scan(&mut index, 1_000..1_100, start + TRIAL * 20).1 >= 70);
     }
 }

@@ -1,41 +1,44 @@
 //! Ranges of data files, kept on a disk that may be slow, stalled, full, corrupt or somebody else's.
 //!
-//! Each range is a file of its own, named for the data file and the range, and ending in a checksum
-//! of both its name and its bytes. That is all the state there is: nothing is synced or renamed,
-//! because a torn file fails its checksum, and a restart lists the directory. The keys of data files
-//! are random and never reused, so what another bucket left here is never asked for, and ages out.
+//! Ranges that are offered together and adjoin become one file, an [extent], of which any part
+//! can be read. Those files are all the state there is: nothing is synced or renamed, because a torn
+//! file fails its checksums, and a restart lists the directory. The keys of data files are random and
+//! never reused, so what another bucket left here is never asked for, and ages out.
 //!
-//! No query depends on the disk. A read is given up after [`PATIENCE`], and not even begun while the
-//! disk is stalled. Writes go on in the background, and are dropped when they fall behind.
+//! No query depends on the disk. A read waits for as long as the disk [makes progress](reads), and is not
+//! even begun while it is stalled. Writes go on in the background, and are dropped when they fall behind.
 
+mod extent;
 mod index;
+mod reads;
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Env, Moment, Task};
+use apiary_bucket::{Env, Task, is_hex};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use twox_hash::XxHash64;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+use self::extent::{Extent, ObjectId};
 use self::index::{BLOCK_BYTES, Index};
+use self::reads::{ReadQueue, Speed};
 use super::ScanFile;
 use crate::runtime::DiskCache;
 
-/// After this long the store would have answered, even over a poor link.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// Reads up to this size have a queue of their own, so that a look-up does not wait behind a scan.
+const SHORT_READ_BYTES: u64 = 256 << 10;
 
-/// A stalled disk can hold this many threads, and the one that writes.
-const READS_AT_ONCE: usize = 4;
+/// The writer waits this long for the neighbours of a range.
+const GATHER_FOR: Duration = Duration::from_millis(5);
 
-/// Smaller files are fresh from ingest, and compaction replaces them before a copy has paid off.
-const MIN_FILE_BYTES: u64 = 64 << 10;
+/// A file is evicted whole, so ranges are not joined beyond this.
+const LONGEST_JOINED_BYTES: u64 = 8 << 20;
 
 /// Left on the file system for spills and logs, whatever size the cache is allowed.
 const SPARE_BYTES: u64 = 256 << 20;
@@ -43,15 +46,19 @@ const SPARE_BYTES: u64 = 256 << 20;
 /// A file takes whole blocks, and its folder may need some more to name it.
 const SLACK_BLOCKS: u64 = 4;
 
-const WRITES_PER_BATCH: usize = 16;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
-const CHECKSUM_BYTES: usize = 8;
 
 /// What has happened to the cache on disk since the node started.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct DiskCounts {
     /// What it holds now.
     pub held_bytes: u64,
+    /// The part of that which is this board's [share](Disk::set_share).
+    pub share_bytes: u64,
+    /// How large a share it can keep.
+    pub share_capacity_bytes: u64,
+    /// How fast it has yielded long reads, from the kernel's cache or not. Zero until it has yielded 8 MiB.
+    pub read_bytes_per_s: u64,
     /// What has been written to it.
     pub written_bytes: u64,
     /// Ranges that were not written, because the disk was behind, or full of what is in use.
@@ -62,41 +69,41 @@ pub struct DiskCounts {
     pub faults: u64,
 }
 
-/// Stands for one range of one data file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Name(u128);
-
-impl Name {
-    /// `None` if the file is not worth keeping.
-    fn of(file: &ScanFile, range: &Range<u64>) -> Option<Name> {
-        (file.size_bytes >= MIN_FILE_BYTES).then(|| {
-            let mut hasher = blake3::Hasher::new();
-            for number in [file.size_bytes, range.start, range.end] {
-                hasher.update(&number.to_le_bytes());
-            }
-            let mut name = [0; 16];
-            hasher.update(file.key.as_bytes()).finalize_xof().fill(&mut name);
-            Name(u128::from_le_bytes(name))
-        })
-    }
-
-    fn checksum(self, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
-        XxHash64::oneshot(self.0 as u64, bytes).to_le_bytes()
-    }
+enum Queued {
+    Write(QueuedWrite),
+    /// Dropped once all that was queued before it has been dealt with.
+    Marker(oneshot::Sender<()>),
 }
 
 struct QueuedWrite {
-    name: Name,
-    bytes: Bytes,
-    _backlog: OwnedSemaphorePermit,
+    extent: Extent,
+    /// Its bytes, in turn.
+    parts: Vec<Bytes>,
+    backlog: OwnedSemaphorePermit,
+}
+
+impl QueuedWrite {
+    /// The bytes of `wanted`, which lies within it.
+    fn slice(&self, wanted: Extent) -> Vec<Bytes> {
+        let mut end = self.extent.start;
+        let slice = |part: &Bytes| {
+            let start = end;
+            end += part.len() as u64;
+            let within = |offset: u64| (offset.clamp(start, end) - start) as usize;
+            part.slice(within(wanted.start)..within(wanted.end))
+        };
+        self.parts.iter().map(slice).collect()
+    }
 }
 
 /// The side of the cache that queries use. None of its methods blocks.
 #[derive(Debug)]
-pub(super) struct Disk {
+pub struct Disk {
     files: Arc<Files>,
     io: Handle,
-    writes: mpsc::UnboundedSender<QueuedWrite>,
+    short_reads: ReadQueue,
+    long_reads: ReadQueue,
+    writes: mpsc::UnboundedSender<Queued>,
     /// A permit for each byte that may wait in `writes`.
     backlog: Arc<Semaphore>,
     _writer: Task<()>,
@@ -107,17 +114,13 @@ impl Disk {
     pub(super) fn open(config: DiskCache, backlog_bytes: usize, env: Env) -> Disk {
         // The directory also has the cache's id, which takes a block.
         let index = Mutex::new(Index::new(config.size_bytes.saturating_sub(BLOCK_BYTES)));
-        let files = Arc::new(Files {
-            dir: config.dir,
-            env: env.clone(),
-            index,
-            counts: Mutex::default(),
-            reads: Arc::new(Semaphore::new(READS_AT_ONCE)),
-            last_read_began: Mutex::new(env.now()),
-        });
+        let (counts, speed) = Default::default();
+        let files = Arc::new(Files { dir: config.dir, env: env.clone(), index, counts, speed });
         let (writes, queue) = mpsc::unbounded_channel();
         Disk {
             io: Handle::current(),
+            short_reads: ReadQueue::new(&env),
+            long_reads: ReadQueue::new(&env),
             writes,
             backlog: Arc::new(Semaphore::new(backlog_bytes)),
             _writer: env.spawn(write_behind(Arc::clone(&files), queue)),
@@ -125,17 +128,28 @@ impl Disk {
         }
     }
 
-    /// Each of `ranges`, if the disk has it whole and yields it in time.
-    pub(super) async fn get(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
-        let held = |range: &Range<u64>| Some((self.touch(file, range)?, range.end - range.start));
-        let wanted: Vec<_> = ranges.iter().map(held).collect();
-        if wanted.iter().all(Option::is_none) {
-            return vec![None; ranges.len()];
-        }
-        let found = match self.is_stalled() {
+    /// Each of `ranges`, if the disk has all of it and is not stalled.
+    pub async fn get(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
+        let object = ObjectId::of(file);
+        let held = |range| {
+            let wanted = object?.extent(range);
+            Some((wanted, self.files.touch(wanted)?))
+        };
+        let held: Vec<_> = ranges.iter().map(held).collect();
+        let queue = match held.iter().flatten().map(|(wanted, _)| wanted.length()).sum() {
+            0 => return vec![None; ranges.len()],
+            1..=SHORT_READ_BYTES => &self.short_reads,
+            _ => &self.long_reads,
+        };
+        let files = Arc::clone(&self.files);
+        let read = move |note_progress: &dyn Fn()| {
+            let take = |(wanted, from): (_, Vec<_>)| files.take(wanted, &from, note_progress);
+            held.into_iter().map(|held| held.and_then(take)).collect()
+        };
+        let found = match queue.is_stalled() {
             true => None,
             // Turns are not taken on a query's threads, which may be too busy to use them.
-            false => Task::from(self.io.spawn(read_in_time(Arc::clone(&self.files), wanted))).await,
+            false => Task::from(self.io.spawn(queue.clone().run(read))).await,
         };
         found.unwrap_or_else(|| {
             self.files.counts.lock().reads_given_up += 1;
@@ -143,76 +157,100 @@ impl Disk {
         })
     }
 
-    /// Whether it has the range, which does not count as a use.
-    pub(super) fn has(&self, file: &ScanFile, range: &Range<u64>) -> bool {
-        Name::of(file, range).is_some_and(|name| self.files.index.lock().contains(name))
-    }
-
-    fn is_stalled(&self) -> bool {
-        let Files { reads, env, last_read_began, .. } = &*self.files;
-        reads.available_permits() == 0 && env.since(*last_read_began.lock()) >= PATIENCE
+    /// Whether it has all of the range, which does not count as a use.
+    pub fn has(&self, file: &ScanFile, range: &Range<u64>) -> bool {
+        let wanted = ObjectId::of(file).map(|object| object.extent(range));
+        wanted.is_some_and(|wanted| self.files.index.lock().missing(wanted).is_empty())
     }
 
     /// Notes a use of a range that was found in memory, or the hottest would look idle from here.
-    pub(super) fn note_use(&self, file: &ScanFile, range: &Range<u64>) {
-        self.touch(file, range);
-    }
-
-    fn touch(&self, file: &ScanFile, range: &Range<u64>) -> Option<Name> {
-        let name = Name::of(file, range)?;
-        self.files.index.lock().touch(name, self.files.env.now()).then_some(name)
+    pub fn note_use(&self, file: &ScanFile, range: &Range<u64>) {
+        if let Some(object) = ObjectId::of(file) {
+            self.files.touch(object.extent(range));
+        }
     }
 
     /// Has `bytes` written if there is time and room. They must be known to be right.
-    pub(super) fn offer(&self, file: &ScanFile, range: &Range<u64>, bytes: Bytes) {
-        let Some(name) = Name::of(file, range) else { return };
-        let permits = u32::try_from(bytes.len()).unwrap_or(u32::MAX);
-        let place = Arc::clone(&self.backlog).try_acquire_many_owned(permits).ok();
-        let write = place.map(|place| QueuedWrite { name, bytes, _backlog: place });
-        if write.is_none_or(|write| self.writes.send(write).is_err()) {
+    pub fn offer(&self, file: &ScanFile, range: &Range<u64>, bytes: Bytes) {
+        let extent = ObjectId::of(file).map(|object| object.extent(range));
+        let Some(extent) = extent.filter(|it| it.length() == bytes.len() as u64) else { return };
+        let permits = u32::try_from(bytes.len()).ok();
+        let place =
+            permits.and_then(|it| Arc::clone(&self.backlog).try_acquire_many_owned(it).ok());
+        let write = place.map(|backlog| QueuedWrite { extent, parts: vec![bytes], backlog });
+        if write.is_none_or(|write| self.writes.send(Queued::Write(write)).is_err()) {
             self.files.counts.lock().writes_skipped += 1;
         }
     }
 
-    pub(super) fn counts(&self) -> DiskCounts {
-        let held_bytes = self.files.index.lock().held_bytes();
-        DiskCounts { held_bytes, ..*self.files.counts.lock() }
+    /// Waits until the directory has been listed, and all that has been offered is written or refused.
+    /// On a stalled disk that takes as long as the stall, so no query may wait for this.
+    pub async fn until_written(&self) {
+        let (marker, reached) = oneshot::channel();
+        self.writes.send(Queued::Marker(marker)).ok();
+        reached.await.ok();
+    }
+
+    /// Says which ranges are this board's share of the tables, in place of any earlier share. What the disk
+    /// has of them, or is offered later, is never evicted, up to [`DiskCounts::share_capacity_bytes`].
+    /// A restart forgets which they are, and keeps their bytes.
+    pub fn set_share(&self, ranges: impl IntoIterator<Item = (ScanFile, Range<u64>)>) {
+        let extent = |(file, range)| Some(ObjectId::of(&file)?.extent(&range));
+        let share = ranges.into_iter().filter_map(extent).collect();
+        self.files.index.lock().set_share(share);
+    }
+
+    /// What it holds, and what has happened to it.
+    pub fn counts(&self) -> DiskCounts {
+        let (counts, read_bytes_per_s) =
+            (*self.files.counts.lock(), self.files.speed.lock().bytes_per_s());
+        let index = self.files.index.lock();
+        DiskCounts {
+            held_bytes: index.held_bytes(),
+            share_bytes: index.share_bytes(),
+            share_capacity_bytes: index.share_capacity_bytes(),
+            read_bytes_per_s,
+            ..counts
+        }
     }
 }
 
-/// Reads each name that is `wanted`, at its length. `None` if that takes too long.
-async fn read_in_time(
-    files: Arc<Files>,
-    wanted: Vec<Option<(Name, u64)>>,
-) -> Option<Vec<Option<Bytes>>> {
-    let env = &files.env.clone();
-    let read = async move {
-        let turn = Arc::clone(&files.reads).acquire_owned().await;
-        *files.last_read_began.lock() = env.now();
-        let read = move || {
-            // The turn ends when the disk answers, not when the query stops waiting.
-            let _turn = turn;
-            let each = |wanted: Option<_>| wanted.and_then(|(name, len)| files.take(name, len));
-            wanted.into_iter().map(each).collect()
-        };
-        env.compute(read).await
-    };
-    env.timeout(PATIENCE, read).await
-}
-
-async fn write_behind(files: Arc<Files>, mut queue: mpsc::UnboundedReceiver<QueuedWrite>) {
+async fn write_behind(files: Arc<Files>, mut queue: mpsc::UnboundedReceiver<Queued>) {
     // Without knowing what is there already, the cache could not keep to its size.
     while !files.attempt(Files::list).await {}
-    loop {
-        let mut batch = Vec::new();
-        if queue.recv_many(&mut batch, WRITES_PER_BATCH).await == 0 {
-            return;
+    while let Some(first) = queue.recv().await {
+        files.env.sleep(GATHER_FOR).await;
+        let (mut writes, mut markers) = (Vec::new(), Vec::new());
+        for queued in std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())) {
+            match queued {
+                Queued::Write(write) => writes.push(write),
+                Queued::Marker(marker) => markers.push(marker),
+            }
         }
-        let write_all = |files: &Files| {
-            batch.into_iter().try_for_each(|write| files.add(write.name, &write.bytes))
-        };
-        files.attempt(write_all).await;
+        let writes = join_neighbours(writes);
+        files.attempt(|files| writes.into_iter().try_for_each(|write| files.add(&write))).await;
+        drop(markers);
     }
+}
+
+fn join_neighbours(mut writes: Vec<QueuedWrite>) -> Vec<QueuedWrite> {
+    writes.sort_by_key(|write| write.extent);
+    let mut joined: Vec<QueuedWrite> = Vec::new();
+    for write in writes {
+        let Extent { object, start, end } = write.extent;
+        let leads_to_it = |last: Extent| {
+            (last.object, last.end) == (object, start) && end - last.start <= LONGEST_JOINED_BYTES
+        };
+        match joined.last_mut().filter(|last| leads_to_it(last.extent)) {
+            Some(last) => {
+                last.extent.end = end;
+                last.parts.extend(write.parts);
+                last.backlog.merge(write.backlog);
+            }
+            None => joined.push(write),
+        }
+    }
+    joined
 }
 
 /// The side of the cache that blocks. No lock is held while it waits for the disk.
@@ -222,8 +260,7 @@ struct Files {
     env: Env,
     index: Mutex<Index>,
     counts: Mutex<DiskCounts>,
-    reads: Arc<Semaphore>,
-    last_read_began: Mutex<Moment>,
+    speed: Mutex<Speed>,
 }
 
 impl Files {
@@ -242,78 +279,81 @@ impl Files {
         false
     }
 
-    fn path(&self, name: Name) -> PathBuf {
-        self.dir.join(format!("{:032x}", name.0))
+    fn path(&self, extent: Extent) -> PathBuf {
+        self.dir.join(extent.to_string())
+    }
+
+    fn touch(&self, wanted: Extent) -> Option<Vec<Extent>> {
+        self.index.lock().touch(wanted, self.env.now())
     }
 
     /// Takes over what an earlier process left, as far as it fits.
     fn list(&self) -> io::Result<()> {
         let describe = |entry: io::Result<fs::DirEntry>| {
             let entry = entry.ok()?;
-            let name = Name(u128::from_str_radix(entry.file_name().to_str()?, 16).ok()?);
-            let metadata = entry.metadata().ok()?;
-            Some((metadata.modified().ok(), name, metadata.len()))
+            let name = entry.file_name().into_string().ok()?;
+            // Earlier releases named their files by a hash alone, and nothing else would remove those.
+            if is_hex(&name, 32) {
+                fs::remove_file(entry.path()).ok();
+            }
+            let extent = Extent::from_file_name(&name)?;
+            Some((entry.metadata().ok()?.modified().ok(), extent))
         };
         let mut found: Vec<_> = fs::read_dir(&self.dir)?.filter_map(describe).collect();
         found.sort_unstable();
-        let found = found.into_iter().map(|(_, name, bytes)| (name, bytes));
-        let surplus = self.index.lock().inherit(found);
-        surplus.into_iter().for_each(|name| self.delete(name));
+        let surplus = self.index.lock().inherit(found.into_iter().map(|(_, extent)| extent));
+        surplus.into_iter().for_each(|extent| self.delete(extent));
         Ok(())
     }
 
-    /// The range called `name`, unless it is damaged, in which case it is thrown away.
-    fn take(&self, name: Name, length: u64) -> Option<Bytes> {
-        let found = self.read(name, length as usize).ok();
-        if found.is_none() {
-            self.delete(name);
-            self.index.lock().remove(name);
-            self.counts.lock().faults += 1;
-        }
-        found
-    }
-
-    fn read(&self, name: Name, length: usize) -> io::Result<Bytes> {
-        let mut bytes = Vec::with_capacity(length + CHECKSUM_BYTES);
-        let file = File::open(self.path(name))?;
-        file.take((length + CHECKSUM_BYTES) as u64).read_to_end(&mut bytes)?;
-        match bytes.split_at_checked(length) {
-            Some((range, checksum)) if checksum == name.checksum(range) => {
-                Ok(Bytes::from(bytes).slice(..length))
+    /// The bytes of `wanted`, unless one of the files that they come `from` is damaged, which is then
+    /// thrown away.
+    fn take(&self, wanted: Extent, from: &[Extent], note_progress: &dyn Fn()) -> Option<Bytes> {
+        let (mut bytes, mut began) = (Vec::with_capacity(wanted.length() as usize), self.env.now());
+        for &extent in from {
+            let note_call = |bytes| {
+                let now = self.env.now();
+                self.speed.lock().note_call(bytes, std::mem::replace(&mut began, now), now);
+                note_progress();
+            };
+            let file = File::open(self.path(extent));
+            if file.and_then(|file| extent.read(&file, wanted, &mut bytes, note_call)).is_err() {
+                self.delete(extent);
+                self.index.lock().remove(extent);
+                self.counts.lock().faults += 1;
+                return None;
             }
-            _ => Err(io::ErrorKind::InvalidData.into()),
         }
+        Some(bytes.into())
     }
 
-    fn add(&self, name: Name, bytes: &[u8]) -> io::Result<()> {
-        let file_bytes = (bytes.len() + CHECKSUM_BYTES) as u64;
-        if self.index.lock().contains(name) {
-            return Ok(());
+    /// Writes the parts of `write` that are not here yet.
+    fn add(&self, write: &QueuedWrite) -> io::Result<()> {
+        let missing = self.index.lock().missing(write.extent);
+        for extent in missing {
+            let Some(evicted) = self.index.lock().make_room(extent, self.env.now()) else {
+                self.counts.lock().writes_skipped += 1;
+                continue;
+            };
+            evicted.into_iter().for_each(|evicted| self.delete(evicted));
+            self.write(extent, &write.slice(extent)).inspect_err(|_| self.delete(extent))?;
+            self.index.lock().insert(extent, self.env.now());
+            self.counts.lock().written_bytes += extent.file_bytes();
         }
-        let Some(evicted) = self.index.lock().make_room(file_bytes, self.env.now()) else {
-            self.counts.lock().writes_skipped += 1;
-            return Ok(());
-        };
-        evicted.into_iter().for_each(|name| self.delete(name));
-        self.write(name, bytes).inspect_err(|_| self.delete(name))?;
-        self.index.lock().insert(name, file_bytes, self.env.now());
-        self.counts.lock().written_bytes += file_bytes;
         Ok(())
     }
 
-    fn write(&self, name: Name, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, extent: Extent, parts: &[Bytes]) -> io::Result<()> {
         let space = rustix::fs::statvfs(&self.dir)?;
-        if !leaves_enough(space.f_bavail, space.f_frsize, bytes.len() + CHECKSUM_BYTES) {
+        if !leaves_enough(space.f_bavail, space.f_frsize, extent.file_bytes() as usize) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let mut file = File::create(self.path(name))?;
-        file.write_all(bytes)?;
-        file.write_all(&name.checksum(bytes))
+        extent.write(&File::create(self.path(extent))?, parts)
     }
 
     /// A file that will not go is found again at the next start.
-    fn delete(&self, name: Name) {
-        fs::remove_file(self.path(name)).ok();
+    fn delete(&self, extent: Extent) {
+        fs::remove_file(self.path(extent)).ok();
     }
 }
 

@@ -1,8 +1,10 @@
+use std::io::Write;
 use std::path::Path;
 
 use futures::future::join_all;
 use rustix::fs::{CWD, FileType, Mode};
 
+use super::reads::{PATIENCE, READS_AT_ONCE};
 use super::*;
 
 const RANGE_BYTES: u64 = 10_000;
@@ -12,8 +14,10 @@ fn file() -> ScanFile {
     ScanFile { key: "t/a.parquet".into(), size_bytes: 1 << 30, rows: 1, checksum: None }
 }
 
+/// These do not adjoin, so each is a file.
 fn range(number: u8) -> Range<u64> {
-    u64::from(number) * RANGE_BYTES..(u64::from(number) + 1) * RANGE_BYTES
+    let start = u64::from(number) * 2 * RANGE_BYTES;
+    start..start + RANGE_BYTES
 }
 
 fn contents(number: u8) -> Bytes {
@@ -25,13 +29,13 @@ fn open(dir: &Path, size_bytes: u64) -> Disk {
 }
 
 fn path(disk: &Disk, number: u8) -> PathBuf {
-    disk.files.path(Name::of(&file(), &range(number)).unwrap())
+    disk.files.path(ObjectId::of(&file()).unwrap().extent(&range(number)))
 }
 
 /// Offers the ranges, and waits until they have been written or refused.
 async fn fill(disk: &Disk, numbers: Range<u8>) {
     numbers.for_each(|number| disk.offer(&file(), &range(number), contents(number)));
-    drop(disk.backlog.acquire_many(BACKLOG_BYTES as u32).await.unwrap());
+    disk.until_written().await;
 }
 
 /// Those of `numbers` that the disk yields, which must be right.
@@ -127,7 +131,7 @@ async fn a_stalled_disk_holds_few_threads_little_memory_and_no_query() {
 
     let ends = [&read, &written].map(|pipe| File::options().read(true).write(true).open(pipe));
     let [read_end, _written_end] = ends.map(Result::unwrap);
-    (&read_end).write_all(&[0; READS_AT_ONCE * (RANGE_BYTES as usize + CHECKSUM_BYTES)]).unwrap();
+    (&read_end).write_all(&[0; READS_AT_ONCE * RANGE_BYTES as usize]).unwrap();
     fill(&disk, 0..0).await;
     while held(&disk, 1..2).await.is_empty() {
         disk.files.env.sleep(PATIENCE / 10).await;
@@ -139,4 +143,46 @@ fn a_file_is_not_written_if_it_would_reach_into_the_space_that_is_to_stay_free()
     let blocks = |mebibytes: u64| (mebibytes << 20) / 4096;
     assert!(!leaves_enough(blocks(257), 4096, 2 << 20));
     assert!(leaves_enough(blocks(259), 4096, 2 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_adjoin_become_one_file_and_any_part_of_what_is_held_can_be_read() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("0123456789abcdef".repeat(2)), "of an earlier release").unwrap();
+    let (disk, env) = (open(dir.path(), 1 << 22), Env::simulated(1));
+    let object = Bytes::from_iter((0..900_000).map(|_| env.random_u64() as u8));
+    let part = |range: &Range<u64>| object.slice(range.start as usize..range.end as usize);
+    let offer = |range: Range<u64>| disk.offer(&file(), &range, part(&range));
+
+    (100..600).rev().for_each(|page| offer(page * 1_000..(page + 1) * 1_000));
+    disk.until_written().await;
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    offer(50_000..700_000);
+    offer(700_001..900_000);
+    disk.until_written().await;
+    assert!(disk.counts().written_bytes < 851_000, "what was held is not written again");
+
+    for _ in 0..500 {
+        let start = env.random_u64() % 900_000;
+        let range = start..900_000.min(start + 1 + (env.random_u64() >> (45 + start % 19)));
+        let is_held = range.start >= 50_000 && !range.contains(&700_000);
+        assert_eq!(disk.has(&file(), &range), is_held);
+        let found = disk.get(&file(), std::slice::from_ref(&range)).await;
+        assert!(found == [is_held.then(|| part(&range))], "{range:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_long_queue_at_a_disk_that_makes_progress_is_waited_out() {
+    let env = Env::system();
+    let queue = ReadQueue::new(&env);
+    let slow_read = |note_progress: &dyn Fn()| {
+        let (_never_sent, nothing) = std::sync::mpsc::channel::<()>();
+        for _ in 0..60 {
+            nothing.recv_timeout(PATIENCE / 50).ok();
+            note_progress();
+        }
+    };
+    let reads = join_all((0..3 * READS_AT_ONCE).map(|_| queue.clone().run(slow_read))).await;
+    assert!(reads.iter().all(Option::is_some));
 }

@@ -1,0 +1,120 @@
+//! Taking turns at the disk, and telling a disk that is busy from one that is stalled.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Env, Moment};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+/// A disk that has yielded nothing for this long is stalled. The store would have answered by then.
+pub(super) const PATIENCE: Duration = Duration::from_millis(500);
+
+/// A stalled disk can hold this many threads of each queue.
+pub(super) const READS_AT_ONCE: usize = 4;
+
+/// When something last moved.
+#[derive(Debug, Clone)]
+struct LastProgress(Arc<Mutex<Moment>>);
+
+impl LastProgress {
+    fn new(env: &Env) -> LastProgress {
+        LastProgress(Arc::new(Mutex::new(env.now())))
+    }
+
+    fn note(&self, env: &Env) {
+        *self.0.lock() = env.now();
+    }
+
+    fn patience_left(&self, env: &Env) -> Duration {
+        *self.0.lock() + PATIENCE - env.now()
+    }
+
+    /// The output of `work`, unless nothing moves for too long.
+    async fn wait_for<T>(&self, env: &Env, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            match env.timeout(self.patience_left(env), &mut work).await {
+                None if !self.patience_left(env).is_zero() => {}
+                output => return output,
+            }
+        }
+    }
+}
+
+/// Reads that wait for each other, first come, first served.
+#[derive(Debug, Clone)]
+pub(super) struct ReadQueue {
+    env: Env,
+    turns: Arc<Semaphore>,
+    progress: LastProgress,
+}
+
+impl ReadQueue {
+    pub(super) fn new(env: &Env) -> ReadQueue {
+        let turns = Arc::new(Semaphore::new(READS_AT_ONCE));
+        ReadQueue { env: env.clone(), turns, progress: LastProgress::new(env) }
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.turns.available_permits() == 0 && self.progress.patience_left(&self.env).is_zero()
+    }
+
+    /// Runs `read` on a thread, when its turn has come. It calls its argument whenever it has made
+    /// progress. `None` if the queue stands still before that turn, or `read` does after it.
+    pub(super) async fn run<T: Send + 'static>(
+        self,
+        read: impl FnOnce(&dyn Fn()) -> T + Send + 'static,
+    ) -> Option<T> {
+        let ReadQueue { env, turns, progress } = self;
+        let turn = match Arc::clone(&turns).try_acquire_owned() {
+            Ok(turn) => turn,
+            Err(_) => progress.wait_for(&env, turns.acquire_owned()).await?.ok()?,
+        };
+        progress.note(&env);
+        let own = LastProgress::new(&env);
+        let (both, clock) = ([progress, own.clone()], env.clone());
+        let read = move || {
+            // The turn ends when the disk answers, not when the query stops waiting.
+            let _turn = turn;
+            read(&|| both.iter().for_each(|progress| progress.note(&clock)))
+        };
+        own.wait_for(&env, env.compute(read)).await
+    }
+}
+
+/// How fast the disk has yielded long reads of late.
+#[derive(Debug, Default)]
+pub(super) struct Speed {
+    bytes: u64,
+    busy: Duration,
+    last_call_ended: Option<Moment>,
+}
+
+impl Speed {
+    /// Shorter calls measure the time to seek.
+    const SHORTEST_CALL_BYTES: usize = 64 << 10;
+    const ENOUGH_BYTES: u64 = 8 << 20;
+    const FADES_AFTER_BYTES: u64 = 512 << 20;
+
+    pub(super) fn note_call(&mut self, bytes: usize, began: Moment, ended: Moment) {
+        // Calls overlap, and the time that they share counts once.
+        let since = self.last_call_ended.replace(ended).map_or(began, |last| last.max(began));
+        if bytes >= Speed::SHORTEST_CALL_BYTES {
+            self.bytes += bytes as u64;
+            self.busy += ended - since;
+        }
+        if self.bytes > Speed::FADES_AFTER_BYTES {
+            (self.bytes, self.busy) = (self.bytes / 2, self.busy / 2);
+        }
+    }
+
+    /// Zero until enough has been read.
+    pub(super) fn bytes_per_s(&self) -> u64 {
+        match self.bytes >= Speed::ENOUGH_BYTES && !self.busy.is_zero() {
+            true => (self.bytes as f64 / self.busy.as_secs_f64()) as u64,
+            false => 0,
+        }
+    }
+}
