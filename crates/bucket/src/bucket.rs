@@ -7,31 +7,27 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::StreamExt;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::Semaphore;
 
 use crate::adapter::Adapter;
-use crate::backend::{
-    Backend, Condition, Directory, Download, PAGE_KEYS, S3, Span, Written, clamp,
-};
+use crate::backend::{Backend, Condition, Directory, PAGE_KEYS, S3, Span, Written};
 use crate::backpressure::Backpressure;
-use crate::hedge::{self, Timings};
+use crate::hedge::{self, ReadTimes, Timings};
 use crate::identity::Identity;
 use crate::listing::Listing;
 use crate::measured::Pooled;
+use crate::pacing::{Flow, Pacer};
 use crate::probe::is_probe_key;
 use crate::race::Evidence;
 use crate::store_clock::{SecondClock, StoreClock, machine_time};
 use crate::{Env, Error, Listed, Location, Moment, Object, Result, Task, Usage, Verb, checksum};
 
-/// How long the body of an answer may stand still before it is asked for again.
-const BODY_STALL_LIMIT: Duration = Duration::from_secs(10);
-/// How often to start over when a body breaks off, or a refused write finds nothing in its way.
+/// How often to start over when a refused write finds nothing in its way.
 const ROUNDS: u32 = 5;
 /// How often an object is read in search of two replies that agree.
 const MOST_READS: usize = 12;
@@ -39,6 +35,9 @@ const MOST_READS: usize = 12;
 const KEY_BUSY_FOR: Duration = Duration::from_millis(1_100);
 /// A claim of a slot that is busy and yet empty is kept up for about as long as any other request.
 const BUSY_ROUNDS: u32 = 15;
+
+/// A larger burst of urgent reads waits for the link more than for the store, and copies would slow it.
+const EARLY_HEDGES_AT_ONCE: usize = 48;
 
 /// How far [`Bucket::store_time`] may be behind.
 const STORE_TIME_WITHIN: Duration = Duration::from_secs(5);
@@ -55,18 +54,31 @@ pub enum Claim<T = Object> {
 
 /// A handle on the store, rooted at Apiary's prefix. Keys are `/`-separated and relative to it.
 #[derive(Debug, Clone)]
-pub struct Bucket(Arc<Shared>, Precedence, Trust);
+pub struct Bucket {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) precedence: Precedence,
+    pub(crate) traffic: Traffic,
+    pub(crate) trust: Trust,
+}
+
+/// How transfers share the site's link.
+#[derive(Debug, Clone)]
+pub(crate) enum Traffic {
+    Ordinary,
+    Urgent,
+    Bulk(Flow),
+}
 
 /// Whether one reply to a read is believed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Trust {
+pub(crate) enum Trust {
     OneReply,
     TwoAlike,
 }
 
 /// Whether reads wait their turn when the store is slow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Precedence {
+pub(crate) enum Precedence {
     RightOfWay,
     GivesWay,
 }
@@ -79,21 +91,24 @@ pub(crate) enum IfBusy {
 }
 
 #[derive(Debug)]
-struct Shared {
-    backend: Box<dyn Backend>,
-    clock: StoreClock,
+pub(crate) struct Shared {
+    pub(crate) backend: Box<dyn Backend>,
+    pub(crate) clock: StoreClock,
     /// Requests run on the runtime that opened the bucket, whoever makes them, so that a runtime
     /// busy with a query cannot stall a connection that a heartbeat needs next.
-    runtime: Handle,
-    timings: Mutex<Timings>,
-    backpressure: Backpressure,
-    usage: Mutex<Usage>,
+    pub(crate) runtime: Handle,
+    pub(crate) timings: Mutex<Timings>,
+    pub(crate) backpressure: Backpressure,
+    pub(crate) pacer: Arc<Pacer>,
+    /// A permit for each urgent read that may be copied early.
+    pub(crate) early_hedges: Semaphore,
+    pub(crate) usage: Mutex<Usage>,
     identity: OnceLock<Identity>,
     evidence: Evidence,
     pooled: Mutex<Pooled>,
     idle_connections: Mutex<Option<usize>>,
-    last_read: Mutex<Option<Moment>>,
-    last_written: Mutex<Option<Moment>>,
+    pub(crate) last_read: Mutex<Option<Moment>>,
+    pub(crate) last_written: Mutex<Option<Moment>>,
 }
 
 impl Bucket {
@@ -118,13 +133,15 @@ impl Bucket {
 
     /// Where the data goes, in full and without secrets.
     pub fn address(&self) -> String {
-        self.0.backend.address()
+        self.shared.backend.address()
     }
 
     pub(crate) fn new(backend: impl Backend, clock: StoreClock) -> Bucket {
         let shared = Shared {
             backend: Box::new(backend),
             backpressure: Backpressure::new(clock.env().clone()),
+            pacer: Arc::new(Pacer::new(clock.env().clone())),
+            early_hedges: Semaphore::new(EARLY_HEDGES_AT_ONCE),
             clock,
             runtime: Handle::current(),
             timings: Mutex::default(),
@@ -136,42 +153,62 @@ impl Bucket {
             last_read: Mutex::default(),
             last_written: Mutex::default(),
         };
-        Bucket(Arc::new(shared), Precedence::RightOfWay, Trust::OneReply)
+        Bucket {
+            shared: Arc::new(shared),
+            precedence: Precedence::RightOfWay,
+            traffic: Traffic::Ordinary,
+            trust: Trust::OneReply,
+        }
     }
 
     /// The same bucket, for reads that are many and can wait. While the store is
     /// [slow](Bucket::slowness), few of them are sent at a time.
     #[must_use]
     pub fn giving_way(&self) -> Bucket {
-        Bucket(self.0.clone(), Precedence::GivesWay, self.2)
+        Bucket { precedence: Precedence::GivesWay, ..self.clone() }
+    }
+
+    /// The same bucket, for transfers that could fill the site's link: scans, shuffles, merges and
+    /// prefetching. They are slowed as far as it takes to keep the link's queue short. The reads of each handle
+    /// that this returns, with its clones, take turns with those of the others.
+    #[must_use]
+    pub fn bulk(&self) -> Bucket {
+        Bucket { traffic: Traffic::Bulk(Flow::default()), ..self.clone() }
+    }
+
+    /// The same bucket, for reads that a person is waiting for. On a distant store with a long tail, small
+    /// ones are sent again early, which takes about 60% more requests.
+    #[must_use]
+    pub fn urgent(&self) -> Bucket {
+        Bucket { traffic: Traffic::Urgent, ..self.clone() }
     }
 
     /// The same bucket, for whoever gives up what it finds damaged. Each object is read until two
     /// replies agree, so that one which was garbled on its way is not taken for what is stored.
     #[must_use]
     pub fn reading_twice(&self) -> Bucket {
-        Bucket(self.0.clone(), self.1, Trust::TwoAlike)
+        Bucket { trust: Trust::TwoAlike, ..self.clone() }
     }
 
     /// This node's clock and randomness.
     pub fn env(&self) -> &Env {
-        self.0.clock.env()
+        self.shared.clock.env()
     }
 
     pub(crate) fn identity(&self) -> &OnceLock<Identity> {
-        &self.0.identity
+        &self.shared.identity
     }
 
     pub(crate) fn evidence(&self) -> &Evidence {
-        &self.0.evidence
+        &self.shared.evidence
     }
 
     pub(crate) fn pooled(&self) -> &Mutex<Pooled> {
-        &self.0.pooled
+        &self.shared.pooled
     }
 
     pub(crate) fn clock(&self) -> &StoreClock {
-        &self.0.clock
+        &self.shared.clock
     }
 
     /// Runs `future` on the runtime that does this bucket's I/O, wherever it is called from.
@@ -179,24 +216,38 @@ impl Bucket {
         &self,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        self.0.runtime.spawn(future).into()
+        self.shared.runtime.spawn(future).into()
     }
 
     /// The store's wall clock, to within about two seconds. For labels, hints and `now()`; no
     /// safety argument may rest on it.
     pub fn store_time(&self) -> DateTime<Utc> {
-        self.0.clock.now()
+        self.shared.clock.now()
     }
 
     /// How long a small request has typically taken of late.
     pub fn round_trip(&self) -> Duration {
-        let usual = self.0.timings.lock().round_trip();
+        let usual = self.shared.timings.lock().round_trip();
         usual.max(self.slowness().unwrap_or_default().min(hedge::LONGEST_HEDGE))
+    }
+
+    /// Whether the store answers as quickly as one in a nearby data centre, when the link is free.
+    pub fn is_near(&self) -> bool {
+        self.shared.pacer.is_near()
+    }
+
+    pub(crate) fn read_times(&self) -> Option<ReadTimes> {
+        self.shared.timings.lock().reads()
+    }
+
+    pub(crate) fn adopt_read_times(&self, reads: ReadTimes) {
+        self.shared.timings.lock().reported = Some(reads);
+        self.shared.pacer.note_median(reads.median, reads.is_reliable());
     }
 
     /// How long a small request takes just now, if that is longer than any healthy store does.
     pub fn slowness(&self) -> Option<Duration> {
-        self.0.backpressure.slowness()
+        self.shared.backpressure.slowness()
     }
 
     /// The least time to leave between two polls, which is none unless the store is slow.
@@ -206,33 +257,33 @@ impl Bucket {
 
     /// Says how many connections to the store may be kept open between bursts of requests.
     pub fn keep_connections(&self, count: usize) {
-        *self.0.idle_connections.lock() = Some(count);
-        self.0.backend.keep_connections(count);
+        *self.shared.idle_connections.lock() = Some(count);
+        self.shared.backend.keep_connections(count);
     }
 
     pub(crate) fn idle_connections(&self) -> Option<usize> {
-        *self.0.idle_connections.lock()
+        *self.shared.idle_connections.lock()
     }
 
     pub(crate) fn backpressure(&self) -> &Backpressure {
-        &self.0.backpressure
+        &self.shared.backpressure
     }
 
     /// Counts requests that another process has made for this node.
     pub fn add_usage(&self, more: Usage) {
-        let mut usage = self.0.usage.lock();
+        let mut usage = self.shared.usage.lock();
         *usage = *usage + more;
     }
 
     /// What this node has asked of the store so far.
     pub fn usage(&self) -> Usage {
-        *self.0.usage.lock()
+        *self.shared.usage.lock()
     }
 
     /// The last moment since which the store has both answered a read and accepted a write.
     pub fn last_worked(&self) -> Option<Moment> {
-        let last_read = *self.0.last_read.lock();
-        last_read.min(*self.0.last_written.lock())
+        let last_read = *self.shared.last_read.lock();
+        last_read.min(*self.shared.last_written.lock())
     }
 
     /// This bucket as DataFusion and the Parquet reader want it. It reads and writes, no more.
@@ -262,7 +313,9 @@ impl Bucket {
         let (mut replies, mut written) = (Vec::new(), None);
         while replies.len() < MOST_READS {
             let reply = self.download(key, range.clone()).await?;
-            if self.2 == Trust::OneReply && reply.as_ref().is_none_or(|it| is_believed(&it.bytes)) {
+            if self.trust == Trust::OneReply
+                && reply.as_ref().is_none_or(|it| is_believed(&it.bytes))
+            {
                 return Ok(reply);
             }
             // A hint that is overwritten all the time may never be the same twice.
@@ -395,7 +448,7 @@ impl Bucket {
     /// In a directory, removes what is no object and has lain for `age`: the staging files of
     /// writers that died, and the empty folders below `folder`.
     pub async fn tidy(&self, folder: &str, age: Duration) -> Result<()> {
-        let (shared, folder) = (self.0.clone(), folder.to_owned());
+        let (shared, folder) = (self.shared.clone(), folder.to_owned());
         self.spawn(async move { shared.backend.tidy(&folder, age).await }).await
     }
 
@@ -412,135 +465,5 @@ impl Bucket {
             .await?;
         }
         Ok(())
-    }
-
-    pub(crate) async fn upload(
-        &self,
-        key: &str,
-        bytes: Bytes,
-        condition: Condition,
-        if_busy: IfBusy,
-    ) -> Result<Written> {
-        self.unless_away()?;
-        let key: Arc<str> = key.into();
-        self.request(Verb::Put, bytes.len(), move |shared| {
-            let (key, bytes) = (key.clone(), bytes.clone());
-            async move {
-                match shared.backend.put(&key, bytes, condition).await? {
-                    Written::Refused if condition == Condition::Always => {
-                        Err(Error::Unavailable(format!("another request for {key} was in the way")))
-                    }
-                    Written::KeyBusy if if_busy == IfBusy::Retry => {
-                        Err(Error::Unavailable(format!("too many requests for {key}")))
-                    }
-                    Written::Unproven if condition == Condition::Always => Err(Error::Unavailable(
-                        format!("something other than the store acknowledged the upload of {key}"),
-                    )),
-                    unsettled @ (Written::Refused | Written::KeyBusy | Written::Unproven) => {
-                        Ok(unsettled)
-                    }
-                    Written::Yes => {
-                        *shared.last_written.lock() = Some(shared.clock.env().now());
-                        Ok(Written::Yes)
-                    }
-                }
-            }
-        })
-        .await
-    }
-
-    pub(crate) async fn download(
-        &self,
-        key: &str,
-        range: Option<Range<u64>>,
-    ) -> Result<Option<Object>> {
-        let key: Arc<str> = key.into();
-        let asked_bytes = range.as_ref().map_or(0, |it| it.end.saturating_sub(it.start) as usize);
-        let mut rounds_left = ROUNDS;
-        loop {
-            let (key, asked) = (key.clone(), range.clone());
-            let start = self.request(Verb::Get, asked_bytes, move |shared| {
-                let (key, asked) = (key.clone(), asked.clone());
-                async move { shared.backend.get(&key, asked).await }
-            });
-            let Some(download) = start.await? else { return Ok(None) };
-            rounds_left -= 1;
-            match self.spawn(self.clone().receive(download, range.clone())).await {
-                Err(error) if error.is_transient() && rounds_left > 0 => {}
-                received => return received.map(Some),
-            }
-        }
-    }
-
-    async fn receive(self, download: Download, range: Option<Range<u64>>) -> Result<Object> {
-        let Download { size_bytes, last_modified, mut body } = download;
-        let range = clamp(range, size_bytes);
-        let expected = (range.end - range.start) as usize;
-        // Chunks are copied, since each would otherwise pin a connection's whole read buffer.
-        let mut bytes = Vec::with_capacity(expected);
-        while let Some(Some(chunk)) = self.env().timeout(BODY_STALL_LIMIT, body.next()).await {
-            let chunk = chunk?;
-            self.0.usage.lock().bytes_read += chunk.len() as u64;
-            bytes.extend_from_slice(&chunk);
-        }
-        if bytes.len() != expected {
-            let got = bytes.len();
-            return Err(Error::Unavailable(format!("received {got} bytes of {expected}")));
-        }
-        Ok(Object { bytes: bytes.into(), size_bytes, last_modified })
-    }
-
-    async fn request<T, F>(
-        &self,
-        verb: Verb,
-        body_bytes: usize,
-        attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
-    ) -> Result<T>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send,
-    {
-        let shared = self.0.clone();
-        let send = async move {
-            // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
-            let timing =
-                (verb == Verb::Get && body_bytes == 0).then(|| shared.backpressure.time_read());
-            let schedule = shared.timings.lock().schedule(verb, body_bytes);
-            let counted_attempt = || {
-                let mut usage = shared.usage.lock();
-                usage.count(verb, 1);
-                usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
-                attempt(shared.clone())
-            };
-            let (env, slowness) = (shared.clock.env(), || shared.backpressure.slowness());
-            let answer = hedge::persist(env, schedule, slowness, counted_attempt).await;
-            if let Some(timing) = timing {
-                timing.finish();
-            }
-            let answer = answer?;
-            if verb == Verb::Get {
-                *shared.last_read.lock() = Some(env.now());
-            }
-            if let Some(took) = answer.took {
-                shared.timings.lock().record(verb, body_bytes, took);
-            }
-            Ok(answer.value)
-        };
-        let Bucket(shared, precedence, _) = self.clone();
-        self.spawn(async move {
-            let turn = match (precedence, verb) {
-                (Precedence::GivesWay, Verb::Get) => shared.backpressure.give_way().await,
-                _ => None,
-            };
-            let Some(turn) = turn else { return send.await };
-            // The store works on a read even if its caller has gone, so it keeps its turn to the end.
-            let (answered, answer) = oneshot::channel();
-            shared.runtime.spawn(async move {
-                answered.send(send.await).ok();
-                drop(turn);
-            });
-            answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
-        })
-        .await
     }
 }

@@ -4,14 +4,21 @@
 //! taken longer than nine in ten of its kind, a copy is sent and the first answer wins. One rule
 //! thus covers a store's slow tail, a lost reply and a write that hangs. Since the threshold
 //! follows the store, a store that slows down as a whole is not sent more.
+//!
+//! There are two exceptions. A round of [urgent](crate::Bucket::urgent) reads waits for its slowest, so on a
+//! store with a long tail each is copied as soon as it has taken the median time. And an upload is
+//! never copied while it may be moving, since the copy would take half of its bandwidth.
 
 use std::collections::VecDeque;
 use std::future::Future;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 
+use crate::pacing::Progress;
 use crate::{Env, Error, Result, Verb};
 
 /// How long a small request is kept up before the store is called unavailable.
@@ -27,8 +34,17 @@ const SLOWEST_COPY: Duration = Duration::from_secs(10);
 const LARGE_UPLOAD_BYTES: usize = 64 << 10;
 /// A copy of a download this large takes a share of a thin link even if it loses, so it is sent later.
 const LARGE_DOWNLOAD_BYTES: usize = 256 << 10;
-/// A board's share of a rural uplink, assumed until large uploads have been timed.
+/// Assumed until large uploads have been timed.
 const FIRST_TIME_PER_MIB: Duration = Duration::from_secs(4);
+/// A board's share of a rural uplink once its neighbours upload too, which they may begin to at any time.
+const CROWDED_TIME_PER_MIB: Duration = Duration::from_secs(12);
+/// The end of an upload waits in the buffers of its connection, where its progress cannot be seen. It is
+/// given that time for this part of its bytes: a copy of less does no harm, and no buffers hold more.
+const UNSEEN_BYTES: Range<usize> = 128 << 10..5 << 20;
+/// A store has a long tail if one read in ten takes this many times the median.
+const LONG_TAIL: f64 = 1.5;
+/// How many copies of an urgent read are sent early.
+const EARLY_COPIES: usize = 2;
 const MIB: f64 = (1 << 20) as f64;
 
 /// The latest timings of one kind.
@@ -65,6 +81,21 @@ impl Window {
     }
 }
 
+/// How long the latest reads took to begin to arrive.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ReadTimes {
+    pub(crate) median: Duration,
+    ninth_decile: Duration,
+    count: usize,
+}
+
+impl ReadTimes {
+    /// Whether the median is good to about a sixth, on a store with a long tail.
+    pub(crate) fn is_reliable(self) -> bool {
+        self.count >= Window::SIZE / 2
+    }
+}
+
 /// How quick the store has been of late.
 #[derive(Debug, Default)]
 pub(crate) struct Timings {
@@ -72,6 +103,8 @@ pub(crate) struct Timings {
     puts: Window,
     lists: Window,
     time_per_mib: Window,
+    /// What another process of this node has found.
+    pub(crate) reported: Option<ReadTimes>,
 }
 
 impl Timings {
@@ -92,8 +125,23 @@ impl Timings {
         median.unwrap_or(Duration::from_millis(100)).min(LONGEST_HEDGE)
     }
 
+    pub(crate) fn reads(&self) -> Option<ReadTimes> {
+        let own = || {
+            let (median, ninth_decile) = (self.gets.percentile(50)?, self.gets.percentile(90)?);
+            Some(ReadTimes { median, ninth_decile, count: self.gets.sorted.len() })
+        };
+        self.reported.into_iter().chain(own()).max_by_key(|times| times.count)
+    }
+
+    /// When to copy an urgent read, if that is sooner than any other.
+    pub(crate) fn early_hedge(&self) -> Option<Duration> {
+        let ReadTimes { median, ninth_decile, count } = self.reads()?;
+        let has_long_tail = count >= Window::ENOUGH && ninth_decile > median.mul_f64(LONG_TAIL);
+        (has_long_tail && median > SHORTEST_HEDGE).then_some(median)
+    }
+
     /// `body_bytes` are those that are sent, or that are asked for if that is known.
-    pub(crate) fn schedule(&self, verb: Verb, body_bytes: usize) -> Schedule {
+    pub(crate) fn schedule(&self, verb: Verb, body_bytes: usize, is_near: bool) -> Schedule {
         let (upload_bytes, download_bytes) =
             if verb == Verb::Get { (0, body_bytes) } else { (body_bytes, 0) };
         let patience = if download_bytes >= LARGE_DOWNLOAD_BYTES { 2 } else { 1 };
@@ -107,8 +155,14 @@ impl Timings {
         let latency = latency.unwrap_or(LONGEST_HEDGE / 2).clamp(SHORTEST_HEDGE, LONGEST_HEDGE);
         let transfer = |per_mib: Duration| per_mib.mul_f64(upload_bytes as f64 / MIB);
         let usual_per_mib = self.time_per_mib.unusual().unwrap_or(FIRST_TIME_PER_MIB);
+        let unseen_bytes = upload_bytes.min(UNSEEN_BYTES.end).saturating_sub(UNSEEN_BYTES.start);
+        let crowded = match is_near {
+            true => Duration::ZERO,
+            false => CROWDED_TIME_PER_MIB.mul_f64(unseen_bytes as f64 / MIB),
+        };
         Schedule {
-            hedge_after: latency * patience + transfer(usual_per_mib),
+            early_hedge_after: None,
+            hedge_after: latency * patience + transfer(usual_per_mib).max(crowded),
             give_up_after: GIVE_UP_AFTER + transfer(usual_per_mib.max(FIRST_TIME_PER_MIB)) * 4,
         }
     }
@@ -116,8 +170,18 @@ impl Timings {
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Schedule {
+    pub(crate) early_hedge_after: Option<Duration>,
     hedge_after: Duration,
     give_up_after: Duration,
+}
+
+impl Schedule {
+    /// How long to wait before another copy, once so many are `unanswered`.
+    fn wait_with(self, unanswered: usize) -> Duration {
+        // Each unanswered copy triples the wait, so a store that hangs gets only a few.
+        let usual = self.hedge_after * 3u32.pow(unanswered.saturating_sub(1) as u32);
+        self.early_hedge_after.filter(|_| unanswered <= EARLY_COPIES).unwrap_or(usual).min(usual)
+    }
 }
 
 /// The answer to a request.
@@ -133,19 +197,24 @@ pub(crate) async fn persist<T, F>(
     env: &Env,
     schedule: Schedule,
     slowness: impl Fn() -> Option<Duration>,
+    progress: Option<&Progress>,
     mut attempt: impl FnMut() -> F,
 ) -> Result<Answered<T>>
 where
     F: Future<Output = Result<T>>,
 {
     let started = env.now();
-    let deadline = started + schedule.give_up_after;
+    let mut deadline = started + schedule.give_up_after;
     let mut flying = FuturesUnordered::from_iter([attempt()]);
-    let mut next_attempt = started + schedule.hedge_after;
+    let mut next_attempt = started + schedule.wait_with(1);
     let mut last_sent = started;
     let mut backoff = FIRST_BACKOFF;
-    let mut failure = None;
+    let (mut failure, mut last_failed) = (None, None);
+    let mut is_moving = false;
     loop {
+        // An upload that is moving may go on past the deadline.
+        let wake =
+            if std::mem::take(&mut is_moving) { next_attempt } else { next_attempt.min(deadline) };
         tokio::select! {
             biased;
             Some(outcome) = flying.next() => match outcome {
@@ -154,13 +223,26 @@ where
                     return Ok(Answered { value, took });
                 }
                 Err(error) if error.is_transient() => {
-                    failure = Some(error);
+                    (failure, last_failed) = (Some(error), Some(env.now()));
                     next_attempt = env.now() + env.jitter(backoff);
                     backoff = LONGEST_BACKOFF.min(backoff * 3);
                 }
                 Err(error) => return Err(error),
             },
-            () = env.sleep_until(next_attempt.min(deadline)) => {
+            () = env.sleep_until(wake) => {
+                let last_moved = progress.and_then(|progress| progress.last_moved(env));
+                if let Some(moved) = last_moved {
+                    // Only the first attempt puts off the deadline, or a store that refuses each would be tried for ever.
+                    if last_sent == started {
+                        deadline = moved + schedule.give_up_after;
+                    }
+                    let is_latest_flying = !flying.is_empty() && last_failed < Some(last_sent);
+                    if is_latest_flying && env.since(moved) < schedule.hedge_after {
+                        next_attempt = moved + schedule.hedge_after;
+                        is_moving = true;
+                        continue;
+                    }
+                }
                 if env.now() >= deadline {
                     return Err(failure.unwrap_or_else(|| {
                         Error::Unavailable(format!("no answer in {:.0?}", schedule.give_up_after))
@@ -173,9 +255,8 @@ where
                     continue;
                 }
                 last_sent = env.now();
-                // Each unanswered copy triples the wait, so a store that hangs gets only a few.
-                next_attempt = env.now() + schedule.hedge_after * 3u32.pow(flying.len() as u32);
                 flying.push(attempt());
+                next_attempt = env.now() + schedule.wait_with(flying.len());
             }
         }
     }

@@ -168,7 +168,7 @@ pub fn main(settings: Settings) -> Result<()> {
     let runtime = super::coordination_runtime()?;
     let retirement = runtime.block_on(async {
         let socket = for_tokio(io::stdin().as_fd().try_clone_to_owned()?.into())?;
-        let bucket = Bucket::open(&bucket, Env::system())?;
+        let bucket = Bucket::open(&bucket, Env::system())?.urgent();
         let compute = Compute::for_queries(threads, allocator::collect_thread)?;
         anyhow::Ok(apiary_query::serve_as_worker(socket, node, bucket, compute, config).await?)
     });

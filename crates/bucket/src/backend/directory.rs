@@ -19,9 +19,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
-use bytes::Bytes;
 
 use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written, clamp, mounts};
+use crate::pacing::Upload;
 use crate::store_clock::StoreClock;
 use crate::{Error, Result, is_hex};
 
@@ -215,9 +215,9 @@ impl Backend for Directory {
         Ok(self.blocking(move |directory| directory.read(&key, range)).await?.map(Download::from))
     }
 
-    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
+    async fn put(&self, key: &str, upload: Upload, condition: Condition) -> Result<Written> {
         let key = key.to_owned();
-        self.blocking(move |directory| directory.write(&key, &bytes, condition)).await
+        self.blocking(move |directory| directory.write(&key, &upload.bytes, condition)).await
     }
 
     async fn list(&self, span: &Span) -> Result<Page> {

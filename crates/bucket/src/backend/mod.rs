@@ -21,6 +21,7 @@ use futures::stream::BoxStream;
 pub(crate) use self::directory::Directory;
 pub(crate) use self::s3::S3;
 use crate::Result;
+use crate::pacing::Upload;
 
 /// The most keys in one page of a listing, or in one deletion.
 pub(crate) const PAGE_KEYS: usize = 1_000;
@@ -116,8 +117,8 @@ pub(crate) trait Backend: Debug + Send + Sync + 'static {
     /// Reads `key`, or as much of `range` as lies inside it.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>>;
 
-    /// Writes all of `bytes` or nothing, durably.
-    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written>;
+    /// Writes all of `upload` or nothing, durably.
+    async fn put(&self, key: &str, upload: Upload, condition: Condition) -> Result<Written>;
 
     /// As much of `span` as one request yields.
     async fn list(&self, span: &Span) -> Result<Page>;

@@ -24,6 +24,8 @@ use object_store::client::{ClientConfigKey, HttpError, HttpErrorKind, HttpReques
 use reqwest::header::HeaderMap;
 use reqwest::{Certificate, Client, Method, NoProxy, Proxy, StatusCode, redirect};
 
+use crate::pacing::Upload;
+
 /// Several times a full page of a listing.
 const MOST_XML_BYTES: usize = 8 << 20;
 
@@ -62,10 +64,6 @@ pub(super) fn client(options: &ClientOptions) -> Result<Client, Failure> {
     Ok(builder.build()?)
 }
 
-/// The body of a PUT, as an extension of its request.
-#[derive(Debug, Clone)]
-pub(super) struct Uploaded(pub(super) Bytes);
-
 /// What a request asks of the store.
 pub(super) enum Asked {
     Read,
@@ -95,7 +93,7 @@ pub(super) enum StatedTime {
 impl Asked {
     pub(super) fn of(request: &HttpRequest) -> Asked {
         match request.extensions().get() {
-            Some(Uploaded(bytes)) => Asked::Write(bytes.clone()),
+            Some(Upload { bytes, .. }) => Asked::Write(bytes.clone()),
             None if request.method() != Method::GET => Asked::Delete,
             None if request.uri().query().is_some_and(|it| it.contains("list-type=")) => {
                 Asked::List

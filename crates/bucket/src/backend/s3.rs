@@ -13,9 +13,10 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig};
 
 use super::pools::Pools;
-use super::replies::{Foreign, Uploaded, element};
+use super::replies::{Foreign, element};
 use super::signing::StoreTimeConnector;
 use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written};
+use crate::pacing::Upload;
 use crate::store_clock::{StoreClock, machine_time};
 use crate::{Error, Result};
 
@@ -152,15 +153,15 @@ impl Backend for S3 {
         Ok(Some(Download { size_bytes, last_modified, body: body.boxed() }))
     }
 
-    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
+    async fn put(&self, key: &str, upload: Upload, condition: Condition) -> Result<Written> {
         let mode = match condition {
             Condition::Always => PutMode::Overwrite,
             Condition::IfAbsent => PutMode::Create,
         };
         let (store, _in_use) = self.pools.choose();
         let mut options = PutOptions::from(mode);
-        options.extensions.insert(Uploaded(bytes.clone()));
-        match store.put_opts(&self.path(key)?, bytes.into(), options).await {
+        options.extensions.insert(upload.clone());
+        match store.put_opts(&self.path(key)?, upload.bytes.into(), options).await {
             Ok(_) => Ok(Written::Yes),
             Err(error) if chain(&error).contains(&Foreign::CommitResult.to_string()) => {
                 Ok(Written::Unproven)
@@ -346,8 +347,8 @@ mod tests {
         let span = Span { folder: "folder".into(), after: None, before: None, token: None };
         [
             store().get("key", None).await.is_ok(),
-            store().put("key", Bytes::new(), Condition::Always).await == Ok(Written::Yes),
-            store().put("key", Bytes::new(), Condition::IfAbsent).await == Ok(Written::Yes),
+            store().put("key", Bytes::new().into(), Condition::Always).await == Ok(Written::Yes),
+            store().put("key", Bytes::new().into(), Condition::IfAbsent).await == Ok(Written::Yes),
             store().list(&span).await.is_ok(),
             store().delete(&["key".into()]).await.is_ok(),
         ]

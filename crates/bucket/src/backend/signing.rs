@@ -16,13 +16,17 @@ use aws_sigv4::http_request::{
 };
 use aws_sigv4::sign::v4::SigningParams;
 use chrono::{DateTime, TimeDelta, Utc};
+use futures::StreamExt;
+use http_body_util::BodyExt;
 use object_store::ClientOptions;
 use object_store::aws::AwsCredentialProvider;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService,
 };
 
 use super::replies::{self, Asked, Failure, StatedTime};
+use crate::pacing::Upload;
 use crate::store_clock::{StoreClock, machine_time};
 
 const TOLERATED_SKEW: TimeDelta = TimeDelta::minutes(2);
@@ -42,7 +46,6 @@ impl HttpConnector for StoreTimeConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = replies::client(options)
             .map_err(|source| object_store::Error::Generic { store: "S3", source })?;
-        let client = HttpClient::new(client);
         Ok(HttpClient::new(StoreTimeService { client, signer: self.clone() }))
     }
 }
@@ -85,8 +88,23 @@ impl StoreTimeConnector {
 
 #[derive(Debug)]
 struct StoreTimeService {
-    client: HttpClient,
+    client: reqwest::Client,
     signer: StoreTimeConnector,
+}
+
+impl StoreTimeService {
+    /// `object_store` hands a body over whole, so an [`Upload`] that has slices is sent from here.
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Some(slices) = request.extensions().get().and_then(Upload::slices) else {
+            return self.client.call(request).await;
+        };
+        let failed = |error| HttpError::new(HttpErrorKind::Request, error);
+        let (head, _) = request.into_parts();
+        let body = reqwest::Body::wrap_stream(slices.map(Ok::<_, HttpError>));
+        let request = self.client.request(head.method, head.uri.to_string()).headers(head.headers);
+        let reply = http::Response::from(request.body(body).send().await.map_err(failed)?);
+        Ok(reply.map(|body| HttpResponseBody::new(body.map_err(failed))))
+    }
 }
 
 #[async_trait]
@@ -99,7 +117,7 @@ impl HttpService for StoreTimeService {
         }
         let (sent, asked) = (clock.env().now(), Asked::of(&request));
         let headers = request.headers().clone();
-        let (reply, time) = asked.check(&headers, self.client.execute(request).await?).await?;
+        let (reply, time) = asked.check(&headers, self.send(request).await?).await?;
         let was_told = &self.signer.was_told;
         // A Date that the store's acceptance of the request contradicts is a gateway's. The first
         // is believed all the same, for the sake of stores that accept any time.

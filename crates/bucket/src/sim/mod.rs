@@ -1,6 +1,8 @@
 //! A store in memory that misbehaves on a seed, for running the real coordination code in
 //! simulated time. Use it under `#[tokio::test(start_paused = true)]`.
 
+mod site;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::ops::Range;
@@ -10,10 +12,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+pub use self::site::Site;
 use crate::backend::{Backend, Condition, Download, PAGE_KEYS, Page, Span, Written, clamp};
+use crate::pacing::Upload;
 use crate::store_clock::{SecondClock, StoreClock};
 use crate::{Bucket, Env, Error, Listed, Moment, Object, Result, Usage, Verb, Watched};
 
@@ -395,6 +400,7 @@ type ListingHarm = Box<dyn FnMut(&mut Listed) + Send>;
 
 #[derive(Default)]
 struct LinkState {
+    site: Option<Site>,
     cut: bool,
     stalled: Arc<Watched<bool>>,
     stall_trigger: Option<Trigger>,
@@ -416,6 +422,15 @@ impl fmt::Debug for Link {
 }
 
 impl Link {
+    /// Has this node's reads and writes pass through the link of `site` from now on.
+    pub fn join(&self, site: &Site) {
+        self.0.lock().site = Some(site.clone());
+    }
+
+    fn site(&self) -> Option<Site> {
+        self.0.lock().site.clone()
+    }
+
     /// Fails every request from now on. Those already on their way may still land.
     pub fn cut(&self) {
         self.0.lock().cut = true;
@@ -600,6 +615,10 @@ impl Backend for Client {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+        let (env, site) = (self.store.env.clone(), self.link.site());
+        if let Some(site) = &site {
+            env.sleep_until(site.up.enqueue_headers(&env)).await;
+        }
         let owned = key.to_owned();
         let size = self.store.state.lock().objects.get(key).map_or(0, |object| object.size_bytes);
         let wanted = clamp(range.clone(), size);
@@ -609,11 +628,26 @@ impl Backend for Client {
         if let Some(harm) = &mut self.link.0.lock().read_harm {
             harm(key, &mut object);
         }
-        Ok(object.map(Download::from))
+        let Some(Site { down, .. }) = site else { return Ok(object.map(Download::from)) };
+        let headers_passed = down.enqueue_headers(&env);
+        let download = object.map(|Object { bytes, size_bytes, last_modified }| {
+            let body = down.carry(&env, stream::iter([bytes])).map(Ok).boxed();
+            Download { size_bytes, last_modified, body }
+        });
+        env.sleep_until(headers_passed).await;
+        Ok(download)
     }
 
-    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
-        let owned = key.to_owned();
+    async fn put(&self, key: &str, upload: Upload, condition: Condition) -> Result<Written> {
+        let (owned, bytes) = (key.to_owned(), upload.bytes.clone());
+        let body = upload.slices().map_or(stream::iter([bytes.clone()]).boxed(), StreamExt::boxed);
+        match self.link.site() {
+            Some(Site { up, .. }) => {
+                up.enqueue_headers(&self.store.env);
+                up.carry(&self.store.env, body).map(drop).collect().await
+            }
+            None => body.map(drop).collect().await,
+        }
         self.exchange(Verb::Put, key, bytes.len(), move |store| {
             store.write(&owned, bytes, condition)
         })

@@ -1,0 +1,216 @@
+//! Keeping [bulk](crate::Bucket::bulk) transfers from filling the queue at a site's link.
+//!
+//! The boards of a shed share one modem, whose queue is first in, first out. TCP fills that queue, and
+//! every small request of every board then waits in it. The boards cannot talk, but each can see the
+//! delay. So each keeps a [window] for either direction, which shrinks as the delay grows.
+//!
+//! - A **download** cannot be slowed once it has been asked for. It is cut into ranges, and only a window
+//!   of those is asked for at a time. The wait for each one's first byte measures the delay.
+//! - An **upload** cannot be cut, since the parts of a multipart upload have at least 5 MiB. Its body is
+//!   handed to the connection at one window for each round trip, while empty reads measure the delay.
+
+mod upload;
+mod window;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+pub(crate) use self::upload::{Progress, Upload};
+use self::window::{Answer, BaseDelay, Window};
+use crate::{Env, Moment, Watched};
+
+/// A board's share of what a rural link carries in one round trip.
+const FIRST_DOWNLOAD_WINDOW_BYTES: u64 = 96 << 10;
+const FIRST_UPLOAD_WINDOW_BYTES: u64 = 14 << 10;
+
+/// Requests cost money, so a download is not cut finer than this. A smaller window leaves pauses instead.
+const SHORTEST_PIECE_BYTES: u64 = 64 << 10;
+/// A window is spread over this many requests, once each of them is at least this long.
+const PIECES_PER_WINDOW: u64 = 6;
+const LONG_PIECE_BYTES: u64 = 128 << 10;
+/// A request counts for no less than this, since its headers take room on the thin uplink.
+const REQUEST_BYTES: u64 = 8 << 10;
+
+/// An upload is handed over in slices that take about this long, and are no smaller than this.
+const SLICE_TIME: Duration = Duration::from_millis(20);
+const SHORTEST_SLICE_BYTES: u64 = 2 << 10;
+
+/// Every board has given way long before a delay has lasted this long. So the delay is not of their
+/// making, and counts as the base delay from then on.
+const FOREIGN_DELAY_AFTER: Duration = Duration::from_secs(6);
+
+/// The reads of one [bulk](crate::Bucket::bulk) handle wait here, so that handles take turns at the window.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Flow(Arc<tokio::sync::Mutex<()>>);
+
+/// Paces the bulk transfers of one process.
+#[derive(Debug)]
+pub(crate) struct Pacer {
+    env: Env,
+    delays: Mutex<Delays>,
+    downloads: Watched<Downloads>,
+    download_queue: tokio::sync::Mutex<()>,
+    upload_window: Mutex<Window>,
+    /// When the next slice of an upload may go.
+    upload_queue: tokio::sync::Mutex<Moment>,
+    /// Held by the one upload that measures the delay for all.
+    measuring: tokio::sync::Mutex<()>,
+}
+
+#[derive(Debug, Default)]
+struct Delays {
+    base: BaseDelay,
+    /// Stands in for the base delay until enough requests have been timed.
+    first_guess: Duration,
+}
+
+#[derive(Debug)]
+struct Downloads {
+    window: Window,
+    bytes_in_flight: u64,
+    not_before: Moment,
+}
+
+/// Leave to ask for so many bytes. Keep it until they have arrived.
+#[derive(Debug)]
+pub(crate) struct Piece {
+    pacer: Arc<Pacer>,
+    pub(crate) bytes: u64,
+}
+
+impl Drop for Piece {
+    fn drop(&mut self) {
+        self.pacer.downloads.change(|it| it.bytes_in_flight -= self.bytes.max(REQUEST_BYTES));
+    }
+}
+
+impl Downloads {
+    /// How much of `wanted_bytes` may be asked for now, if any.
+    fn next_piece_bytes(&self, wanted_bytes: u64) -> Option<u64> {
+        let longest = LONG_PIECE_BYTES.max(self.window.bytes() / PIECES_PER_WINDOW);
+        let free = self.window.bytes().saturating_sub(self.bytes_in_flight);
+        let has_room =
+            self.bytes_in_flight == 0 || free >= wanted_bytes.clamp(REQUEST_BYTES, longest / 2);
+        let bytes = free.clamp(SHORTEST_PIECE_BYTES, longest);
+        // A short remainder is not worth a request of its own.
+        has_room.then_some(if wanted_bytes < bytes + bytes / 4 { wanted_bytes } else { bytes })
+    }
+}
+
+impl Pacer {
+    pub(crate) fn new(env: Env) -> Pacer {
+        let (window, now) = (Window::new(FIRST_DOWNLOAD_WINDOW_BYTES), env.now());
+        Pacer {
+            env,
+            delays: Mutex::default(),
+            downloads: Watched::new(Downloads { window, bytes_in_flight: 0, not_before: now }),
+            download_queue: tokio::sync::Mutex::default(),
+            upload_window: Mutex::new(Window::new(FIRST_UPLOAD_WINDOW_BYTES)),
+            upload_queue: tokio::sync::Mutex::new(now),
+            measuring: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Notes the median time of this node's latest reads, and whether there were enough to rely on.
+    pub(crate) fn note_median(&self, median: Duration, is_reliable: bool) {
+        let mut delays = self.delays.lock();
+        match is_reliable {
+            true => delays.base.note_median(median, self.env.now()),
+            false => delays.first_guess = median,
+        }
+    }
+
+    pub(crate) fn is_near(&self) -> bool {
+        window::is_near(self.base_delay())
+    }
+
+    fn base_delay(&self) -> Duration {
+        let delays = self.delays.lock();
+        delays.base.get().unwrap_or(delays.first_guess)
+    }
+
+    /// Waits until some of `wanted_bytes` may be asked for.
+    pub(crate) async fn next_piece(self: &Arc<Self>, flow: &Flow, wanted_bytes: u64) -> Piece {
+        let _first_of_flow = flow.0.lock().await;
+        let _first_of_all = self.download_queue.lock().await;
+        self.downloads.change(|it| it.window.note_use(self.base_delay(), self.env.now()));
+        let not_before = self.downloads.read(|it| it.not_before);
+        if not_before > self.env.now() {
+            self.env.sleep_until(not_before).await;
+        }
+        let bytes = self.downloads.until(|it| it.next_piece_bytes(wanted_bytes)).await;
+        self.downloads.change(|downloads| {
+            downloads.bytes_in_flight += bytes.max(REQUEST_BYTES);
+            if bytes > downloads.window.bytes() {
+                downloads.not_before = self.env.now() + downloads.window.time_for(bytes);
+            }
+        });
+        Piece { pacer: self.clone(), bytes }
+    }
+
+    /// Notes how long the first byte of a piece `took`.
+    pub(crate) fn note_download(&self, bytes: u64, took: Duration) {
+        self.downloads.change(|Downloads { window, bytes_in_flight, .. }| {
+            let is_window_full = *bytes_in_flight * 2 >= window.bytes();
+            self.note_answer(
+                window,
+                Answer { bytes: bytes.max(REQUEST_BYTES), took, is_window_full },
+            );
+        });
+    }
+
+    fn note_answer(&self, window: &mut Window, answer: Answer) {
+        let now = self.env.now();
+        window.note_answer(answer, self.base_delay(), now);
+        if window.slow_for(now) > FOREIGN_DELAY_AFTER {
+            let base = &mut self.delays.lock().base;
+            *base = BaseDelay::default();
+            base.note_median(window.round_trip(), now);
+        }
+    }
+
+    /// Waits until some of the next `most_bytes` of an upload may be sent, and says how many.
+    async fn next_slice_bytes(&self, most_bytes: u64) -> u64 {
+        let mut due = self.upload_queue.lock().await;
+        if *due > self.env.now() + SLICE_TIME / 10 {
+            self.env.sleep_until(*due).await;
+        }
+        let mut window = self.upload_window.lock();
+        window.note_use(self.base_delay(), self.env.now());
+        let bytes = window.bytes() as f64 * SLICE_TIME.div_duration_f64(window.round_trip());
+        let bytes = (bytes as u64).max(SHORTEST_SLICE_BYTES).min(most_bytes);
+        // A timer that was late is made up for, but a pause is not.
+        *due = self.env.now().earlier_by(SLICE_TIME).max(*due) + window.time_for(bytes);
+        bytes
+    }
+
+    /// Has the delay measured, over and over, while an upload lasts. `time_a_read` makes an
+    /// empty read.
+    pub(crate) async fn measure_during<Never, F>(
+        &self,
+        progress: &Progress,
+        time_a_read: impl Fn() -> F,
+    ) -> Never
+    where
+        F: Future<Output = Option<Duration>>,
+    {
+        const AT_MOST_EVERY: Duration = Duration::from_millis(50);
+        /// An upload that the window does not hold back is mostly over by then.
+        const AT_LATEST_AFTER: Duration = Duration::from_secs(1);
+        self.env.timeout(AT_LATEST_AFTER, progress.until_held_back()).await;
+        let _alone = self.measuring.lock().await;
+        loop {
+            let began = self.env.now();
+            if let Some(took) = time_a_read().await {
+                let is_window_full = self.upload_queue.try_lock().map_or(true, |due| *due > began);
+                let answer = Answer { bytes: u64::MAX, took, is_window_full };
+                let window = &mut self.upload_window.lock();
+                window.note_use(self.base_delay(), self.env.now());
+                self.note_answer(window, answer);
+            }
+            self.env.sleep_until(began + AT_MOST_EVERY).await;
+        }
+    }
+}

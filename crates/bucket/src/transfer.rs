@@ -1,0 +1,285 @@
+//! One upload or download, from its turn at the link to its last byte.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::oneshot;
+
+use crate::backend::{Condition, Download, Written, clamp};
+use crate::bucket::{IfBusy, Precedence, Shared, Traffic};
+use crate::pacing::{Flow, Piece, Progress, Upload};
+use crate::{Bucket, Error, Object, Result, Verb, hedge};
+
+/// How long the body of an answer may stand still before it is asked for again.
+const BODY_STALL_LIMIT: Duration = Duration::from_secs(10);
+/// How often to start over when a body breaks off.
+const ROUNDS: u32 = 5;
+/// Urgent reads of more than this are not copied early, since a copy takes bandwidth even if it loses.
+const SMALL_READ_BYTES: usize = 64 << 10;
+/// How many pieces of one bulk download may have arrived while an earlier one is awaited.
+const PIECES_AHEAD: usize = 64;
+/// Nothing is ever written here. Reading it measures the delay during a bulk upload.
+const EMPTY_KEY: &str = "hints/_swarm/empty";
+
+impl Shared {
+    fn note_answer(&self, verb: Verb, body_bytes: usize, took: Duration, is_bulk: bool) {
+        let mut timings = self.timings.lock();
+        // The time of a paced upload says nothing of how long another may take.
+        if !(is_bulk && verb == Verb::Put) || self.pacer.is_near() {
+            timings.record(verb, body_bytes, took);
+        }
+        let reads = timings.reads().filter(|_| verb == Verb::Get);
+        drop(timings);
+        if let Some(reads) = reads {
+            self.pacer.note_median(reads.median, reads.is_reliable());
+            if is_bulk {
+                self.pacer.note_download(body_bytes as u64, took);
+            }
+        }
+    }
+}
+
+impl Bucket {
+    pub(crate) async fn upload(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Condition,
+        if_busy: IfBusy,
+    ) -> Result<Written> {
+        self.unless_away()?;
+        let key: Arc<str> = key.into();
+        let (is_bulk, progress) = (matches!(self.traffic, Traffic::Bulk(_)), Progress::default());
+        let upload = Upload::new(bytes, &self.shared.pacer, is_bulk, &progress);
+        let body_bytes = upload.bytes.len();
+        let put = self.request_with(Verb::Put, body_bytes, Some(progress.clone()), move |shared| {
+            let (key, upload) = (key.clone(), upload.clone());
+            async move {
+                match shared.backend.put(&key, upload, condition).await? {
+                    Written::Refused if condition == Condition::Always => {
+                        Err(Error::Unavailable(format!("another request for {key} was in the way")))
+                    }
+                    Written::KeyBusy if if_busy == IfBusy::Retry => {
+                        Err(Error::Unavailable(format!("too many requests for {key}")))
+                    }
+                    Written::Unproven if condition == Condition::Always => Err(Error::Unavailable(
+                        format!("something other than the store acknowledged the upload of {key}"),
+                    )),
+                    unsettled @ (Written::Refused | Written::KeyBusy | Written::Unproven) => {
+                        Ok(unsettled)
+                    }
+                    Written::Yes => {
+                        *shared.last_written.lock() = Some(shared.clock.env().now());
+                        Ok(Written::Yes)
+                    }
+                }
+            }
+        });
+        if !is_bulk {
+            return put.await;
+        }
+        let measure = self.shared.pacer.measure_during(&progress, || self.time_an_empty_read());
+        tokio::select! {
+            biased;
+            written = put => written,
+            never = Box::pin(measure) => never,
+        }
+    }
+
+    async fn time_an_empty_read(&self) -> Option<Duration> {
+        let (precedence, traffic) = (Precedence::RightOfWay, Traffic::Ordinary);
+        let bucket = Bucket { precedence, traffic, ..self.clone() };
+        let read = async move {
+            let sent = bucket.env().now();
+            bucket.download_at_once(EMPTY_KEY, None).await.ok().map(|_| bucket.env().since(sent))
+        };
+        self.spawn(read).await
+    }
+
+    pub(crate) async fn download(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>> {
+        let Traffic::Bulk(flow) = self.traffic.clone() else {
+            return self.download_at_once(key, range).await;
+        };
+        // A caller that is not polled for a while would keep its place in the pacer's queue from all others.
+        let (bucket, key) = (self.clone(), key.to_owned());
+        self.spawn(async move { bucket.download_in_pieces(&flow, &key, range).await }).await
+    }
+
+    async fn download_in_pieces(
+        &self,
+        flow: &Flow,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>> {
+        let pacer = &self.shared.pacer;
+        let fetch = |(start, piece): (u64, Piece)| async move {
+            let part = self.download_at_once(key, Some(start..start + piece.bytes)).await;
+            drop(piece);
+            part
+        };
+        // A range may reach far past the end of the object, which only an answer tells.
+        let is_open_ended = |it: &Range<u64>| it.end.saturating_sub(it.start) > u32::MAX.into();
+        let (mut rest, mut first) = (range.clone().unwrap_or(0..i64::MAX as u64), None);
+        if is_open_ended(&rest) || rest.is_empty() {
+            let piece = pacer.next_piece(flow, rest.end.saturating_sub(rest.start)).await;
+            let Some(part) = fetch((rest.start, piece)).await? else { return Ok(None) };
+            rest = rest.start + part.bytes.len() as u64..rest.end.min(part.size_bytes);
+            first = Some(part);
+        }
+        let end = rest.end;
+        let pieces = stream::unfold(rest.start, |start| async move {
+            let piece = pacer.next_piece(flow, end.checked_sub(start).filter(|&it| it > 0)?).await;
+            let next = start + piece.bytes;
+            Some(((start, piece), next))
+        });
+        let mut parts = pieces.map(fetch).buffered(PIECES_AHEAD).boxed();
+        if first.is_none() {
+            first = parts.try_next().await?.flatten();
+        }
+        let Some(first) = first else { return Ok(None) };
+        let within = clamp(range.clone(), first.size_bytes);
+        let length = (within.end - within.start) as usize;
+        if first.bytes.len() == length {
+            return Ok(Some(first));
+        }
+        let mut bytes = Vec::with_capacity(length);
+        bytes.extend_from_slice(&first.bytes);
+        let identity = |it: &Object| (it.size_bytes, it.last_modified);
+        while bytes.len() < length {
+            match parts.try_next().await?.flatten().filter(|it| identity(it) == identity(&first)) {
+                Some(part) => bytes.extend_from_slice(&part.bytes),
+                // The object was written again or deleted meanwhile, and only one request sees it whole.
+                None => {
+                    drop((parts, bytes));
+                    return self.download_at_once(key, range).await;
+                }
+            }
+        }
+        Ok(Some(Object { bytes: bytes.into(), ..first }))
+    }
+
+    async fn download_at_once(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>> {
+        let key: Arc<str> = key.into();
+        let asked_bytes = range.as_ref().map_or(0, |it| it.end.saturating_sub(it.start) as usize);
+        let mut rounds_left = ROUNDS;
+        loop {
+            let (key, asked) = (key.clone(), range.clone());
+            let start = self.request(Verb::Get, asked_bytes, move |shared| {
+                let (key, asked) = (key.clone(), asked.clone());
+                async move { shared.backend.get(&key, asked).await }
+            });
+            let Some(download) = start.await? else { return Ok(None) };
+            rounds_left -= 1;
+            match self.spawn(self.clone().receive(download, range.clone())).await {
+                Err(error) if error.is_transient() && rounds_left > 0 => {}
+                received => return received.map(Some),
+            }
+        }
+    }
+
+    async fn receive(self, download: Download, range: Option<Range<u64>>) -> Result<Object> {
+        let Download { size_bytes, last_modified, mut body } = download;
+        let range = clamp(range, size_bytes);
+        let expected = (range.end - range.start) as usize;
+        // Chunks are copied, since each would otherwise pin a connection's whole read buffer.
+        let mut bytes = Vec::with_capacity(expected);
+        while let Some(Some(chunk)) = self.env().timeout(BODY_STALL_LIMIT, body.next()).await {
+            let chunk = chunk?;
+            self.shared.usage.lock().bytes_read += chunk.len() as u64;
+            bytes.extend_from_slice(&chunk);
+        }
+        if bytes.len() != expected {
+            let got = bytes.len();
+            return Err(Error::Unavailable(format!("received {got} bytes of {expected}")));
+        }
+        Ok(Object { bytes: bytes.into(), size_bytes, last_modified })
+    }
+
+    pub(crate) async fn request<T, F>(
+        &self,
+        verb: Verb,
+        body_bytes: usize,
+        attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send,
+    {
+        self.request_with(verb, body_bytes, None, attempt).await
+    }
+
+    async fn request_with<T, F>(
+        &self,
+        verb: Verb,
+        body_bytes: usize,
+        progress: Option<Progress>,
+        attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send,
+    {
+        let (shared, is_bulk) = (self.shared.clone(), matches!(self.traffic, Traffic::Bulk(_)));
+        let is_urgent = matches!(self.traffic, Traffic::Urgent)
+            && verb == Verb::Get
+            && body_bytes <= SMALL_READ_BYTES;
+        let send = async move {
+            // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
+            let timing =
+                (verb == Verb::Get && body_bytes == 0).then(|| shared.backpressure.time_read());
+            let is_near = shared.pacer.is_near();
+            let mut schedule = shared.timings.lock().schedule(verb, body_bytes, is_near);
+            let early_hedge = (is_urgent && !is_near).then(|| shared.early_hedges.try_acquire());
+            if let Some(Ok(_)) = &early_hedge {
+                schedule.early_hedge_after = shared.timings.lock().early_hedge();
+            }
+            let counted_attempt = || {
+                let mut usage = shared.usage.lock();
+                usage.count(verb, 1);
+                usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
+                attempt(shared.clone())
+            };
+            let (env, slowness) = (shared.clock.env(), || shared.backpressure.slowness());
+            let answer =
+                hedge::persist(env, schedule, slowness, progress.as_ref(), counted_attempt).await;
+            if let Some(timing) = timing {
+                timing.finish();
+            }
+            let answer = answer?;
+            if verb == Verb::Get {
+                *shared.last_read.lock() = Some(env.now());
+            }
+            if let Some(took) = answer.took {
+                shared.note_answer(verb, body_bytes, took, is_bulk);
+            }
+            Ok(answer.value)
+        };
+        let Bucket { shared, precedence, .. } = self.clone();
+        self.spawn(async move {
+            let turn = match (precedence, verb) {
+                (Precedence::GivesWay, Verb::Get) => shared.backpressure.give_way().await,
+                _ => None,
+            };
+            let Some(turn) = turn else { return send.await };
+            // The store works on a read even if its caller has gone, so it keeps its turn to the end.
+            let (answered, answer) = oneshot::channel();
+            shared.runtime.spawn(async move {
+                answered.send(send.await).ok();
+                drop(turn);
+            });
+            answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
+        })
+        .await
+    }
+}

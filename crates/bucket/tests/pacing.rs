@@ -1,0 +1,250 @@
+//! A shed of boards behind one modem, on the simulated store and clock. `--nocapture` prints the figures.
+#![cfg(test)]
+
+use std::time::Duration;
+
+use apiary_bucket::sim::{Profile, SimStore, Site};
+use apiary_bucket::{Bucket, Env, Usage};
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+
+const BOARDS: usize = 17;
+const MB: u64 = 1_000_000;
+const DOWN_BYTES_PER_S: f64 = 12.5e6;
+const UP_BYTES_PER_S: f64 = 1.875e6;
+
+struct Shed {
+    store: SimStore,
+    boards: Vec<Bucket>,
+    /// The board that is asked look-ups.
+    asked: Bucket,
+}
+
+/// What some transfers took, and what they did to look-ups of two rounds of 20 reads.
+struct Outcome {
+    took_s: f64,
+    usage: Usage,
+    look_ups: Vec<Duration>,
+}
+
+impl Outcome {
+    fn look_up_ms(&self, percentile: usize) -> u128 {
+        let rank = self.look_ups.len().saturating_sub(1) * percentile / 100;
+        self.look_ups.get(rank).map_or(0, Duration::as_millis)
+    }
+}
+
+impl Shed {
+    async fn rural(seed: u64, boards: usize) -> Shed {
+        Shed::new(seed, boards, Profile::rural(), 1.0).await
+    }
+
+    /// The link is `width` times a rural one. Each board has polled for a while, as an idle node does.
+    async fn new(seed: u64, boards: usize, profile: Profile, width: f64) -> Shed {
+        let store = SimStore::new(seed, profile);
+        store.connect().0.put("data", vec![7; 8 * MB as usize].into()).await.unwrap();
+        let site = Site::new(100.0 * width, 15.0 * width, Duration::from_millis(250));
+        let start = async |_| {
+            let (bucket, link) = store.connect();
+            link.join(&site);
+            for _ in 0..100 {
+                bucket.get("board").await.unwrap();
+            }
+            bucket
+        };
+        let mut boards = join_all((0..=boards).map(start)).await;
+        Shed { asked: boards.pop().unwrap().urgent(), boards, store }
+    }
+
+    fn env(&self) -> &Env {
+        self.store.env()
+    }
+
+    async fn look_up(&self) -> Duration {
+        let began = self.env().now();
+        for _round in 0..2 {
+            let read = async |_| self.asked.get_range("data", 0..4_000).await.unwrap();
+            join_all((0..20).map(read)).await;
+        }
+        self.env().since(began)
+    }
+
+    async fn run(&self, name: &str, work: impl AsyncFn(&Bucket)) -> Outcome {
+        let usage = || self.boards.iter().fold(Usage::default(), |sum, it| sum + it.usage());
+        let (began, before, mut look_ups) = (self.env().now(), usage(), Vec::new());
+        let ask = async {
+            loop {
+                look_ups.push(self.look_up().await);
+                self.env().sleep(Duration::from_millis(500)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = join_all(self.boards.iter().map(|board| work(board))) => {}
+            () = ask => {}
+        }
+        look_ups.sort();
+        let took_s = self.env().since(began).as_secs_f64();
+        let outcome = Outcome { took_s, usage: usage() - before, look_ups };
+        let [median, p99] = [50, 99].map(|it| outcome.look_up_ms(it));
+        let Usage { gets, puts, .. } = outcome.usage;
+        println!(
+            "{name}: {took_s:.2} s, {gets} GETs, {puts} PUTs; look-ups {median} ms, p99 {p99}"
+        );
+        outcome
+    }
+}
+
+/// Reads so many megabytes, twelve at a time.
+async fn scan(bucket: &Bucket, megabytes: u64) {
+    let read = async |_| {
+        assert_eq!(bucket.get_range("data", 0..MB).await.unwrap().unwrap().bytes.len() as u64, MB);
+    };
+    stream::iter(0..megabytes).map(read).buffered(12).collect().await
+}
+
+async fn upload(bucket: &Bucket, objects: usize) {
+    for _ in 0..objects {
+        bucket.put("out", vec![1; 5 * MB as usize].into()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_scan_on_every_board_fills_the_link_and_leaves_look_ups_quick() {
+    let least_s = (BOARDS as u64 * 60 * MB) as f64 / DOWN_BYTES_PER_S;
+    let unpaced =
+        Shed::rural(0, BOARDS).await.run("unpaced scan", async |it| scan(it, 60).await).await;
+    for seed in 0..3 {
+        let shed = Shed::rural(seed, BOARDS).await;
+        let paced = shed.run("paced scan", async |it| scan(&it.bulk(), 60).await).await;
+        assert!(paced.took_s < 1.25 * least_s);
+        assert!(paced.look_up_ms(99) < 1_250);
+        assert!(paced.look_up_ms(50) * 3 < unpaced.look_up_ms(50) * 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shuffle_uses_the_uplink_sends_nothing_twice_and_leaves_look_ups_quick() {
+    let least_s = (BOARDS as u64 * 10 * MB) as f64 / UP_BYTES_PER_S;
+    let unpaced =
+        Shed::rural(0, BOARDS).await.run("unpaced uploads", async |it| upload(it, 2).await).await;
+    assert_eq!(unpaced.usage.puts, 2 * BOARDS as u64);
+    for seed in 0..3 {
+        let shed = Shed::rural(seed, BOARDS).await;
+        let paced = shed.run("paced uploads", async |it| upload(&it.bulk(), 2).await).await;
+        assert_eq!(paced.usage.puts, 2 * BOARDS as u64);
+        assert!(least_s / paced.took_s > 0.8);
+        assert!(paced.look_up_ms(99) < 1_250);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_of_a_scan_and_a_shuffle_starves_the_other() {
+    let shed = Shed::rural(0, BOARDS).await;
+    let both = async |board: &Bucket| {
+        let bulk = board.bulk();
+        tokio::join!(biased; scan(&bulk, 33), upload(&bulk, 1));
+    };
+    let outcome = shed.run("both", both).await;
+    // Either would take 45 s on a link of its own.
+    assert!(outcome.took_s < 75.0 && outcome.look_up_ms(99) < 1_250);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_board_that_is_alone_gets_most_of_the_link() {
+    for seed in 0..3 {
+        let shed = Shed::rural(seed, 1).await;
+        let down = shed.run("lone scan", async |it| scan(&it.bulk(), 400).await).await;
+        assert!(down.took_s < 1.5 * (400 * MB) as f64 / DOWN_BYTES_PER_S);
+        let up = shed.run("lone uploads", async |it| upload(&it.bulk(), 12).await).await;
+        assert!(up.took_s < 1.7 * (60 * MB) as f64 / UP_BYTES_PER_S);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_near_store_behind_a_wide_link_is_as_quick_in_bulk_and_is_asked_no_more() {
+    let shed = Shed::new(0, 3, Profile::near(), 1_000.0).await;
+    let work = async |bucket: &Bucket| {
+        scan(bucket, 200).await;
+        upload(bucket, 4).await;
+    };
+    let unpaced = shed.run("near, unpaced", async |it| work(it).await).await;
+    let paced = shed.run("near, paced", async |it| work(&it.bulk()).await).await;
+    assert!(paced.took_s < 1.05 * unpaced.took_s);
+    assert_eq!(paced.usage, unpaced.usage);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_near_store_behind_a_thin_link_is_found_out() {
+    let shed = Shed::new(0, BOARDS, Profile::near(), 1.0).await;
+    let outcome = shed.run("near and thin", async |it| scan(&it.bulk(), 60).await).await;
+    assert!(outcome.took_s < 1.15 * (BOARDS as u64 * 60 * MB) as f64 / DOWN_BYTES_PER_S);
+    assert!(outcome.look_up_ms(50) < 450);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delay_that_giving_way_does_not_cure_holds_a_scan_up_only_for_a_while() {
+    let shed = Shed::new(0, 1, Profile::near(), 10.0).await;
+    let slow = Duration::from_millis(300);
+    shed.store.set_profile(Profile { median: slow, p99: slow, ..Profile::default() });
+    let outcome = shed.run("slowed store", async |it| scan(&it.bulk(), 600).await).await;
+    // Unpaced it would take 15 s, and with the smallest window two hours.
+    assert!(outcome.took_s < 40.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn urgent_reads_have_a_short_tail_for_under_twice_the_requests() {
+    let mut shed = Shed::rural(0, 1).await;
+    let wait = async |it: &Bucket| it.env().sleep(Duration::from_secs(1_000)).await;
+    let urgent = shed.run("urgent", wait).await;
+    let requests = shed.asked.usage().gets as usize / urgent.look_ups.len();
+    shed.asked = shed.boards[0].clone();
+    let ordinary = shed.run("ordinary", wait).await;
+    println!("{requests} requests for {}", ordinary.usage.gets as usize / ordinary.look_ups.len());
+    assert!(urgent.look_up_ms(99) < 700 && ordinary.look_up_ms(99) > 800 && requests < 70);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bulk_read_gives_what_an_ordinary_one_does_even_if_the_object_is_replaced_meanwhile() {
+    let shed = Shed::rural(0, 1).await;
+    let (env, bucket) = (shed.env(), &shed.boards[0]);
+    let noise = |length| Bytes::from_iter((0..length).map(|_| env.random_u64() as u8));
+    bucket.bulk().put("a", noise(700_000)).await.unwrap();
+    bucket.bulk().put("empty", Bytes::new()).await.unwrap();
+    let ranges = [0..0, 5..9, 1..699_999, 600_000..3 * MB, 700_000..MB, MB..2 * MB, 9..1 << 62];
+    for key in ["a", "empty", "missing"] {
+        assert!(bucket.bulk().get(key).await == bucket.get(key).await, "{key}");
+        for range in &ranges {
+            let paced = bucket.bulk().get_range(key, range.clone()).await;
+            assert!(paced == bucket.get_range(key, range.clone()).await, "{key} {range:?}");
+            env.sleep(Duration::from_secs(10)).await;
+        }
+    }
+
+    let (bulk, replacement) = (bucket.bulk(), Bytes::from(vec![8; 8 * MB as usize]));
+    let replace = async {
+        env.sleep(Duration::from_millis(500)).await;
+        shed.store.connect().0.put("data", replacement.clone()).await.unwrap();
+    };
+    let (read, ()) = tokio::join!(biased; bulk.get_range("data", 0..8 * MB), replace);
+    assert!(read.unwrap().unwrap().bytes == replacement);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_stands_still_is_sent_again_and_one_that_is_always_refused_is_given_up() {
+    let store = SimStore::new(0, Profile::rural());
+    let (bucket, link) = store.connect();
+    bucket.get("board").await.unwrap();
+    let mut is_first = true;
+    link.hold_back(move |_, key| key == "out" && std::mem::take(&mut is_first));
+    upload(&bucket.bulk(), 1).await;
+    assert_eq!(bucket.usage().puts, 2);
+
+    link.refuse(|_, key| key == "out");
+    let began = store.env().now();
+    assert!(
+        bucket.bulk().put("out", vec![0; MB as usize].into()).await.unwrap_err().is_transient()
+    );
+    assert!(store.env().since(began) < Duration::from_secs(60));
+}
