@@ -78,8 +78,10 @@ impl Engine {
     ) -> Engine {
         tables.keep_within(Arc::clone(&memory));
         tables.summarise_with(Arc::new(summary::Builder));
+        let restorer = Arc::new(Restorer::start(tables.clone(), bucket.env()));
+        worker.restore_with(&restorer);
         Engine {
-            restorer: Arc::new(Restorer::start(tables.clone(), bucket.env())),
+            restorer,
             buffers: Buffers::new(bucket.env().clone(), memory),
             tables,
             bucket,

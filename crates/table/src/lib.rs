@@ -24,6 +24,7 @@ mod memory;
 mod name;
 mod recovery;
 mod rewrite;
+pub mod series_copy;
 mod snapshot;
 mod table;
 mod tables;

@@ -44,7 +44,8 @@ pub(crate) fn leading_version(key: &str) -> Option<Version> {
         ["tables", _, "_delta_log"] => matches!(rest, ".json" | ".checkpoint.parquet"),
         ["tables", _, "data"] | ["data"] => has_ids(&[16, 16]) && ending == "parquet",
         ["summaries", _] => {
-            has_ids(&[16, 16]) && ending.strip_suffix(".parquet").is_some_and(is_decimal)
+            let is_summary = ending.strip_suffix(".parquet").is_some_and(is_decimal);
+            has_ids(&[16, 16]) && (is_summary || ending == "series")
         }
         ["keys", _] | [] => stem == rest && (has_ids(&[16, 8]) || has_ids(&[16])),
         _ => false,
@@ -163,9 +164,18 @@ impl TableName {
 
     /// From `tables/<t>/data/<stem>.parquet` to `summaries/<t>/<stem>.<index>.parquet`.
     pub(crate) fn summary_key(file_key: &str, index: usize) -> String {
+        format!("{}.{index}.parquet", TableName::summary_stem(file_key))
+    }
+
+    /// The copy of a file by series lies among its summaries, since it lives and dies as they do.
+    pub(crate) fn series_copy_key(file_key: &str) -> String {
+        format!("{}.series", TableName::summary_stem(file_key))
+    }
+
+    fn summary_stem(file_key: &str) -> String {
         let name =
             file_key.strip_prefix("tables/").unwrap_or(file_key).trim_end_matches(".parquet");
-        format!("summaries/{}.{index}.parquet", name.replacen("/data/", "/", 1))
+        format!("summaries/{}", name.replacen("/data/", "/", 1))
     }
 
     pub(crate) fn is_summary_key(key: &str) -> bool {

@@ -16,11 +16,12 @@ use crate::delta::actions::Add;
 use crate::ledger::acknowledged::Acknowledgements;
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
+use crate::series_copy::SeriesCopy;
 use crate::upsert::cache::RangeCache;
 use crate::upsert::ranges::KeyRanges;
 use crate::{
-    Ack, Definition, Error, KeySizes, Memory, Pin, Result, Snapshot, Summaries, Summariser,
-    TableName, Version,
+    Ack, Contents, DataFile, Definition, Error, KeySizes, Memory, Pin, Result, Snapshot, Summaries,
+    Summariser, TableName, Version,
 };
 
 const HOLD_WITHIN: Duration = Duration::from_secs(20);
@@ -152,11 +153,32 @@ impl Table {
         file: Bytes,
     ) -> Option<Summaries> {
         let (summariser, definition) = (self.common.summariser.get()?.clone(), definition.clone());
-        let values = (rows as usize).saturating_mul(definition.schema.fields().len());
+        let columns = definition.schema.fields().len();
+        self.derive((rows, columns), move || summariser.summarise(&definition, file)).await
+    }
+
+    /// Makes the copy by series of a file.
+    pub(crate) async fn copy_by_series(
+        &self,
+        definition: &Definition,
+        (file, bytes): (Arc<DataFile>, Bytes),
+    ) -> Option<(SeriesCopy, Bytes)> {
+        let (size, definition) =
+            ((file.rows, definition.schema.fields().len()), definition.clone());
+        let build = move || SeriesCopy::build(&Contents::check(file, bytes).ok()?, &definition);
+        self.derive(size, build).await
+    }
+
+    /// Does some `work` on a file of so many rows and columns, once there is room for it.
+    async fn derive<T: Send + 'static>(
+        &self,
+        (rows, columns): (u64, usize),
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let values = (rows as usize).saturating_mul(columns);
         let room = self.common.memory().room_to_summarise(values).await;
         // The thread holds the room, since it goes on if its caller is dropped.
-        let summarise = move || (summariser.summarise(&definition, file), drop(room)).0;
-        self.ledger.bucket.env().compute_at_low_priority(summarise).await
+        self.ledger.bucket.env().compute_at_low_priority(move || (work(), drop(room)).0).await
     }
 
     /// Deletes, in the background, files that never reached a commit request or that the ledger turned down.

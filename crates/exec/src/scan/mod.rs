@@ -14,8 +14,11 @@
 //! works on columns as they are stored, in dictionaries and runs ([`vector`]), and has only those rows
 //! [decoded](decode) that it needs. Under a sort with a limit it stops once it has found the [`top_k_pruning`].
 //! For a window it can yield its rows in [`series_order`].
+//!
+//! Where it is cheaper, the rows of a file come from its [`copy`] by series, and not from its Parquet.
 
 mod cache;
+mod copy;
 mod decode;
 pub mod estimate;
 mod forecast;
@@ -32,18 +35,21 @@ mod reader;
 mod row_groups;
 mod runs;
 mod series_order;
+mod share;
 pub mod skipping;
 mod top_k_pruning;
 mod vector;
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use apiary_table::series_copy::SeriesCopy;
 use apiary_table::{DataFile, Snapshot};
 use arrow::array::RecordBatch;
 use arrow::compute::BatchCoalescer;
-use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use datafusion::catalog::Session;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::{TreeNodeIterator, TreeNodeRecursion};
@@ -64,6 +70,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use parquet::file::metadata::ParquetMetaData;
 use serde::{Deserialize, Serialize};
 
+use self::partition::Partition;
 pub use cache::{Disk, DiskCounts};
 pub use forecast::Forecast;
 pub use gather::Gather;
@@ -74,6 +81,7 @@ pub use program::{Computation, Grain};
 pub use reader::{CacheCounts, Reader};
 pub use runs::Runs;
 pub use series_order::Direction;
+pub use share::Share;
 pub use top_k_pruning::TopK;
 pub use vector::{Vector, Vectors};
 
@@ -97,6 +105,20 @@ pub struct ScanFile {
     pub rows: u64,
     /// What tells it from any other file, if that was recorded.
     pub checksum: Option<apiary_table::FileChecksum>,
+    /// Its copy by series, if that is to be read in its place.
+    pub copy: Option<Arc<SeriesCopy>>,
+}
+
+impl ScanFile {
+    /// An object of which the ledger has no checksum.
+    pub fn unchecked(key: Arc<str>, size_bytes: u64, rows: u64) -> ScanFile {
+        ScanFile { key, size_bytes, rows, checksum: None, copy: None }
+    }
+
+    /// `file`, to be read from its copy if it has one.
+    pub fn with_copy(file: &DataFile) -> ScanFile {
+        ScanFile { copy: SeriesCopy::of(file).map(Arc::new), ..file.into() }
+    }
 }
 
 /// Is told that so many more rows of a file have been dealt with.
@@ -114,18 +136,20 @@ pub trait Auditor: fmt::Debug + Send + Sync {
 impl From<&DataFile> for ScanFile {
     fn from(file: &DataFile) -> Self {
         let (key, checksum) = (file.key.as_str().into(), file.checksum());
-        Self { key, size_bytes: file.size_bytes, rows: file.rows, checksum }
+        Self { key, size_bytes: file.size_bytes, rows: file.rows, checksum, copy: None }
     }
 }
 
-/// Some row groups of `file`.
+/// Some row groups of `file`, or some [stored shares](Share::STORED) if it is read from its copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub file: ScanFile,
-    /// Which of so many equal runs of neighbouring row groups it is in. Each is a stretch of time.
+    /// Which of so many equal runs of neighbouring row groups or shares it is in. A run of row groups
+    /// is a stretch of time.
     pub part: usize,
     parts: usize,
-    /// Of those it has one in every `turns`, so that threads share evenly whatever time is wanted.
+    /// Of row groups it has one in every `turns`, so that threads share evenly whatever time is wanted.
+    /// Of shares it has neighbours, which are fetched together.
     turn: usize,
     turns: usize,
 }
@@ -143,7 +167,10 @@ impl Piece {
     /// So many pieces that have each row group of this one once between them.
     fn split(self, into: usize) -> impl Iterator<Item = Piece> {
         (0..into).map(move |number| Piece {
-            turn: self.turn + number * self.turns,
+            turn: match self.file.copy {
+                Some(_) => self.turn * into + number,
+                None => self.turn + number * self.turns,
+            },
             turns: self.turns * into,
             ..self.clone()
         })
@@ -159,10 +186,19 @@ impl Piece {
         (first_of(self.part) + self.turn..first_of(self.part + 1)).step_by(self.turns)
     }
 
-    /// The rows that it holds, which only the footer knows unless it is the whole file.
+    fn shares(&self) -> Range<usize> {
+        let first_of =
+            |turn| Share::STORED * (self.part * self.turns + turn) / (self.parts * self.turns);
+        first_of(self.turn)..first_of(self.turn + 1)
+    }
+
+    /// The rows that it counts for, which only the footer knows unless it is the whole file.
     pub async fn rows(&self, context: &TaskContext) -> Result<u64> {
         if self.parts * self.turns == 1 {
             return Ok(self.file.rows);
+        }
+        if self.file.copy.is_some() {
+            return Ok(copy::rows_counted(&self.file, &self.shares()));
         }
         let reader = Reader::of(context)?;
         let open = reader.open(&self.file).await.map_err(|it| reader.blame(&self.file, it))?;
@@ -192,6 +228,9 @@ struct Selection {
     /// The version of the table, if the files are its own and not summaries.
     snapshot: Option<Snapshot>,
     series_order: Option<series_order::SeriesOrder>,
+    /// Exactly the rows are wanted whose value in each of these columns is in its share.
+    shares: Vec<(FieldRef, Share)>,
+    may_read_copies: bool,
 }
 
 impl Selection {
@@ -245,6 +284,8 @@ impl ScanExec {
             portions: None,
             snapshot: None,
             series_order: None,
+            shares: Vec::new(),
+            may_read_copies: true,
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }
@@ -264,7 +305,8 @@ impl ScanExec {
     }
 
     fn of(selection: Arc<Selection>, files: Vec<ScanFile>, partitions: usize) -> Self {
-        let partitions = deal(files.iter().map(Piece::whole).collect(), partitions.max(1));
+        let partitions =
+            deal(&selection, files.iter().map(Piece::whole).collect(), partitions.max(1));
         let properties = PlanProperties::new(
             EquivalenceProperties::new(Arc::clone(&selection.output_schema)),
             Partitioning::UnknownPartitioning(partitions.len()),
@@ -294,10 +336,9 @@ impl ScanExec {
         self
     }
 
-    /// The same scan, told that its files are data files of `snapshot`.
-    pub fn of_snapshot(mut self, snapshot: Snapshot) -> Self {
-        Arc::make_mut(&mut self.selection).snapshot = Some(snapshot);
-        self
+    /// The same scan, told that its files are data files of `snapshot`. It can then read their copies.
+    pub fn of_snapshot(self, snapshot: Snapshot) -> Self {
+        self.changed(|selection| selection.snapshot = Some(snapshot))
     }
 
     /// The same scan, expected to skip this many of its files' rows.
@@ -344,7 +385,12 @@ impl ScanExec {
         let key = self.columns().field(top.column);
         (self.selection.has_true_bounds(key) && !key.data_type().is_string()).then_some(())?;
         let selection = Arc::new(Selection { top: Some(top), ..Selection::clone(&self.selection) });
-        Some(self.with_selection(selection))
+        let mut scan = self.with_selection(selection);
+        // The first rows in time are in one row group, but all over a copy.
+        if matches!(key.data_type(), DataType::Timestamp(..)) {
+            scan.read_whole_files_as_parquet();
+        }
+        Some(scan)
     }
 
     fn with_selection(&self, selection: Arc<Selection>) -> Self {
@@ -365,7 +411,7 @@ impl ScanExec {
         let mut files: Vec<_> = pieces.iter().map(|piece| piece.file.clone()).collect();
         files.dedup();
         let scan = Self::of(Arc::clone(&self.selection), Vec::new(), partitions);
-        Self { files, partitions: deal(pieces, scan.partitions.len()), ..scan }
+        Self { files, partitions: deal(&self.selection, pieces, scan.partitions.len()), ..scan }
     }
 
     /// Runs one partition, and leaves its columns in the form in which they are stored.
@@ -387,7 +433,7 @@ impl ScanExec {
             Some(order) => series_order::read(self, order, partition, context, witness)?
                 .map_ok(Vectors::from)
                 .boxed(),
-            None => partition::read(self, partition, pieces.clone(), context, witness)?,
+            None => Partition::new(self, partition, context, witness)?.read(pieces.clone()),
         };
         Ok(Box::pin(async_stream::try_stream! {
             while let Some(vectors) = input.try_next().await? {
@@ -458,13 +504,16 @@ pub fn effort_rows(files: &[ScanFile]) -> u64 {
 }
 
 /// Gives each piece, or each part of a large one, to the partition that has least so far.
-fn deal(pieces: Vec<Piece>, partitions: usize) -> Vec<Vec<Piece>> {
+fn deal(selection: &Selection, pieces: Vec<Piece>, partitions: usize) -> Vec<Vec<Piece>> {
     // Several parts to a partition, so that the last ones dealt even things out.
     let all_rows: u64 = pieces.iter().map(Piece::effort_rows).sum();
     let part_rows = (all_rows / (8 * partitions as u64)).max(MIN_PIECE_ROWS);
     let mut hands = vec![(0, Vec::new()); partitions];
     for piece in pieces {
         let parts = (piece.effort_rows() / part_rows).clamp(1, partitions as u64) as usize;
+        // The rows of one share would all be in one part.
+        let parts =
+            if piece.file.copy.is_some() && !selection.shares.is_empty() { 1 } else { parts };
         hands.sort_by_key(|(effort, _)| *effort);
         for ((effort, hand), part) in hands.iter_mut().zip(piece.split(parts)) {
             *effort += part.effort_rows();
@@ -513,6 +562,8 @@ impl DisplayAs for ScanExec {
             format!("partitions={}", self.partitions.len()),
             format!("columns=[{}]", columns.join(", ")),
         ];
+        let copies = self.files.iter().filter(|file| file.copy.is_some()).count();
+        facts.extend((copies > 0).then(|| format!("series_copies={copies}")));
         facts.extend(series_order.iter().map(|order| order.describe(output_schema)));
         facts.extend(predicate.iter().map(|predicate| format!("prune={predicate}")));
         let list = |all: &[Arc<dyn PhysicalExpr>]| {
@@ -590,8 +641,9 @@ impl ExecutionPlan for ScanExec {
     ) -> Result<Arc<Statistics>> {
         let schema = self.schema();
         let rows = self.files.iter().map(|file| file.rows).sum::<u64>() as usize;
-        let Selection { predicate, portions, computation, top, .. } = &*self.selection;
+        let Selection { predicate, portions, computation, top, shares, .. } = &*self.selection;
         let yields_all = predicate.is_none()
+            && shares.is_empty()
             && portions.is_none()
             && computation.conditions.is_empty()
             && top.is_none();

@@ -41,8 +41,7 @@ pub const MOST_BYTES: usize = 32 << 20;
 /// The file that `found` is, and the rows that it stands for; or `None` if it cannot be read.
 pub async fn open(reader: &Reader, found: &Found) -> Option<(ScanFile, Extent)> {
     let key = found.name.to_string().into();
-    let file =
-        ScanFile { key, size_bytes: found.size_bytes, rows: found.name.cells, checksum: None };
+    let file = ScanFile::unchecked(key, found.size_bytes, found.name.cells);
     let footer = reader.footer(&file).await?;
     let sources = Sources::in_footer(&file.key, footer.metadata())?;
     Some((file, sources.extent))

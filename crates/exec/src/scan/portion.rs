@@ -11,9 +11,9 @@ use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Field, TimestampMicrosecondType};
 use datafusion::common::ScalarValue;
-use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use serde::{Deserialize, Serialize};
 
+use super::program::Footer;
 use super::row_groups::Bounds;
 
 /// A set of instants, in microseconds. A row that has no time counts as being at the earliest.
@@ -123,11 +123,11 @@ pub(super) enum Overlap {
 }
 
 impl Portions {
-    pub(super) fn overlap(&self, key: &str, file: &ArrowReaderMetadata, index: usize) -> Overlap {
+    pub(super) fn overlap(&self, key: &str, footer: &impl Footer) -> Overlap {
         use ScalarValue::TimestampMicrosecond as Time;
         let Some(portion) = self.by_key.get(key) else { return Overlap::All };
         let Some(Bounds { least: Time(Some(first), _), greatest: Time(Some(last), _), nulls: 0 }) =
-            Bounds::of(&self.time, file, index)
+            footer.bounds(&self.time)
         else {
             return Overlap::Some;
         };

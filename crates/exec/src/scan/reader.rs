@@ -5,11 +5,13 @@
 //!
 //! [disk]: super::disk
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use apiary_bucket::Env;
+use apiary_table::series_copy::SeriesCopy;
 use apiary_table::{Checksums, FileChecksum, WholeChecksum};
 use bytes::Bytes;
 use datafusion::common::internal_datafusion_err;
@@ -31,7 +33,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::ScanFile;
 use super::cache::{Disk, DiskCounts};
-use crate::error::UnreadableFile;
+use super::copy::OpenCopy;
+use crate::error::{Error, ErrorKind, UnreadableFile};
 use crate::runtime::DiskCache;
 
 /// A file up to this size is fetched whole: one request instead of two or more.
@@ -45,6 +48,9 @@ const MAX_REQUESTS: usize = 256;
 
 /// What an entry costs beyond its bytes: its key, its schemas and the cache's own records.
 const ENTRY_OVERHEAD_BYTES: u64 = 2048;
+
+/// Further losses are noted when a scan meets them again.
+const MOST_LOST_COPIES: usize = 64;
 
 const WRONG_CHECKSUM: &str = "it does not match its checksums";
 const POINTS_OUTSIDE: &str = "its footer points outside it";
@@ -61,6 +67,31 @@ pub(super) struct OpenFile {
     pub(super) checksums: Checksums,
     /// What was read to open it.
     opened_with: Vec<Range<u64>>,
+}
+
+/// An object of which ranges can be checked, and so cached.
+pub(super) trait Verified: Sync {
+    fn file(&self) -> &ScanFile;
+
+    /// Whether `bytes` are what was written at `start`.
+    fn matches(&self, start: u64, bytes: &[u8]) -> bool;
+
+    /// The largest range that is cached as one and has the byte at `offset`.
+    fn chunk_around(&self, offset: u64) -> Option<Range<u64>>;
+}
+
+impl Verified for OpenFile {
+    fn file(&self) -> &ScanFile {
+        &self.file
+    }
+
+    fn matches(&self, start: u64, bytes: &[u8]) -> bool {
+        self.checksums.matches_chunk_or_page(start, bytes)
+    }
+
+    fn chunk_around(&self, offset: u64) -> Option<Range<u64>> {
+        self.checksums.chunk_around(offset)
+    }
 }
 
 /// Where the footers and column chunks that scans asked for were found.
@@ -126,13 +157,19 @@ struct EndPart {
 type ChunkKey = (Arc<str>, Range<u64>);
 
 #[derive(Clone)]
-struct BySize;
+pub(super) struct BySize;
 
 impl Weighter<Arc<str>, Arc<OpenFile>> for BySize {
     fn weight(&self, _: &Arc<str>, open: &Arc<OpenFile>) -> u64 {
         let footer_bytes = open.metadata.metadata().memory_size() + open.checksums.memory_bytes();
         let bytes = footer_bytes + open.whole.as_ref().map_or(0, Bytes::len);
         bytes as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+impl Weighter<Arc<str>, Arc<OpenCopy>> for BySize {
+    fn weight(&self, _: &Arc<str>, open: &Arc<OpenCopy>) -> u64 {
+        open.index.memory_bytes() as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
 
@@ -150,7 +187,10 @@ pub struct Reader {
     requests: Semaphore,
     /// Apart from `chunks`, so that one large scan cannot flush what every query needs.
     files: Cache<Arc<str>, Arc<OpenFile>, BySize>,
+    pub(super) copies: Cache<Arc<str>, Arc<OpenCopy>, BySize>,
     chunks: Cache<ChunkKey, Bytes, BySize>,
+    /// The keys of the copies that scans have had to do without.
+    lost_copies: Mutex<BTreeSet<Arc<str>>>,
     disk: Option<Disk>,
     counts: Mutex<CacheCounts>,
 }
@@ -175,7 +215,9 @@ impl Reader {
             io: Handle::current(),
             requests: Semaphore::new(MAX_REQUESTS),
             // The counts are the entries expected, which size the caches' shards and histories.
-            files: Cache::with_weighter((half >> 16) as usize, half, BySize),
+            files: Cache::with_weighter((half >> 16) as usize, half - half / 4, BySize),
+            copies: Cache::with_weighter((half >> 18) as usize, half / 4, BySize),
+            lost_copies: Mutex::default(),
             chunks: Cache::with_weighter((half >> 20) as usize, half, BySize),
             disk: None,
             counts: Mutex::default(),
@@ -207,12 +249,13 @@ impl Reader {
 
     /// The bytes that the cache holds now.
     pub fn cached_bytes(&self) -> u64 {
-        self.files.weight() + self.chunks.weight()
+        self.files.weight() + self.copies.weight() + self.chunks.weight()
     }
 
     /// Empties the cache in memory.
     pub fn clear(&self) {
         self.files.clear();
+        self.copies.clear();
         self.chunks.clear();
     }
 
@@ -267,7 +310,7 @@ impl Reader {
         let opened_with = end.parts.iter().map(|part| part.range.clone()).collect();
         let open = OpenFile { file: file.clone(), metadata, whole, checksums, opened_with };
         for EndPart { range, fetched } in end.parts {
-            fetched.into_iter().for_each(|bytes| self.note_miss(&open, &range, bytes));
+            fetched.into_iter().for_each(|bytes| self.note_miss(file, &range, bytes));
         }
         Ok(Arc::new(open))
     }
@@ -366,10 +409,10 @@ impl Reader {
     /// The column chunks or pages at `ranges`, which ascend.
     pub(super) async fn chunks(
         &self,
-        open: &OpenFile,
+        open: &dyn Verified,
         ranges: &[Range<u64>],
     ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
-        let file = &open.file;
+        let file = open.file();
         let key = |range: &Range<u64>| (Arc::clone(&file.key), range.clone());
         let mut found = Vec::with_capacity(ranges.len());
         let (mut not_in_memory, mut missing) = (Vec::new(), Vec::new());
@@ -392,23 +435,41 @@ impl Reader {
                 None => missing.push(range),
             }
         }
-        let runs = missing.chunk_by(|a, b| b.start.saturating_sub(a.end) <= MAX_GAP_BYTES);
-        let fetches = runs.map(|run| again_if_damaged(move || self.fetch_chunks(open, run)));
-        for (range, chunk) in try_join_all(fetches).await?.into_iter().flatten() {
+        for (range, chunk) in self.fetch_missing(open, &missing).await? {
             self.chunks.insert(key(&range), chunk.clone());
-            self.note_miss(open, &range, chunk.clone());
             found.push((range, chunk));
         }
         Ok(found)
     }
 
+    /// Offers the disk those of `ranges` that it lacks, and returns their size. Memory is left as it is.
+    pub(super) async fn prefetch(
+        &self,
+        open: &dyn Verified,
+        mut ranges: Vec<Range<u64>>,
+    ) -> Result<u64, Cause> {
+        ranges.retain(|range| self.disk.as_ref().is_some_and(|disk| !disk.has(open.file(), range)));
+        Ok(self.fetch_missing(open, &ranges).await?.iter().map(|it| it.1.len() as u64).sum())
+    }
+
+    async fn fetch_missing(
+        &self,
+        open: &dyn Verified,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
+        let runs = ranges.chunk_by(|a, b| b.start.saturating_sub(a.end) <= MAX_GAP_BYTES);
+        let fetches = runs.map(|run| again_if_damaged(move || self.fetch_chunks(open, run)));
+        let fetched = try_join_all(Vec::from_iter(fetches)).await?.concat();
+        fetched.iter().for_each(|(range, chunk)| self.note_miss(open.file(), range, chunk.clone()));
+        Ok(fetched)
+    }
+
     /// The chunk or page at `range`, if it is in memory. A page may be there as part of its chunk.
-    fn in_memory(&self, open: &OpenFile, range: &Range<u64>) -> Option<Bytes> {
+    fn in_memory(&self, open: &dyn Verified, range: &Range<u64>) -> Option<Bytes> {
         let get =
-            |range: &Range<u64>| self.chunks.get(&(Arc::clone(&open.file.key), range.clone()));
+            |range: &Range<u64>| self.chunks.get(&(Arc::clone(&open.file().key), range.clone()));
         get(range).or_else(|| {
-            let chunk =
-                open.checksums.chunk_around(range.start).filter(|it| range.end <= it.end)?;
+            let chunk = open.chunk_around(range.start).filter(|it| range.end <= it.end)?;
             let within = |offset: u64| (offset - chunk.start) as usize;
             Some(get(&chunk)?.slice(within(range.start)..within(range.end)))
         })
@@ -417,15 +478,15 @@ impl Reader {
     /// Fetches the neighbouring chunks or pages at `ranges` with one request, and verifies them.
     async fn fetch_chunks(
         &self,
-        open: &OpenFile,
+        open: &dyn Verified,
         ranges: &[Range<u64>],
     ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
         let start = ranges[0].start;
-        let bytes = self.fetch(&open.file, start..ranges[ranges.len() - 1].end).await?;
+        let bytes = self.fetch(open.file(), start..ranges[ranges.len() - 1].end).await?;
         let chunk = |range: &Range<u64>| {
             let within = (range.start - start) as usize..(range.end - start) as usize;
             let chunk = bytes.get(within).ok_or("its columns overlap")?;
-            if !open.checksums.matches_chunk_or_page(range.start, chunk) {
+            if !open.matches(range.start, chunk) {
                 return Err(WRONG_CHECKSUM.into());
             }
             // A slice would keep the whole response alive, and the cache would not know.
@@ -461,14 +522,14 @@ impl Reader {
     }
 
     /// `bytes` came from the store, and have passed the file's checksums.
-    fn note_miss(&self, open: &OpenFile, range: &Range<u64>, bytes: Bytes) {
+    fn note_miss(&self, file: &ScanFile, range: &Range<u64>, bytes: Bytes) {
         {
             let mut counts = self.counts.lock();
             counts.misses += 1;
             counts.missed_bytes += bytes.len() as u64;
         }
         if let Some(disk) = &self.disk {
-            disk.offer(&open.file, range, bytes);
+            disk.offer(file, range, bytes);
         }
     }
 
@@ -496,6 +557,23 @@ impl Reader {
         catch_unwind(AssertUnwindSafe(work))
             .unwrap_or_else(|_| Err("it is not valid Parquet".into()))
             .map_err(|cause| self.blame(file, cause))
+    }
+
+    /// Names the copy of `file` in the error, and notes its loss unless the store is only away.
+    pub(super) fn blame_copy(&self, file: &ScanFile, cause: Cause) -> Error {
+        let key: Arc<str> = SeriesCopy::key(&file.key).into();
+        let unreadable = UnreadableFile { key: Arc::clone(&key), cause };
+        let error = Error::from(DataFusionError::External(Box::new(unreadable)));
+        let mut lost = self.lost_copies.lock();
+        if error.kind() == ErrorKind::Damaged && lost.len() < MOST_LOST_COPIES && lost.insert(key) {
+            tracing::error!(%error, "reading the data file instead of its copy");
+        }
+        error
+    }
+
+    /// The keys of the copies that have been found missing or damaged since this was last called.
+    pub fn take_lost_copies(&self) -> BTreeSet<Arc<str>> {
+        std::mem::take(&mut self.lost_copies.lock())
     }
 
     /// Names the file in the error. What was cached of a damaged file is dropped, so that putting

@@ -63,16 +63,27 @@ pub fn rows_skipped(
     let sorted: Vec<_> =
         files.iter().copied().filter(|file| file.sorted_layout(table).is_some()).collect();
     let pages_read = series_named(table, filter).unwrap_or(PAGES);
-    let slices = filter.and_then(|filter| slices_read(table, schema, &sorted, filter));
+    let in_time = sorted.iter().zip(rows_in_time(table, schema, &sorted, filter, portions));
+    in_time.map(|(file, read)| file.rows - read * pages_read as u64 / PAGES as u64).sum()
+}
+
+/// For each of some `sorted` files, about how many rows are in the row groups whose times may be wanted.
+pub(super) fn rows_in_time(
+    table: &Definition,
+    schema: &SchemaRef,
+    sorted: &[&DataFile],
+    filter: Option<&Arc<dyn PhysicalExpr>>,
+    portions: Option<&Portions>,
+) -> Vec<u64> {
+    let slices = filter.and_then(|filter| slices_read(table, schema, sorted, filter));
     let slices = slices.unwrap_or(vec![true; sorted.len() * SLICES]);
-    let skipped = sorted.iter().zip(slices.chunks(SLICES)).map(|(file, slices)| {
+    let read = sorted.iter().zip(slices.chunks(SLICES)).map(|(file, slices)| {
         let in_range =
             file.rows * slices.iter().filter(|&&is_read| is_read).count() as u64 / SLICES as u64;
         let portion = portions.and_then(|portions| portions.by_key.get(file.key.as_str()));
-        let read = portion.map_or(in_range, |times| in_range.min(rows_around(table, file, times)));
-        file.rows - read * pages_read as u64 / PAGES as u64
+        portion.map_or(in_range, |times| in_range.min(rows_around(table, file, times)))
     });
-    skipped.sum()
+    read.collect()
 }
 
 /// How many values of some series column `filter` allows, if so few that most pages are skipped.

@@ -60,6 +60,7 @@ impl Fixture {
                 size_bytes,
                 rows: count as u64,
                 checksum: None,
+                copy: None,
             });
             rows += count;
         }

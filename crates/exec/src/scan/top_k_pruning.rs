@@ -18,10 +18,10 @@ use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
 use datafusion::common::Result;
 use parking_lot::Mutex;
-use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 
 use super::Selection;
 use super::decode::Window;
+use super::partition::Unit;
 use super::row_groups::Bounds;
 use super::vector::Mapper;
 
@@ -124,10 +124,10 @@ impl TopKPruning {
         Ok(true)
     }
 
-    /// No row of this row group has more.
-    pub(super) fn promise(&self, file: &ArrowReaderMetadata, row_group: usize) -> Merit {
+    /// No row of `unit` has more.
+    pub(super) fn promise(&self, unit: &Unit) -> Merit {
         let best = || {
-            let Bounds { least, greatest, nulls } = Bounds::of(&self.field, file, row_group)?;
+            let Bounds { least, greatest, nulls } = unit.bounds(&self.field)?;
             let best = if self.order.options.descending { greatest } else { least };
             let merit = Merit::from(self.order.merits_of(&best.to_array().ok()?).ok()?.value(0));
             let has_nulls = nulls > 0 && !self.order.rejects_nulls;
@@ -136,9 +136,9 @@ impl TopKPruning {
         best().unwrap_or(Merit::MAX - 1)
     }
 
-    /// Whether enough rows have been seen that no row of this row group can take the place of.
-    pub(super) fn rule_out(&self, file: &ArrowReaderMetadata, row_group: usize) -> bool {
-        self.bar().is_some_and(|bar| self.promise(file, row_group) < bar)
+    /// Whether enough rows have been seen that no row of `unit` can take the place of.
+    pub(super) fn rule_out(&self, unit: &Unit) -> bool {
+        self.bar().is_some_and(|bar| self.promise(unit) < bar)
     }
 
     /// The least merit that a row needs in order to matter, once there are enough top-k pruning.

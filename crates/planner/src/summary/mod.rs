@@ -204,7 +204,7 @@ impl<'a> Summarised<'a> {
                 pack.checksum(part.index).map(apiary_table::FileChecksum::OfEnd),
             ),
         };
-        ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows, checksum }
+        ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows, checksum, copy: None }
     }
 }
 

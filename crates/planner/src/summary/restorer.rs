@@ -34,7 +34,12 @@ impl Restorer {
 async fn restore_each(tables: Tables, mut reported: mpsc::Receiver<Arc<str>>) {
     // Each try reads a whole data file, so one that cannot succeed is not repeated.
     let mut given_up = BTreeSet::new();
-    while let Some(key) = reported.recv().await {
+    let mut waiting = BTreeSet::new();
+    loop {
+        if waiting.is_empty() {
+            waiting.extend(reported.recv().await);
+        }
+        let Some(key) = waiting.pop_first() else { return };
         if given_up.contains(&key) {
             continue;
         }
@@ -45,9 +50,12 @@ async fn restore_each(tables: Tables, mut reported: mpsc::Receiver<Arc<str>>) {
                 if given_up.len() == MOST_GIVEN_UP {
                     given_up.clear();
                 }
-                given_up.insert(key);
+                given_up.insert(Arc::clone(&key));
             }
             Err(error) => tracing::warn!(%key, %error, "cannot restore a summary just now"),
         }
+        // Every scan that met the loss meanwhile has reported it too.
+        let others = std::iter::from_fn(|| reported.try_recv().ok()).filter(|other| *other != key);
+        waiting.extend(others.take(MOST_WAITING.saturating_sub(waiting.len())));
     }
 }

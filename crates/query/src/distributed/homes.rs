@@ -123,7 +123,13 @@ mod tests {
 
     fn files(numbers: Range<u64>, rows: u64) -> Vec<ScanFile> {
         numbers
-            .map(|n| ScanFile { key: format!("t/{n}").into(), size_bytes: 0, rows, checksum: None })
+            .map(|n| ScanFile {
+                key: format!("t/{n}").into(),
+                size_bytes: 0,
+                rows,
+                checksum: None,
+                copy: None,
+            })
             .collect()
     }
 

@@ -1,6 +1,7 @@
 //! Keeping one worker running, and knowing how busy it is.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -8,6 +9,7 @@ use apiary_bucket::{Bucket, StoreView, Task, Usage};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::Account;
 use apiary_planner::resources::{Load, Resources};
+use apiary_planner::summary::restorer::Restorer;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -67,6 +69,8 @@ pub(super) struct Shared {
     reported_usage: tokio::sync::Mutex<Usage>,
     /// The last load of the present worker, and the counts of those before it.
     load: Mutex<(Load, Load)>,
+    /// Is told of the copies that scans have done without.
+    restorer: OnceLock<Weak<Restorer>>,
 }
 
 impl fmt::Debug for Worker {
@@ -82,8 +86,9 @@ impl Worker {
         memory: Arc<apiary_table::Memory>,
         runtime: Handle,
     ) -> Worker {
-        let (link, was_called, reported_usage, load) = Default::default();
-        let shared = Shared { bucket, memory, runtime, link, was_called, reported_usage, load };
+        let (link, was_called, reported_usage, load, restorer) = Default::default();
+        let shared =
+            Shared { bucket, memory, runtime, link, was_called, reported_usage, load, restorer };
         let worker = Worker { shared: Arc::new(shared), _supervisor: None };
         let supervisor = worker.shared.runtime.spawn(worker.clone().supervise(launcher));
         Worker { _supervisor: Some(Arc::new(supervisor.into())), ..worker }
@@ -98,6 +103,11 @@ impl Worker {
         let (bucket, runtime) =
             (resources.bucket.clone(), resources.runner.compute.handle().clone());
         Worker::start(Arc::new(InThisProcess(resources, handlers)), bucket, memory, runtime)
+    }
+
+    /// Has the copies that its scans find missing or damaged written again.
+    pub(crate) fn restore_with(&self, restorer: &Arc<Restorer>) {
+        self.shared.restorer.set(Arc::downgrade(restorer)).ok();
     }
 
     /// The node's `--memory`.
@@ -123,9 +133,14 @@ impl Worker {
         let Shared { bucket, reported_usage, load, .. } = &*self.shared;
         let mut reported = reported_usage.lock().await;
         let client = Client::new(self.clone(), Account::default());
-        let Ok((new_load, usage)) = client.call(Report(bucket.view())).await else { return false };
+        let Ok((new_load, usage, lost)) = client.call(Report(bucket.view())).await else {
+            return false;
+        };
         bucket.add_usage(usage - std::mem::replace(&mut *reported, usage));
         load.lock().0 = new_load;
+        if let Some(restorer) = self.shared.restorer.get().and_then(Weak::upgrade) {
+            lost.iter().for_each(|key| restorer.report(key));
+        }
         true
     }
 
@@ -195,15 +210,16 @@ impl Worker {
 pub(super) struct Report(StoreView);
 
 impl Call for Report {
-    type Reply = (Load, Usage);
+    type Reply = (Load, Usage, BTreeSet<Arc<str>>);
 
     async fn run(self, cx: Context) -> Result<Self::Reply> {
         let resources = cx.resources();
+        let lost_copies = resources.reader.take_lost_copies();
         if cx.shares_the_nodes_bucket() {
-            return Ok((resources.load(), Usage::default()));
+            return Ok((resources.load(), Usage::default(), lost_copies));
         }
         resources.bucket.adopt(self.0);
-        Ok((resources.load(), resources.bucket.usage()))
+        Ok((resources.load(), resources.bucket.usage(), lost_copies))
     }
 }
 

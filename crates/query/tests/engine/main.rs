@@ -9,6 +9,7 @@ mod deletes;
 mod differences;
 mod layout;
 mod ordinary;
+mod series_copies;
 mod series_order;
 mod spill_pool;
 mod stories;

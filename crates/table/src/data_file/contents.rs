@@ -85,8 +85,12 @@ impl Contents {
     }
 
     /// `None` if it is damaged, which reading its rows will report.
-    pub(super) fn footer(&self) -> Option<ParquetMetaData> {
+    pub(crate) fn footer(&self) -> Option<ParquetMetaData> {
         ParquetMetaDataReader::new().parse_and_finish(&self.bytes).ok()
+    }
+
+    pub(crate) fn bytes(&self) -> &Bytes {
+        &self.bytes
     }
 
     /// About how large its largest row is once it is decoded.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crate::data_file::summaries;
 use crate::idempotency::runs::Run;
 use crate::ledger::State;
+use crate::series_copy::SeriesCopy;
 use crate::{Contents, DataFile, Error, Result};
 
 /// An object that some state names.
@@ -25,6 +26,8 @@ pub(crate) enum Role {
     Rows(Arc<DataFile>),
     /// The summary of that file with this index.
     Summary(Arc<DataFile>, usize),
+    /// The copy of that file by series.
+    Copy(Arc<DataFile>, SeriesCopy),
 }
 
 impl Needed {
@@ -47,25 +50,30 @@ impl Needed {
         Needed { key: file.key.clone(), role: Role::Rows(file.clone()) }
     }
 
+    /// All that is computed from `file`, and so also its copy.
     pub(crate) fn summaries(file: &Arc<DataFile>) -> impl Iterator<Item = Needed> {
-        (0..summaries::checksums(file).count()).map(|index| Needed {
+        let summaries = (0..summaries::checksums(file).count()).map(|index| Needed {
             key: file.summary_key(index),
             role: Role::Summary(file.clone(), index),
-        })
+        });
+        summaries.chain(SeriesCopy::of(file).map(|copy| Needed {
+            key: SeriesCopy::key(&file.key),
+            role: Role::Copy(file.clone(), copy),
+        }))
     }
 
     /// Whether `state` names it too.
     pub(crate) fn is_in(&self, state: &State) -> bool {
         match &self.role {
             Role::Keys(run) => state.key_runs.contains(run),
-            Role::Rows(file) | Role::Summary(file, _) => {
+            Role::Rows(file) | Role::Summary(file, _) | Role::Copy(file, _) => {
                 state.files.contains_key(file.add.path.as_str())
             }
         }
     }
 
     pub(crate) fn is_summary(&self) -> bool {
-        matches!(self.role, Role::Summary(..))
+        matches!(self.role, Role::Summary(..) | Role::Copy(..))
     }
 
     /// About how much memory reading it takes.
@@ -74,6 +82,7 @@ impl Needed {
             Role::Keys(run) => run.size_bytes(),
             Role::Rows(file) => file.size_bytes,
             Role::Summary(file, _) => file.size_bytes / 8,
+            Role::Copy(_, copy) => copy.size_bytes,
         }
     }
 
@@ -83,7 +92,10 @@ impl Needed {
             Role::Keys(run) => run.decode(&self.key, bytes).map(drop),
             Role::Rows(file) => Contents::check(file.clone(), bytes.clone()).map(drop),
             Role::Summary(file, index) if summaries::matches(file, *index, bytes) => Ok(()),
-            Role::Summary(..) => Err(Error::damaged(&self.key, "its checksum is wrong")),
+            Role::Copy(_, copy) if copy.matches(bytes) => Ok(()),
+            Role::Summary(..) | Role::Copy(..) => {
+                Err(Error::damaged(&self.key, "its checksum is wrong"))
+            }
         }
     }
 

@@ -31,6 +31,7 @@ pub(crate) use self::upload::Upload;
 use crate::commit::Writer;
 use crate::commit::commit_request::{Operation, Reason, Request};
 use crate::data_file::{Encoded, FileBuilder};
+use crate::series_copy::SeriesCopy;
 use crate::table::Table;
 use crate::{
     Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Snapshot, TableName,
@@ -60,7 +61,7 @@ impl Swapper {
         }
     }
 
-    /// Uploads a file, and says what a reader will find in it. Its summaries go with it, so that
+    /// Uploads a file, and says what a reader will find in it. Its summaries and its copy go with it, so that
     /// the version that adds the file finds them there.
     async fn upload(
         &self,
@@ -76,22 +77,32 @@ impl Swapper {
         let mut add = encoded.name(bucket, origin);
 
         let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);
-        let summaries = self.table.summarise(definition, file.rows, encoded.bytes.clone());
+        let whole = (file.clone(), encoded.bytes.clone());
+        // One after the other, so that they need no more memory together than apart.
+        let derived = async {
+            let summaries = self.table.summarise(definition, whole.0.rows, whole.1.clone()).await;
+            match SeriesCopy::is_due(&whole.0, definition) {
+                true => (summaries, Some(self.table.copy_by_series(definition, whole).await)),
+                false => (summaries, None),
+            }
+        };
         let (key, bytes, schema) =
             (file.key.clone(), encoded.bytes.clone(), definition.stored_schema().clone());
         let tally =
             env.compute_at_low_priority(|| Tally::of_file(Contents::check(file, bytes)?, schema));
-        let (tally, summaries) = futures::join!(tally, summaries);
+        let (tally, (summaries, copy)) = futures::join!(tally, derived);
         // The damage would be in this node's memory, and not in the bucket.
         let tally = tally.map_err(Error::internal)?;
         let summaries = summaries.map_or_else(Vec::new, |it| it.record_in(&mut add.tags));
+        let copy = copy.and_then(|built| SeriesCopy::record(built, &mut add.tags));
 
         let upload = Upload::new(self.table.clone(), add, pin);
         let summaries = summaries
             .into_iter()
             .enumerate()
             .map(|(index, bytes)| (TableName::summary_key(&key, index), bytes));
-        let objects = summaries.chain([(key.clone(), encoded.bytes)]);
+        let copy = copy.map(|bytes| (SeriesCopy::key(&key), bytes));
+        let objects = summaries.chain(copy).chain([(key.clone(), encoded.bytes)]);
         try_join_all(objects.map(|(key, bytes)| async move { bucket.put(&key, bytes).await }))
             .await?;
         Ok((upload, tally))

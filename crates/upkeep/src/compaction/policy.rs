@@ -14,11 +14,12 @@
 //! At four files a second, levels 1 to 3 are reached after 4 seconds, a minute and 17 minutes.
 //!
 //! When nothing large is due, [outdated](DataFile::is_outdated) files are written again as they are,
-//! whatever their level, and so gain the summaries and checksums of this build.
+//! whatever their level, and so gain the summaries, copies and checksums of this build.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use apiary_table::series_copy::SeriesCopy;
 use apiary_table::{Bound, DataFile, Definition, Snapshot};
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
@@ -184,7 +185,9 @@ pub(super) fn plan(
     let moved_on_ms = newest_in_a_cell.map_or(i64::MIN, |item| item.arrived_ms - MOVED_ON_MS);
 
     items.retain(|item| !left_out.damaged.contains(&item.file.key));
-    let outdated = Vec::from_iter(items.iter().copied().filter(|it| it.file.is_outdated()));
+    let is_outdated =
+        |it: &Item| it.file.is_outdated() || SeriesCopy::is_due(it.file, snapshot.definition());
+    let outdated = Vec::from_iter(items.iter().copied().filter(is_outdated));
     items.retain(|item| item.level < LAST_LEVEL);
     let is_bulk = |item: &Item| item.level == 0 && item.weight_bytes >= sizes.bulk_bytes();
     planner.loading_since_ms = items.iter().find(|item| is_bulk(item)).map(|item| item.arrived_ms);

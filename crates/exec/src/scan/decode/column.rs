@@ -14,6 +14,7 @@ use parquet::arrow::arrow_reader::{
 use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
 use parquet::arrow::{ProjectionMask, parquet_column};
 
+use super::packed::Packed;
 use super::pages::{Chunk, LastDictionary, Pages};
 use crate::scan::one_nan;
 use crate::scan::reader::Cause;
@@ -34,6 +35,7 @@ pub(super) enum Column {
     Constant(Arc<Dictionary>),
     Pages(Box<Pages>),
     Batches(Box<Batches>),
+    Packed(Box<Packed>),
 }
 
 impl Column {
@@ -78,6 +80,7 @@ impl Column {
             Column::Constant(_) => Ok(usize::MAX),
             Column::Pages(pages) => pages.seek(row),
             Column::Batches(batches) => Ok(batches.around(row).end),
+            Column::Packed(pages) => Ok(pages.seek(row)),
         }
     }
 
@@ -87,6 +90,7 @@ impl Column {
             Column::Constant(value) => Ok(Vector::constant(value, rows.len())),
             Column::Pages(pages) => pages.read(rows),
             Column::Batches(batches) => batches.read(rows).map(Vector::Plain),
+            Column::Packed(pages) => pages.read(rows),
         }
     }
 }

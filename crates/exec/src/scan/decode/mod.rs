@@ -8,12 +8,14 @@
 
 mod column;
 mod encodings;
+mod packed;
 mod pages;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use apiary_table::series_copy::Index;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Field;
 use bytes::Bytes;
@@ -21,7 +23,9 @@ use datafusion::common::Result;
 use parquet::arrow::arrow_reader::RowSelection;
 
 use self::column::{Column, Source};
+use self::packed::Packed;
 pub(super) use self::pages::LastDictionary;
+use super::ScanFile;
 use super::program::Access;
 use super::reader::{Cause, OpenFile, Reader};
 use super::vector::{Mask, Vector};
@@ -30,10 +34,10 @@ use crate::runtime::account_if_alone;
 /// About the most text in one batch.
 pub(super) const BATCH_TEXT_BYTES: usize = 4 << 20;
 
-/// Reads forwards through some columns of one row group.
+/// Reads forwards through some columns of one row group, or of some pages of a copy.
 pub(super) struct Decoder {
     reader: Arc<Reader>,
-    open: Arc<OpenFile>,
+    file: ScanFile,
     /// `None` for those that are unused.
     columns: Vec<Option<Column>>,
     rows_left: VecDeque<Range<usize>>,
@@ -72,7 +76,7 @@ impl Decoder {
         };
         Ok(Decoder {
             reader: Arc::clone(reader),
-            open: Arc::clone(open),
+            file: open.file.clone(),
             columns: reader.guarded(&open.file, || {
                 columns.into_iter().zip(last_dictionaries).map(column).collect()
             })?,
@@ -81,10 +85,38 @@ impl Decoder {
         })
     }
 
+    /// A decoder of some `pages` of the copy of `file`, whose `chunks` have been fetched.
+    pub(super) fn of_copy<'a>(
+        reader: &Arc<Reader>,
+        (file, index, pages): (&ScanFile, &Arc<Index>, &[usize]),
+        mut chunks: Vec<(Range<u64>, Bytes)>,
+        columns: impl Iterator<Item = (&'a Field, &'a Access)>,
+        last_dictionaries: &[Arc<LastDictionary>],
+        batch_rows: usize,
+    ) -> Decoder {
+        chunks.sort_unstable_by_key(|(range, _)| range.start);
+        let chunks = chunks.into();
+        let column = |((field, access), last): ((&Field, &Access), _)| match access {
+            Access::Unused => None,
+            Access::Constant(value) => Some(Column::Constant(Arc::clone(value))),
+            Access::Read => {
+                let place = (index, index.column(field.name())?.0);
+                Some(Column::Packed(Box::new(Packed::new(place, field.data_type(), &chunks, last))))
+            }
+        };
+        Decoder {
+            reader: Arc::clone(reader),
+            file: file.clone(),
+            columns: columns.zip(last_dictionaries).map(column).collect(),
+            rows_left: pages.iter().map(|&page| index.rows_of(page..page + 1)).collect(),
+            batch_rows,
+        }
+    }
+
     /// The next rows, which lie in one page of each column.
     pub(super) fn next_window(&mut self) -> Result<Option<Window<'_>>> {
         let Some(Range { start, end: last }) = self.rows_left.pop_front() else { return Ok(None) };
-        let pages_end = self.reader.guarded(&self.open.file, || {
+        let pages_end = self.reader.guarded(&self.file, || {
             let mut columns = self.columns.iter_mut().flatten();
             columns.try_fold(last, |end, column| Ok::<_, Cause>(end.min(column.seek(start)?)))
         })?;
@@ -132,6 +164,14 @@ impl Window<'_> {
         self.rows.len()
     }
 
+    pub(super) fn first_row(&self) -> usize {
+        self.rows.start
+    }
+
+    pub(super) fn file(&self) -> &ScanFile {
+        &self.decoder.file
+    }
+
     pub(super) fn wanted(&self) -> Option<&BooleanBuffer> {
         self.wanted.as_ref()
     }
@@ -144,9 +184,9 @@ impl Window<'_> {
         if let Some(vector) = &self.decoded[index] {
             return Ok(vector.clone());
         }
-        let Decoder { reader, open, columns, .. } = self.decoder;
+        let Decoder { reader, file, columns, .. } = self.decoder;
         let column = columns[index].as_mut().expect("a column that is used has been opened");
-        let mut vector = reader.guarded(&open.file, || column.read(self.rows.clone()))?;
+        let mut vector = reader.guarded(file, || column.read(self.rows.clone()))?;
         if let Some(filter) = &self.filter {
             vector = vector.filter(filter)?;
         }

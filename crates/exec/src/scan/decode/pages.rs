@@ -73,6 +73,24 @@ const SMALL_DICTIONARY_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(in crate::scan) struct LastDictionary(Mutex<Option<(Vec<u8>, Arc<Dictionary>)>>);
 
+impl LastDictionary {
+    /// The dictionary that these `stored` bytes alone determine.
+    pub(super) fn get_or_decode(
+        &self,
+        stored: &[u8],
+        decode: impl FnOnce() -> Result<Arc<Dictionary>, Cause>,
+    ) -> Result<Arc<Dictionary>, Cause> {
+        if let Some((_, dictionary)) = self.0.lock().as_ref().filter(|(bytes, _)| bytes == stored) {
+            return Ok(Arc::clone(dictionary));
+        }
+        let dictionary = decode()?;
+        if stored.len() <= SMALL_DICTIONARY_BYTES {
+            *self.0.lock() = Some((stored.to_vec(), Arc::clone(&dictionary)));
+        }
+        Ok(dictionary)
+    }
+}
+
 enum Decoded {
     Keys(ScalarBuffer<u32>),
     /// A value for each row, even one that is NULL. They may not be aligned.

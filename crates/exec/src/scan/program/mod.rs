@@ -11,12 +11,11 @@ mod steps;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, new_null_array};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, SchemaRef};
 use datafusion::common::Result;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr::{PhysicalExpr, conjunction, split_conjunction};
-use parquet::arrow::parquet_column;
 
 use self::formula::{Formula, Term, TermState};
 pub use self::steps::Grain;
@@ -24,9 +23,8 @@ pub(crate) use self::steps::GrainOf;
 use self::steps::{Steps, Table};
 use super::Selection;
 use super::decode::Window;
-use super::reader::OpenFile;
 use super::row_groups::Bounds;
-use super::vector::{Dictionary, Vector, Vectors};
+use super::vector::{Dictionary, Mapper, Vector, Vectors};
 
 type Expr = Arc<dyn PhysicalExpr>;
 
@@ -58,6 +56,17 @@ pub(super) struct Program {
     conditions: usize,
 }
 
+/// What is known of a row group, or of a copy by series, before it is read.
+pub(super) trait Footer {
+    fn has(&self, column: &str) -> bool;
+
+    fn bounds(&self, column: &Field) -> Option<Bounds>;
+
+    fn stored_bytes(&self, column: &str) -> Option<u64>;
+
+    fn is_small(&self) -> bool;
+}
+
 /// Where the values of a column come from in one row group.
 #[derive(Clone)]
 pub(super) enum Access {
@@ -67,10 +76,19 @@ pub(super) enum Access {
     Read,
 }
 
+impl Access {
+    /// That of a column which was added after the file was written.
+    pub(super) fn missing(column: &Field) -> Result<Access> {
+        Ok(Access::Constant(Dictionary::new(new_null_array(column.data_type(), 1))?))
+    }
+}
+
 /// What is left to do of a [`Program`] in one row group.
 #[derive(Clone)]
 pub(super) struct Residue {
     pub(super) access: Vec<Access>,
+    /// What the scan remembers of which values are in each of its shares.
+    pub(super) in_shares: Vec<Mapper>,
     /// The conditions that may go either way, from the one that has least to decode.
     undecided: Vec<usize>,
     /// By formula and term.
@@ -101,15 +119,15 @@ impl Program {
         })
     }
 
-    /// `None` if no row of the row group `index` can be wanted.
-    pub(super) fn residue(&self, open: &OpenFile, index: usize) -> Result<Option<Residue>> {
-        let (file, fields) = (&open.metadata, self.columns.fields());
+    /// `None` if no row that `footer` describes can be wanted.
+    pub(super) fn residue(&self, footer: &impl Footer) -> Result<Option<Residue>> {
+        let fields = self.columns.fields();
         let mut bounds: Vec<Option<Option<Bounds>>> = vec![None; fields.len()];
         let mut state = |term: &Term| {
             // In a small file there is less to save than looking would cost.
-            let is_worthwhile = open.whole.is_none() && self.has_true_bounds[term.column];
+            let is_worthwhile = !footer.is_small() && self.has_true_bounds[term.column];
             let table = term.steps.as_ref().filter(|_| is_worthwhile).and_then(|steps| {
-                let look = || Bounds::of(&fields[term.column], file, index);
+                let look = || footer.bounds(&fields[term.column]);
                 steps.tabulate(bounds[term.column].get_or_insert_with(look).as_ref()?, |it| {
                     term.call(it)
                 })
@@ -132,9 +150,7 @@ impl Program {
                 let (field, access) = (&fields[term.column], &mut access[term.column]);
                 let is_constant = state.table.as_ref().and_then(Table::constant).is_some();
                 *access = match (&*access, &bounds[term.column]) {
-                    _ if file.schema().fields().find(field.name()).is_none() => {
-                        Access::Constant(Dictionary::new(new_null_array(field.data_type(), 1))?)
-                    }
+                    _ if !footer.has(field.name()) => Access::missing(field)?,
                     (Access::Unused | Access::Constant(_), Some(Some(bounds))) if is_constant => {
                         Access::Constant(Dictionary::new(bounds.least.to_array()?)?)
                     }
@@ -143,15 +159,29 @@ impl Program {
             }
         }
         let bytes = |&column: &usize| {
-            let (leaf, _) =
-                parquet_column(file.parquet_schema(), file.schema(), fields[column].name())?;
             let is_read = matches!(access[column], Access::Read);
-            is_read.then(|| file.metadata().row_group(index).column(leaf).compressed_size())
+            is_read.then(|| footer.stored_bytes(fields[column].name()))?
         };
         undecided.sort_by_cached_key(|&it| {
-            self.formulas[it].columns.iter().filter_map(bytes).sum::<i64>()
+            self.formulas[it].columns.iter().filter_map(bytes).sum::<u64>()
         });
-        Ok(Some(Residue { access, undecided, states }))
+        Ok(Some(Residue { access, in_shares: Vec::new(), undecided, states }))
+    }
+
+    /// What is left of `residue` if only its conditions on the `chosen` columns are tested, if it has any.
+    pub(super) fn conditions_on(
+        &self,
+        residue: &Residue,
+        chosen: impl Fn(&Field) -> bool,
+    ) -> Option<Residue> {
+        let chosen = |column: usize| self.columns.fields().get(column).is_some_and(|it| chosen(it));
+        let is_on_them = |&it: &usize| self.formulas[it].columns.iter().copied().all(chosen);
+        let undecided = Vec::from_iter(residue.undecided.iter().copied().filter(is_on_them));
+        undecided.first()?;
+        let access = residue.access.iter().enumerate();
+        let access =
+            access.map(|(column, it)| if chosen(column) { it.clone() } else { Access::Unused });
+        Some(Residue { access: access.collect(), undecided, ..residue.clone() })
     }
 
     /// Narrows `window` to the rows that meet the conditions, and says whether there are any.

@@ -14,10 +14,13 @@
 //! Only the bounds on time are believed, and those are checked. Nothing relies on a file being
 //! sorted: a file of late rows or a freshly written one just has shorter runs.
 //!
+//! With copies by series there may be several such sweeps, in [`passes`] that each have a share of the keys.
+//!
 //! The partitions advance together, so whatever reads them must not wait for one while it leaves
 //! another unread.
 
 mod merge;
+mod passes;
 mod runs;
 mod stretches;
 mod sweep;
@@ -37,6 +40,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
 use self::merge::Merge;
+pub(super) use self::passes::passes;
 use self::sweep::{Subscription, Sweep};
 use super::{ScanExec, ScanFile, Selection, Witness, estimate, skipping};
 
@@ -124,7 +128,7 @@ impl ScanExec {
         };
         let row_bytes = estimate::row_bytes(output_schema) as u64;
         let is_possible = files.iter().all(has_all_times)
-            && most_bytes_at_one_instant(table, &files, |_| row_bytes) <= MAX_OVERLAP_BYTES;
+            && most_parquet_at_one_instant(table, &files, |_| row_bytes) <= MAX_OVERLAP_BYTES;
         if !is_possible {
             return None;
         }
@@ -138,7 +142,7 @@ impl ScanExec {
         let series_order =
             Some(SeriesOrder { keys, time, direction, share: Share { index: 0, of: 1 } });
         let selection = Selection { series_order, ..Selection::clone(&self.selection) };
-        let scan = ScanExec::of(Arc::new(selection), self.files.clone(), partitions);
+        let scan = ScanExec::choosing_copies(selection, self.files.clone(), partitions);
         Some(ScanExec { rows_skipped: self.rows_skipped, ..scan })
     }
 
@@ -182,7 +186,7 @@ impl ScanExec {
             read.map(|(_, sizes)| sizes.mean as u64).sum()
         };
         let files: Vec<_> = files.filter(|file| text_bytes(file) > 0).collect();
-        most_bytes_at_one_instant(snapshot.definition(), &files, text_bytes) as usize
+        most_parquet_at_one_instant(snapshot.definition(), &files, text_bytes) as usize
     }
 
     /// If it is, then it cannot be cut into pieces of files.
@@ -201,14 +205,13 @@ fn span_of(snapshot: Option<&Snapshot>, file: &ScanFile) -> RangeInclusive<i64> 
     known.unwrap_or(i64::MIN..=i64::MAX)
 }
 
-/// About how much the sweep will hold at its worst.
-fn most_bytes_at_one_instant(
+/// About how much the sweep will hold at its worst, if it reads no copies.
+fn most_parquet_at_one_instant(
     table: &Definition,
     files: &[&DataFile],
     row_bytes: impl Fn(&DataFile) -> u64,
 ) -> u64 {
-    let mut changes = Vec::new();
-    for file in files {
+    let held = files.iter().map(|&file| {
         let span = span(table, file);
         let slice = (*span.start()..span.start().saturating_add(1)).into();
         let rows =
@@ -216,7 +219,19 @@ fn most_bytes_at_one_instant(
                 Some(_) => skipping::rows_around(table, file, &slice).max(SMALL_ROW_GROUP_ROWS),
                 None => file.rows,
             };
-        let bytes = (rows.min(file.rows) * row_bytes(file)) as i64;
+        (file, rows.min(file.rows) * row_bytes(file))
+    });
+    most_bytes_at_one_instant(table, held)
+}
+
+/// The most that is held at once, if so many bytes of each file are from its first time to its last.
+fn most_bytes_at_one_instant<'a>(
+    table: &Definition,
+    held: impl Iterator<Item = (&'a DataFile, u64)>,
+) -> u64 {
+    let mut changes = Vec::new();
+    for (file, bytes) in held {
+        let (span, bytes) = (span(table, file), bytes as i64);
         changes.extend([(*span.start(), false, bytes), (*span.end(), true, -bytes)]);
     }
     changes.sort_unstable();

@@ -17,7 +17,9 @@ impl ScanExec {
             let slice = minutes.map_or(1, |it| (i128::from(it) * MINUTE_MICROS).max(1));
             let (first, last) = span(table, file).into_inner();
             let [first, last] = [first, last].map(|time| i128::from(time).div_euclid(slice));
-            let slices_before = (last - first + 1) * piece.part as i128 / piece.parts as i128;
+            // Each piece of a copy has all of its file's time.
+            let part = if piece.file.copy.is_some() { 0 } else { piece.part };
+            let slices_before = (last - first + 1) * part as i128 / piece.parts as i128;
             i64::try_from((first + slices_before) * slice).ok()
         });
         start.unwrap_or(i64::MIN)
@@ -39,7 +41,8 @@ impl ScanExec {
             .map(|(file, times)| (file.clone(), (Arc::clone(&file.key), times)))
             .unzip();
         let portions = Portions { time: output_schema.field(order.time).clone(), by_key };
-        ScanExec::of(Arc::clone(&self.selection), files, self.partitions.len())
-            .in_portions(Some(Arc::new(portions)))
+        let portions = Some(Arc::new(portions));
+        let selection = Selection { portions, ..Selection::clone(&self.selection) };
+        ScanExec::choosing_copies(selection, files, self.partitions.len())
     }
 }

@@ -17,11 +17,11 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::runs::{self, Run};
-use super::{SeriesOrder, span_of};
-use crate::scan::partition::{Fetched, Partition, RowGroup, Step, joined, read_ahead};
+use super::{SeriesOrder, passes, span_of};
+use crate::scan::partition::{Fetched, Partition, Step, Unit, joined, opening_bytes, read_ahead};
 use crate::scan::row_groups::Bounds;
 use crate::scan::vector::Vectors;
-use crate::scan::{Piece, Reader, ScanExec, ScanFile, Witness, estimate};
+use crate::scan::{Piece, ScanExec, ScanFile, Share, Witness, estimate};
 
 /// How far the opening of files runs ahead.
 const OPEN_AHEAD_BYTES: u64 = 4 << 20;
@@ -57,6 +57,8 @@ impl Subscription {
 
 pub(super) struct Sweep {
     reader: Arc<Partition>,
+    /// Empty if there is only one.
+    passes: Vec<(String, Share)>,
     order: SeriesOrder,
     schema: SchemaRef,
     time: Field,
@@ -93,7 +95,9 @@ impl Sweep {
             MemoryLimit::Infinite | MemoryLimit::Unknown => MAX_PART_BYTES,
         };
         let batch_rows = context.session_config().batch_size();
+        let passes = passes(&scan.selection, &scan.files).unwrap_or_default();
         Ok(Sweep {
+            passes: passes.into_iter().map(|(column, share)| (column.to_owned(), share)).collect(),
             reader: Partition::new(scan, 0, context, witness)?,
             schema: Arc::clone(scan.columns()),
             order: order.clone(),
@@ -121,7 +125,29 @@ impl Sweep {
     }
 
     async fn run(self: Arc<Self>, partitions: &[mpsc::Sender<Message>]) -> Result<()> {
-        let mut parts = Arc::clone(&self).parts().boxed();
+        if self.passes.is_empty() {
+            return self.pass(Arc::clone(&self.reader), partitions, None).await;
+        }
+        let files = || self.files.iter().map(|(_, file)| file);
+        for (column, share) in &self.passes {
+            let (reader, count) = self.reader.for_share((column, *share))?;
+            self.pass(reader, partitions, Some(i64::MAX)).await?;
+            count.check(files().map(|file| file.rows).sum())?;
+        }
+        files().for_each(|file| (self.reader.witness)(file, file.rows));
+        let end = || Ok(Slice { runs: Vec::new(), complete_before: None });
+        join_all(partitions.iter().map(|it| it.send(end()))).await;
+        Ok(())
+    }
+
+    /// Sends all the rows of `reader`. The last slice is complete before `end`.
+    async fn pass(
+        self: &Arc<Self>,
+        reader: Arc<Partition>,
+        partitions: &[mpsc::Sender<Message>],
+        end: Option<i64>,
+    ) -> Result<()> {
+        let mut parts = Arc::clone(self).parts(reader).boxed();
         let mut next = parts.try_next().await?;
         loop {
             // Waiting for room first means that at most two slices are in memory.
@@ -140,7 +166,7 @@ impl Sweep {
                 }
                 next = parts.try_next().await?;
             }
-            let complete_before = next.as_ref().map(|part| part.earliest);
+            let complete_before = next.as_ref().map(|part| part.earliest).or(end);
             // A partition that has gone, such as under a limit, wants no more.
             for (place, runs) in places.into_iter().zip(shares) {
                 if let Ok(place) = place {
@@ -153,26 +179,34 @@ impl Sweep {
         }
     }
 
-    fn parts(self: Arc<Self>) -> impl Stream<Item = Result<Part>> {
-        let (reader, part_rows, threads) = (self.reader.clone(), self.part_rows, self.partitions);
-        let fetches = Arc::clone(&self).row_groups().and_then(move |(earliest, row_group)| {
-            ready(reader.fetch(row_group).map(|step| step.map(move |it| (earliest, it))))
-        });
+    fn parts(self: Arc<Self>, reader: Arc<Partition>) -> impl Stream<Item = Result<Part>> {
+        let (fetcher, part_rows, threads) = (Arc::clone(&reader), self.part_rows, self.partitions);
+        let fetches =
+            Arc::clone(&self).units(Arc::clone(&reader)).and_then(move |(earliest, unit)| {
+                ready(fetcher.fetch(unit).map(|step| step.map(move |it| (earliest, it))))
+            });
         let decodings = read_ahead(fetches, self.ahead_bytes as u64)
             .map_ok(move |(earliest, fetched)| {
                 stream::iter(fetched.split(part_rows)).map(move |part| Result::Ok((earliest, part)))
             })
             .try_flatten()
             .map_ok(move |(earliest, fetched): (i64, Fetched)| {
-                let this = Arc::clone(&self);
-                joined(SpawnedTask::spawn(async move { this.decode(earliest, fetched).await }))
+                let (this, reader) = (Arc::clone(&self), Arc::clone(&reader));
+                joined(SpawnedTask::spawn(
+                    async move { this.decode(&reader, earliest, fetched).await },
+                ))
             });
         decodings.try_buffered(threads)
     }
 
-    async fn decode(&self, earliest: i64, fetched: Fetched) -> Result<Part> {
-        let mut runs = Vec::new();
-        for vectors in self.reader.decode(fetched)? {
+    async fn decode(
+        &self,
+        reader: &Arc<Partition>,
+        earliest: i64,
+        fetched: Fetched,
+    ) -> Result<Part> {
+        let (mut runs, mut decoded) = (Vec::new(), reader.decode(fetched)?);
+        while let Some(vectors) = decoded.next().await {
             if let vectors @ Vectors { rows: 1.., .. } = vectors? {
                 let memory = self.memory.new_empty();
                 runs.extend(runs::of(vectors, &self.schema, &self.order, earliest, memory)?);
@@ -183,11 +217,11 @@ impl Sweep {
     }
 
     /// Each with its earliest instant, and in that order.
-    fn row_groups(self: Arc<Self>) -> impl Stream<Item = Result<(i64, RowGroup)>> {
-        let (reader, files) = (Arc::clone(&self.reader), self.files.clone());
+    fn units(self: Arc<Self>, reader: Arc<Partition>) -> impl Stream<Item = Result<(i64, Unit)>> {
+        let files = self.files.clone();
         // Even a file that is open already takes some work to prune, which one thread should not do.
         let openings = stream::iter(files).map(move |(_, file)| {
-            let (reader, bytes) = (Arc::clone(&reader), Reader::opening_bytes(&file));
+            let (reader, bytes) = (Arc::clone(&reader), opening_bytes(&file));
             let work = async move { reader.open(Piece::whole(&file)).finish().await };
             Ok(Step::Fetch { bytes, work: work.boxed() })
         });
@@ -208,9 +242,9 @@ impl Sweep {
         }
     }
 
-    fn earliest(&self, row_group: &RowGroup) -> i64 {
+    fn earliest(&self, unit: &Unit) -> i64 {
         use ScalarValue::TimestampMicrosecond as Time;
-        match Bounds::of(&self.time, &row_group.open.metadata, row_group.index) {
+        match unit.bounds(&self.time) {
             Some(Bounds {
                 least: Time(Some(first), _),
                 greatest: Time(Some(last), _),

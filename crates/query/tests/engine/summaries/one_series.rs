@@ -56,14 +56,15 @@ async fn one_sensor_is_found_in_any_field_without_fetching_the_rest() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_sensors_rows_are_fetched_by_the_page_and_damage_to_any_of_those_is_noticed() {
     let farm = Node::start(&store());
-    // The last three columns are of types that the `parquet` crate decodes for us.
+    // The last three columns are of types that the `parquet` crate decodes for us. The prices are too
+    // large for the copy by series, so the data file is read.
     let create = "CREATE TABLE readings (ts TIMESTAMP, field INT, sensor VARCHAR, moisture DOUBLE,
-                    small SMALLINT, price DECIMAL(9, 2), is_wet BOOLEAN)
+                    small SMALLINT, price DECIMAL(25, 20), is_wet BOOLEAN)
                   WITH (time_column = 'ts', series = 'field,sensor')";
     let rows = "SELECT CAST(to_timestamp_seconds(1790812800 + step) AS TIMESTAMPTZ) AS ts,
                   CASE WHEN n <> 7 THEN n % 40 WHEN step < 300 THEN 0 ELSE 39 END AS field,
                   's' || n AS sensor, CASE WHEN step % 9 > 0 THEN round(sin(n * 600 + step), 3) END,
-                  n * step * 7919 % 3001, CAST(n * step % 977 AS DECIMAL(9, 2)), n * step % 7 < 3
+                  n * step * 7919 % 3001, CAST(n * step % 977 AS DECIMAL(25, 20)), n * step % 7 < 3
                 FROM generate_series(0, 799) AS sensors(n), generate_series(0, 599) AS steps(step)";
     farm.ask(create).await.unwrap();
     farm.ask(&format!("INSERT INTO readings {rows}")).await.unwrap();

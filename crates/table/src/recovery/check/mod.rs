@@ -126,7 +126,7 @@ impl Check {
                     _ => verify_size(bucket, file).await?,
                 },
                 Role::Rows(file) if is_live => verify_rows(bucket, state, file).await?,
-                Role::Summary(..) if !is_read => Ok(()),
+                Role::Summary(..) | Role::Copy(..) if !is_read => Ok(()),
                 _ => object.read(bucket, &object.key).await?.map(drop),
             })
         };

@@ -13,7 +13,8 @@ use crate::data_file::checksums;
 use crate::recovery::bulk::{map_within_memory, unless_damaged};
 use crate::recovery::check::Check;
 use crate::recovery::needed::{Needed, Role};
-use crate::{Definition, Error, Result};
+use crate::series_copy::SeriesCopy;
+use crate::{Contents, Definition, Error, Result};
 
 /// The condition of one object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -165,6 +166,14 @@ impl Inspector {
                 };
                 let summary = recomputed.get_or_try_init(recompute).await?.get(*index).cloned();
                 summary.filter(is_original).map(|bytes| (bytes, Source::Recomputed))
+            }
+            Role::Copy(file, _) => {
+                let Some((definition, _)) = summaries else { return Ok(None) };
+                let rows = Box::pin(self.bytes(&Needed::rows(file))).await?;
+                let (file, table) = (file.clone(), definition.clone());
+                let build = move || SeriesCopy::build(&Contents::check(file, rows?).ok()?, &table);
+                let copy = env.compute(build).await.map(|(_, bytes)| bytes);
+                copy.filter(is_original).map(|bytes| (bytes, Source::Recomputed))
             }
             Role::Keys(_) => None,
         })

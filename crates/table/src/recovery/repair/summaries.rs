@@ -5,11 +5,10 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::recovery::needed::{Needed, Role};
-use crate::{DataFile, Result, Snapshot, TableName, Tables};
+use crate::{DataFile, Result, TableName, Tables};
 
 /// Summarising takes about this many times the size of the file.
 const MEMORY_PER_FILE_BYTE: usize = 3;
@@ -34,29 +33,26 @@ impl Tables {
             return Ok(true);
         }
 
-        let parts = self.summarise_again(&snapshot, file).await?;
+        let bytes = MEMORY_PER_FILE_BYTE * file.size_bytes as usize;
+        let _workspace = self.memory().workspace(bucket.env(), bytes).await;
+        let Ok(rows) = Needed::rows(file).read(bucket, &file.key).await? else { return Ok(false) };
+        let (definition, mut parts, mut copy) = (snapshot.definition(), Vec::new(), None);
+        if lost.iter().any(|it| matches!(it.role, Role::Summary(..))) {
+            let summaries = table.summarise(definition, file.rows, rows.clone()).await;
+            parts.extend(summaries.into_iter().flat_map(|it| it.parts));
+        }
+        if lost.iter().any(|it| matches!(it.role, Role::Copy(..))) {
+            copy = table.copy_by_series(definition, (file.clone(), rows)).await;
+        }
         let originals = lost.iter().map(|summary| {
-            let Role::Summary(_, index) = summary.role else { return None };
-            let original = parts.get(index).filter(|part| summary.verify(part).is_ok())?;
+            let original = match summary.role {
+                Role::Summary(_, index) => parts.get(index),
+                _ => copy.as_ref().map(|(_, bytes)| bytes),
+            };
+            let original = original.filter(|part| summary.verify(part).is_ok())?;
             Some(bucket.put(&summary.key, original.clone()))
         });
         let uploads = try_join_all(originals.flatten().collect::<Vec<_>>()).await?;
         Ok(uploads.len() == lost.len())
-    }
-
-    async fn summarise_again(
-        &self,
-        snapshot: &Snapshot,
-        file: &Arc<DataFile>,
-    ) -> Result<Vec<Bytes>> {
-        let table = self.table(snapshot.name());
-        let bucket = &table.ledger.bucket;
-        let bytes = MEMORY_PER_FILE_BYTE * file.size_bytes as usize;
-        let _workspace = self.memory().workspace(bucket.env(), bytes).await;
-        let Ok(rows) = Needed::rows(file).read(bucket, &file.key).await? else {
-            return Ok(Vec::new());
-        };
-        let summaries = table.summarise(snapshot.definition(), file.rows, rows);
-        Ok(summaries.await.map_or_else(Vec::new, |summaries| summaries.parts))
     }
 }

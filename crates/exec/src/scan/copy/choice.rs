@@ -1,0 +1,161 @@
+//! Which files of a scan are read from their copies.
+//!
+//! A copy and its file are cut into different [pieces](crate::scan::Piece), so every task of a job must choose
+//! alike. The choice therefore depends only on the ledger and the query, and not on what a node has cached.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_table::DataFile;
+use apiary_table::series_copy::{SeriesCopy, series_hashes};
+use datafusion::common::ScalarValue;
+use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
+
+use crate::scan::{ScanExec, ScanFile, Selection, Share, series_order, skipping};
+
+/// A row takes about this many times as many bytes in Parquet.
+const SAVING: f64 = 2.5;
+/// With no more values of the first series column than this, Parquet has their rows in a few pages.
+const FEW_VALUES: usize = 8;
+
+/// For each series column that a filter confines to a list of values, their hashes in order.
+#[derive(Default)]
+pub(in crate::scan) struct NamedSeries(BTreeMap<String, Vec<u32>>);
+
+impl NamedSeries {
+    pub(in crate::scan) fn of(selection: &Selection) -> NamedSeries {
+        let Some(snapshot) = &selection.snapshot else { return NamedSeries::default() };
+        let lists = selection.predicate.iter().flat_map(LiteralGuarantee::analyze);
+        let lists = lists.filter(|list| list.guarantee == Guarantee::In).filter_map(|list| {
+            snapshot.definition().options.series.contains(&list.column.name).then_some(())?;
+            let values = ScalarValue::iter_to_array(list.literals).ok()?;
+            let column = selection.table_schema.field_with_name(&list.column.name).ok()?;
+            (values.data_type() == column.data_type()).then_some(())?;
+            let mut hashes = series_hashes(&values);
+            hashes.sort_unstable();
+            Some((list.column.name, hashes))
+        });
+        NamedSeries(lists.collect())
+    }
+
+    pub(super) fn hashes(&self, column: &str) -> Option<&[u32]> {
+        self.0.get(column).map(Vec::as_slice)
+    }
+
+    /// About how much of `copy` has the values that are named.
+    pub(in crate::scan) fn fraction_of(&self, copy: &SeriesCopy) -> f64 {
+        let fraction = |hashes: &[u32]| hashes.len() as f64 / f64::from(copy.values);
+        self.hashes(&copy.column).map_or(1.0, fraction).min(1.0)
+    }
+}
+
+impl Selection {
+    /// The share of the values of `column` that it is kept to.
+    pub(in crate::scan) fn share_of(&self, column: &str) -> Share {
+        let shares = self.shares.iter().filter(|(field, _)| field.name() == column);
+        shares.fold(Share::ALL, |all, (_, share)| all.shared_with(*share))
+    }
+
+    /// Whether `copy` has every column of its file that is needed.
+    pub(super) fn can_read(&self, copy: &SeriesCopy) -> bool {
+        let fields = self.output_schema.fields().iter().chain(self.shares.iter().map(|it| &it.0));
+        fields.into_iter().all(|field| !copy.left_out.contains(field.name()))
+    }
+
+    /// `files`, each with its copy if that is the cheaper to read.
+    fn with_copies(&self, mut files: Vec<ScanFile>) -> Vec<ScanFile> {
+        files.iter_mut().for_each(|file| file.copy = None);
+        let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.may_read_copies) else {
+            return files;
+        };
+        let copied = files.iter().enumerate().filter_map(|(number, file)| {
+            let entry = &**snapshot.file(&file.key)?;
+            Some((entry, (number, SeriesCopy::of(entry).filter(|copy| self.can_read(copy))?)))
+        });
+        let (entries, copies): (Vec<&DataFile>, Vec<_>) = copied.unzip();
+        if entries.is_empty() {
+            return files;
+        }
+        let (table, named) = (snapshot.definition(), NamedSeries::of(self));
+        let (filter, portions) = (self.filter.as_ref(), self.portions.as_deref());
+        let in_time = skipping::rows_in_time(table, &self.table_schema, &entries, filter, portions);
+        let first_named = table.options.series.first().and_then(|it| named.hashes(it));
+        let are_together = first_named.is_some_and(|it| it.len() <= FEW_VALUES);
+        let saving = |((number, copy), rows_in_time): (&(usize, SeriesCopy), u64)| {
+            let fraction = named.fraction_of(copy) * self.share_of(&copy.column).fraction();
+            match are_together && fraction == 1.0 {
+                true => -1.0,
+                false => rows_in_time as f64 * SAVING - files[*number].rows as f64 * fraction,
+            }
+        };
+        let savings = Vec::from_iter(copies.iter().zip(in_time).map(saving));
+        // In series order, Parquet is read once for each pass, so the ends of a range are best left to the copies too.
+        let takes_all = self.series_order.is_some() && savings.iter().sum::<f64>() >= 0.0;
+        for ((number, copy), saving) in copies.into_iter().zip(savings) {
+            files[number].copy = (takes_all || saving >= 0.0).then(|| Arc::new(copy));
+        }
+        if self.series_order.is_some() && series_order::passes(self, &files).is_none() {
+            files.iter_mut().for_each(|file| file.copy = None);
+        }
+        files
+    }
+}
+
+/// The column by which the copies that have most of the rows of `files` are in order.
+pub(in crate::scan) fn shared_by(files: &[ScanFile]) -> Option<&str> {
+    let mut rows = BTreeMap::<&str, u64>::new();
+    for (copy, file) in files.iter().filter_map(|file| Some((file.copy.as_ref()?, file))) {
+        *rows.entry(&copy.column).or_default() += file.rows;
+    }
+    rows.into_iter().max_by_key(|&(_, rows)| rows).map(|(column, _)| column)
+}
+
+impl ScanExec {
+    /// A scan of `files`, which reads the copy of each where that is cheaper.
+    pub(in crate::scan) fn choosing_copies(
+        selection: Selection,
+        files: Vec<ScanFile>,
+        partitions: usize,
+    ) -> ScanExec {
+        let files = selection.with_copies(files);
+        ScanExec::of(Arc::new(selection), files, partitions)
+    }
+
+    /// A scan of the same files after some `change`, with the copies chosen anew.
+    pub(in crate::scan) fn changed(&self, change: impl FnOnce(&mut Selection)) -> ScanExec {
+        let mut selection = Selection::clone(&self.selection);
+        change(&mut selection);
+        let scan = ScanExec::choosing_copies(selection, self.files.clone(), self.partitions.len());
+        ScanExec { rows_skipped: self.rows_skipped, ..scan }
+    }
+
+    /// Gives up the copies of the files that no other task has a piece of, unless only some series are wanted.
+    pub(in crate::scan) fn read_whole_files_as_parquet(&mut self) {
+        let (named, selection) = (NamedSeries::of(&self.selection), &self.selection);
+        for piece in self.partitions.iter_mut().flatten().filter(|piece| piece.parts == 1) {
+            piece.file.copy.take_if(|copy| {
+                named.hashes(&copy.column).is_none() && selection.shares.is_empty()
+            });
+        }
+    }
+
+    /// The series column of which a [share](Self::for_share) costs only its own bytes, if there is one.
+    pub fn shared_by(&self) -> Option<&str> {
+        shared_by(&self.files)
+    }
+
+    /// A scan of the same files, each whole, that yields just the rows whose value in `column` is in `share`.
+    ///
+    /// # Panics
+    /// If the table has no such column.
+    pub fn for_share(&self, column: &str, share: Share) -> ScanExec {
+        let field = self.selection.table_schema.fields().find(column);
+        let field = Arc::clone(field.expect("the column is the table's").1);
+        self.changed(|selection| selection.shares.push((field, share)))
+    }
+
+    /// A scan of the same files, each whole, that reads only Parquet.
+    pub fn without_copies(&self) -> ScanExec {
+        self.changed(|selection| selection.may_read_copies = false)
+    }
+}

@@ -1,0 +1,41 @@
+//! Going through the series a share at a time.
+//!
+//! Each part of a copy has all of its file's time, so a sweep would hold all the files that overlap at one
+//! instant. Instead it makes several *passes* through time, each for a share of the keys.
+
+use super::most_bytes_at_one_instant;
+use crate::scan::copy::{NamedSeries, shared_by};
+use crate::scan::{ScanFile, Selection, Share, estimate};
+
+/// About the most that one pass holds of the copies' rows, decoded.
+const PASS_BYTES: u64 = 32 << 20;
+
+/// The column and the share of each pass of a scan in series order, or no passes if one will do for all.
+/// `None` if it is better not to read the copies of `files`.
+pub(in crate::scan) fn passes<'a>(
+    selection: &Selection,
+    files: &'a [ScanFile],
+) -> Option<Vec<(&'a str, Share)>> {
+    let Some(column) = shared_by(files) else { return Some(Vec::new()) };
+    let (snapshot, order) = (selection.snapshot.as_ref()?, selection.series_order.as_ref()?);
+    let (named, schema) = (NamedSeries::of(selection), &selection.output_schema);
+    let held = files.iter().filter_map(|file| {
+        let copy = file.copy.as_ref()?;
+        let fraction = named.fraction_of(copy) * selection.share_of(&copy.column).fraction();
+        let bytes = file.rows as f64 * fraction * estimate::row_bytes(schema) as f64;
+        Some((&**snapshot.file(&file.key)?, bytes as u64))
+    });
+    let passes = most_bytes_at_one_instant(snapshot.definition(), held).div_ceil(PASS_BYTES);
+    let passes = passes.next_power_of_two() as usize;
+    if passes == 1 {
+        return Some(Vec::new());
+    }
+    // Each pass reads all of every other file.
+    let is_shared = |file: &&ScanFile| file.copy.as_ref().is_some_and(|it| it.column == column);
+    let shared: u64 = files.iter().filter(is_shared).map(|file| file.rows).sum();
+    let others = files.iter().map(|file| file.rows).sum::<u64>() - shared;
+    let is_key = order.keys.iter().any(|&key| schema.field(key).name() == column);
+    let pays = passes <= 4 * Share::STORED && others * (passes as u64 - 1) <= shared;
+    let share = |pass| (column, selection.share_of(column).part(pass, passes));
+    (is_key && pays).then(|| (0..passes).map(share).collect())
+}
