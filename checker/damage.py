@@ -9,7 +9,7 @@ from random import Random
 
 # What docs/protocol.md and docs/jobs.md call hints, and what can be worked out again from the rows.
 _RECOMPUTABLE = re.compile(
-    r"(hints|notices|summaries|packs|partials|key-index)/.*|floors/[^/]+/hint|.*/_last_checkpoint|jobs/.*/(note|manifests/[^/]+)"
+    r"(hints|notices|summaries|packs|partials|manifests|key-index)/.*|floors/[^/]+/hint|.*/_last_checkpoint|jobs/.*/(note|manifests/[^/]+)"
 )
 
 

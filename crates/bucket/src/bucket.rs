@@ -15,13 +15,14 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::adapter::Adapter;
-use crate::backend::{Backend, Condition, Directory, PAGE_KEYS, S3, Span, Written};
+use crate::backend::{Backend, Condition, Directory, PAGE_KEYS, S3, Span, Written, clamp};
 use crate::backpressure::Backpressure;
 use crate::hedge::{self, ReadTimes, Timings};
 use crate::identity::Identity;
 use crate::listing::Listing;
 use crate::measured::Pooled;
 use crate::pacing::{Flow, Pacer};
+use crate::prefetch::Prefetched;
 use crate::probe::is_probe_key;
 use crate::race::Evidence;
 use crate::store_clock::{SecondClock, StoreClock, machine_time};
@@ -106,6 +107,7 @@ pub(crate) struct Shared {
     identity: OnceLock<Identity>,
     evidence: Evidence,
     pooled: Mutex<Pooled>,
+    prefetched: Mutex<Prefetched>,
     idle_connections: Mutex<Option<usize>>,
     pub(crate) last_read: Mutex<Option<Moment>>,
     pub(crate) last_written: Mutex<Option<Moment>>,
@@ -149,6 +151,7 @@ impl Bucket {
             identity: OnceLock::new(),
             evidence: Evidence::default(),
             pooled: Mutex::default(),
+            prefetched: Mutex::default(),
             idle_connections: Mutex::default(),
             last_read: Mutex::default(),
             last_written: Mutex::default(),
@@ -205,6 +208,10 @@ impl Bucket {
 
     pub(crate) fn pooled(&self) -> &Mutex<Pooled> {
         &self.shared.pooled
+    }
+
+    pub(crate) fn prefetched(&self) -> &Mutex<Prefetched> {
+        &self.shared.prefetched
     }
 
     pub(crate) fn clock(&self) -> &StoreClock {
@@ -299,6 +306,13 @@ impl Bucket {
 
     /// Reads as much of `range` as lies inside the object at `key`, if it exists.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Object>> {
+        if let Some(whole) = self.take_prefetched(key).await {
+            let Range { start, end } = clamp(Some(range), whole.size_bytes);
+            return Ok(Some(Object {
+                bytes: whole.bytes.slice(start as usize..end as usize),
+                ..whole
+            }));
+        }
         self.read(key, Some(range), |_| true).await
     }
 

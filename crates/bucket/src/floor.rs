@@ -58,7 +58,16 @@ impl Floor {
 
     /// Reads the floor. One GET, unless it has risen.
     pub async fn read(&self) -> Result<Slot> {
-        if let Some((slot, lowest_kept)) = self.chain.head_by_hint(self.mark().next).await? {
+        self.read_from(&self.chain).await
+    }
+
+    /// The same, for a reader that a person is [waiting for](Bucket::urgent).
+    pub async fn read_urgently(&self) -> Result<Slot> {
+        self.read_from(&Chain::new(self.chain.bucket.urgent(), &self.chain.prefix)).await
+    }
+
+    async fn read_from(&self, chain: &Chain<Slot>) -> Result<Slot> {
+        if let Some((slot, lowest_kept)) = chain.head_by_hint(self.mark().next).await? {
             self.learn(FloorMark { next: slot.next(), lowest_kept });
         }
         Ok(self.mark().lowest_kept)

@@ -28,6 +28,7 @@ mod location;
 mod measured;
 mod names;
 mod pacing;
+mod prefetch;
 mod probe;
 mod race;
 pub mod sim;

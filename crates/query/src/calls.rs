@@ -22,6 +22,7 @@ fn handlers() -> Vec<Handler> {
         handler::<pg_catalog::Inspect>(),
         handler::<pg_catalog::ParseInspection>(),
         handler::<plan::Anticipate>(),
+        handler::<plan::Prefetch>(),
         handler::<plan::DiscardSummary>(),
         handler::<plan::Plan>(),
         handler::<plan::Start>(),

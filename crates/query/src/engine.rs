@@ -18,7 +18,7 @@ use apiary_planner::summary;
 use apiary_planner::summary::restorer::Restorer;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
-use apiary_table::{Memory, Tables};
+use apiary_table::{Memory, Prefetcher, Tables};
 use apiary_upkeep::packs::is_pack_key;
 use apiary_upkeep::partials::{Limits, Partials, is_partial_key};
 use datafusion::execution::SessionState;
@@ -50,6 +50,7 @@ pub struct Engine {
     local: Option<Resources>,
     buffers: Buffers,
     restorer: Arc<Restorer>,
+    _prefetcher: Arc<dyn Prefetcher>,
     keeping: Keeping,
     pub(crate) swarm: Option<Arc<Swarm>>,
     failed_rewrites: Arc<AtomicU64>,
@@ -80,8 +81,11 @@ impl Engine {
         tables.summarise_with(Arc::new(summary::Builder));
         let restorer = Arc::new(Restorer::start(tables.clone(), bucket.env()));
         worker.restore_with(&restorer);
+        let prefetcher: Arc<dyn Prefetcher> = Arc::new(worker.clone());
+        tables.prefetch_with(Arc::clone(&prefetcher));
         Engine {
             restorer,
+            _prefetcher: prefetcher,
             buffers: Buffers::new(bucket.env().clone(), memory),
             tables,
             bucket,

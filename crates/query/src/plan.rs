@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
-use apiary_exec::runtime::Rows;
+use apiary_exec::runtime::{Account, Rows};
 use apiary_exec::wire::{Columns, Held};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::optimizer::summaries::partials::{Keeper, Keeping};
 use apiary_swarm::Build;
-use apiary_table::TableName;
+use apiary_table::{Prefetcher, TableName};
 use apiary_upkeep::partials::is_partial_key;
 use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, Utc};
@@ -16,7 +16,7 @@ use datafusion::sql::parser::Statement as Tree;
 use serde::{Deserialize, Serialize};
 
 use crate::query::Query;
-use crate::worker::{Call, Context, Permit, Piece, Session};
+use crate::worker::{Call, Client, Context, Permit, Piece, Session, Worker};
 
 /// A query that the worker has planned.
 #[derive(Serialize, Deserialize)]
@@ -52,6 +52,26 @@ impl Call for Anticipate {
         self.0.iter().for_each(|table| cx.resources().partials.anticipate(table));
         cx.resources().packs.refresh(self.0.iter()).await;
         Ok(())
+    }
+}
+
+/// Starts to fetch the small data files that have these keys.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prefetch(Vec<String>);
+
+impl Call for Prefetch {
+    type Reply = ();
+
+    async fn run(self, cx: Context) -> Result<()> {
+        cx.resources().bucket.prefetch(self.0);
+        Ok(())
+    }
+}
+
+impl Prefetcher for Worker {
+    fn prefetch(&self, keys: Vec<String>) {
+        let client = Client::new(self.clone(), Account::default());
+        tokio::spawn(async move { client.call(Prefetch(keys)).await.ok() });
     }
 }
 

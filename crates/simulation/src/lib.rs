@@ -67,6 +67,8 @@ pub struct Outcome {
     pub histograms_read: u64,
     /// How many reads there were of segments of the index of keys.
     pub key_index_reads: u64,
+    /// How often a manifest of the table's files was read.
+    pub table_manifest_reads: u64,
     /// How many versions of the table with a key replaced rows.
     pub corrections: u64,
     /// How many outputs tasks left in the bucket.

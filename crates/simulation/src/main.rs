@@ -72,6 +72,7 @@ fn main() -> ExitCode {
     summarise("ghosts", |it| it.stale_writes);
     summarise("packs", |it| it.packs_read);
     summarise("partials", |it| it.partials_read);
+    summarise("table manifests", |it| it.table_manifest_reads);
     summarise("key index", |it| it.key_index_reads);
     summarise("histograms", |it| it.histograms_read);
     summarise("corrections", |it| it.corrections);

@@ -66,6 +66,7 @@ impl Node {
         let member = Member::join(bucket.clone(), config);
         let tables = Tables::new(member.clone());
         tables.size_keys(scenario.key_sizes());
+        tables.list_at_most(4);
         tables.summarise_with(Arc::new(histograms::Builder));
         let merger = Merger::new(tables.clone(), bucket.clone(), scenario.merge_memory_bytes, 1);
         let runners: [(_, Arc<dyn Runner>); 2] = [

@@ -78,7 +78,8 @@ pub(crate) async fn vandalise(world: &Arc<World>) {
         let (act, harm) =
             (env.pick(acts.as_flattened()), env.pick(&[Harm::Flip, Harm::Empty, Harm::Lose]));
         tracing::info!(?act, ?harm);
-        spoil_histogram(world, harm);
+        spoil_derived(world, "summaries/", harm);
+        spoil_derived(world, "manifests/", harm);
         match act {
             Spoil(folder) => {
                 recent_key(world, folder).into_iter().for_each(|key| do_harm(world, &key, harm));
@@ -131,8 +132,8 @@ fn do_harm(world: &World, key: &str, harm: Harm) {
 }
 
 /// This goes with every act, and is not counted as one. No client may be told of it either.
-fn spoil_histogram(world: &World, harm: Harm) {
-    let Some(key) = recent_key(world, "summaries/") else { return };
+fn spoil_derived(world: &World, folder: &str, harm: Harm) {
+    let Some(key) = recent_key(world, folder) else { return };
     let Some(bytes) = world.store.contents(&key).remove(&key) else { return };
     tracing::info!(key, ?harm);
     world.store.damage(&key, harmed(world.env(), &bytes, harm));

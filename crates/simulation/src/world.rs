@@ -92,6 +92,7 @@ impl World {
             stale_writes: record.stale_writes,
             packs_read: record.packs_read,
             partials_read: record.partials_read,
+            table_manifest_reads: record.table_manifest_reads,
             key_index_reads: record.key_index_reads,
             histograms_read: record.histograms_read,
             corrections: record.keyed.corrections,

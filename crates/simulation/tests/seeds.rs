@@ -37,6 +37,8 @@ fn the_first_hundred_seeds_keep_every_promise() {
     let outcomes = keep_every_promise(0..100);
     let indexed = outcomes.iter().filter(|outcome| outcome.key_index_reads >= 20).count();
     assert!(indexed >= 10, "only {indexed} runs used the index of keys");
+    let listed = outcomes.iter().filter(|outcome| outcome.table_manifest_reads >= 5).count();
+    assert!(listed >= 10, "only {listed} runs caught up by manifests");
     let read = |count: fn(&Outcome) -> u64| outcomes.iter().map(count).sum::<u64>();
     assert!(read(|it| it.histograms_read) >= 10 && read(|it| it.partials_read) >= 10);
     let bad_luck = outcomes.into_iter().filter_map(|outcome| outcome.bad_luck);

@@ -37,9 +37,9 @@ pub use append::{Ack, Append, MAX_ROW_BYTES};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use data_file::{
-    Checksums, Contents, DataFile, FileChecksum, Incompressible, PageFilters, ParquetWriter,
-    SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes, WholeChecksum, encodings,
-    row_bytes,
+    Checksums, Contents, DataFile, FileChecksum, FileTags, Incompressible, PageFilters,
+    ParquetWriter, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes, WholeChecksum,
+    encodings, row_bytes,
 };
 pub use definition::{
     Alteration, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN, TableOptions,
@@ -51,7 +51,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
 pub use idempotency::{IdempotencyKey, KeySizes};
 pub use ledger::acknowledged::Acknowledged;
-pub use ledger::{AsOf, Commit, Doubt, Version, history};
+pub use ledger::{AsOf, Commit, Doubt, Manifest, Prefetcher, Version, history};
 pub use length_of_time::{check_length_of_time, format_length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};
 pub use memory::{Claim, Memory, Resident, TableRoom, TableTurn, Workspace, open_bytes};

@@ -8,6 +8,7 @@ use apiary_bucket::{Slot, is_decimal, is_hex};
 use apiary_swarm::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::ManifestId;
 use crate::recovery::repair::given_up::RecordId;
 use crate::{Error, Result, Version};
 
@@ -87,6 +88,11 @@ impl TableName {
         format!("tables/{self}/{path}")
     }
 
+    /// The reverse of [`TableName::file_key`].
+    pub(crate) fn file_path(key: &str) -> &str {
+        key[TABLES.len() + 1..].split_once('/').expect("a file is in its table's folder").1
+    }
+
     pub(crate) fn data_prefix(&self) -> String {
         format!("tables/{self}/data")
     }
@@ -94,6 +100,11 @@ impl TableName {
     /// A path for a new data file. Its name begins with its [base version](crate::collect).
     pub(crate) fn new_file_path(origin: Origin, unique: u64) -> String {
         format!("data/{:020}-{}-{unique:016x}.parquet", origin.base_version, origin.node)
+    }
+
+    /// The path that differs from `path` only in its base version.
+    pub(crate) fn file_path_at(path: &str, base_version: Version) -> Option<String> {
+        Some(format!("data/{base_version:020}-{}", path.split_once('-')?.1))
     }
 
     /// The path of the data file that `key` is, or is a summary of.
@@ -227,6 +238,18 @@ impl TableName {
 
     pub(crate) fn head_hint_key(&self) -> String {
         format!("hints/{self}/outline")
+    }
+
+    pub(crate) fn manifest_list_key(&self) -> String {
+        format!("hints/{self}/manifest-list")
+    }
+
+    pub(crate) fn manifests_prefix(&self) -> String {
+        format!("manifests/{self}")
+    }
+
+    pub(crate) fn manifest_key(&self, id: ManifestId) -> String {
+        format!("manifests/{self}/{id}")
     }
 
     pub(crate) fn right_of_way_key(&self, party: &str) -> String {

@@ -1,11 +1,15 @@
 //! One version of a table.
 
+mod reference;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::delta::actions::Add;
-use crate::ledger::{Change, State};
+use crate::ledger::{Change, FileList, Files, Manifest, ManifestId, State};
 use crate::{DataFile, Definition, Error, Result, TableName, Version};
 
 /// A table as of one committed version. Cheap to clone, and untouched by later commits.
@@ -55,16 +59,34 @@ impl Snapshot {
 
     /// The files that hold the table's rows, each row in exactly one, in order of key.
     pub fn files(&self) -> impl ExactSizeIterator<Item = &Arc<DataFile>> {
-        self.state.files.values()
+        let mut files = self.state.files.values();
+        (0..self.state.files.len()).map(move |_| files.next().expect("there are that many"))
+    }
+
+    /// The same, less those of the manifests that `choose` drops. A file may be in no manifest, and
+    /// a manifest may also cover files that have been removed.
+    pub fn files_among<'a>(
+        &'a self,
+        choose: impl FnOnce(Vec<&'a Manifest>) -> Vec<&'a Manifest>,
+    ) -> impl Iterator<Item = &'a Arc<DataFile>> {
+        let files = &self.state.files;
+        files.values_among(choose(files.manifests().iter().map(|it| &**it).collect()))
+    }
+
+    /// How many rows the table has.
+    pub fn rows(&self) -> u64 {
+        self.state.files.totals().rows
+    }
+
+    /// The size of its files.
+    pub fn size_bytes(&self) -> u64 {
+        self.state.files.totals().bytes
     }
 
     /// The same rows, in files that seem to have no summaries. It is far smaller to send.
     pub fn without_summaries(&self) -> Snapshot {
-        let bare = |(path, file): (&Arc<str>, &Arc<DataFile>)| {
-            (Arc::clone(path), Arc::new(file.without_summaries()))
-        };
-        let mut state = State::clone(&self.state);
-        state.files = self.state.files.iter().map(bare).collect();
+        let mut state = self.state.with_files(Files::default());
+        self.files().for_each(|it| drop(state.files.insert(Arc::new(it.without_summaries()))));
         Snapshot { state: Arc::new(state), ..self.clone() }
     }
 
@@ -81,12 +103,19 @@ impl Snapshot {
 /// What another process needs to make its copy of a snapshot from its copy of an earlier one.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SnapshotChanges {
+    /// A [`Description`] in JSON.
+    description: Bytes,
+    /// Those that the other process lacks.
+    manifests: Vec<(ManifestId, Bytes)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Description {
     table: TableName,
     version: Version,
     /// `None` if it is unchanged.
     definition: Option<Arc<Definition>>,
-    removed: Vec<Arc<str>>,
-    added: Vec<Add>,
+    files: FileList,
 }
 
 impl Snapshot {
@@ -99,37 +128,50 @@ impl Snapshot {
 
     /// How this differs from `base`, which may be any snapshot of its table, or from nothing.
     pub fn changes_since(&self, base: Option<&Snapshot>) -> SnapshotChanges {
-        let mut old = base.iter().flat_map(|base| base.state.files.iter()).peekable();
-        let (mut removed, mut added) = (Vec::new(), Vec::new());
-        for (path, file) in &self.state.files {
-            let mut is_kept = false;
-            while let Some((old_path, old_file)) = old.next_if(|(old_path, _)| *old_path <= path) {
-                is_kept = Arc::ptr_eq(old_file, file);
-                removed.extend((!is_kept).then(|| Arc::clone(old_path)));
-            }
-            added.extend((!is_kept).then(|| file.add.clone()));
-        }
-        removed.extend(old.map(|(path, _)| Arc::clone(path)));
         let is_defined_alike = base.is_some_and(|it| Arc::ptr_eq(&it.definition, &self.definition));
-        let definition = (!is_defined_alike).then(|| Arc::clone(&self.definition));
-        SnapshotChanges {
+        let base = base.map(|base| base.state.files.clone()).unwrap_or_default();
+        let description = Description {
             table: self.name().clone(),
             version: self.version,
-            definition,
-            removed,
-            added,
-        }
+            definition: (!is_defined_alike).then(|| Arc::clone(&self.definition)),
+            files: self.state.files.list_for(&base),
+        };
+        SnapshotChanges::new(&description, &self.state.files, &base)
     }
 }
 
 impl SnapshotChanges {
+    /// `description` of `files`, for whoever has the manifests of `known`.
+    fn new(description: &Description, files: &Files, known: &Files) -> SnapshotChanges {
+        let known = BTreeSet::from_iter(known.manifest_ids());
+        let lacking = files.manifests().iter().filter(|manifest| !known.contains(&manifest.id));
+        SnapshotChanges {
+            description: serde_json::to_vec(description).expect("it is plain data").into(),
+            manifests: lacking.map(|manifest| (manifest.id, manifest.encode())).collect(),
+        }
+    }
+
+    fn open(self) -> Result<(Description, Vec<Arc<Manifest>>)> {
+        let description: Description =
+            serde_json::from_slice(&self.description).map_err(Error::internal)?;
+        let decode = |(id, bytes): (_, Bytes)| Manifest::decode(&description.table, id, &bytes);
+        let manifests = self.manifests.into_iter().filter_map(decode).map(Arc::new).collect();
+        Ok((description, manifests))
+    }
+
     /// The snapshot, given a copy of the `base` that it was compared with. It is only to be read.
     pub fn apply_to(self, base: Option<&Snapshot>) -> Result<Snapshot> {
+        let (description, manifests) = self.open()?;
+        description.into_snapshot(base, &manifests)
+    }
+}
+
+impl Description {
+    fn into_snapshot(self, base: Option<&Snapshot>, more: &[Arc<Manifest>]) -> Result<Snapshot> {
         let mut state = base.map_or_else(|| State::empty(self.table), |it| State::clone(&it.state));
         state.next = self.version.next();
         state.definition = self.definition.or(state.definition);
-        self.removed.iter().for_each(|path| drop(state.files.remove(path)));
-        self.added.into_iter().try_for_each(|file| state.apply(Change::AddFile(file)))?;
+        state.files = self.files.into_files(&state.table, &state.files, more)?;
         Snapshot::new(Arc::new(state))
     }
 }
@@ -148,7 +190,7 @@ impl From<Snapshot> for Sent {
             table: snapshot.name().clone(),
             version: snapshot.version,
             definition: Definition::clone(&snapshot.definition),
-            files: snapshot.files().map(|file| file.add.clone()).collect(),
+            files: snapshot.state.files.adds().collect(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use apiary_bucket::{Moment, Watched};
@@ -14,7 +14,8 @@ use crate::commit::{Decision, HeadHint, OwnWriteQueue, Writer};
 use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::acknowledged::Acknowledgements;
-use crate::ledger::{Ledger, Outcome};
+use crate::ledger::manifest_list::MOST_LISTED_FILES;
+use crate::ledger::{Ledger, Outcome, Prefetcher};
 use crate::name::Origin;
 use crate::series_copy::SeriesCopy;
 use crate::upsert::cache::RangeCache;
@@ -31,6 +32,8 @@ const HOLD_WITHIN: Duration = Duration::from_secs(20);
 pub(crate) struct Common {
     pub(crate) summariser: OnceLock<Arc<dyn Summariser>>,
     pub(crate) key_sizes: OnceLock<KeySizes>,
+    pub(crate) most_listed_files: OnceLock<usize>,
+    pub(crate) prefetcher: OnceLock<Weak<dyn Prefetcher>>,
     pub(crate) memory: OnceLock<Arc<Memory>>,
     pub(crate) abandoned: Abandoned,
     pub(crate) acknowledgements: Acknowledgements,
@@ -46,6 +49,10 @@ impl Common {
 
     pub(crate) fn key_ranges(&self) -> &RangeCache {
         self.key_ranges.get_or_init(|| RangeCache::new(self.memory()))
+    }
+
+    pub(crate) fn most_listed_files(&self) -> usize {
+        *self.most_listed_files.get_or_init(|| MOST_LISTED_FILES)
     }
 
     pub(crate) fn key_sizes(&self) -> KeySizes {

@@ -16,7 +16,7 @@ use crate::Summariser;
 use crate::catalog::Catalog;
 use crate::commit::commit_request::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
-use crate::ledger::{Ledger, Outcome};
+use crate::ledger::{Ledger, Outcome, Prefetcher};
 use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
 use crate::{
@@ -133,6 +133,17 @@ impl Tables {
         self.0.common.key_sizes.get_or_init(|| sizes);
     }
 
+    /// Has this process move entries from the manifest list to manifests beyond so many `files`, so that a
+    /// small table can stand in for a large one. Call it before any table is used.
+    pub fn list_at_most(&self, files: usize) {
+        self.0.common.most_listed_files.get_or_init(|| files);
+    }
+
+    /// Has [`Tables::likely_snapshot`] tell `prefetcher` of new files, while that exists. Only the first call counts.
+    pub fn prefetch_with(&self, prefetcher: Arc<dyn Prefetcher>) {
+        self.0.common.prefetcher.get_or_init(|| Arc::downgrade(&prefetcher));
+    }
+
     pub(crate) fn common(&self) -> &Common {
         &self.0.common
     }
@@ -222,7 +233,8 @@ impl Tables {
 
     /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, Doubt)> {
-        let (state, doubt) = self.table(name).ledger.likely_latest().await?;
+        let prefetcher = self.0.common.prefetcher.get().and_then(Weak::upgrade);
+        let (state, doubt) = self.table(name).ledger.likely_latest(prefetcher).await?;
         Ok((Snapshot::new(state)?, doubt))
     }
 

@@ -92,6 +92,8 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("-upkeep", "hints/t/right-of-way-upkeep", Planted("upkeep"), CostsOnlyTime),
     kind("hints/<t>/upkeep", "hints/*/upkeep", All, CostsOnlyTime),
     kind("hints/<t>/outline", "hints/*/outline", All, CostsOnlyTime),
+    kind("hints/<t>/manifest-list", "hints/t/manifest-list", Planted("{}"), CostsOnlyTime),
+    kind("manifests/<t>/<hash>", "manifests/t/000000000000000000000000000000aa", Planted("entries"), CostsOnlyTime),
     kind("hints/<t>/bell-<i>", "hints/*/bell-*", All, CostsOnlyTime),
     kind("repairs/<t>/<n>/", "repairs/t/00000000000000000001/report", Planted("{}"), CostsOnlyTime),
     kind("board/SLOT", "board/*", All, IsWorkedRound),

@@ -40,7 +40,9 @@ pub struct Counts(pub(super) BTreeMap<Label, Count>);
 pub(super) fn key_class(key: &str) -> &str {
     let mut segments = key.split('/');
     match (segments.next().unwrap_or(""), segments.nth(1)) {
-        ("tables", Some("_delta_log")) => "ledger",
+        ("tables", Some("_delta_log")) | ("hints", Some("manifest-list")) | ("manifests", _) => {
+            "ledger"
+        }
         ("tables", Some(_)) => "data",
         (first, _) => first,
     }

@@ -2,24 +2,18 @@
 
 pub mod history;
 mod listed;
+mod pruning;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_table::{
-    Bound, ColumnStats, DataFile, Doubt, Pin, Snapshot, TableName, Tables, Version,
-    format_length_of_time,
+    ColumnStats, DataFile, Doubt, Pin, Snapshot, TableName, Tables, Version, format_length_of_time,
 };
-use arrow::array::{
-    ArrayRef, BooleanArray, Float64Array, Int64Array, StringViewArray, UInt64Array,
-};
-use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use async_trait::async_trait;
 use chrono::{DateTime, Utc};
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::pruning::PruningStatistics;
-use datafusion::common::{Column, ScalarValue};
 use datafusion::datasource::DefaultTableSource;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::logical_expr::{
@@ -180,8 +174,7 @@ impl Catalog {
 
     /// How many rows the largest table has.
     pub fn rows_of_largest(&self) -> u64 {
-        let rows = |snapshot: &Snapshot| snapshot.files().map(|file| file.rows).sum();
-        self.snapshots().map(rows).max().unwrap_or(0)
+        self.snapshots().map(Snapshot::rows).max().unwrap_or(0)
     }
 
     /// What a job must pin, to go on without this node.
@@ -284,7 +277,7 @@ impl PinnedTable {
     }
 
     pub fn rows(&self) -> u64 {
-        self.snapshot.files().map(|file| file.rows).sum()
+        self.snapshot.rows()
     }
 
     pub(crate) fn is_whole(&self) -> bool {
@@ -307,28 +300,28 @@ impl PinnedTable {
 
     /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
     pub fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&DataFile> {
-        let files: Vec<&DataFile> = match &self.subset {
-            Some(subset) => subset.iter().map(|file| &**file).collect(),
-            None => self.snapshot.files().map(|file| &**file).collect(),
-        };
-        let verdicts = filter.and_then(|filter| {
+        let pruner = filter.and_then(|filter| {
             let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
             // The ledger states no bounds where there is a NaN.
             let all_columns: Vec<_> = (0..self.schema.fields().len()).collect();
             let filter = scan::prune::trustworthy_given(filter, &self.schema, &all_columns)?;
-            let pruner = builder.try_build(filter).ok()?;
-            pruner.prune(&LedgerStatistics { table: self, files: &files }).ok()
+            builder.try_build(filter).ok()
         });
+        let files = match &self.subset {
+            Some(subset) => subset.iter().map(|file| &**file).collect(),
+            None => {
+                let files =
+                    self.snapshot.files_among(|all| pruning::keep(self, pruner.as_ref(), all));
+                files.map(|file| &**file).collect()
+            }
+        };
+        let mut files = pruning::keep(self, pruner.as_ref(), files);
         let (table, times) = (self.snapshot.definition(), self.times_allowed_by(filter));
-        let is_in_time = |file| {
+        files.retain(|file| {
             let span = times.as_ref().and_then(|_| scan::skipping::span(table, file));
             times.as_ref().zip(span).is_none_or(|(times, span)| !times.within(&span).is_empty())
-        };
-        let wanted = |index: usize| {
-            verdicts.as_ref().is_none_or(|verdicts| verdicts[index]) && is_in_time(files[index])
-        };
-        let kept = files.iter().enumerate().filter(|(index, _)| wanted(*index));
-        kept.map(|(_, file)| *file).collect()
+        });
+        files
     }
 
     /// The times that `filter` lets through, if it tests them against a list of ranges.
@@ -425,76 +418,6 @@ impl TableProvider for PinnedTable {
         let scan = ScanExec::try_new(name, self.schema(), projection, filter, files, partitions)?;
         let scan = scan.without_nan_in(no_nan).in_portions(portions);
         Ok(Arc::new(scan.of_snapshot(self.snapshot.clone()).skipping(skipped)))
-    }
-}
-
-/// What the ledger says of each file, in the shape that DataFusion prunes by. NULL is "unknown".
-struct LedgerStatistics<'a> {
-    table: &'a PinnedTable,
-    files: &'a [&'a DataFile],
-}
-
-impl LedgerStatistics<'_> {
-    fn of(&self, column: &Column) -> Option<(&DataType, impl Iterator<Item = &ColumnStats>)> {
-        let (index, field) = self.table.schema.column_with_name(column.name())?;
-        let stored = &self.table.snapshot.definition().schema;
-        Some((field.data_type(), self.files.iter().map(move |it| it.column_stats(stored, index))))
-    }
-
-    fn bounds(
-        &self,
-        column: &Column,
-        pick: fn(&ColumnStats) -> &Option<Bound>,
-    ) -> Option<ArrayRef> {
-        let (data_type, stats) = self.of(column)?;
-        let bounds = stats.map(pick);
-        if data_type.is_string() {
-            let texts = bounds.map(|bound| match bound {
-                Some(Bound::Text(text)) => Some(&**text),
-                _ => None,
-            });
-            return Some(Arc::new(StringViewArray::from_iter(texts)));
-        }
-        if *data_type == DataType::Float64 {
-            let floats = bounds.map(|bound| match bound {
-                Some(Bound::Float(float)) => Some(*float),
-                _ => None,
-            });
-            return Some(Arc::new(Float64Array::from_iter(floats)));
-        }
-        let integers = bounds.map(|bound| match bound {
-            Some(Bound::Int(integer)) => Some(*integer),
-            _ => None,
-        });
-        let counts_in_integers = data_type.is_integer() || data_type.is_temporal();
-        let integers = counts_in_integers.then(|| Int64Array::from_iter(integers))?;
-        cast(&integers, data_type).ok()
-    }
-}
-
-impl PruningStatistics for LedgerStatistics<'_> {
-    fn num_containers(&self) -> usize {
-        self.files.len()
-    }
-
-    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
-        self.bounds(column, |stats| &stats.min)
-    }
-
-    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
-        self.bounds(column, |stats| &stats.max)
-    }
-
-    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
-        Some(Arc::new(UInt64Array::from_iter(self.of(column)?.1.map(|stats| stats.null_count))))
-    }
-
-    fn row_counts(&self) -> Option<ArrayRef> {
-        Some(Arc::new(UInt64Array::from_iter_values(self.files.iter().map(|file| file.rows))))
-    }
-
-    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
-        None
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use apiary_bucket::Task;
 use apiary_exec::error::Result;
-use apiary_exec::wire::{Held, Json};
+use apiary_exec::wire::Held;
 use apiary_table::{Snapshot, SnapshotChanges, TableName};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,7 @@ impl Client {
             {
                 return Ok(base.clone());
             }
-            let changes = Json(snapshot.changes_since(earlier.as_ref()));
+            let changes = snapshot.changes_since(earlier.as_ref());
             let copy = client.call(Update { base, changes }).await?;
             *last_sent = Some((snapshot, copy.clone()));
             Ok(copy)
@@ -82,7 +82,7 @@ impl Client {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Update {
     base: Option<Held<Snapshot>>,
-    changes: Json<SnapshotChanges>,
+    changes: SnapshotChanges,
 }
 
 impl Call for Update {
@@ -90,6 +90,6 @@ impl Call for Update {
 
     async fn run(self, _: Context) -> Result<Held<Snapshot>> {
         let base = self.base.map(|base| base.get()).transpose()?;
-        Ok(Held::new(self.changes.0.apply_to(base.as_deref())?))
+        Ok(Held::new(self.changes.apply_to(base.as_deref())?))
     }
 }

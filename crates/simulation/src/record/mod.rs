@@ -39,6 +39,7 @@ pub(crate) struct Record {
     pub(crate) packs_read: u64,
     pub(crate) partials_read: u64,
     pub(crate) key_index_reads: u64,
+    pub(crate) table_manifest_reads: u64,
     pub(crate) histograms_read: u64,
     pub(crate) outputs: u64,
     pub(crate) manifests: u64,
@@ -123,6 +124,7 @@ impl Record {
             packs_read: 0,
             partials_read: 0,
             key_index_reads: 0,
+            table_manifest_reads: 0,
             histograms_read: 0,
             outputs: 0,
             manifests: 0,
@@ -155,6 +157,8 @@ impl Record {
         match event {
             Event::Looked(key) => {
                 tracing::trace!("{at:.3?} LOOK {key}");
+                self.table_manifest_reads +=
+                    u64::from(key.starts_with("manifests/") && !key.ends_with('/'));
                 self.key_index_reads +=
                     u64::from(key.starts_with("key-index/") && !key.ends_with('/'));
                 Ok(())

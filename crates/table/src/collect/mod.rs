@@ -13,7 +13,7 @@
 //! 1. raises the floor to the last version that is older than the table's history;
 //! 2. reads the [pins](pin), *after* that, and takes the last checkpoint that none of them is before;
 //! 3. deletes the ledger before that checkpoint, and the files that the rule gives up for its state;
-//! 4. deletes the commit requests, the runs of keys and the parts of their index that the newest state has no use for;
+//! 4. deletes the commit requests, the manifests, the runs of keys and the parts of their index that the newest state has no use for;
 //! 5. raises the watermark past what has lain uncommitted for long enough, for a later round to delete.
 //!
 //! Each deletion rests on a fact that stays true for ever. A round can therefore stop anywhere, run
@@ -113,7 +113,10 @@ impl Round<'_> {
         let has_history = at_floor.next.previous().unwrap_or_default() < self.newest;
         self.delete_before(at_floor).await?;
         self.delete_commit_requests_and_runs().await?;
-        let has_garbage = self.raise_watermark().await?;
+        let cutoff = self.time_before(self.grace());
+        let has_old_manifests =
+            !Box::pin(self.ledger.collect_manifests(&self.head, cutoff)).await?;
+        let has_garbage = self.raise_watermark().await? || has_old_manifests;
         let is_pinned = self.pinned.get().is_some_and(|it| it.oldest_version.is_some());
         Ok(!has_history && !has_garbage && !is_pinned)
     }

@@ -28,7 +28,7 @@ use crate::idempotency::lookup::Lookup;
 use crate::idempotency::runs::Sealed;
 use crate::ledger::{Change, Damage, Entry, Stamp, State};
 use crate::name::Origin;
-use crate::{Error, Result, Version};
+use crate::{Error, Result, TableName, Version};
 
 /// How long a committer stays after its last version.
 pub(crate) const LINGER: Duration = Duration::from_secs(15);
@@ -65,6 +65,9 @@ struct Committer<'a> {
     sealing: Option<Task<Result<Sealed>>>,
     load_bytes: usize,
     last_round: Option<Moment>,
+    /// Ends the name of each file of small batches, so that readers can guess the next. The names differ in
+    /// their version, since a committer stops after any version that it does not know itself to have won.
+    file_nonce: u64,
 }
 
 /// What a state says of a node that would build the next version.
@@ -121,6 +124,7 @@ pub(crate) async fn carry(
         sealing: None,
         load_bytes: LEAST_LOAD_BYTES * 2,
         last_round: None,
+        file_nonce: context.ledger.bucket.env().random_u64(),
     };
     while committer.gather(&mut own_commit_requests).await && committer.commit().await? {}
     Ok(())
@@ -324,7 +328,8 @@ impl Committer<'_> {
         let started = env.now();
         let file = FileBuilder::for_table(definition)?.push(rows, bucket).await?;
         let origin = Origin { node: lease.node(), base_version: self.state.next };
-        let (add, ranges) = file.upload(bucket, &ledger.table, origin).await?;
+        let path = TableName::new_file_path(origin, self.file_nonce);
+        let (add, ranges) = file.upload_as(bucket, &ledger.table, path).await?;
         if let Some((key, ranges)) = definition.row_key().zip(ranges) {
             common.key_ranges().insert(&ledger.table.file_key(&add.path), &key, Arc::new(ranges));
         }

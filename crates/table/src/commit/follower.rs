@@ -109,6 +109,7 @@ pub(crate) async fn follow(context: &Context, head_hint: HeadHint) -> LeaseLost 
             continue;
         }
         let is_behind = env.since(last_step) > SKIP_AFTER || follower.streak >= MOST_READ_AHEAD;
+        let began = env.now();
         let stepped = match follower.step(is_behind).await {
             // The damage may be below the floor, or a checkpoint may lead past it.
             Err(error) if error.is_damage() => follower.start_afresh().await,
@@ -118,7 +119,7 @@ pub(crate) async fn follow(context: &Context, head_hint: HeadHint) -> LeaseLost 
             Ok(()) => {}
             Err(Error::LeaseLost(lost)) => return lost,
             Err(error) => {
-                context.report("cannot follow the ledger", error);
+                context.report("cannot follow the ledger", began, error);
                 env.sleep(env.jitter(RETRY)).await;
             }
         }

@@ -86,10 +86,13 @@ impl HeadHint {
 
     pub(crate) async fn read_hint(ledger: &Ledger) -> Result<Option<HeadHint>> {
         let hint: Option<HeadHint> = ledger.bucket.get_hint(&ledger.table.head_hint_key()).await?;
-        Ok(hint.inspect(|head_hint| {
-            ledger.floor.learn(head_hint.floor);
-            ledger.note_reach(head_hint.next);
-        }))
+        Ok(hint.inspect(|head_hint| head_hint.inform(ledger)))
+    }
+
+    /// Tells `ledger` how far it and its floor have been.
+    pub(crate) fn inform(&self, ledger: &Ledger) {
+        ledger.floor.learn(self.floor);
+        ledger.note_reach(self.next);
     }
 
     /// The hint, for the writer on `node` whose oldest commit request is in `slot` and who has got as far as this

@@ -192,7 +192,7 @@ async fn resolve(
 
     let mut check =
         KeyCheck::new(key.clone(), sought.ranges.clone()).after_examining(files.iter(), definition);
-    check.matched = pool.matched.iter().map(|&it| hits[it].file.add.path.clone()).collect();
+    check.matched = pool.matched.iter().map(|&it| hits[it].file.path().to_owned()).collect();
     let (table, rows, kept) = (definition.id, pool.new_rows()?, kept_rows(&pool, &hits));
     let operation = if kept.is_empty() {
         let (count, files) = (rows.num_rows() as u64, Vec::new());
@@ -308,7 +308,7 @@ fn kept_rows(pool: &Pool, hits: &[Hits]) -> BTreeMap<String, (Arc<DataFile>, Vec
     for &(index, position) in &pool.dropped {
         let file = &hits[index].file;
         let whole = || (file.clone(), vec![true; file.rows as usize]);
-        kept.entry(file.add.path.clone()).or_insert_with(whole).1[position] = false;
+        kept.entry(file.path().to_owned()).or_insert_with(whole).1[position] = false;
     }
     kept
 }

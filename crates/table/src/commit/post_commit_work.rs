@@ -1,5 +1,5 @@
-//! What the winner of a version does afterwards, where no writer waits for it: update the head hint,
-//! write checkpoints, and delete what the version has made useless.
+//! What the winner of a version does afterwards, where no writer waits for it: update the head hint and the
+//! manifest list, write checkpoints, and delete what the version has made useless.
 //!
 //! A chore that is missed costs time or space, never an answer. But none may be done for a version
 //! that was won in a deleted slot, so each round begins with the floor's check.
@@ -11,6 +11,7 @@ use apiary_bucket::Task;
 use tokio::sync::mpsc;
 
 use super::head_hint::HeadHint;
+use crate::ledger::manifest_list::ListWriter;
 use crate::ledger::{Change, Entry, Ledger, State};
 use crate::{Result, TableName, Version};
 
@@ -36,12 +37,41 @@ struct PostCommitWork {
     /// them, and a committer just behind us loses its version rather than missing a file.
     garbage: Vec<String>,
     checkpointing: Option<Task<()>>,
+    to_list: mpsc::UnboundedSender<Arc<State>>,
 }
 
-pub(crate) async fn run(ledger: Arc<Ledger>, mut wins: mpsc::UnboundedReceiver<Won>) {
+pub(crate) async fn run(
+    ledger: Arc<Ledger>,
+    wins: mpsc::UnboundedReceiver<Won>,
+    most_listed_files: usize,
+) {
+    let (to_list, mut due) = mpsc::unbounded_channel();
+    // A list may need large manifests, for which the head hint must not wait.
+    let write_lists = async {
+        let (mut writer, mut states) = (ListWriter::new(most_listed_files), Vec::new());
+        while due.recv_many(&mut states, usize::MAX).await > 0 {
+            let newest = std::mem::take(&mut states).pop().expect("one was received");
+            if let Err(error) = Box::pin(writer.write(&ledger, newest)).await {
+                tracing::debug!(table = %ledger.table, %error, "cannot write the manifest list");
+            }
+        }
+    };
+    futures::join!(do_rounds(ledger.clone(), wins, to_list), write_lists);
+}
+
+async fn do_rounds(
+    ledger: Arc<Ledger>,
+    mut wins: mpsc::UnboundedReceiver<Won>,
+    to_list: mpsc::UnboundedSender<Arc<State>>,
+) {
     let env = ledger.bucket.env().clone();
-    let mut post_commit_work =
-        PostCommitWork { ledger, outlined: None, garbage: Vec::new(), checkpointing: None };
+    let mut post_commit_work = PostCommitWork {
+        ledger,
+        outlined: None,
+        garbage: Vec::new(),
+        checkpointing: None,
+        to_list,
+    };
     let mut swept = env.now();
     loop {
         let mut round = Vec::new();
@@ -77,6 +107,9 @@ impl PostCommitWork {
             self.garbage.extend(wins.iter().flat_map(|won| made_useless(&ledger.table, won)));
             if let Some(won) = wins.iter().rfind(|won| won.after.is_due_a_checkpoint()) {
                 self.checkpoint(won.after.clone());
+            }
+            if wins.iter().any(|won| won.after.is_due_a_manifest_list()) {
+                self.to_list.send(last.after.clone()).ok();
             }
             self.head_hint(wins, last).await?;
             if sweep {

@@ -117,7 +117,7 @@ impl<'a> RangeFetcher<'a> {
         })?;
         let all = Vec::from_iter(state.files.values().cloned());
         let new =
-            Vec::from_iter(all.iter().filter(|it| !check.examined.contains(&it.add.path)).cloned());
+            Vec::from_iter(all.iter().filter(|it| !check.examined.contains(it.path())).cloned());
         if new.iter().map(|file| file.size_bytes).sum::<u64>() > MOST_UNEXAMINED_BYTES {
             return None;
         }

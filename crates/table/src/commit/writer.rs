@@ -76,7 +76,7 @@ pub(crate) struct Context {
     stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<Found>>,
     wins: mpsc::UnboundedSender<Won>,
     ringing: Mutex<BTreeMap<NodeId, Task<()>>>,
-    /// The damage that last kept this node from following or extending the ledger, and when.
+    /// The damage that last kept this node from following or extending the ledger, and when that attempt began.
     damage: Watched<Option<(Moment, Error)>>,
 }
 
@@ -126,11 +126,12 @@ impl Writer {
             }
         });
         let (ledger, lease) = (context.ledger.clone(), context.lease.clone());
+        let most_listed_files = context.common.most_listed_files();
         let post_commit_work = context.ledger.bucket.spawn(async move {
             tokio::select! {
                 biased;
                 _ = lease.lost() => {}
-                () = post_commit_work::run(ledger, win_receiver) => {}
+                () = post_commit_work::run(ledger, win_receiver, most_listed_files) => {}
             }
         });
         let memory = Arc::new(Semaphore::new(MOST_WAITING_BYTES));
@@ -237,22 +238,24 @@ impl Context {
     async fn read_base_version(&self) -> Version {
         let env = self.ledger.bucket.env();
         loop {
+            let began = env.now();
             match HeadHint::recent_base_version(&self.ledger).await {
                 Ok(base_version) => return base_version,
-                Err(error) => self.report("cannot open a write queue", error),
+                Err(error) => self.report("cannot open a write queue", began, error),
             }
             env.sleep(env.jitter(RETRY)).await;
         }
     }
 
-    /// Logs why background work has failed. Waiting will not mend damage, so that also ends the wait
-    /// of every client. Their commit requests stay, and their outcome is unknown.
-    pub(crate) fn report(&self, what: &str, error: Error) {
+    /// Logs why background work that `began` then has failed. Waiting will not mend damage, so that also ends the
+    /// wait of every client that had come by then. Their commit requests stay, and their outcome is unknown.
+    /// A later client waits for the next attempt, since the damage may have been mended before it came.
+    pub(crate) fn report(&self, what: &str, began: Moment, error: Error) {
         tracing::warn!(table = %self.ledger.table, %error, "{what}");
         if error.is_damage() {
             let now = self.ledger.bucket.env().now();
             *self.common.abandoned.damage_met_at.lock() = Some(now);
-            self.damage.change(|damage| *damage = Some((now, error)));
+            self.damage.change(|damage| *damage = Some((began, error)));
         }
     }
 
@@ -410,8 +413,9 @@ impl Context {
         mut stints: mpsc::UnboundedReceiver<mpsc::UnboundedReceiver<Found>>,
     ) {
         while let Some(own_commit_requests) = stints.recv().await {
+            let began = self.ledger.bucket.env().now();
             if let Err(error) = committer::carry(self, own_commit_requests).await {
-                self.report("stopped carrying", error);
+                self.report("stopped carrying", began, error);
             }
         }
     }

@@ -204,8 +204,19 @@ impl FileBuilder {
         table: &TableName,
         origin: Origin,
     ) -> Result<(Add, Option<KeyRanges>)> {
+        let path = TableName::new_file_path(origin, bucket.env().random_u64());
+        self.upload_as(bucket, table, path).await
+    }
+
+    /// The same under `path`, which must never have been used.
+    pub(crate) async fn upload_as(
+        self,
+        bucket: &Bucket,
+        table: &TableName,
+        path: String,
+    ) -> Result<(Add, Option<KeyRanges>)> {
         let encoded = bucket.env().compute(|| self.finish()).await?;
-        let add = encoded.name(bucket, origin);
+        let add = encoded.action(bucket, path);
         bucket.put(&table.file_key(&add.path), encoded.bytes).await?;
         Ok((add, encoded.key_ranges))
     }
@@ -214,8 +225,12 @@ impl FileBuilder {
 impl Encoded {
     /// The action that would add it, under a name that has never been used.
     pub(crate) fn name(&self, bucket: &Bucket, origin: Origin) -> Add {
+        self.action(bucket, TableName::new_file_path(origin, bucket.env().random_u64()))
+    }
+
+    fn action(&self, bucket: &Bucket, path: String) -> Add {
         Add {
-            path: TableName::new_file_path(origin, bucket.env().random_u64()),
+            path,
             partition_values: BTreeMap::new(),
             size: self.bytes.len() as u64,
             modification_time: bucket.store_time().timestamp_millis(),

@@ -42,9 +42,9 @@ pub(crate) fn file_tag(bytes: &[u8]) -> (String, String) {
     (FILE_TAG.to_owned(), digits(checksum(bytes)))
 }
 
-pub(crate) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> bool {
+pub(crate) fn file_matches(tags: super::FileTags, bytes: &[u8]) -> bool {
     match tags.get(FILE_TAG) {
-        Some(expected) => *expected == file_tag(bytes).1,
+        Some(expected) => expected == file_tag(bytes).1,
         None => matches_its_footer(bytes),
     }
 }
@@ -112,7 +112,7 @@ impl WholeChecksum {
 
 /// How to recognise an object of `size_bytes` that has the checksum `whole`.
 pub(super) fn for_queries(
-    tags: &BTreeMap<String, String>,
+    tags: super::FileTags,
     whole: &str,
     size_bytes: u64,
 ) -> Option<FileChecksum> {

@@ -78,7 +78,7 @@ impl Contents {
     }
 
     pub(crate) fn check(file: Arc<DataFile>, bytes: Bytes) -> Result<Contents> {
-        if !checksums::file_matches(&file.add.tags, &bytes) {
+        if !checksums::file_matches(file.tags(), &bytes) {
             return Err(Error::damaged(&file.key, "it does not have the checksum in the ledger"));
         }
         Ok(Contents { file, bytes })

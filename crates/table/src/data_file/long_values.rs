@@ -65,9 +65,7 @@ impl Collector {
     }
 }
 
-pub(super) fn from_tags(
-    tags: &BTreeMap<String, String>,
-) -> impl Iterator<Item = (&str, ValueSizes)> {
+pub(super) fn from_tags(tags: super::FileTags<'_>) -> impl Iterator<Item = (&str, ValueSizes)> {
     tags.get(TAG).into_iter().flat_map(|tag| tag.split(',')).filter_map(|column| {
         let (name, sizes) = column.split_once('=')?;
         let (longest, mean) = sizes.split_once('/')?;

@@ -5,6 +5,7 @@ pub(crate) mod checksums;
 mod contents;
 mod copy;
 mod encodings;
+mod entries;
 mod incompressible;
 pub(crate) mod key_ranges;
 mod long_values;
@@ -18,7 +19,7 @@ mod tail;
 mod writer;
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use apiary_bucket::Bucket;
 use arrow::datatypes::Schema;
@@ -28,6 +29,7 @@ pub use self::checksums::{Checksums, FileChecksum, WholeChecksum};
 pub use self::contents::{Contents, row_bytes};
 pub(crate) use self::contents::{Handling, conform};
 pub use self::encodings::encodings;
+pub(crate) use self::entries::Entries;
 pub use self::incompressible::Incompressible;
 pub use self::long_values::ValueSizes;
 pub use self::page_filters::{PageFilters, ValueFilter};
@@ -49,56 +51,130 @@ pub struct DataFile {
     pub size_bytes: u64,
     /// How many rows it has.
     pub rows: u64,
-    pub(crate) add: Add,
+    entry: Entry,
+}
+
+/// Where the rest of a file's `add` action is held.
+enum Entry {
+    Own(Box<OwnEntry>),
+    /// At this index.
+    Shared(Arc<Entries>, usize),
+}
+
+struct OwnEntry {
+    add: Add,
     /// Parsed on first use, since a node that only writes never needs them.
     columns: OnceLock<Box<[ColumnStats]>>,
+}
+
+impl std::fmt::Debug for Entry {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Entry::Own(own) => own.add.fmt(formatter),
+            Entry::Shared(_, index) => write!(formatter, "entry {index} of a manifest"),
+        }
+    }
+}
+
+/// The tags of a file's `add` action.
+#[derive(Debug, Clone, Copy)]
+pub struct FileTags<'a>(&'a Entry);
+
+impl<'a> FileTags<'a> {
+    /// The value of the tag called `name`.
+    pub fn get(self, name: &str) -> Option<&'a str> {
+        match self.0 {
+            Entry::Own(own) => own.add.tags.get(name).map(String::as_str),
+            Entry::Shared(entries, index) => entries.tag(*index, name),
+        }
+    }
 }
 
 impl DataFile {
     pub(crate) fn new(table: &TableName, add: Add) -> Result<DataFile> {
         let key = table.file_key(&add.path);
         let rows = stats::rows(&add.stats).map_err(|error| Error::damaged(&key, error))?;
-        Ok(DataFile { key, size_bytes: add.size, rows, add, columns: OnceLock::new() })
+        let (size_bytes, columns) = (add.size, OnceLock::new());
+        Ok(DataFile {
+            key,
+            size_bytes,
+            rows,
+            entry: Entry::Own(Box::new(OwnEntry { add, columns })),
+        })
+    }
+
+    /// Its key from the table's folder on, as the ledger names it.
+    pub(crate) fn path(&self) -> &str {
+        TableName::file_path(&self.key)
+    }
+
+    /// The action that added it.
+    pub(crate) fn add(&self) -> Add {
+        match &self.entry {
+            Entry::Own(own) => own.add.clone(),
+            Entry::Shared(entries, index) => entries.add(*index, self),
+        }
+    }
+
+    /// Whether the two were added by the same action.
+    pub(crate) fn has_same_entry(&self, other: &DataFile) -> bool {
+        std::ptr::eq(self, other) || self.key == other.key && self.digest() == other.digest()
+    }
+
+    fn digest(&self) -> u32 {
+        match &self.entry {
+            Entry::Own(own) => {
+                crc32fast::hash(&postcard::to_stdvec(&own.add).expect("an action is plain data"))
+            }
+            Entry::Shared(entries, index) => entries.digest(*index),
+        }
     }
 
     /// What is known of the column at `index` in the table's `schema`.
     pub fn column_stats(&self, schema: &Schema, index: usize) -> &ColumnStats {
-        const UNKNOWN: &ColumnStats = &ColumnStats { min: None, max: None, null_count: None };
-        let columns = self.columns.get_or_init(|| stats::columns(&self.add.stats, schema));
-        columns.get(index).unwrap_or(UNKNOWN)
+        let known = match &self.entry {
+            Entry::Own(own) => {
+                own.columns.get_or_init(|| stats::columns(&own.add.stats, schema)).get(index)
+            }
+            Entry::Shared(entries, file) => {
+                schema.fields().get(index).and_then(|field| entries.column_stats(*file, field))
+            }
+        };
+        known.unwrap_or(ColumnStats::UNKNOWN)
     }
 
     /// What compaction has recorded of it, if it is sorted as `definition` asks.
     pub fn sorted_layout(&self, definition: &Definition) -> Option<SortedLayout> {
-        SortedLayout::from_tags(&self.add.tags, definition)
+        SortedLayout::from_tags(self.tags(), definition)
     }
 
     /// The store's Last-Modified of a version by which all of its rows had been committed. A file
     /// that has never been compacted has none.
     pub fn committed_by_ms(&self) -> Option<i64> {
-        sorted_layout::committed_by_ms(&self.add.tags)
+        sorted_layout::committed_by_ms(self.tags())
     }
 
     /// The time that the store had stated by then, if that is much later.
     pub(crate) fn stated_by_ms(&self) -> Option<i64> {
-        sorted_layout::stated_by_ms(&self.add.tags)
+        sorted_layout::stated_by_ms(self.tags())
     }
 
     /// The same file, as if it had never been summarised.
     pub(crate) fn without_summaries(&self) -> DataFile {
-        let mut add = self.add.clone();
+        let mut add = self.add();
         summaries::forget(&mut add.tags);
-        DataFile { key: self.key.clone(), add, columns: OnceLock::new(), ..*self }
+        let entry = Entry::Own(Box::new(OwnEntry { add, columns: OnceLock::new() }));
+        DataFile { key: self.key.clone(), entry, ..*self }
     }
 
     /// The columns that have strings of over 256 bytes. A file from an earlier release does not say.
     pub fn long_values(&self) -> impl Iterator<Item = (&str, ValueSizes)> {
-        long_values::from_tags(&self.add.tags)
+        long_values::from_tags(self.tags())
     }
 
     /// The tag that keeps the age of its rows, for a copy of them that has to be sorted again.
     pub(crate) fn age_tags(&self) -> BTreeMap<String, String> {
-        sorted_layout::age_tags(&self.add.tags)
+        sorted_layout::age_tags(self.tags())
     }
 
     /// Its size, or more if it has long strings that compress very well.
@@ -110,17 +186,17 @@ impl DataFile {
 
     /// The tags for a copy of it that lacks some of its rows.
     pub(crate) fn tags_for_copy(&self, definition: &Definition) -> BTreeMap<String, String> {
-        sorted_layout::inherited(&self.add.tags, definition)
+        sorted_layout::inherited(self.tags(), definition)
     }
 
     /// The tags of its `add` action.
-    pub fn tags(&self) -> &BTreeMap<String, String> {
-        &self.add.tags
+    pub fn tags(&self) -> FileTags<'_> {
+        FileTags(&self.entry)
     }
 
     /// The description of its summaries, if it has any.
     pub fn summaries(&self) -> Option<&str> {
-        self.add.tags.get(summaries::TAG).map(String::as_str)
+        self.tags().get(summaries::TAG)
     }
 
     /// Whether it has summaries, but was written by a build that kept less in them.
@@ -155,7 +231,10 @@ impl DataFile {
 
     /// The store's time of its upload, as its writer estimated it. A hint.
     pub fn uploaded_ms(&self) -> i64 {
-        self.add.modification_time
+        match &self.entry {
+            Entry::Own(own) => own.add.modification_time,
+            Entry::Shared(entries, index) => entries.uploaded_ms(*index),
+        }
     }
 }
 

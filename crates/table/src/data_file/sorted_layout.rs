@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::FileTags;
 use crate::Definition;
 
 /// The series columns, a semicolon, and the time column. Each ascends, with NULLs first.
@@ -44,8 +45,8 @@ impl SortedLayout {
         tags.into_iter().filter_map(|(tag, value)| Some((tag.to_owned(), value?))).collect()
     }
 
-    pub(super) fn from_tags(tags: &Tags, definition: &Definition) -> Option<SortedLayout> {
-        if *tags.get(SORTED_BY)? != sorted_by(definition) {
+    pub(super) fn from_tags(tags: FileTags, definition: &Definition) -> Option<SortedLayout> {
+        if tags.get(SORTED_BY)? != sorted_by(definition) {
             return None;
         }
         let hours = tags.get(HOURS).and_then(|hours| {
@@ -60,21 +61,21 @@ impl SortedLayout {
 }
 
 /// Unlike the rest of [`SortedLayout`], the age of a file holds however the table is sorted now.
-pub(super) fn committed_by_ms(tags: &Tags) -> Option<i64> {
+pub(super) fn committed_by_ms(tags: FileTags) -> Option<i64> {
     tags.get(COMMITTED_BY)?.parse().ok()
 }
 
-pub(super) fn stated_by_ms(tags: &Tags) -> Option<i64> {
+pub(super) fn stated_by_ms(tags: FileTags) -> Option<i64> {
     tags.get(STATED_BY)?.parse().ok()
 }
 
-pub(super) fn age_tags(tags: &Tags) -> Tags {
-    let copy = |tag: &str| Some((tag.to_owned(), tags.get(tag)?.clone()));
+pub(super) fn age_tags(tags: FileTags) -> Tags {
+    let copy = |tag: &str| Some((tag.to_owned(), tags.get(tag)?.to_owned()));
     [COMMITTED_BY, STATED_BY].into_iter().filter_map(copy).collect()
 }
 
 /// Those of a file's tags that also hold for a copy with fewer rows, in the same order.
-pub(super) fn inherited(tags: &Tags, definition: &Definition) -> Tags {
+pub(super) fn inherited(tags: FileTags, definition: &Definition) -> Tags {
     match SortedLayout::from_tags(tags, definition) {
         Some(sorted_layout) => sorted_layout.tags(definition),
         None => age_tags(tags),

@@ -11,6 +11,7 @@ use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef};
 use chrono::{DateTime, Datelike, NaiveDate, SecondsFormat};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 const LONGEST_TEXT_BYTES: usize = 64;
 
@@ -36,13 +37,52 @@ pub struct ColumnStats {
     pub null_count: Option<u64>,
 }
 
+impl ColumnStats {
+    pub(crate) const UNKNOWN: &ColumnStats =
+        &ColumnStats { min: None, max: None, null_count: None };
+
+    /// Whatever cannot be understood is unknown.
+    pub(crate) fn parse([min, max, null_count]: StatsText, data_type: &DataType) -> ColumnStats {
+        let bound = |text| Bound::from_json(&serde_json::from_str(text).ok()?, data_type);
+        let null_count = null_count.and_then(|text| text.parse().ok());
+        ColumnStats { min: min.and_then(bound), max: max.and_then(bound), null_count }
+    }
+
+    /// Those of several files together, from those of each and its number of rows.
+    pub(crate) fn total(each: impl Iterator<Item = (ColumnStats, u64)>) -> ColumnStats {
+        let (mut bounds, mut is_bounded, mut null_count) = (None, true, Some(0_u64));
+        for (stats, rows) in each {
+            null_count = null_count.zip(stats.null_count).and_then(|(a, b)| a.checked_add(b));
+            match stats.min.zip(stats.max) {
+                Some(more) => widen(&mut bounds, more),
+                None => is_bounded &= stats.null_count == Some(rows),
+            }
+        }
+        let (min, max) = bounds.filter(|_| is_bounded).unzip();
+        ColumnStats { min, max, null_count }
+    }
+}
+
+/// The JSON of a column's least value, its greatest, and its number of NULLs.
+pub(crate) type StatsText<'a> = [Option<&'a str>; 3];
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-struct Json {
+struct Json<V> {
     num_records: u64,
-    min_values: BTreeMap<String, Value>,
-    max_values: BTreeMap<String, Value>,
-    null_count: BTreeMap<String, u64>,
+    min_values: BTreeMap<String, V>,
+    max_values: BTreeMap<String, V>,
+    null_count: BTreeMap<String, V>,
+}
+
+fn widen(bounds: &mut Option<(Bound, Bound)>, (low, high): (Bound, Bound)) {
+    let (least, greatest) = bounds.get_or_insert_with(|| (low.clone(), high.clone()));
+    if low.is_below(least) {
+        *least = low;
+    }
+    if greatest.is_below(&high) {
+        *greatest = high;
+    }
 }
 
 /// Gathers the statistics of the batches that go into one file.
@@ -67,21 +107,16 @@ impl Collector {
         self.rows += batch.num_rows() as u64;
         for (column, array) in self.columns.iter_mut().zip(batch.columns()) {
             column.null_count += array.null_count() as u64;
-            let Some((low, high)) = range(array) else { continue };
-            let (least, greatest) = column.range.get_or_insert_with(|| (low.clone(), high.clone()));
-            if low.is_below(least) {
-                *least = low;
-            }
-            if greatest.is_below(&high) {
-                *greatest = high;
+            if let Some(more) = range(array) {
+                widen(&mut column.range, more);
             }
         }
     }
 
     pub(crate) fn finish(&self) -> String {
-        let mut json = Json { num_records: self.rows, ..Json::default() };
+        let mut json = Json::<Value> { num_records: self.rows, ..Json::default() };
         for (field, column) in self.schema.fields().iter().zip(&self.columns) {
-            json.null_count.insert(field.name().clone(), column.null_count);
+            json.null_count.insert(field.name().clone(), column.null_count.into());
             if let Some((least, greatest)) = &column.range
                 && let Some(least) = least.to_json(field.data_type())
                 && let Some(greatest) = greatest.to_json(field.data_type())
@@ -106,17 +141,40 @@ pub(crate) fn rows(stats: &str) -> serde_json::Result<u64> {
 
 /// The statistics of each column of `schema`. Whatever cannot be understood is unknown.
 pub(crate) fn columns(stats: &str, schema: &Schema) -> Box<[ColumnStats]> {
-    let json: Json = serde_json::from_str(stats).unwrap_or_default();
-    let fields = schema.fields().iter();
-    fields
-        .map(|field| {
-            let bound = |values: &BTreeMap<String, Value>| {
-                Bound::from_json(values.get(field.name())?, field.data_type())
-            };
-            let null_count = json.null_count.get(field.name()).copied();
-            ColumnStats { min: bound(&json.min_values), max: bound(&json.max_values), null_count }
-        })
-        .collect()
+    let texts = split(stats);
+    let text = |name: &String| texts.get(name).copied().unwrap_or_default();
+    schema.fields().iter().map(|it| ColumnStats::parse(text(it.name()), it.data_type())).collect()
+}
+
+/// What `stats` say of each column, by its name.
+pub(crate) fn split(stats: &str) -> BTreeMap<String, StatsText<'_>> {
+    let mut columns = BTreeMap::<_, StatsText>::new();
+    let Ok(json) = serde_json::from_str::<Json<&RawValue>>(stats) else { return columns };
+    for (part, values) in
+        [json.min_values, json.max_values, json.null_count].into_iter().enumerate()
+    {
+        for (name, value) in values {
+            columns.entry(name).or_default()[part] = Some(value.get());
+        }
+    }
+    columns
+}
+
+/// The reverse of [`split`], for statistics that are spelt as a [`Collector`] spells them.
+pub(crate) fn join<'a>(
+    rows: u64,
+    columns: impl Iterator<Item = (&'a str, StatsText<'a>)>,
+) -> Option<String> {
+    let mut parts: [BTreeMap<String, &RawValue>; 3] = Default::default();
+    for (name, texts) in columns {
+        for (values, text) in parts.iter_mut().zip(texts) {
+            if let Some(text) = text {
+                values.insert(name.to_owned(), serde_json::from_str(text).ok()?);
+            }
+        }
+    }
+    let [min_values, max_values, null_count] = parts;
+    serde_json::to_string(&Json { num_records: rows, min_values, max_values, null_count }).ok()
 }
 
 /// Floats are in their total order, so a NaN of either sign ends up as one of the bounds.

@@ -41,7 +41,7 @@ impl Acknowledgements {
 
     /// The ledger of `table` for a node, which reports the losses that it finds.
     pub(crate) fn open(&self, bucket: apiary_bucket::Bucket, table: TableName) -> Ledger {
-        let ledger = Ledger { reports_losses: true, ..Ledger::new(bucket, table) };
+        let ledger = Ledger { is_of_node: true, ..Ledger::new(bucket, table) };
         if let Some(&reach) = self.lost.lock().get(&ledger.table) {
             ledger.note_reach(reach);
         }
@@ -98,7 +98,7 @@ impl Ledger {
             }
             Result::Ok(self.bucket.put_hint(&self.table.lost_key(), &position).await?)
         };
-        if self.reports_losses
+        if self.is_of_node
             && let Err(error) = report.await
         {
             tracing::warn!(table = %self.table, %error, "cannot report a lost version");

@@ -86,11 +86,15 @@ impl Ledger {
         Ok(hint.map(|LastCheckpoint { version, .. }| version))
     }
 
-    /// The last checkpoint, if loading it beats reading on from `state`.
-    pub(super) async fn checkpoint_well_after(&self, state: &State) -> Result<Option<Arc<State>>> {
+    /// The `last` checkpoint, if loading it beats reading on from `state`.
+    pub(super) async fn checkpoint_well_after(
+        &self,
+        state: &State,
+        last: Option<Version>,
+    ) -> Result<Option<Arc<State>>> {
         // Reading a version costs about as much as loading a hundred files from a checkpoint.
         let worthwhile = state.next.0 + MOST_READ_AHEAD + state.files.len() as u64 / 100;
-        match self.last_checkpoint().await? {
+        match last {
             Some(version) if version.0 >= worthwhile => self.checkpoint_if_sound(version).await,
             _ => Ok(None),
         }

@@ -14,7 +14,8 @@
 //! | a few more versions | for a thorough reader | a hole of up to [`LONGEST_PROBED_HOLE`] |
 //! | a listing | for a thorough reader, when a node first opens the ledger, and in place of a head hint that has gone | any hole |
 //!
-//! None of these adds a round trip unless it objects. The witnesses can only raise an alarm, and an
+//! None of these adds a round trip unless it objects. A thorough reader that sets out near the end asks the
+//! last three along with the versions, since any loss from before the question is a loss by then too. The witnesses can only raise an alarm, and an
 //! alarm counts only if the slot is still empty afterwards and the floor does not explain that. So a
 //! stale hint or listing can miss a loss, but cannot invent one.
 
@@ -39,7 +40,7 @@ const LISTING_AWAITED_FOR: Duration = Duration::from_millis(250);
 /// stores which read the whole of a long ledger's folder for each.
 const LISTING_SERVES_FOR: u32 = 4;
 /// Holes of up to this length are found though listings are stale and the head hint is behind.
-const LONGEST_PROBED_HOLE: u64 = 4;
+pub(super) const LONGEST_PROBED_HOLE: u64 = 4;
 
 /// How hard a reader looks for versions beyond the slot at which it stops.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,8 +73,16 @@ pub(crate) struct End {
     pub(super) version: Version,
     /// The ledger was known to reach this far before the slot was read.
     pub(super) reach_before: Version,
-    /// The version after it, which was asked for at the same time.
-    pub(super) successor: Task<Result<Option<Arc<Entry>>>>,
+    /// The versions after it that were asked for at the same time, of which there is at least one.
+    pub(super) following: Vec<Task<Result<Option<Arc<Entry>>>>>,
+    pub(super) asked: Option<Asked>,
+}
+
+/// The witnesses that a thorough reader has asked along with the versions.
+#[derive(Debug)]
+pub(super) struct Asked {
+    at: Moment,
+    head_hint: Task<apiary_bucket::Result<Option<HeadHint>>>,
 }
 
 /// What a reading of the ledger is worth.
@@ -92,22 +101,27 @@ pub(super) struct Witnesses {
     head_hint_asked_at: Option<Moment>,
     has_seen_head_hint: bool,
     listing: Option<Listing>,
+    last_listed: LastListed,
 }
 
 /// The latest listing, which readers share.
 #[derive(Debug, Clone)]
 struct Listing {
+    began: Moment,
     awaited_until: Moment,
-    /// How far it shows the ledger to reach past a hole, and until when it serves.
-    outcome: Shared<BoxFuture<'static, (Version, Moment)>>,
+    /// What it shows last, and until when it serves.
+    outcome: Shared<BoxFuture<'static, (LastListed, Moment)>>,
 }
+
+/// The key of a version or a checkpoint, with its number.
+type LastListed = Option<(Version, String)>;
 
 /// What the witnesses say to a slot that was found empty.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Objection {
     None,
-    /// Only from those that a thorough reader asks after it has read the slot. They object whenever
-    /// the ledger is busy, so a reader that read on for them might never finish.
+    /// Only from those that a thorough reader asks besides. They may be answered well after the slot
+    /// was, and then object whenever the ledger is busy, so a reader that read on for them might never finish.
     UnlessFilledSince,
     Firm,
 }
@@ -116,8 +130,18 @@ impl Ledger {
     /// Whether what was read from `start` onwards, before this call, was the real thing. Beyond
     /// [`Ledger::is_intact_from`], it fails if the version on which the reader stood is gone.
     pub(crate) async fn is_intact_after(&self, start: Position) -> Result<bool> {
+        self.check_after(start, Care::Usual).await
+    }
+
+    async fn check_after(&self, start: Position, care: Care) -> Result<bool> {
+        let is_intact = async {
+            match care {
+                Care::Usual => self.is_intact_from(start.next).await,
+                Care::Thorough => Ok(self.floor.read_urgently().await?.0 <= start.next.0),
+            }
+        };
         let (is_intact, is_there) =
-            futures::try_join!(self.is_intact_from(start.next), self.has_version_before(start))?;
+            futures::try_join!(is_intact, self.has_version_before(start, care))?;
         match is_intact && !is_there {
             true => self.account_for_version_before(start).await,
             false => Ok(is_intact),
@@ -127,7 +151,7 @@ impl Ledger {
     /// The same for a reader that has come to `end`. It also fails if the ledger does not end there.
     pub(super) async fn judge(&self, start: Position, end: End, care: Care) -> Result<Reading> {
         let version = end.version;
-        match futures::try_join!(self.is_intact_after(start), self.objection(end, care))? {
+        match futures::try_join!(self.check_after(start, care), self.objection(end, care))? {
             (false, _) => Ok(Reading::BelowFloor),
             (true, Objection::None) => Ok(Reading::Whole),
             (true, objection) => Ok(match self.account_for_empty(version).await? {
@@ -154,12 +178,14 @@ impl Ledger {
             if care == Care::Usual {
                 return Ok(Version(0));
             }
-            let (outlined, sought) =
-                futures::try_join!(self.outlined_reach(), self.sought_reach(head))?;
+            let (outlined, sought) = futures::try_join!(
+                self.outlined_reach(None),
+                self.sought_reach(head, Vec::new(), self.bucket.env().now())
+            )?;
             Ok(sought.max(outlined.unwrap_or_default()))
         };
         let (is_there, has_successor, witnessed) = futures::try_join!(
-            self.has_version_before(start),
+            self.has_version_before(start, Care::Usual),
             self.bucket.has(&successor).err_into(),
             witnessed
         )?;
@@ -187,13 +213,13 @@ impl Ledger {
     }
 
     /// Before the first version there is only the bucket, so it is that which must be there.
-    async fn has_version_before(&self, position: Position) -> Result<bool> {
+    async fn has_version_before(&self, position: Position, care: Care) -> Result<bool> {
         let Some(last) = position.next.previous() else {
             return Ok(self.bucket.check_identity().await.map(|()| true)?);
         };
         let key = self.table.version_key(last);
         let is_as_read = |bytes: &[u8]| position.stamp.is_none_or(|stamp| stamp.is_on(bytes));
-        Ok(match self.bucket.get_range(&key, 0..Stamp::OPENING_BYTES).await? {
+        Ok(match self.bucket_for(care).get_range(&key, 0..Stamp::OPENING_BYTES).await? {
             Some(opening) if is_as_read(&opening.bytes) => true,
             // No checksum vouches for those few bytes, which may have been garbled on their way.
             Some(_) => self.bucket.get(&key).await?.is_some_and(|whole| is_as_read(&whole.bytes)),
@@ -226,26 +252,28 @@ impl Ledger {
         let env = self.bucket.env();
         let last_asked = self.witnesses.lock().head_hint_asked_at;
         let is_due = last_asked.is_none_or(|at| env.since(at) >= HEAD_HINT_EVERY);
-        let has_successor = async {
-            match end.successor.await {
-                Err(error) if error.is_damage() => Ok(true),
-                successor => successor.map(|it| it.is_some()),
-            }
-        };
+        let (asked_at, head_hint) = end.asked.map(|it| (it.at, it.head_hint)).unzip();
+        let (asked_at, mut following) = (asked_at.unwrap_or(env.now()), end.following);
+        let has_successor = is_filled(following.remove(0));
         let outlined = async {
             if !is_due && care == Care::Usual {
                 return Ok(Version(0));
             }
-            if let Some(next) = self.outlined_reach().await? {
+            if let Some(next) = self.outlined_reach(head_hint).await? {
                 return Ok(next);
             }
             // Whatever took the head hint may have taken versions too.
             let has_gone = self.witnesses.lock().has_seen_head_hint;
-            Ok(self.listed_reach(end.version, has_gone).await)
+            Ok(self.listed_reach(end.version, has_gone.then_some(asked_at)).await)
         };
-        let listed = self.listed_reach(end.version, last_asked.is_none()).map(Ok);
+        let listed =
+            self.listed_reach(end.version, last_asked.is_none().then_some(asked_at)).map(Ok);
         let sought = async {
-            if care == Care::Usual { Ok(Version(0)) } else { self.sought_reach(end.version).await }
+            if care == Care::Usual {
+                Ok(Version(0))
+            } else {
+                self.sought_reach(end.version, following, asked_at).await
+            }
         };
         let (has_successor, outlined, listed, sought) =
             futures::try_join!(has_successor, outlined, listed, sought)?;
@@ -262,62 +290,106 @@ impl Ledger {
         })
     }
 
-    /// How far the ledger reaches past a hole at `version`, by a listing and by the next few slots.
-    async fn sought_reach(&self, version: Version) -> Result<Version> {
-        let probe = |ahead| async move {
-            let later = Version(version.0 + ahead);
-            Result::Ok(self.bucket.has(&self.table.version_key(later)).await?.then(|| later.next()))
+    /// Asks the witnesses that need not know where the ledger ends, for a thorough reader that sets out from `first`.
+    pub(super) fn ask_witnesses(&self, first: Version) -> Asked {
+        let (bucket, key) = (self.bucket_for(Care::Thorough), self.table.head_hint_key());
+        let at = bucket.env().now();
+        self.listing(first, Some(at));
+        Asked { at, head_hint: self.bucket.spawn(async move { bucket.get_hint(&key).await }) }
+    }
+
+    /// Stops the listing of a reader that proves to be far from the end, since it could be a very long one.
+    pub(super) fn dismiss_witnesses(&self, asked: &Asked) {
+        self.witnesses.lock().listing.take_if(|listing| listing.began == asked.at);
+    }
+
+    /// How far the ledger reaches past a hole at `version`, by the next few slots and by a listing that serves a
+    /// question `asked_at` that moment. `under_way` are reads of the slots from the second after `version` on.
+    async fn sought_reach(
+        &self,
+        version: Version,
+        under_way: Vec<Task<Result<Option<Arc<Entry>>>>>,
+        asked_at: Moment,
+    ) -> Result<Version> {
+        let (bucket, mut under_way) = (&self.bucket_for(Care::Thorough), under_way.into_iter());
+        let probe = |ahead| {
+            let (later, read) = (Version(version.0 + ahead), under_way.next());
+            async move {
+                let is_filled = match read {
+                    Some(read) => is_filled(read).await?,
+                    None => bucket.has(&self.table.version_key(later)).await?,
+                };
+                Result::Ok(is_filled.then(|| later.next()))
+            }
         };
         let probes = try_join_all((2..=LONGEST_PROBED_HOLE).map(probe));
-        let (probed, listed) = futures::join!(probes, self.listed_reach(version, true));
+        let (probed, listed) = futures::join!(probes, self.listed_reach(version, Some(asked_at)));
         let probed = probed?.into_iter().flatten().max();
         // From now on it does not take a thorough reader to see the hole.
         probed.inspect(|&reach| self.note_reach(reach));
         Ok(listed.max(probed.unwrap_or_default()))
     }
 
-    async fn outlined_reach(&self) -> Result<Option<Version>> {
-        let head_hint = HeadHint::read_hint(self).await?;
+    async fn outlined_reach(
+        &self,
+        under_way: Option<Task<apiary_bucket::Result<Option<HeadHint>>>>,
+    ) -> Result<Option<Version>> {
+        let head_hint = match under_way {
+            Some(read) => read.await?.inspect(|head_hint| head_hint.inform(self)),
+            None => HeadHint::read_hint(self).await?,
+        };
         self.witnesses.lock().has_seen_head_hint |= head_hint.is_some();
         Ok(head_hint.map(|it| it.next))
     }
 
     /// How far a listing shows the ledger to reach past a hole at `version`. It makes or waits for a
-    /// listing only if it `may_list`, and otherwise takes what an earlier one has found.
-    async fn listed_reach(&self, version: Version, may_list: bool) -> Version {
+    /// listing only if one is `needed_at` some moment, and otherwise takes what an earlier one has found.
+    async fn listed_reach(&self, version: Version, needed_at: Option<Moment>) -> Version {
         let env = self.bucket.env();
-        let (mut reach, awaited) = {
-            let listing = &mut self.witnesses.lock().listing;
-            let earlier = listing.as_ref().and_then(|it| it.outcome.clone().now_or_never());
-            if may_list
-                && (listing.is_none() || earlier.is_some_and(|(_, until)| until <= env.now()))
-            {
-                *listing = Some(self.start_listing(version));
-            }
-            (earlier.map(|it| it.0).unwrap_or_default(), listing.clone().filter(|_| may_list))
-        };
-        if let Some(Listing { awaited_until, outcome }) =
+        let (mut last, awaited) = self.listing(version, needed_at);
+        if let Some(Listing { awaited_until, outcome, .. }) =
             awaited.filter(|it| env.now() < it.awaited_until)
             && let Some((listed, _)) = env.timeout(awaited_until - env.now(), outcome).await
         {
-            reach = reach.max(listed);
+            last = last.max(listed);
         }
-        if reach > version {
-            self.note_reach(reach);
+        // The empty slot itself shows no hole, whether it has been filled since or is only listed.
+        let empty = self.table.version_key(version);
+        match last.filter(|(last, key)| *last >= version && *key != empty) {
+            Some((last, key)) if self.bucket.has(&key).await.is_ok_and(|is_there| is_there) => {
+                self.note_reach(last.next());
+                last.next()
+            }
+            _ => Version(0),
         }
-        reach
     }
 
-    fn start_listing(&self, empty: Version) -> Listing {
-        let (bucket, table, began) =
+    /// What the last listing to have ended shows, and one that serves at `needed_at`. If need be, that is begun
+    /// from `first`.
+    fn listing(&self, first: Version, needed_at: Option<Moment>) -> (LastListed, Option<Listing>) {
+        let Witnesses { listing, last_listed, .. } = &mut *self.witnesses.lock();
+        let ended = listing.as_ref().and_then(|it| it.outcome.clone().now_or_never());
+        if let Some(at) = needed_at
+            && (listing.is_none() || ended.as_ref().is_some_and(|(_, until)| *until <= at))
+        {
+            *listing = Some(self.start_listing(first, at));
+        }
+        if let Some((last, _)) = ended {
+            *last_listed = last;
+        }
+        (last_listed.clone(), needed_at.and(listing.clone()))
+    }
+
+    fn start_listing(&self, first: Version, needed_at: Moment) -> Listing {
+        let (bucket, table, now) =
             (self.bucket.clone(), self.table.clone(), self.bucket.env().now());
         let task = self.bucket.spawn(async move {
             // A listing that failed is a witness the fewer, and no reason to fail.
-            let reach = list_from(&bucket, &table, empty).await.unwrap_or_default();
-            (reach, began + bucket.env().since(began) * LISTING_SERVES_FOR)
+            let last = list_from(&bucket, &table, first).await.unwrap_or_default();
+            (last, now + bucket.env().since(now) * LISTING_SERVES_FOR)
         });
-        let awaited_until = began + LISTING_AWAITED_FOR + self.bucket.round_trip() * 4;
-        Listing { awaited_until, outcome: task.boxed().shared() }
+        let awaited_until = now + LISTING_AWAITED_FOR + self.bucket.round_trip() * 4;
+        Listing { began: needed_at, awaited_until, outcome: task.boxed().shared() }
     }
 
     /// `version` was empty, and something says that the ledger goes further. That is an error unless
@@ -336,12 +408,17 @@ impl Ledger {
     }
 }
 
-/// One past the last version or checkpoint from `first` on that a listing shows, and that is there.
-async fn list_from(bucket: &Bucket, table: &TableName, first: Version) -> Result<Version> {
+/// Whether the slot that is being `read` has anything in it.
+async fn is_filled(read: Task<Result<Option<Arc<Entry>>>>) -> Result<bool> {
+    match read.await {
+        Err(error) if error.is_damage() => Ok(true),
+        entry => entry.map(|it| it.is_some()),
+    }
+}
+
+/// The last version or checkpoint from `first` on that a listing shows.
+async fn list_from(bucket: &Bucket, table: &TableName, first: Version) -> Result<LastListed> {
     let folder = table.log_prefix();
     let lines = bucket.list_between(&folder, Some(boundary(&folder, first)), None).await?;
-    match lines.into_iter().rev().find_map(|it| Some((leading_version(&it.key)?, it.key))) {
-        Some((last, key)) if bucket.has(&key).await? => Ok(last.next()),
-        _ => Ok(Version(0)),
-    }
+    Ok(lines.into_iter().rev().find_map(|it| Some((leading_version(&it.key)?, it.key))))
 }

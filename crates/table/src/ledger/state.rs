@@ -8,8 +8,9 @@ use apiary_swarm::NodeId;
 use imbl::OrdMap;
 use uuid::Uuid;
 
+use super::files::MANIFEST_FILES;
 use super::tombstones::Tombstones;
-use super::{Change, Entry, Position, Stamp};
+use super::{Change, Entry, Files, Position, Stamp};
 use crate::definition::{DEFAULT_HISTORY, DEFAULT_KEY_RETENTION, InheritedRetention, Kept};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
@@ -18,6 +19,7 @@ use crate::recovery::repair::given_up::RecordId;
 use crate::{DataFile, Definition, Error, Result, TableName, Version};
 
 const HOUR: Duration = Duration::from_secs(60 * 60);
+const BUSY_PACE: Duration = Duration::from_millis(200);
 const NANOS_PER_MILLI: u32 = 1_000_000;
 
 /// The sum of every version before `next`. Its maps share structure, so a clone is cheap and
@@ -28,12 +30,14 @@ pub(crate) struct State {
     pub(crate) next: Version,
     /// Of the version before that. A checkpoint does not record it.
     pub(crate) stamp: Option<Stamp>,
+    /// About how far apart the last versions were, for guessing how many have followed.
+    pub(crate) pace: Duration,
     /// The [format](crate::FORMAT) of the newest version. No node of an older one can read the ledger.
     pub(crate) format: u64,
     /// `None` while the table does not exist.
     pub(crate) definition: Option<Arc<Definition>>,
     /// The live files, by path.
-    pub(crate) files: OrdMap<Arc<str>, Arc<DataFile>>,
+    pub(crate) files: Files,
     pub(crate) tombstones: Tombstones,
     pub(crate) write_queues: OrdMap<NodeId, WriteQueue>,
     /// The idempotency keys that are not yet in a run, by the version that used them.
@@ -65,9 +69,10 @@ impl State {
             table,
             next: Version::default(),
             stamp: None,
+            pace: BUSY_PACE,
             format: 1,
             definition: None,
-            files: OrdMap::new(),
+            files: Files::default(),
             tombstones: Tombstones::default(),
             write_queues: OrdMap::new(),
             recent_keys: OrdMap::new(),
@@ -77,6 +82,10 @@ impl State {
             history_when_dropped: None,
             key_retention_when_dropped: DEFAULT_KEY_RETENTION,
         }
+    }
+
+    pub(crate) fn with_files(&self, files: Files) -> State {
+        State { files, ..self.clone() }
     }
 
     pub(crate) fn position(&self) -> Position {
@@ -153,6 +162,11 @@ impl State {
             return Err(self.position().replaced(&self.table));
         }
         let mut state = State { next: self.next.next(), stamp: Some(entry.stamp), ..self.clone() };
+        if let Some(last) = self.stamp {
+            // One long pause says little of the versions that follow it.
+            let gap = Duration::from_millis(entry.stamp.at_ms.abs_diff(last.at_ms).max(1));
+            state.pace = (self.pace * 7 + gap.min(self.pace * 8).min(HOUR)) / 8;
+        }
         for change in &entry.changes {
             if let Some(name) = self.newcomers(change).find(|name| self.condemns(name)) {
                 return Err(damaged(format!("it adds {name}, which is from before the watermark")));
@@ -186,12 +200,14 @@ impl State {
             }
             Change::GiveUp(record) => self.given_up = Some(record),
             Change::AddFile(add) => {
-                let path = add.path.as_str().into();
-                let twin = self.files.insert(path, Arc::new(DataFile::new(&self.table, add)?));
+                let twin = self.files.insert(Arc::new(DataFile::new(&self.table, add)?));
                 require(twin.is_none(), "a live file is never added")?;
+                if self.files.changed() >= MANIFEST_FILES {
+                    self.files.update_manifests(&self.table, 0);
+                }
             }
             Change::RemoveFile { path, at_ms, .. } => {
-                require(self.files.remove(&*path).is_some(), "only a live file is removed")?;
+                require(self.files.remove(&path).is_some(), "only a live file is removed")?;
                 self.tombstones.add(&path, at_ms);
             }
             Change::AdvanceWriteQueue { node, next, at_ms } => {
@@ -260,6 +276,6 @@ impl State {
         .chain(self.given_up.map(Change::GiveUp))
         .chain(write_queues)
         .chain(keys)
-        .chain(self.files.values().map(|file| Change::AddFile(file.add.clone())))
+        .chain(self.files.adds().map(Change::AddFile))
     }
 }

@@ -67,7 +67,7 @@ impl Needed {
         match &self.role {
             Role::Keys(run) => state.key_runs.contains(run),
             Role::Rows(file) | Role::Summary(file, _) | Role::Copy(file, _) => {
-                state.files.contains_key(file.add.path.as_str())
+                state.files.contains_key(file.path())
             }
         }
     }

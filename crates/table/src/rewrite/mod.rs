@@ -121,7 +121,7 @@ impl Swapper {
         let is_statement = key.is_some_and(|key| key.is_of_statement());
         let key = key.map(|key| key.for_changing(snapshot.name(), table)).transpose()?;
         let remove: BTreeMap<_, _> =
-            remove.map(|file| (file.add.path.clone(), file.rows)).collect();
+            remove.map(|file| (file.path().to_owned(), file.rows)).collect();
         let rows_added = uploads.iter().map(|it| Ok(it.file()?.rows)).sum::<Result<u64>>()?;
         let rows_removed = remove.values().sum::<u64>().checked_sub(rows_added);
         let rows_removed = rows_removed.ok_or_else(|| Error::internal("a rewrite added rows"))?;

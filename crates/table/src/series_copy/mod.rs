@@ -77,7 +77,7 @@ impl SeriesCopy {
     pub fn is_due(file: &DataFile, table: &Definition) -> bool {
         file.rows >= LEAST_ROWS
             && !table.options.series.is_empty()
-            && !file.tags().contains_key(TAG)
+            && file.tags().get(TAG).is_none()
             && file.sorted_layout(table).is_some()
     }
 

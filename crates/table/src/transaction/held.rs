@@ -35,7 +35,7 @@ pub(super) struct Held {
     pub(super) redo_log: Option<RedoLog>,
     /// Committed files with which the inserted rows are known to share no primary key. `None` if somebody
     /// has added the key since, so that even those rows may share one.
-    pub(super) checked_files: Option<OrdMap<Arc<str>, Arc<DataFile>>>,
+    pub(super) checked_files: Option<crate::ledger::Files>,
     /// The committed files from which rows have been deleted, by path.
     pub(super) replaced: OrdMap<String, Replaced>,
     /// Files that have only rows that the transaction has inserted.
@@ -146,7 +146,7 @@ impl Held {
     /// that deletes.
     pub(super) fn replace(&mut self, file: &Arc<DataFile>, copy: Option<Add>) -> Result<u64> {
         let remaining = copy.clone().map(|copy| DataFile::new(&self.name, copy)).transpose()?;
-        let is_file = |add: &Add| add.path == file.add.path;
+        let is_file = |add: &Add| add.path == file.path();
         let of_copy = self.replaced.iter().find(|(_, it)| it.copy.as_ref().is_some_and(is_file));
         if let Some((path, Replaced { original, .. })) = of_copy {
             self.replaced.insert(path.clone(), Replaced { original: original.clone(), copy });
@@ -154,7 +154,7 @@ impl Held {
             self.added.remove(index);
             self.added.extend(copy);
         } else {
-            self.replaced.insert(file.add.path.clone(), Replaced { original: file.clone(), copy });
+            self.replaced.insert(file.path().to_owned(), Replaced { original: file.clone(), copy });
         }
         Ok(file.rows - remaining.map_or(0, |it| it.rows))
     }

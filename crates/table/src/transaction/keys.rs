@@ -74,8 +74,8 @@ impl Transaction {
         let view = held.applied_to(latest)?;
         let file = |path: &str| view.file(&held.name.file_key(path)).cloned();
         let mut ours = Vec::from_iter(held.added.iter().filter_map(|it| file(&it.path)));
-        let is_new = |path: &&Arc<str>| checked.as_ref().is_none_or(|it| !it.contains_key(*path));
-        let as_seen = |path: &Arc<str>| match held.replaced.get(&**path) {
+        let is_new = |path: &&str| checked.as_ref().is_none_or(|it| !it.contains_key(path));
+        let as_seen = |path: &str| match held.replaced.get(path) {
             Some(replaced) => file(&replaced.copy.as_ref()?.path),
             None => file(path),
         };

@@ -73,8 +73,8 @@ impl Transaction {
         let deletion = Deletion::new(tables, &name, usize::MAX).await?;
         let _claim = tables.memory().claim(SOUGHT_BYTES);
         // A file's name begins with the version at which it was written.
-        let files = latest.files.values().rev();
-        let files = files.filter(|it| !held.replaced.contains_key(&it.add.path)).cloned().collect();
+        let files = Vec::from_iter(latest.files.values()).into_iter().rev();
+        let files = files.filter(|it| !held.replaced.contains_key(it.path())).cloned().collect();
         let (found, last_read) = Default::default();
         let mut search = Search {
             name: &name,
@@ -91,7 +91,7 @@ impl Transaction {
         };
         let (mut sought, mut deleted_count, mut found_rows) = (Sought::default(), 0, 0);
         for Replaced { original, copy } in lost {
-            held.replaced.remove(&original.add.path);
+            held.replaced.remove(original.path());
             let copy = match copy {
                 Some(copy) => Some(fetch_pinned(Arc::new(DataFile::new(&name, copy)?)).await?),
                 None => None,

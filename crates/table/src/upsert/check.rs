@@ -87,7 +87,7 @@ impl KeyCheck {
         table: &Definition,
     ) -> KeyCheck {
         let near = files.filter(|file| self.times.overlaps(&self.key.times_of(file, table)));
-        KeyCheck { examined: near.map(|file| file.add.path.clone()).collect(), ..self }
+        KeyCheck { examined: near.map(|file| file.path().to_owned()).collect(), ..self }
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -120,7 +120,7 @@ impl Nearby {
         check: &'a KeyCheck,
     ) -> impl Iterator<Item = (&'a Arc<DataFile>, Option<&'a KeyRanges>)> {
         let files = self.files.iter().filter(|(file, times, _)| {
-            check.times.overlaps(times) && !check.examined.contains(&file.add.path)
+            check.times.overlaps(times) && !check.examined.contains(file.path())
         });
         files.map(|(file, _, ranges)| (file, ranges.as_deref()))
     }

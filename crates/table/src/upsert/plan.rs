@@ -157,7 +157,7 @@ impl Planner<'_> {
             if rows.num_rows() > 0 {
                 let upload = write.upload(rows, &searcher.definition).await?;
                 let file = upload.file()?;
-                self.own_paths.insert(file.add.path.clone());
+                self.own_paths.insert(file.path().to_owned());
                 self.files.push(file);
                 self.uploads.push(upload);
             }
@@ -189,7 +189,7 @@ impl Planner<'_> {
         let places =
             hits.iter().flat_map(|it| it.positions.iter().map(|&position| (&it.file, position)));
         let is_dropped = |(file, position): (&Arc<DataFile>, usize)| {
-            self.dropped.get(&file.add.path).is_some_and(|(_, rows)| rows.get_bit(position))
+            self.dropped.get(file.path()).is_some_and(|(_, rows)| rows.get_bit(position))
         };
         let (kept, places): (Vec<_>, Vec<_>) =
             places.enumerate().filter(|it| !is_dropped(it.1)).unzip();
@@ -210,15 +210,15 @@ impl Planner<'_> {
             _ => ledger.bucket.env().compute(merge).await?,
         };
         for row in matched {
-            let path = &places[row].0.add.path;
+            let path = places[row].0.path();
             if !self.own_paths.contains(path) {
-                self.matched.insert(path.clone());
+                self.matched.insert(path.to_owned());
             } else if matches!(self.write.rule, OnMatch::Update(_)) {
                 return Err(Error::KeyTwice(self.searcher.key.describe(&stored, row)));
             }
         }
         for (file, position) in replaced.into_iter().map(|row| places[row]) {
-            let (_, rows) = self.dropped.entry(file.add.path.clone()).or_insert_with(|| {
+            let (_, rows) = self.dropped.entry(file.path().to_owned()).or_insert_with(|| {
                 let mut rows = BooleanBufferBuilder::new(file.rows as usize);
                 rows.append_n(file.rows as usize, false);
                 (file.clone(), rows)

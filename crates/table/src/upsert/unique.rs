@@ -140,12 +140,12 @@ impl Conversion<'_> {
         let _pin = crate::Pin::soon(&table.member, snapshot.name(), snapshot.version());
         let all = Vec::from_iter(snapshot.files().cloned());
         let new =
-            Vec::from_iter(all.iter().filter(|it| !self.examined.contains(&it.add.path)).cloned());
+            Vec::from_iter(all.iter().filter(|it| !self.examined.contains(it.path())).cloned());
         match Searcher::new(table, keyed, row_key.clone()).check_unique(&new, &all).await {
             Err(Error::Conflicted(_)) => return Ok(None),
             checked => drop(checked?),
         }
-        self.examined = all.iter().map(|file| file.add.path.clone()).collect();
+        self.examined = all.iter().map(|file| file.path().to_owned()).collect();
         if !new.is_empty() && env.since(began) > SHORT_ROUND + table.ledger.bucket.round_trip() * 10
         {
             return Ok(None);

@@ -226,7 +226,7 @@ impl Write {
         let deletion =
             Deletion::within(self.table.clone(), self.writer.clone(), needed_bytes.sum());
         for (file, copy) in deletion.copies(snapshot.definition(), lacking).await? {
-            let path = &file.add.path;
+            let path = &file.path().to_owned();
             if snapshot.has_path(path) {
                 copies.insert(path.clone(), (plan.dropped[path].1.clone(), copy));
             } else {

@@ -205,7 +205,7 @@ impl Keyed {
         let known_keys = if self.flaw == Some(Flaw::RangesLeaveKeysOut) { 1 } else { usize::MAX };
         let checks = requests.iter().filter_map(|request| request.key_check.as_deref());
         let nearby = Nearby::of(state, checks, |file, _| {
-            Some(Arc::new(ranges(files[&file.add.path].keys().take(known_keys))))
+            Some(Arc::new(ranges(files[file.path()].keys().take(known_keys))))
         });
         let stamp = Stamp { committer: node(9), at_ms: 0 };
         let mut draft = Draft::new(state, stamp, BTreeMap::new()).knowing(nearby, None);

@@ -64,8 +64,11 @@ impl Log {
         };
         let versions = in_log(&|version| table.version_key(version));
         let mut checkpoints = in_log(&|version| table.checkpoint_key(version));
-        let (head_hint, reported) =
-            futures::try_join!(HeadHint::read_hint(&ledger), ledger.reported_loss())?;
+        let (head_hint, reported, listed) = futures::try_join!(
+            HeadHint::read_hint(&ledger),
+            ledger.reported_loss(),
+            ledger.reach_of_list()
+        )?;
 
         let mut values = BTreeSet::new();
         let floors = ledger.floor.survey(|floor| values.extend([Version(floor.0)])).await?;
@@ -107,6 +110,7 @@ impl Log {
             .chain(last(&versions).map(|it| (it.next(), table.version_key(it))))
             .chain(last(&checkpoints).map(|it| (it.next(), table.checkpoint_key(it))))
             .chain(head_hint.as_ref().map(|head_hint| (head_hint.next, table.head_hint_key())))
+            .chain(listed.map(|next| (next, table.manifest_list_key())))
             .chain(reported.map(|position| (position.next, table.lost_key())))
             .chain((floor > Version(0)).then(|| (floor.next(), table.floor_prefix())));
         let witness = witnesses.max().unwrap_or_default();

@@ -219,7 +219,7 @@ impl Replay {
     }
 
     fn name(&mut self, file: Arc<DataFile>, inputs: Arc<[String]>) {
-        self.named.insert(file.add.path.as_str().into(), Named { file, removed_in: None, inputs });
+        self.named.insert(file.path().into(), Named { file, removed_in: None, inputs });
     }
 
     fn lose(&mut self, log: &Log, versions: RangeInclusive<Version>, error: &Error) {
@@ -341,7 +341,7 @@ impl Replay {
             }
         }
         for rewrite in &rewrites {
-            let is_live = |path: &&str| self.state.files.contains_key(*path);
+            let is_live = |path: &&str| self.state.files.contains_key(path);
             let is_admitted = rewrite.inputs.is_empty()
                 || rewrite.outputs.is_empty()
                 || rewrite.inputs.iter().all(is_live)
@@ -357,7 +357,7 @@ impl Replay {
         ) && rewrite.changes_rows;
         let mut left_out = RowChange::of(rewrite, entry);
         let has_new_rows = rewrite.changes_rows && left_out.has_new_rows;
-        left_out.inputs.retain(|path| !is_admitted || !self.state.files.contains_key(&**path));
+        left_out.inputs.retain(|path| !is_admitted || !self.state.files.contains_key(path));
         if rewrite.changes_rows && !left_out.inputs.is_empty() {
             self.left_out.push(left_out);
         }

@@ -70,7 +70,7 @@ async fn superseded(
                 for (found, position) in key.values(&hits.rows)?.iter().zip(hits.positions) {
                     if keys.contains(&found) {
                         let all = || vec![true; hits.file.rows as usize];
-                        kept.entry(hits.file.add.path.clone()).or_insert_with(all)[position] =
+                        kept.entry(hits.file.path().to_owned()).or_insert_with(all)[position] =
                             false;
                     }
                 }

@@ -216,10 +216,10 @@ impl Plan {
                 }
                 (Verdict::Lost, Role::Rows(file)) => {
                     self.report.begins_anew = true;
-                    if replay.state.files.remove(file.add.path.as_str()).is_some() {
+                    if replay.state.files.remove(file.path()).is_some() {
                         let remains = self.remains(file, &definition).await?;
                         self.partly_lost.extend(remains.is_some().then(|| file.clone()));
-                        self.loss.files.extend(remains.is_none().then(|| file.add.clone()));
+                        self.loss.files.extend(remains.is_none().then(|| file.add()));
                         let whole = || LostFile::of(file, definition.as_deref());
                         self.report.lost_files.push(remains.map_or_else(whole, |it| it.lost));
                     }
@@ -272,7 +272,7 @@ impl Plan {
                 && strays::may_have_been_added(&stray.description.key, replay);
             match stray.file.filter(|_| is_wanted) {
                 Some(file) => {
-                    replay.state.files.insert(file.add.path.as_str().into(), file);
+                    replay.state.files.insert(file);
                     self.report.adopted.push(stray.description);
                 }
                 None => {
@@ -339,7 +339,7 @@ async fn avoid_lost_files(inspector: &Inspector, replay: &Replay, aids: &mut Aid
                 _ => continue 'files,
             }
         }
-        aids.unwanted.extend((!inputs.is_empty()).then(|| path.clone()));
+        aids.unwanted.extend((!inputs.is_empty()).then(|| path.into()));
     }
     Ok(aids.unwanted.len() > before)
 }

@@ -93,7 +93,12 @@ pub(super) async fn infer_definition(
 pub(super) async fn restore_columns(inspector: &Inspector, replay: &mut Replay) -> Result<()> {
     let first_lost = replay.lost.first().map(|lost| *lost.start());
     let is_later = |file: &&Arc<DataFile>| leading_version(&file.key) > first_lost;
-    for file in replay.state.files.values().rev().take(NEWEST_FILES).filter(is_later) {
+    for file in Vec::from_iter(replay.state.files.values())
+        .into_iter()
+        .rev()
+        .take(NEWEST_FILES)
+        .filter(is_later)
+    {
         let Some(table) = &mut replay.state.definition else { break };
         let bytes = inspector.bytes(&Needed::rows(file)).await?;
         let Some(stored) = bytes.and_then(visible_schema) else { continue };

@@ -87,11 +87,11 @@ impl TakeBack {
             plan.losses.push(loss);
         }
         for (path, is_kept) in std::mem::take(&mut plan.is_kept) {
-            let Some(file) = replay.state.files.remove(&*path) else { continue };
+            let Some(file) = replay.state.files.remove(&path) else { continue };
             let is_wanted = BooleanArray::from(is_kept);
             plan.remaining_rows += is_wanted.true_count() as u64;
             if is_wanted.true_count() > 0 {
-                plan.pieces.push(Piece { loss: 0, add: file.add.clone(), is_wanted });
+                plan.pieces.push(Piece { loss: 0, add: file.add(), is_wanted });
             }
         }
         Ok(plan)
@@ -109,9 +109,9 @@ impl TakeBack {
         let table = state.definition.as_deref().expect("a table that has losses exists");
         let mut old_rows = OldRows::default();
         for input in inputs {
-            old_rows.add(contents_again(loss, ledger, &input.add).await?, table)?;
+            old_rows.add(contents_again(loss, ledger, &input.add()).await?, table)?;
         }
-        for add in files.iter().chain(state.files.values().map(|file| &file.add)) {
+        for add in &Vec::from_iter(files.iter().cloned().chain(state.files.adds())) {
             if old_rows.may_be_in(&DataFile::new(&ledger.table, add.clone())?, table) {
                 let contents = contents_again(loss, ledger, add).await?;
                 let all = || vec![true; contents.file.rows as usize];
@@ -151,7 +151,7 @@ impl TakeBack {
         let mut moved_inputs: Vec<Arc<DataFile>> = Vec::new();
         for change in changes {
             let is_here = |path: &String| {
-                state.files.contains_key(&**path)
+                state.files.contains_key(path)
                     || files.iter().chain(&loss.files).any(|it| it.path == *path)
             };
             let mut missing = Vec::new();
@@ -176,7 +176,7 @@ impl TakeBack {
                 moved_inputs.extend(found.into_iter().filter(|_| is_whole));
             }
             if is_whole || change.outputs.is_empty() {
-                change.inputs.iter().for_each(|path| drop(state.files.remove(&**path)));
+                change.inputs.iter().for_each(|path| drop(state.files.remove(path)));
                 files.retain(|add| !change.inputs.contains(&add.path));
                 loss.files.retain(|add| !change.inputs.contains(&add.path));
                 files.extend(change.outputs.iter().filter(|add| !missing.contains(add)).cloned());
@@ -270,7 +270,7 @@ impl TakeBack {
             for file in state.files.values().filter(may_have_copies) {
                 let Some(bytes) = inspector.bytes(&Needed::rows(file)).await? else { continue };
                 let hashes = row_ids(Contents::check(file.clone(), bytes)?, table)?;
-                let hashes = hashes.into_iter().zip(self.kept_rows(&file.add));
+                let hashes = hashes.into_iter().zip(self.kept_rows(&file.add()));
                 for (hash, _) in hashes.filter(|&(_, is_kept)| is_kept) {
                     copies.entry(hash).and_modify(|count| *count += 1);
                 }
@@ -301,7 +301,7 @@ impl TakeBack {
     }
 
     /// For each row of `add`, and without end, whether it is no old row.
-    fn kept_rows(&self, add: &Add) -> impl Iterator<Item = bool> {
+    fn kept_rows(&self, add: &Add) -> impl Iterator<Item = bool> + use<'_> {
         self.is_kept.get(&add.path).into_iter().flatten().copied().chain(std::iter::repeat(true))
     }
 
@@ -370,7 +370,7 @@ async fn adopt(
     let mut files = Vec::new();
     for stray in strays::judge(inspector, replay, &lines).await? {
         match stray.file.filter(|_| stray.overlap == Overlap::None) {
-            Some(file) => files.push(file.add.clone()),
+            Some(file) => files.push(file.add()),
             None => {
                 report.set_aside.push(SetAside { file: stray.description, overlap: stray.overlap })
             }

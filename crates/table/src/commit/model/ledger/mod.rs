@@ -46,6 +46,14 @@ enum Flaw {
     ClosedWriteQueueIgnored,
     WriterSkipsFloorCheck,
     ReaderSkipsFloorCheck,
+    /// The floor is asked for along with the versions, to save a round trip, and is answered first.
+    FloorReadBesideVersions,
+    /// A reader takes the state in the manifest list for the head.
+    ListTakenForHead,
+    /// A committer writes the manifest list before it has checked the floor.
+    ListWrittenUnchecked,
+    /// A query shares a reading that has already asked for versions.
+    ReadingSharedLate,
     /// A writer takes its write queue's base version after its heartbeat has landed, and not before.
     BaseVersionReadAfterHeartbeat,
     /// A node without a write queue commits without a heartbeat first.
@@ -118,6 +126,8 @@ enum Reader {
         from: Version,
         replica: Replica,
         is_at_end: bool,
+        /// Only a flawed reader has read it this early.
+        floor: Option<Version>,
     },
     Done,
 }
@@ -332,6 +342,10 @@ fn the_checker_finds_planted_flaws() {
     for (model, flaw, property) in [
         (FLOORS, Flaw::WriterSkipsFloorCheck, TRUE_ANSWERS),
         (READS, Flaw::ReaderSkipsFloorCheck, FRESH_READS),
+        (READS, Flaw::FloorReadBesideVersions, FRESH_READS),
+        (READS, Flaw::ListTakenForHead, FRESH_READS),
+        (READS, Flaw::ListWrittenUnchecked, FRESH_READS),
+        (READS, Flaw::ReadingSharedLate, FRESH_READS),
         (FENCES, Flaw::BaseVersionReadAfterHeartbeat, EXPIRED_IS_SILENT),
         (FENCES, Flaw::CommitterSkipsHeartbeat, EXPIRED_IS_SILENT),
     ] {

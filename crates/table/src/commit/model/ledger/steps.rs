@@ -23,7 +23,9 @@ pub(super) enum Action {
     // `Context::open_write_queue` and `Context::post`.
     ReadBaseVersion,
     Heartbeat,
-    Post { wins: bool },
+    Post {
+        wins: bool,
+    },
     // `Follower`.
     SkipToHint(Version),
     Follow(Replica),
@@ -36,11 +38,16 @@ pub(super) enum Action {
     // The lease's fencer, and `fence`.
     FenceLease,
     FencerReadsLedger,
-    PlaceFence { wins: bool },
+    PlaceFence {
+        wins: bool,
+    },
     // `Round`.
     RaiseFloor(Version),
     // `Ledger::catch_up`.
     BeginRead,
+    /// Another query comes to share the reading.
+    ShareReading,
+    SkipToList(Replica),
     Read(Option<Replica>),
     ReaderChecksFloor,
 }
@@ -166,6 +173,16 @@ impl Ledger {
             }
             Reader::Idle | Reader::Done => {}
         }
+        if let Reader::Reading { from, replica, is_at_end, .. } = &world.reader {
+            let has_asked = *is_at_end || replica.next() > *from;
+            let may_share = !has_asked || self.flaw == Some(Flaw::ReadingSharedLate);
+            actions.extend(may_share.then_some(Action::ShareReading));
+            // A late PUT can bring back any list that was ever written.
+            let unchecked = self.flaw == Some(Flaw::ListWrittenUnchecked);
+            let lists = world.history.iter().chain(world.stale_writes.iter().filter(|_| unchecked));
+            let later = lists.filter(|listed| listed.next() > replica.next());
+            actions.extend(later.cloned().map(Action::SkipToList));
+        }
     }
 
     fn offer_writer(&self, world: &World, actions: &mut Vec<Action>) {
@@ -270,7 +287,11 @@ impl Ledger {
                 world.fencing_at = world.fencing_at.map(Slot::next)
             }
             Action::RaiseFloor(floor) => world.floor = floor,
-            Action::BeginRead | Action::Read(_) | Action::ReaderChecksFloor => {
+            Action::BeginRead
+            | Action::ShareReading
+            | Action::SkipToList(_)
+            | Action::Read(_)
+            | Action::ReaderChecksFloor => {
                 self.read(world, action);
             }
         }
@@ -312,23 +333,37 @@ impl Ledger {
     }
 
     fn read(&self, world: &mut World, action: Action) {
+        let floor = (self.flaw == Some(Flaw::FloorReadBesideVersions)).then_some(world.floor);
         let reading = |must_see, replica: &Replica| Reader::Reading {
             must_see,
             from: replica.next(),
             replica: replica.clone(),
             is_at_end: false,
+            floor,
         };
-        let Reader::Reading { must_see, from, replica, .. } = world.reader.clone() else {
+        let Reader::Reading { must_see, from, replica, is_at_end, floor } = world.reader.clone()
+        else {
             world.reader = reading(world.head().next(), &world.history[0]);
             return;
         };
         world.reader = match action {
+            Action::ShareReading => {
+                Reader::Reading { must_see: world.head().next(), from, replica, is_at_end, floor }
+            }
+            Action::SkipToList(replica) => {
+                let is_at_end = self.flaw == Some(Flaw::ListTakenForHead);
+                Reader::Reading { must_see, from: replica.next(), replica, is_at_end, floor }
+            }
             // A version that does not fit ends the reading too, and had better be below the floor.
             Action::Read(found) => match found.and_then(|version| replica.then(&version).ok()) {
-                Some(replica) => Reader::Reading { must_see, from, replica, is_at_end: false },
-                None => Reader::Reading { must_see, from, replica, is_at_end: true },
+                Some(replica) => {
+                    Reader::Reading { must_see, from, replica, is_at_end: false, floor }
+                }
+                None => Reader::Reading { must_see, from, replica, is_at_end: true, floor },
             },
-            _ if world.floor <= from || self.flaw == Some(Flaw::ReaderSkipsFloorCheck) => {
+            _ if floor.unwrap_or(world.floor) <= from
+                || self.flaw == Some(Flaw::ReaderSkipsFloorCheck) =>
+            {
                 world.require(Promise::R1, world.is_true(&replica) && replica.next() >= must_see);
                 Reader::Done
             }

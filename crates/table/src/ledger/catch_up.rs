@@ -1,0 +1,334 @@
+//! Finding the head of the ledger, at a cost that does not depend on how long the node was idle.
+//!
+//! 1. The reader starts from the state that it last saw. If it has likely missed many versions, it takes the
+//!    state in the [manifest list](super::manifest_list) instead, or failing that a checkpoint.
+//! 2. It asks at once for the versions that it expects, for a few more, and for the [witnesses](super::losses).
+//!    The first empty slot is the end. That GET was sent after the question was asked, so the state has every
+//!    write that was acknowledged before it, on any node.
+//! 3. It reads the floor. That must come after the empty slot, which might otherwise have been deleted in
+//!    between, so a query runs meanwhile and holds its rows back until the [`Doubt`] is settled.
+//!
+//! The guesses of how many versions were missed decide only what is asked for, and never where the end is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::Moment;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared};
+
+use super::losses::{Care, End, LONGEST_PROBED_HOLE, Reading};
+use super::manifest_list::LISTED_EVERY_VERSIONS;
+use super::{Ledger, MOST_READ_AHEAD, Position, Prefetcher, State};
+use crate::{Result, Version};
+
+/// Asking for more versions than this takes longer than a round trip for the manifest list.
+const MOST_WORTH_READING: u64 = 16;
+/// About how long the manifest list takes to follow the version that it is due for.
+const LIST_DELAY: Duration = Duration::from_secs(1);
+/// A ledger has stopped once it has stood still for this long, and for several times its pace.
+const STOPPED_AFTER: Duration = Duration::from_secs(2);
+/// A table that has gone this long without a manifest list worth loading is no longer busy.
+const LISTED_WITHIN: Duration = Duration::from_secs(60);
+/// A state older than this may be a long way behind, so callers take turns to bring it up to date.
+const WARM_FOR: Duration = Duration::from_secs(10);
+/// How many versions are expected where there is nothing to go by.
+const FEW: u64 = 3;
+/// Readings for queries begin at least this part of a round trip apart, so that a burst shares two.
+const READINGS_PER_ROUND_TRIP: u32 = 8;
+
+/// The chance that a snapshot was read from below the floor or up to a lost version, and so is stale
+/// or never was. Nothing that comes of the snapshot may be shown or written until this has been
+/// settled.
+#[must_use]
+#[derive(Debug, Clone)]
+pub struct Doubt(Option<Shared<BoxFuture<'static, Result<bool>>>>);
+
+impl Doubt {
+    /// Whether the snapshot is the real thing.
+    pub async fn is_unfounded(self) -> Result<bool> {
+        match self.0 {
+            Some(check) => check.await,
+            None => Ok(true),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum FloorCheck {
+    Now,
+    Later,
+}
+
+/// The check that a state has yet to pass: where its reader set out, and where it stopped.
+type Unchecked = (Position, End);
+
+/// A state that is known to be true.
+#[derive(Debug, Clone)]
+pub(super) struct Known {
+    pub(super) state: Arc<State>,
+    /// When it was last taken to be the head.
+    at: Moment,
+    /// About when its last version was written.
+    written_at: Moment,
+}
+
+impl Known {
+    fn start(&self, now: Moment) -> Start {
+        let (pace, idle) = (self.state.pace, now - self.at);
+        let had_stopped = self.at - self.written_at > STOPPED_AFTER.max(pace * 5);
+        let expected = if had_stopped { 0 } else { idle.div_duration_f64(pace) as u64 };
+        Start { state: self.state.clone(), expected, may_skip: idle > LIST_DELAY * 2 }
+    }
+}
+
+/// Where a reading sets out.
+struct Start {
+    state: Arc<State>,
+    /// How many versions are likely to follow.
+    expected: u64,
+    /// Whether the manifest list may be further on.
+    may_skip: bool,
+}
+
+/// The readings that queries share.
+#[derive(Debug, Default)]
+pub(super) struct SharedReadings {
+    /// One that has yet to ask for any version, and so serves whoever comes now.
+    upcoming: Option<WeakShared<BoxFuture<'static, Result<Likely>>>>,
+    /// When the last began, if it is under way.
+    began_at: Option<Moment>,
+}
+
+type Likely = (Arc<State>, Doubt);
+
+impl Ledger {
+    /// A state with every version that was committed before the call.
+    pub(crate) async fn latest(&self) -> Result<Arc<State>> {
+        self.read_to_end(Care::Usual).await
+    }
+
+    /// The same, with a [thorough](Care::Thorough) look for lost versions.
+    pub(crate) async fn surely_latest(&self) -> Result<Arc<State>> {
+        self.read_to_end(Care::Thorough).await
+    }
+
+    async fn read_to_end(&self, care: Care) -> Result<Arc<State>> {
+        let env = self.bucket.env();
+        let is_cold = || self.known.lock().as_ref().is_none_or(|it| env.since(it.at) >= WARM_FOR);
+        let turn = OptionFuture::from(is_cold().then(|| self.cold_start.lock())).await;
+        let _turn = turn.filter(|_| is_cold());
+        Ok(self.catch_up(self.start().await?, FloorCheck::Now, care).await?.0)
+    }
+
+    /// [`Ledger::surely_latest`] one round trip sooner, with the floor's check under way. Before the versions
+    /// are asked for, `prefetcher` is told of the small files that the state is likely to have gained.
+    pub(crate) async fn likely_latest(
+        self: &Arc<Self>,
+        prefetcher: Option<Arc<dyn Prefetcher>>,
+    ) -> Result<Likely> {
+        let reading = {
+            let mut shared = self.shared_readings.lock();
+            let reading =
+                shared.upcoming.as_ref().and_then(WeakShared::upgrade).unwrap_or_else(|| {
+                    self.bucket.spawn(self.clone().read_for_queries(prefetcher)).boxed().shared()
+                });
+            shared.upcoming = reading.downgrade();
+            reading
+        };
+        reading.await
+    }
+
+    async fn read_for_queries(
+        self: Arc<Self>,
+        prefetcher: Option<Arc<dyn Prefetcher>>,
+    ) -> Result<Likely> {
+        let (env, last_began_at) = (self.bucket.env(), self.shared_readings.lock().began_at);
+        if let Some(at) = last_began_at {
+            env.sleep_until(at + self.bucket.round_trip() / READINGS_PER_ROUND_TRIP).await;
+        }
+        let seen = self.known_files();
+        let start = self.start().await;
+        // A query that comes from now on may have been asked after a write that these GETs miss.
+        *self.shared_readings.lock() = SharedReadings { upcoming: None, began_at: Some(env.now()) };
+        let start = start?;
+        if let Some(prefetcher) = prefetcher
+            && let keys = start.state.likely_new_files(&seen, start.expected)
+            && !keys.is_empty()
+        {
+            prefetcher.prefetch(keys);
+        }
+        let read = self.catch_up(start, FloorCheck::Later, Care::Thorough).await;
+        self.shared_readings.lock().began_at = None;
+        let (state, unchecked) = read?;
+        let check = unchecked.map(|(start, end)| {
+            let (this, state) = (self.clone(), state.clone());
+            let check = self.bucket.spawn(async move {
+                let is_intact = match this.judge(start, end, Care::Thorough).await {
+                    // The reader tries again, and there may be a way round the damage.
+                    Err(error) if error.is_damage() => false,
+                    reading => reading? == Reading::Whole,
+                };
+                Ok(is_intact.then(|| this.publish(state)).is_some())
+            });
+            check.boxed().shared()
+        });
+        Ok((state, Doubt(check)))
+    }
+
+    async fn start(&self) -> Result<Start> {
+        let env = self.bucket.env();
+        let nearby = || {
+            let start = self.known.lock().as_ref()?.start(env.now());
+            (start.expected <= MOST_WORTH_READING || !start.may_skip).then_some(start)
+        };
+        if let Some(start) = nearby() {
+            return Ok(start);
+        }
+        let _turn = self.skipping.lock().await;
+        if let Some(start) = nearby() {
+            return Ok(start);
+        }
+        let known = self.known.lock().clone();
+        let Some(Known { state, at, .. }) = known else { return self.first_start().await };
+        let expected = if env.since(at) > LISTED_WITHIN { FEW } else { MOST_WORTH_READING };
+        Ok(self.start_from_list(&state).await?.unwrap_or(Start {
+            state,
+            expected,
+            may_skip: false,
+        }))
+    }
+
+    async fn first_start(&self) -> Result<Start> {
+        let empty = Arc::new(State::empty(self.table.clone()));
+        let (listed, last) =
+            futures::try_join!(self.start_from_list(&empty), self.last_checkpoint())?;
+        if let Some(start) = listed {
+            return Ok(start);
+        }
+        Ok(match self.checkpoint_well_after(&empty, last).await? {
+            Some(state) => Start { state, expected: MOST_READ_AHEAD, may_skip: false },
+            None => Start { state: empty, expected: FEW, may_skip: false },
+        })
+    }
+
+    /// The state in the manifest list, if that is further on than `state`. Other readers may use it at once.
+    async fn start_from_list(&self, state: &State) -> Result<Option<Start>> {
+        let Some(listed) = Box::pin(self.listed_state_after(state)).await? else { return Ok(None) };
+        let now = self.bucket.env().now();
+        let lag = LIST_DELAY + listed.pace * LISTED_EVERY_VERSIONS as u32 / 2;
+        Ok(Some(Start { may_skip: false, ..self.learn(listed, now.earlier_by(lag)).start(now) }))
+    }
+
+    async fn catch_up(
+        &self,
+        Start { state: mut base, mut expected, mut may_skip }: Start,
+        check: FloorCheck,
+        care: Care,
+    ) -> Result<(Arc<State>, Option<Unchecked>)> {
+        let (mut state, mut may_load_checkpoint) = (base.clone(), true);
+        let is_near_end = care == Care::Thorough && state.stamp.is_some();
+        let mut asked = is_near_end.then(|| self.ask_witnesses(state.next));
+        loop {
+            let reading = match self.read_on(&mut state, expected, care).await {
+                Ok(None) => {
+                    asked.take().inspect(|asked| self.dismiss_witnesses(asked));
+                    expected = MOST_READ_AHEAD.min((expected + 1) * 4);
+                    let is_far =
+                        expected == MOST_READ_AHEAD && std::mem::take(&mut may_load_checkpoint);
+                    if (std::mem::take(&mut may_skip) || is_far)
+                        && let Some(start) = self.start_from_list(&state).await?
+                    {
+                        (base, state, expected) =
+                            (start.state.clone(), start.state, start.expected);
+                    } else if is_far
+                        && let last = self.last_checkpoint().await?
+                        && let Some(checkpoint) = self.checkpoint_well_after(&state, last).await?
+                    {
+                        (base, state) = (checkpoint.clone(), checkpoint);
+                    }
+                    continue;
+                }
+                Ok(Some(end)) => {
+                    let end = End { asked: asked.take(), ..end };
+                    if check == FloorCheck::Later && state.definition.is_some() {
+                        return Ok((state, Some((base.position(), end))));
+                    }
+                    self.judge(base.position(), end, care).await
+                }
+                // What lies below the floor need not make sense.
+                Err(error) if error.is_damage() => {
+                    match self.is_intact_after(base.position()).await {
+                        Ok(false) => Ok(Reading::BelowFloor),
+                        intact => intact.and(Err(error)),
+                    }
+                }
+                Err(error) => Err(error),
+            };
+            base = match reading {
+                Ok(Reading::Whole) => return Ok((self.publish(state), None)),
+                Ok(Reading::CutShort) => state,
+                Ok(Reading::BelowFloor) => match self.start_from_list(&base).await? {
+                    Some(start) => start.state,
+                    None => self.checkpoint_to_start_afresh().await?,
+                },
+                Err(error) if error.is_damage() => match self.start_from_list(&state).await? {
+                    Some(start) => {
+                        tracing::warn!(%error, "going on from the manifest list");
+                        start.state
+                    }
+                    None => self.checkpoint_past(&state, error).await?,
+                },
+                Err(error) => return Err(error),
+            };
+            (state, expected, may_skip, may_load_checkpoint) = (base.clone(), FEW, false, false);
+        }
+    }
+
+    /// Applies to `state` the `expected` versions and a few more, asked for all at once, and says where the
+    /// ledger ends if it does before that.
+    async fn read_on(
+        &self,
+        state: &mut Arc<State>,
+        expected: u64,
+        care: Care,
+    ) -> Result<Option<End>> {
+        let reach_before = self.reach().unwrap_or_default();
+        let most = MOST_READ_AHEAD.min(match care {
+            Care::Usual => expected + expected / 2 + 1,
+            Care::Thorough => expected + LONGEST_PROBED_HOLE,
+        });
+        // One more is asked for, as the successor of the last.
+        let versions = (state.next.0..=state.next.0 + most).map(Version);
+        let read = |version| self.bucket.spawn(self.fetch(version, care));
+        let mut reads = Vec::from_iter(versions.map(read)).into_iter();
+        for _ in 0..most {
+            let Some(entry) = reads.next().expect("that many were asked for").await? else {
+                let (version, following) = (state.next, reads.collect());
+                return Ok(Some(End { version, reach_before, following, asked: None }));
+            };
+            self.compare_stamps(state.position(), entry.follows).await;
+            *state = Arc::new(state.after(&self.remember(entry))?);
+        }
+        Ok(None)
+    }
+
+    /// Takes note of a `state` that has just passed its checks, and returns the furthest that has.
+    fn publish(&self, state: Arc<State>) -> Arc<State> {
+        self.learn(state, self.bucket.env().now()).state
+    }
+
+    /// Takes note of a true `state` that was the head `at` that moment.
+    fn learn(&self, state: Arc<State>, at: Moment) -> Known {
+        self.note_reach(state.next);
+        let now_ms = self.bucket.store_time().timestamp_millis();
+        let age_ms = state.stamp.map_or(0, |stamp| now_ms.saturating_sub(stamp.at_ms).max(0));
+        let written_at = self.bucket.env().now().earlier_by(Duration::from_millis(age_ms as u64));
+        let mut known = self.known.lock();
+        let newest = match known.take() {
+            Some(old) if old.state.next >= state.next => Known { at: at.max(old.at), ..old },
+            _ => Known { state, at, written_at },
+        };
+        known.insert(newest).clone()
+    }
+}

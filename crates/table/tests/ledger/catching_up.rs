@@ -1,0 +1,230 @@
+//! What it costs an idle or a new node to find the head, and what becomes of that when its hints are harmed.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_bucket::{Task, Verb};
+use apiary_table::{AsOf, Prefetcher, Result, Snapshot, check};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::farm::{Node, readings, seconds};
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const LIST: &str = "hints/readings/manifest-list";
+const MANIFESTS: &str = "manifests/readings/";
+
+async fn farm(history: &str) -> (SimStore, Node, Node) {
+    let steady = Profile { median: ROUND_TRIP, p99: ROUND_TRIP, ..Profile::default() };
+    let (store, nodes) = crate::collection::farm(0, steady, 2, history).await;
+    (store, nodes[0].clone(), nodes[1].clone())
+}
+
+/// Small batches, one to a version.
+async fn write(node: &Node, batches: Range<i64>) -> Result<()> {
+    for batch in batches {
+        node.write(batch * 10).await?;
+    }
+    sleep(seconds(3)).await;
+    Ok(())
+}
+
+fn keep_writing(node: &Node, first: i64) -> Task<Result<()>> {
+    let writer = node.clone();
+    node.bucket().spawn(async move { write(&writer, first..1_000_000).await })
+}
+
+fn keys(snapshot: &Snapshot) -> Vec<String> {
+    snapshot.files().map(|file| file.key.clone()).collect()
+}
+
+/// A query's snapshot, with the rounds before it could start and the GETs before it could answer.
+async fn ask(node: &Node) -> Result<(Snapshot, u32, u64)> {
+    let bucket = node.bucket();
+    let (asked, gets) = (bucket.env().now(), bucket.usage().gets);
+    let (snapshot, doubt) = node.tables.likely_snapshot(&readings()).await?;
+    let rounds = bucket.env().since(asked).div_duration_f64(ROUND_TRIP).round() as u32;
+    assert!(doubt.is_unfounded().await?);
+    assert!(bucket.env().since(asked) < ROUND_TRIP * rounds + ROUND_TRIP * 3 / 2);
+    Ok((snapshot, rounds, bucket.usage().gets - gets))
+}
+
+/// An earlier version is read from checkpoints and versions alone.
+async fn assert_is_true(node: &Node, snapshot: &Snapshot) -> Result<()> {
+    sleep(seconds(2)).await;
+    let version = AsOf::Version(snapshot.version());
+    assert_eq!(keys(snapshot), keys(&node.tables.snapshot_as_of(&readings(), version).await?.0));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn catching_up_costs_the_same_however_long_a_node_was_idle() -> Result<()> {
+    let (_store, writer, reader) = farm("1 day").await;
+    let (_writing, merger) = (keep_writing(&writer, 0), writer.clone());
+    let _merging = writer.bucket().spawn(async move {
+        while merger.merge_files().await.is_ok() {
+            sleep(seconds(5)).await;
+        }
+    });
+    sleep(seconds(60)).await;
+    for (idle, most_rounds) in [(0, 2), (20, 2), (1, 1), (2, 1), (90, 2), (400, 2), (0, 1)] {
+        sleep(seconds(idle)).await;
+        let (snapshot, rounds, gets) = ask(&reader).await?;
+        assert!(rounds <= most_rounds && gets <= 20, "{idle} s: {rounds} rounds, {gets} GETs");
+        if idle > 2 {
+            assert_is_true(&writer, &snapshot).await?;
+            ask(&reader).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_table_takes_one_round_however_long_ago_it_was_read() -> Result<()> {
+    let (_store, writer, reader) = farm("1 day").await;
+    write(&writer, 0..300).await?;
+    sleep(seconds(10)).await;
+    assert_eq!(ask(&reader).await?.1, 3, "the list, its manifests, and the last versions");
+    sleep(seconds(300)).await;
+    assert_eq!(ask(&reader).await?.1, 1);
+    write(&writer, 300..700).await?;
+    let (snapshot, rounds, gets) = ask(&reader).await?;
+    assert_eq!(snapshot.files().len(), 700);
+    assert!(rounds <= 4 && gets <= 30, "{rounds} rounds, {gets} GETs");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_share_a_reading_only_if_it_has_yet_to_ask_for_versions() -> Result<()> {
+    let (_store, writer, reader) = farm("1 day").await;
+    write(&writer, 0..5).await?;
+    ask(&reader).await?;
+    let (alone, together) = (ask(&reader).await?, try_join_all([&reader; 5].map(ask)).await?);
+    assert!(together.iter().all(|it| it.2 < alone.2 * 3 / 2), "five cost what one does");
+
+    // The first query has found the end, and waits for an earlier version while another is written.
+    let slow = format!("{:020}.json", writer.write(50).await?.version.0);
+    reader.link.hold_back(move |verb, key| verb == Verb::Get && key.ends_with(&slow));
+    let table = readings();
+    let second = async {
+        let written = writer.write(60).await?.version;
+        let heal = async {
+            sleep(ROUND_TRIP).await;
+            reader.link.heal();
+        };
+        let (snapshot, _) = tokio::join!(reader.tables.likely_snapshot(&table), heal).0?;
+        assert_eq!(snapshot.version(), written);
+        Ok(())
+    };
+    tokio::try_join!(reader.tables.likely_snapshot(&table), second).map(drop)
+}
+
+#[derive(Debug, Default)]
+struct Announced(Mutex<BTreeSet<String>>);
+
+impl Prefetcher for Announced {
+    fn prefetch(&self, keys: Vec<String>) {
+        self.0.lock().extend(keys);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_files_are_named_before_their_versions_are_read() -> Result<()> {
+    let (_store, writer, reader) = farm("1 day").await;
+    let (_writing, announced) = (keep_writing(&writer, 0), Arc::new(Announced::default()));
+    reader.tables.prefetch_with(announced.clone());
+    sleep(seconds(40)).await;
+    let mut seen = ask(&reader).await?.0;
+    for idle in [1, 2, 10, 1] {
+        sleep(seconds(idle)).await;
+        announced.0.lock().clear();
+        let snapshot = ask(&reader).await?.0;
+        let new =
+            BTreeSet::from_iter(keys(&snapshot).into_iter().filter(|it| seen.file(it).is_none()));
+        let announced = announced.0.lock();
+        assert!(!new.is_empty() && new.is_subset(&announced), "{new:?} {announced:?}");
+        assert!(announced.len() <= new.len() + 6);
+        seen = snapshot;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_or_manifest_that_is_harmed_or_old_costs_only_time_and_is_mended() -> Result<()> {
+    let (store, writer, _) = farm("1 day").await;
+    write(&writer, 0..120).await?;
+    let old = store.contents(LIST).remove(LIST);
+    let _writing = keep_writing(&writer, 120);
+    for (folder, harm) in
+        [LIST, MANIFESTS].into_iter().flat_map(|it| [0, 1, 2].map(|harm| (it, harm)))
+    {
+        writer.link.hold_back(|verb, key| verb == Verb::Put && key == LIST);
+        sleep(seconds(1)).await;
+        for (key, bytes) in store.contents(folder) {
+            let mut flipped = bytes.to_vec();
+            flipped[bytes.len() / 2] ^= 1;
+            store.damage(&key, [Some(flipped.into()), None, old.clone()][harm].take());
+        }
+        let least = writer.tables.head(&readings()).await?;
+        let snapshot = Node::start(&store).tables.snapshot(&readings()).await?;
+        assert!(Some(snapshot.version()) >= least);
+        writer.link.heal();
+        assert_is_true(&writer, &snapshot).await?;
+        sleep(seconds(65)).await;
+        assert!(ask(&Node::start(&store)).await?.1 <= 3, "{folder} was not written again");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_tail_that_only_the_list_shows_is_damage_to_a_reader_and_to_a_check() -> Result<()> {
+    let (store, writer, _) = farm("1 day").await;
+    write(&writer, 0..70).await?;
+    let earlier = store.contents("");
+    write(&writer, 70..80).await?;
+    writer.link.pause();
+    for folder in ["tables/", "hints/readings/"] {
+        let keys = store.contents(folder).into_keys().filter(|key| key != LIST);
+        keys.for_each(|key| store.damage(&key, earlier.get(&key).cloned()));
+    }
+    let report = check::table(&store.connect().0, &readings(), check::Depth::Contents).await?;
+    assert!(format!("{report:?}").contains(&format!("{:020}.json", 71)), "{report:?}");
+    assert!(Node::start(&store).read().await.is_err_and(|error| error.is_damage()));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_manifests_of_files_that_have_left_the_history_are_collected() -> Result<()> {
+    let (store, writer, reader) = farm("5 seconds").await;
+    write(&writer, 0..100).await?;
+    assert!(!store.contents(MANIFESTS).is_empty());
+    let stranger = format!("{MANIFESTS}notes.txt");
+    writer.bucket().put(&stranger, "the only copy".into()).await?;
+    writer.merge_files().await?;
+    while !writer.tables.collect(&readings()).await?.is_finished {
+        sleep(seconds(2)).await;
+    }
+    assert_eq!(Vec::from_iter(store.contents(MANIFESTS).into_keys()), [stranger]);
+    reader.link.refuse(|_, key| key.ends_with(".checkpoint.parquet"));
+    assert_eq!(reader.read().await?.len(), 100);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reference_is_small_and_resolves_even_without_its_manifests() -> Result<()> {
+    let (store, writer, reader) = farm("1 day").await;
+    for batches in [0..3, 3..1_500] {
+        write(&writer, batches).await?;
+        let snapshot = writer.tables.snapshot(&readings()).await?;
+        let reference = writer.tables.refer_to(&snapshot).await?;
+        assert!(reference.len() < 6_000, "{} bytes", reference.len());
+        assert_eq!(keys(&reader.tables.resolve(&reference).await?), keys(&snapshot));
+        store.contents(MANIFESTS).keys().for_each(|key| store.damage(key, None));
+        assert_eq!(keys(&Node::start(&store).tables.resolve(&reference).await?), keys(&snapshot));
+    }
+    Ok(())
+}
