@@ -97,7 +97,9 @@ async fn postgres_drivers_read_and_write() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn postgres_sessions_have_time_zones_in_the_swarm_too() {
-    run(&start(3, Profile::DIRECT, &["--spread", "always"]).await, "time_zones").await;
+    // Compaction would soon leave the table one file, and one file is never spread.
+    let rig = start(3, Profile::DIRECT, &["--spread", "always", "--no-upkeep"]).await;
+    run(&rig, "time_zones").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
