@@ -6,11 +6,11 @@ use apiary_bucket::Bucket;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::{Account, Class};
 use apiary_exec::wire::{Held, Json};
-use apiary_planner::summary::packs::{Member, QuerySpec};
+use apiary_planner::summary::packs::{Member, MergePlan, Progress};
 use apiary_planner::summary::{Manifest, Summarised};
 use apiary_table::{DataFile, Snapshot, Tables};
 use apiary_upkeep::is_in_a_cell;
-use apiary_upkeep::packs::{self, Maker, Pace};
+use apiary_upkeep::packs::{self, Maker, Pace, PartUploader};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -67,53 +67,72 @@ impl Maker for Rollups {
         &self,
         snapshot: &Snapshot,
         members: &[Member],
-    ) -> Result<(Manifest, Vec<Bytes>)> {
-        // A member's lost summaries would hold up this pack, and all those above it, for good.
-        for _ in 0..members.len() {
-            let outcome = self.merge_once(snapshot, members).await;
-            match outcome.as_ref().err().and_then(|error| error.lost_summary.as_ref()) {
-                Some(key) if self.tables.restore_summaries(key).await? => {}
-                _ => return outcome,
+        parts: &mut PartUploader,
+    ) -> Result<Manifest> {
+        let (mut progress, mut restorations) = (None, 0..members.len());
+        loop {
+            match self.step(snapshot, members, progress.clone()).await {
+                Ok((next, objects)) => {
+                    parts.upload(objects).await?;
+                    if next.is_done {
+                        return Ok(next.manifest);
+                    }
+                    progress = Some(next);
+                }
+                // A member's lost summaries would hold up this pack, and all those above it, for good.
+                Err(error) => match error.lost_summary.as_ref().zip(restorations.next()) {
+                    Some((key, _)) if self.tables.restore_summaries(key).await? => {}
+                    _ => return Err(error),
+                },
             }
         }
-        self.merge_once(snapshot, members).await
     }
 }
 
 impl Rollups {
-    async fn merge_once(
+    /// The permit is given back after each step, so that no query waits for an upload.
+    async fn step(
         &self,
         snapshot: &Snapshot,
         members: &[Member],
-    ) -> Result<(Manifest, Vec<Bytes>)> {
+        progress: Option<Progress>,
+    ) -> Result<(Progress, Vec<Bytes>)> {
         let client = Client::new(self.worker.clone(), Account::default());
         let permit = client.admit(Class::Heavy).await?;
-        let merge =
-            Merge { snapshot: client.copy_of(snapshot).await?, members: Json(members.to_vec()) };
-        let (Json(manifest), parts) = permit.call(merge).await?;
-        Ok((manifest, parts))
+        let step = Merge {
+            snapshot: client.copy_of(snapshot).await?,
+            members: Json(members.to_vec()),
+            progress: Json(progress),
+        };
+        let (Json(progress), objects) = permit.call(step).await?;
+        Ok((progress, objects))
     }
 }
 
-/// Makes the parts of a pack. The node writes them.
+/// Makes the next few parts of a pack. The node writes them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Merge {
     snapshot: Held<Snapshot>,
     members: Json<Vec<Member>>,
+    /// `None` at first.
+    progress: Json<Option<Progress>>,
 }
 
 impl Call for Merge {
-    type Reply = (Json<Manifest>, Vec<Bytes>);
+    type Reply = (Json<Progress>, Vec<Bytes>);
 
     async fn run(self, cx: Context) -> Result<Self::Reply> {
         let (snapshot, permit) = (self.snapshot.get()?, cx.permit()?);
         let members =
             self.members.0.iter().map(|it| summarised(&snapshot, it).expect("it has a span"));
-        let query_spec =
-            QuerySpec::new(snapshot.definition(), &Vec::from_iter(members), permit.memory_bytes());
+        let plan = MergePlan::new(&snapshot, &Vec::from_iter(members));
+        let mut progress = self.progress.0.unwrap_or_else(|| plan.begin(permit.memory_bytes()));
         let session = cx.resources().session(&permit);
-        let (manifest, parts) = permit.run(async { Ok(query_spec.follow(session).await?) }).await?;
-        Ok((Json(manifest), parts))
+        let step = async move {
+            let objects = plan.step(session, &mut progress).await?;
+            Ok((Json(progress), objects))
+        };
+        permit.run(step).await
     }
 }
 

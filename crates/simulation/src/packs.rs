@@ -6,9 +6,8 @@ use std::ops::Range;
 use apiary_bucket::Bucket;
 use apiary_swarm::jobs::Fault;
 use apiary_table::{DataFile, Snapshot};
-use apiary_upkeep::packs::{Index, Maker, Manifest, Member};
+use apiary_upkeep::packs::{Index, Maker, Manifest, Member, PartUploader};
 use async_trait::async_trait;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::query::read_all;
@@ -48,10 +47,12 @@ impl Maker for Digests {
         &self,
         _: &Snapshot,
         members: &[Member<Copies>],
-    ) -> Result<(Copies, Vec<Bytes>), Self::Error> {
+        parts: &mut PartUploader,
+    ) -> Result<Copies, Self::Error> {
         let keys: Vec<_> = members.iter().map(|member| key_of(member, 0)).collect();
         let digest = read_all(&self.0, &keys).await.map_err(|it: Fault| format!("{it:?}"))?;
-        Ok((Copies, vec![digest.encode(); PARTS]))
+        parts.upload(vec![digest.encode(); PARTS]).await?;
+        Ok(Copies)
     }
 }
 

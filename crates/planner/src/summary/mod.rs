@@ -19,6 +19,8 @@
 
 pub(crate) mod bands;
 pub mod build;
+mod description;
+pub(crate) mod extreme_time;
 pub(crate) mod file_set;
 pub(crate) mod overflow;
 pub mod packs;
@@ -31,12 +33,12 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use apiary_table::{DataFile, Definition, Snapshot};
+use apiary_table::{DataFile, Definition, Snapshot, ValueFilter};
 use serde::{Deserialize, Serialize};
 
 use self::bands::Bands;
 pub use self::build::Builder;
-use apiary_exec::scan::{ScanFile, skipping};
+use apiary_exec::scan::{ScanFile, WantedValues, skipping};
 
 use self::packs::Pack;
 
@@ -62,6 +64,17 @@ pub struct Manifest {
     /// By column. Their parts come after all others, where older builds do not look.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) histograms: BTreeMap<String, Vec<Histogram>>,
+    /// The objects of those parts of a pack that are too large for one, by the part's index.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    shards: BTreeMap<usize, Vec<Shard>>,
+}
+
+/// The rows of a large summary that have one range of values in some dimension.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct Shard {
+    part: Part,
+    /// For each dimension, the values that it has, unless they are too many.
+    values: Vec<Option<ValueFilter>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -103,11 +116,14 @@ pub struct Rollup {
     pub(crate) granularity: Granularity,
     /// How many of the manifest's dimensions it has.
     pub(crate) dimensions: usize,
+    /// Whether it has an [`extreme_time`] for the lowest and the highest value of each column that has bands.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_extreme_times: bool,
     #[serde(flatten)]
     pub part: Part,
 }
 
-/// One of the Parquet files that go with a data file or a pack.
+/// One of the Parquet files that go with a data file or a pack, or all the [`Shard`]s of one summary.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub index: usize,
@@ -116,6 +132,34 @@ pub struct Part {
 }
 
 impl Manifest {
+    /// One that has no summaries yet.
+    fn empty(
+        time_column: String,
+        dimensions: Vec<String>,
+        unmeasured: Vec<String>,
+        beat: Option<Granularity>,
+    ) -> Manifest {
+        Manifest {
+            time_column,
+            dimensions,
+            unmeasured,
+            beat,
+            rollups: Vec::new(),
+            latest: None,
+            knows_values: true,
+            bands: BTreeMap::new(),
+            histograms: BTreeMap::new(),
+            shards: BTreeMap::new(),
+        }
+    }
+
+    /// How many objects its summaries take.
+    fn objects(&self) -> usize {
+        let histograms: usize = self.histograms.values().map(Vec::len).sum();
+        let further_shards: usize = self.shards.values().map(|shards| shards.len() - 1).sum();
+        self.rollups.len() + usize::from(self.latest.is_some()) + histograms + further_shards
+    }
+
     /// How many of its dimensions it takes to have all those `needed`, or why none will do.
     pub(crate) fn width_for<'a>(
         &self,
@@ -162,8 +206,7 @@ pub enum Owner<'a> {
 impl<'a> Summarised<'a> {
     /// The summaries of `file`, or why it has none that suit the `table` as it is now.
     pub fn file(file: &'a DataFile, table: &Definition) -> Result<Self, String> {
-        let manifest =
-            file.summaries().and_then(|text| serde_json::from_str::<Manifest>(text).ok());
+        let manifest = file.summaries().and_then(Manifest::from_description);
         let manifest =
             manifest.filter(|it| table.options.time_column.as_ref() == Some(&it.time_column));
         Ok(Summarised {
@@ -194,15 +237,29 @@ impl<'a> Summarised<'a> {
         }
     }
 
-    pub fn scan(&self, part: Part) -> ScanFile {
+    /// The objects of `part` that may have rows with the `wanted` values. There is at least one.
+    pub(crate) fn scan(&self, part: Part, wanted: &WantedValues) -> Vec<ScanFile> {
+        let Some(shards) = self.manifest.shards.get(&part.index) else {
+            return vec![self.object(part)];
+        };
+        let may_match = |shard: &&Shard| {
+            wanted.iter().all(|(column, wanted)| {
+                let mut dimensions = self.manifest.dimensions.iter().zip(&shard.values);
+                let values = dimensions.find(|it| it.0 == column).and_then(|it| it.1.as_ref());
+                values.is_none_or(|values| values.may_overlap(wanted))
+            })
+        };
+        let mut matching = Vec::from_iter(shards.iter().filter(may_match));
+        matching.extend(shards.first().filter(|_| matching.is_empty()));
+        matching.into_iter().map(|shard| self.object(shard.part)).collect()
+    }
+
+    fn object(&self, part: Part) -> ScanFile {
         let (key, checksum) = match self.owner {
             Owner::File(file) => {
                 (file.summary_key(part.index), file.summary_checksum(part.index, part.bytes))
             }
-            Owner::Pack(pack) => (
-                pack.key(part.index),
-                pack.checksum(part.index).map(apiary_table::FileChecksum::OfEnd),
-            ),
+            Owner::Pack(pack) => (pack.key(part.index), pack.checksum(part.index)),
         };
         ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows, checksum, copy: None }
     }
@@ -216,6 +273,8 @@ impl Granularity {
     pub(crate) const MINUTE: Granularity = Granularity(60);
     pub(crate) const HOUR: Granularity = Granularity(3_600);
     pub(crate) const DAY: Granularity = Granularity(86_400);
+    /// One bucket for all of a pack's span. Its cells have the time at which the span's first day begins.
+    pub(crate) const SPAN: Granularity = Granularity(u32::MAX);
     /// Each divides the next. Every time zone in use is a whole number of quarters from UTC.
     pub const ALL: [Granularity; 5] = [
         Granularity::MINUTE,
@@ -235,6 +294,11 @@ impl Granularity {
         i64::from(self.0) * 1_000_000
     }
 
+    /// Where the bucket that has `time` begins.
+    pub(crate) fn start_of(self, time: i64) -> i64 {
+        time.saturating_sub(time.rem_euclid(self.micros()))
+    }
+
     /// Whether a rollup of this granularity and so many `cells` makes another, with no more dimensions,
     /// not worth keeping: it answers whatever that can, and is not much larger, or is tiny.
     pub(crate) fn does_for(self, cells: u64, other: Granularity, other_cells: u64) -> bool {
@@ -246,6 +310,9 @@ impl Granularity {
 
 impl std::fmt::Display for Granularity {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if *self == Granularity::SPAN {
+            return formatter.write_str("whole span");
+        }
         humantime::format_duration(std::time::Duration::from_secs(self.0.into())).fmt(formatter)
     }
 }

@@ -49,10 +49,12 @@ struct Slices {
     minutes: i64,
     /// The times of the slice that the last row was in.
     current: Range<i128>,
+    /// How many rows have come since a slice last began a row group.
+    rows: usize,
 }
 
 impl Slices {
-    /// The rows of `batch` with which a slice begins.
+    /// The rows of `batch` with which a slice begins a row group.
     fn starts(&mut self, batch: &RecordBatch) -> Vec<usize> {
         let Some(times) = self.definition.times_micros(batch) else { return Vec::new() };
         let (width, mut starts) = (self.minutes * MICROS_PER_MINUTE, Vec::new());
@@ -60,8 +62,12 @@ impl Slices {
             if !self.current.contains(&time.into()) {
                 let start = i128::from(time) - i128::from(time.rem_euclid(width));
                 self.current = start..start + i128::from(width);
-                starts.push(row);
+                if self.rows >= LEAST_ROW_GROUP_ROWS {
+                    starts.push(row);
+                    self.rows = 0;
+                }
             }
+            self.rows += 1;
         }
         starts
     }
@@ -110,6 +116,7 @@ impl FileBuilder {
             definition: definition.clone(),
             minutes,
             current: 0..0,
+            rows: 0,
         });
         let builder = FileBuilder::with(properties, definition, capacity_bytes)?;
         let series = definition.options.series.iter();
@@ -163,9 +170,7 @@ impl FileBuilder {
         for start in self.slices.as_mut().map(|slices| slices.starts(&batch)).unwrap_or_default() {
             self.parquet.write(&batch.slice(written, start - written)).map_err(Error::internal)?;
             written = start;
-            if self.parquet.row_group_rows() >= LEAST_ROW_GROUP_ROWS {
-                self.parquet.end_row_group().map_err(Error::internal)?;
-            }
+            self.parquet.end_row_group().map_err(Error::internal)?;
         }
         self.parquet
             .write(&batch.slice(written, batch.num_rows() - written))

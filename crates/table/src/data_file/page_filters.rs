@@ -51,6 +51,11 @@ impl ValueFilter {
         ValueFilter { gaps: fingerprints.iter().zip(previous).map(|(a, b)| a - b).collect() }
     }
 
+    /// The filter of the values of both.
+    pub fn union(&self, other: &ValueFilter) -> ValueFilter {
+        ValueFilter::of_fingerprints(self.fingerprints().chain(other.fingerprints()))
+    }
+
     /// About how many different values it has.
     pub fn values(&self) -> usize {
         self.gaps.len()
@@ -134,9 +139,7 @@ impl Collector {
             let rows = (values.len() - done).min(self.page_rows - rows_before);
             let mut filter = ValueFilter::of(&values.slice(done, rows));
             if let Some(begun) = begun {
-                filter = filter.zip(begun.filter).map(|(new, old)| {
-                    ValueFilter::of_fingerprints(new.fingerprints().chain(old.fingerprints()))
-                });
+                filter = filter.zip(begun.filter).map(|(new, old)| new.union(&old));
             }
             let filter = filter.filter(|it| it.values() <= Collector::MOST_VALUES);
             self.pages.push(Page { rows: rows_before + rows, filter });

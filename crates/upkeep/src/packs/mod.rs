@@ -12,6 +12,7 @@
 //! This module decides what is packed, listed and deleted. What is *in* a pack is the business of a
 //! [`Maker`], and is described by its [`Manifest`].
 
+mod cache;
 mod packer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,19 +20,16 @@ use std::fmt::Debug;
 use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use apiary_bucket::{Bucket, Moment, is_decimal, is_hex};
-use apiary_table::{Snapshot, TableName};
+use apiary_bucket::{Bucket, is_decimal, is_hex};
+use apiary_table::{FileChecksum, Snapshot, TableName};
 use bytes::Bytes;
-use futures::future::join_all;
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::packer::{Maker, Pace, Packer};
+pub use self::cache::Packs;
+pub use self::packer::{Maker, Pace, Packer, PartUploader};
 
-const INDEX_FRESH_FOR: Duration = Duration::from_secs(10);
 /// Enough for a table of a quarter of a million files.
 const MOST_INDEX_BYTES: u64 = 64 << 20;
 
@@ -51,6 +49,9 @@ pub struct Pack<M> {
     /// What [identifies](apiary_table::Checksums::identify) each part. The first release kept none.
     #[serde(default)]
     checksums: Vec<Option<u32>>,
+    /// The length of the tail of each part, or 0 if the part is read whole.
+    #[serde(default)]
+    tail_bytes: Vec<u32>,
     /// What its parts hold.
     pub manifest: M,
     /// All the times of its rows.
@@ -81,12 +82,16 @@ impl<M> Member<M> {
 impl<M> Pack<M> {
     /// Where one of its parts is in the bucket.
     pub fn key(&self, part: usize) -> String {
-        format!("{}.{part}.parquet", self.stem)
+        part_key(&self.stem, part)
     }
 
     /// What tells that part from any other file.
-    pub fn checksum(&self, part: usize) -> Option<u32> {
-        *self.checksums.get(part)?
+    pub fn checksum(&self, part: usize) -> Option<FileChecksum> {
+        let checksum = (*self.checksums.get(part)?)?;
+        Some(match self.tail_bytes.get(part) {
+            Some(&bytes) if bytes > 0 => FileChecksum::OfTail { checksum, bytes },
+            _ => FileChecksum::OfEnd(checksum),
+        })
     }
 
     /// A pack without them could hold another's bytes, so it is done without, and made again.
@@ -126,6 +131,10 @@ fn folder(table: &TableName) -> String {
     format!("packs/{table}")
 }
 
+fn part_key(stem: &str, part: usize) -> String {
+    format!("{stem}.{part}.parquet")
+}
+
 /// The number is that of the format.
 fn index_key(table: &TableName) -> String {
     format!("{}/index.1", folder(table))
@@ -141,14 +150,22 @@ pub fn is_pack_key(key: &str) -> bool {
 impl<M: Manifest> Index<M> {
     /// One that is missing or damaged is empty.
     async fn read(bucket: &Bucket, table: &TableName) -> apiary_bucket::Result<Self> {
+        Ok(Index::read_with_bytes(bucket, table).await?.0)
+    }
+
+    /// The index, and the bytes that it was decoded from.
+    async fn read_with_bytes(
+        bucket: &Bucket,
+        table: &TableName,
+    ) -> apiary_bucket::Result<(Self, Bytes)> {
         // The first reply may have been garbled on its way.
         for _ in 0..2 {
             let Some(object) = bucket.get(&index_key(table)).await? else { break };
             if let Some(index) = Index::decode(&object.bytes) {
-                return Ok(index);
+                return Ok((index, object.bytes));
             }
         }
-        Ok(Index::default())
+        Ok(Default::default())
     }
 
     fn encode(&self) -> Bytes {
@@ -168,70 +185,5 @@ impl<M: Manifest> Index<M> {
         let mut seen = BTreeSet::new();
         let is_sound = index.0.iter().flat_map(Pack::files).all(|key| seen.insert(key));
         is_sound.then_some(index)
-    }
-}
-
-/// The indexes that this node has read.
-#[derive(Debug)]
-pub struct Packs<M> {
-    bucket: Bucket,
-    fan_in: usize,
-    known: Mutex<BTreeMap<TableName, Reading<M>>>,
-}
-
-/// An index, and when it was read.
-type Reading<M> = (Arc<Index<M>>, Moment);
-
-impl<M: Manifest> Packs<M> {
-    /// For tables that are packed at `pace`.
-    pub fn new(bucket: Bucket, pace: Pace) -> Self {
-        Packs { bucket, fan_in: pace.fan_in, known: Mutex::default() }
-    }
-
-    /// Reads again those that it knows and that are stale. A query does this while it waits for the
-    /// ledger, which takes longer.
-    pub async fn refresh(&self, tables: impl Iterator<Item = &TableName>) {
-        let now = self.bucket.env().now();
-        let is_due = |table: &&TableName| match self.known.lock().get_mut(*table) {
-            Some((_, read_at)) if now - *read_at > INDEX_FRESH_FOR => {
-                *read_at = now;
-                true
-            }
-            _ => false,
-        };
-        join_all(tables.filter(is_due).map(|table| self.read(table))).await;
-    }
-
-    /// The index of each of `snapshots` that is large enough to have one.
-    pub async fn of(&self, snapshots: Vec<&Snapshot>) -> Indexes<M> {
-        let large = snapshots.into_iter().filter(|snapshot| snapshot.files().len() >= self.fan_in);
-        let indexes = large.map(Snapshot::name).map(|table| async move {
-            let known = self.known.lock().get(table).map(|(index, _)| Arc::clone(index));
-            match known {
-                Some(index) => (table.clone(), index),
-                None => (table.clone(), self.read(table).await),
-            }
-        });
-        join_all(indexes).await.into_iter().collect()
-    }
-
-    async fn read(&self, table: &TableName) -> Arc<Index<M>> {
-        let Ok(index) = Index::read(&self.bucket, table).await else { return Arc::default() };
-        let index = Arc::new(index);
-        self.known.lock().insert(table.clone(), (Arc::clone(&index), self.bucket.env().now()));
-        index
-    }
-
-    /// Does without the pack whose part `key` could not be read, and has it made again.
-    pub async fn discard(&self, key: &str) {
-        let now = self.bucket.env().now();
-        for (table, known) in self.known.lock().iter_mut() {
-            if key.strip_prefix(&folder(table)).is_some_and(|rest| rest.starts_with('/')) {
-                *known = (Arc::default(), now);
-            }
-        }
-        if let Err(error) = self.bucket.delete(&[key.to_owned()]).await {
-            tracing::debug!(%error, "cannot delete a damaged pack");
-        }
     }
 }

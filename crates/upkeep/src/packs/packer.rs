@@ -8,13 +8,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment};
-use apiary_table::{Checksums, DataFile, Snapshot, TableName, Tables};
+use apiary_table::{DataFile, FileChecksum, Snapshot, TableName, Tables};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use super::{Index, Manifest, Member, Pack, folder, index_key};
+use super::{Index, Manifest, Member, Pack, folder, index_key, part_key};
 use crate::{Round, UpkeepTask};
 
 const RETRY: Duration = Duration::from_secs(60);
@@ -37,12 +37,32 @@ pub trait Maker: Send + Sync + 'static {
     /// The times of the rows of `member`, if its summaries suit the table as it is now.
     fn span(&self, snapshot: &Snapshot, member: &Member<Self::Manifest>) -> Option<Range<i64>>;
 
-    /// The manifest of a pack of `members`, which all have spans, and its parts in order of index.
+    /// The manifest of a pack of `members`, which all have spans. Its `parts` are uploaded as they are made.
     async fn merge(
         &self,
         snapshot: &Snapshot,
         members: &[Member<Self::Manifest>],
-    ) -> Result<(Self::Manifest, Vec<Bytes>), Self::Error>;
+        parts: &mut PartUploader,
+    ) -> Result<Self::Manifest, Self::Error>;
+}
+
+/// Uploads the parts of one pack. They are garbage until the index names the pack.
+#[derive(Debug)]
+pub struct PartUploader {
+    bucket: Bucket,
+    stem: String,
+    checksums: Vec<Option<FileChecksum>>,
+}
+
+impl PartUploader {
+    /// Uploads the next few `parts`, which are in order of index.
+    pub async fn upload(&mut self, parts: Vec<Bytes>) -> apiary_table::Result<()> {
+        let keys = (self.checksums.len()..).map(|index| part_key(&self.stem, index));
+        self.checksums.extend(parts.iter().map(|part| FileChecksum::of(part)));
+        let uploads = keys.zip(parts).map(async |(key, part)| self.bucket.put(&key, part).await);
+        try_join_all(uploads).await?;
+        Ok(())
+    }
 }
 
 /// How eagerly packs are made and deleted. No answer depends on it.
@@ -185,25 +205,28 @@ impl<K: Maker> Packer<K> {
     ) -> Result<Pack<K::Manifest>, K::Error> {
         let spans = members.iter().filter_map(|member| self.maker.span(snapshot, member));
         let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        let (manifest, parts) = self.maker.merge(snapshot, members).await?;
-
         let (bucket, env) = (&self.bucket, self.bucket.env());
-        let pack = Pack {
-            stem: format!(
-                "{}/{:016x}{:016x}",
-                folder(snapshot.name()),
-                env.random_u64(),
-                env.random_u64()
-            ),
+        let stem = format!(
+            "{}/{:016x}{:016x}",
+            folder(snapshot.name()),
+            env.random_u64(),
+            env.random_u64()
+        );
+        let mut parts = PartUploader { bucket: bucket.clone(), stem, checksums: Vec::new() };
+        let manifest = self.maker.merge(snapshot, members, &mut parts).await?;
+        let tail_bytes = |checksum: &Option<FileChecksum>| match checksum {
+            Some(FileChecksum::OfTail { bytes, .. }) => *bytes,
+            _ => 0,
+        };
+        Ok(Pack {
+            stem: parts.stem,
             made_ms: bucket.store_time().timestamp_millis(),
-            checksums: parts.iter().map(|it| Checksums::identify(it.len() as u64, it)).collect(),
+            checksums: parts.checksums.iter().map(|it| it.and_then(FileChecksum::of_end)).collect(),
+            tail_bytes: parts.checksums.iter().map(tail_bytes).collect(),
             manifest,
             span: span.expect("a pack has members"),
             members: members.to_vec(),
-        };
-        let uploads = pack.keys().zip(parts).map(async |(key, part)| bucket.put(&key, part).await);
-        try_join_all(uploads).await.map_err(apiary_table::Error::from)?;
-        Ok(pack)
+        })
     }
 
     /// Deletes what `index` does not name. A query that was about to read it starts again.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
-use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer};
+use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer, PartUploader};
 use apiary_upkeep::partials::{Limits, Partials};
 use apiary_upkeep::{Upkeep, UpkeepTask};
 use async_trait::async_trait;
@@ -53,9 +53,11 @@ impl Maker for Blanks {
         &self,
         snapshot: &Snapshot,
         members: &[Member<MadeFor>],
-    ) -> Result<(MadeFor, Vec<Bytes>)> {
+        parts: &mut PartUploader,
+    ) -> Result<MadeFor> {
         assert!(members.iter().all(|member| self.span(snapshot, member).is_some()));
-        Ok((MadeFor::of(snapshot), vec![Bytes::new()]))
+        parts.upload(vec![Bytes::new()]).await?;
+        Ok(MadeFor::of(snapshot))
     }
 }
 

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit
 use super::cover::Reads;
 use super::lineage::Trace;
 use super::needs::Needs;
+use crate::summary::extreme_time::ExtremeTime;
 use crate::summary::file_set::scan_of;
 use crate::summary::state::State;
 
@@ -25,6 +26,8 @@ pub(super) enum Form {
     },
     /// A histogram of this reading.
     Histogram(String),
+    /// A rollup, of which each cell is read as the first row that has this extreme.
+    Extreme(ExtremeTime),
 }
 
 impl Form {
@@ -50,6 +53,7 @@ impl Cells<'_> {
                     branches.extend(self.of_rollups(reads, stand_ins, divided_by.as_ref())?);
                 }
                 Form::Histogram(reading) => branches.push(self.of_histograms(reads, reading)?),
+                Form::Extreme(extreme) => branches.push(self.of_extremes(reads, extreme)?),
             }
         }
         if !raw.files.is_empty() {
@@ -69,7 +73,7 @@ impl Cells<'_> {
         let counts = divided_by.into_iter().flat_map(|it| [State::Rows, State::Count(it.clone())]);
         let stored = self.states.iter().chain(stand_ins.values()).cloned().chain(counts);
         let cells =
-            self.scan("rollups", reads, |it| !stand_ins.contains_key(it), stored.collect())?;
+            self.scan("rollups", reads, |it| !stand_ins.contains_key(it), self.fields(stored)?)?;
         let values = stand_ins.iter().map(|(reading, state)| (reading.as_str(), state.column()));
         let mut values = BTreeMap::from_iter(values);
         let Some(reading) = divided_by else {
@@ -96,11 +100,24 @@ impl Cells<'_> {
     fn of_histograms(&self, reads: Reads, reading: &str) -> Result<LogicalPlanBuilder> {
         let is_stored = |state: &State| state.source() != Some(reading);
         let stored = self.states.iter().filter(|it| is_stored(it)).cloned().chain([State::Rows]);
-        let entries = self.scan("histograms", reads, |_| true, stored.collect())?;
+        let entries = self.scan("histograms", reads, |_| true, self.fields(stored)?)?;
         self.branch(entries, &BTreeMap::new(), |state| match is_stored(state) {
             true => Ok(state.column()),
             false => state.of_equal_rows(self.table()),
         })
+    }
+
+    /// The only state that the query has is the first time.
+    fn of_extremes(&self, reads: Reads, extreme: &ExtremeTime) -> Result<LogicalPlanBuilder> {
+        let stored = vec![extreme.extreme().field(self.table())?, extreme.field()];
+        let cells = self.scan("rollups", reads, |it| it != extreme.reading, stored)?;
+        let values = BTreeMap::from([(extreme.reading.as_str(), extreme.value(self.table())?)]);
+        self.branch(cells, &values, |_| Ok(extreme.time(self.needs.time_field().data_type())))
+    }
+
+    /// The columns of `states`, each once.
+    fn fields(&self, states: impl Iterator<Item = State>) -> Result<Vec<Field>> {
+        BTreeSet::from_iter(states).iter().map(|it| it.field(self.table())).collect()
     }
 
     /// A scan of the `states` of some summaries, and of those needed columns that they `have`.
@@ -109,12 +126,11 @@ impl Cells<'_> {
         kind: &str,
         Reads { files, portions }: Reads,
         have: impl Fn(&str) -> bool,
-        states: BTreeSet<State>,
+        states: Vec<Field>,
     ) -> Result<LogicalPlanBuilder> {
         let columns = self.table().fields().iter().map(|it| Field::clone(it));
-        let columns = columns.filter(|it| self.is_needed(it.name()) && have(it.name())).map(Ok);
-        let fields = columns.chain(states.iter().map(|it| it.field(self.table())));
-        let schema = Schema::new(fields.collect::<Result<Vec<_>>>()?);
+        let columns = columns.filter(|it| self.is_needed(it.name()) && have(it.name()));
+        let schema = Schema::new(Vec::from_iter(columns.chain(states)));
         scan_of(&format!("{} ({kind})", self.trace.name()), schema, files, Some(portions))
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
-use apiary_exec::scan::{Portions, ScanFile, Stretches, skipping};
+use apiary_exec::scan::{Portions, ScanFile, Stretches, WantedValues, skipping};
 use apiary_table::{DataFile, Snapshot};
 use arrow::datatypes::Field;
 use datafusion::common::Result;
@@ -31,8 +31,11 @@ const OBJECT_COST: u64 = 5_000;
 /// A pack's rollup with more ragged buckets than the ends of a range and a change of the clocks
 /// account for is the wrong one.
 const MOST_RAGGED_IN_A_PACK: u64 = 4;
-/// A large pack is read only for at least one part in this many of its span.
-const LEAST_PART_OF_A_PACK: u64 = 4;
+/// A pack is read in place of its members if that fetches no more than this many cells in vain for each
+/// of them. Those take about as long on a thin link as one more object's tail and requests.
+const CELLS_PER_OBJECT: f64 = 10_000.0;
+/// A series column is taken to have this many values, so a filter that names one leaves this share of the cells.
+const VALUES_PER_SERIES_COLUMN: f64 = 64.0;
 
 /// Which summaries and files are read.
 pub(super) struct Cover<S = Reads> {
@@ -76,6 +79,7 @@ pub(super) struct Coverer<'a> {
     prober: Prober,
     /// The range that the query's filters allow. It bears only on costs.
     asked: Range<i64>,
+    wanted_values: WantedValues,
     summaries: BTreeMap<Form, Reads>,
     raw: Reads,
     tally: Tally,
@@ -134,6 +138,7 @@ impl<'a> Coverer<'a> {
             needs,
             prober: Prober::new(planner.session, needs)?,
             asked: needs.range_allowed_by(&trace.filters),
+            wanted_values: WantedValues::of(trace.predicate(planner.session)?.as_ref()),
             summaries: BTreeMap::new(),
             raw: Reads::nothing(needs.time_field()),
             tally: Tally::of(&files),
@@ -164,11 +169,13 @@ impl<'a> Coverer<'a> {
     }
 
     fn take_latest(&mut self, unit: &Unit) {
-        let latest_of = |source: &Summarised| -> Result<ScanFile, String> {
+        let latest_of = |source: &Summarised| -> Result<Vec<ScanFile>, String> {
             self.check_columns(source)?;
             let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
             let is_clean = self.prober.is_clean(&source.span);
-            is_clean.then(|| source.scan(latest)).ok_or("the query divides its span of time".into())
+            is_clean
+                .then(|| source.scan(latest, &self.wanted_values))
+                .ok_or("the query divides its span of time".into())
         };
         let latest = match unit {
             Unit::File(file) => {
@@ -181,9 +188,9 @@ impl<'a> Coverer<'a> {
                 self.tally.whole(
                     format!("latest rows{}", unit.packed()),
                     unit.files(),
-                    latest.rows,
+                    latest.iter().map(|it| it.rows).sum(),
                 );
-                self.reads_of(&Form::PLAIN).files.push(latest);
+                self.reads_of(&Form::PLAIN).files.extend(latest);
             }
             (Err(why), Unit::File(file)) => {
                 self.tally.raw(&why, file.rows);
@@ -199,7 +206,7 @@ impl<'a> Coverer<'a> {
             Unit::Pack(pack, members) => {
                 let rung = rungs(chooser, pack).unwrap_or_default().into_iter().find_map(|rung| {
                     let rest = self.ragged(pack, rung.0, offer)?;
-                    self.suits(pack, rung.0, unit.files(), offer, &rest).then_some((rung, rest))
+                    self.suits(pack, rung.0, members, offer, &rest).then_some((rung, rest))
                 });
                 if let Some((rung, rest)) = &rung {
                     self.read_cells(unit, pack, rung, offer, rest);
@@ -236,6 +243,11 @@ impl<'a> Coverer<'a> {
         if offer.left_by.is_some_and(|coarser| rollup.granularity > coarser) {
             return None;
         }
+        if rollup.granularity == Granularity::SPAN {
+            let span = Granularity::DAY.start_of(source.span.start)..source.span.end;
+            let nothing = Offer { times: Stretches::default(), left_by: Some(Granularity::DAY) };
+            return self.prober.is_clean(&span).then_some(nothing);
+        }
         // On the beat, a cell's rows all have the cell's own time, and nothing can tell them apart.
         let times = match source.manifest.beat >= Some(rollup.granularity) {
             true => Stretches::default(),
@@ -247,21 +259,56 @@ impl<'a> Coverer<'a> {
         Some(Offer { times, left_by: Some(rollup.granularity) })
     }
 
-    /// Whether to read a pack's `rollup`, rather than a summary of each of that many `files`.
+    /// Whether to read a pack's `rollup`, rather than summaries of its `members`.
     fn suits(
         &self,
         pack: &Summarised,
         rollup: Rollup,
-        files: usize,
+        members: &[Unit],
         offer: &Offer,
         rest: &Offer,
     ) -> bool {
-        let taken =
-            offer.times.without(&rest.times).within(&pack.span).within(&self.asked).micros();
-        let is_small = rollup.part.rows * CELL_COST <= files as u64 * OBJECT_COST;
-        rest.times.micros() <= MOST_RAGGED_IN_A_PACK * rollup.granularity.micros() as u64
-            && taken > rest.times.within(&pack.span).within(&self.asked).micros()
-            && (is_small || taken * LEAST_PART_OF_A_PACK >= pack.span.end.abs_diff(pack.span.start))
+        let taken = offer.times.without(&rest.times).within(&pack.span).within(&self.asked);
+        if rest.times.micros() > MOST_RAGGED_IN_A_PACK * rollup.granularity.micros() as u64
+            || taken.micros() <= rest.times.within(&pack.span).within(&self.asked).micros()
+        {
+            return false;
+        }
+        let mut spans = Vec::new();
+        let spared = members.iter().filter(|member| {
+            let before = spans.len();
+            self.add_spans(member, &taken, &mut spans);
+            spans.len() > before
+        });
+        let spared = spared.count() as f64;
+        // A series has all its times together, so the cells of other times are fetched too.
+        let useful = Stretches::from_iter(spans).shared_with(&taken).micros() as f64;
+        let in_vain = 1.0 - useful / pack.span.end.abs_diff(pack.span.start) as f64;
+        self.cells_fetched(pack, rollup) * in_vain <= spared * CELLS_PER_OBJECT
+    }
+
+    /// Adds the spans of those of the query's files in `unit` that have any of `times`.
+    fn add_spans(&self, unit: &Unit, times: &Stretches, spans: &mut Vec<Range<i64>>) {
+        match unit {
+            Unit::File(file) => {
+                let span = skipping::span(self.snapshot.definition(), file);
+                spans.extend(span.filter(|span| !times.within(span).is_empty()));
+            }
+            Unit::Pack(pack, _) if times.within(&pack.span).is_empty() => {}
+            Unit::Pack(_, members) => {
+                members.iter().for_each(|it| self.add_spans(it, times, spans))
+            }
+        }
+    }
+
+    /// A guess at how many cells of `rollup` are in the pages of the series that the query names.
+    fn cells_fetched(&self, source: &Summarised, rollup: Rollup) -> f64 {
+        let series = &self.snapshot.definition().options.series;
+        let dimensions = &source.manifest.dimensions[..rollup.dimensions];
+        let named = (self.wanted_values.iter())
+            .filter(|(column, _)| dimensions.iter().any(|it| it == column && series.contains(it)));
+        let shares = named.map(|(_, values)| values.values() as f64 / VALUES_PER_SERIES_COLUMN);
+        rollup.part.rows as f64 * shares.fold(1.0, f64::min)
     }
 
     fn cheapest(
@@ -303,17 +350,22 @@ impl<'a> Coverer<'a> {
         let dimensions = source.manifest.dimensions[..rollup.dimensions].join(", ");
         let values = match form {
             Form::Histogram(reading) => format!(" with the histogram of {reading}"),
+            Form::Extreme(it) => format!(" with the times of the extremes of {}", it.reading),
             Form::Rollup { .. } => String::new(),
         };
         let what =
             format!("rollup by {} [{dimensions}]{values}{}", rollup.granularity, unit.packed());
+        let objects = source.scan(rollup.part, &self.wanted_values);
+        let cells = objects.iter().map(|it| it.rows).sum();
         match offer.left_by {
-            None => self.tally.whole(what, unit.files(), rollup.part.rows),
+            None => self.tally.whole(what, unit.files(), cells),
             Some(granularity) => {
-                self.tally.part(what, unit.files(), rollup.part.rows, granularity, &offer.times)
+                self.tally.part(what, unit.files(), cells, granularity, &offer.times)
             }
         }
-        self.reads_of(form).add(source.scan(rollup.part), offer.times.without(&rest.times));
+        for object in objects {
+            self.reads_of(form).add(object, offer.times.without(&rest.times));
+        }
     }
 
     fn reads_of(&mut self, form: &Form) -> &mut Reads {

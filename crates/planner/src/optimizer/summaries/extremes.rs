@@ -17,7 +17,9 @@
 //! ranked first, by an ordinary aggregate that summaries answer. The scan then leaves in rows of
 //! other groups too, which does no harm: the plan above picks what it would have picked among all.
 //!
-//! That is some megabytes for each group. Where a histogram has the rows themselves, [`records`] are
+//! Over a long range, days are ranked first, and then the finer buckets within the best days.
+//!
+//! That is some megabytes for each group. Where a summary has the rows themselves, [`records`] are
 //! read instead.
 //!
 //! `min(ts) ... WHERE battery < 3.3` is found in the same way where there is no histogram to ask:
@@ -26,6 +28,7 @@
 use apiary_dialect::functions::aggregate::amend;
 use apiary_dialect::session;
 use apiary_exec::scan::Stretches;
+use apiary_exec::scan::ranges::in_ranges;
 use arrow::array::AsArray;
 use arrow::datatypes::TimestampMicrosecondType;
 use datafusion::common::tree_node::Transformed;
@@ -60,6 +63,8 @@ const MOST_ROWS: usize = 1_000;
 /// Finer buckets leave fewer rows to read. They are worth ranking if that reads no more than one
 /// cell for this many rows.
 const ROWS_PER_CELL: u64 = 32;
+/// Fetching more cells or rows than this takes longer than the two round trips of one more ranking.
+const MOST_ROWS_AT_ONCE: u64 = 500_000;
 
 const BUCKET: &str = "bucket{}";
 const BEST: &str = "best{}";
@@ -188,7 +193,7 @@ impl<'a> Picker<'a> {
 
     /// Times that include those of all the wanted rows, if summaries can tell them cheaply.
     async fn search(&self, planning: &Planning, packs: &Indexes) -> Result<Option<Stretches>> {
-        let (input, planner) = (self.input(), || Planner::new(&planning.state, packs, &[]));
+        let planner = || Planner::new(&planning.state, packs, &[]);
         let Some(time) = self.time_to_search(&planner())? else { return Ok(None) };
         let (saving_as_it_is, enough) = match self.wanted.iter().all(|it| it.only_key) {
             true => (planner().draft(self.operator.clone())?.report.saving(), SAVING),
@@ -202,32 +207,43 @@ impl<'a> Picker<'a> {
         }
         let mut times = Vec::new();
         for wanted in &self.wanted {
-            let mut best: Option<(Granularity, Draft)> = None;
-            for granularity in Granularity::ALL.into_iter().rev() {
-                let ranking = wanted.best_buckets(planning, input, &time, granularity)?;
-                let draft = planner().draft(session::optimize_again(&planning.state, ranking)?)?;
-                let so_far = best.as_ref().map_or(0, |(_, it)| it.report.saving());
-                if draft.report.saving() < so_far.min(ROWS_PER_CELL) || !draft.report.beat_a_swarm()
-                {
-                    // A short range may suit short buckets, and not days.
-                    if best.is_some() || granularity < Granularity::HOUR {
-                        break;
-                    }
-                } else {
-                    best = Some((granularity, draft));
-                }
-            }
-            let Some((granularity, draft)) = best else { return Ok(None) };
-            let ranking = draft.finish(&planning.state)?;
-            let Some(buckets) = planning.rows_if_light(ranking, MOST_BUCKETS).await? else {
+            let Some(found) = self.times_of(wanted, &time, planning, packs).await? else {
                 return Ok(None);
             };
-            let starts = buckets.column(0).as_primitive::<TimestampMicrosecondType>().iter();
-            times.extend(starts.flatten().map(|it| it..it.saturating_add(granularity.micros())));
+            times.extend(found.ranges().iter().cloned());
         }
         let times = times.into_iter().collect();
         let narrowed = self.only_at(planning, packs, &times)?;
         Ok(narrowed.filter(|(_, report)| report.saving() >= saving_as_it_is).map(|_| times))
+    }
+
+    /// The buckets that have the `wanted` rows. Each ranking is among the best buckets of the one before.
+    async fn times_of(
+        &self,
+        wanted: &Wanted,
+        time: &Expr,
+        planning: &Planning,
+        packs: &Indexes,
+    ) -> Result<Option<Stretches>> {
+        let (mut input, mut finer, mut found) = (self.input().clone(), &Granularity::ALL[..], None);
+        while let Some((granularity, draft)) =
+            wanted.ranking(planning, packs, (&input, time), finer)?
+            && let ranking = draft.finish(&planning.state)?
+            && let Some(buckets) = planning.rows_if_light(ranking, MOST_BUCKETS).await?
+        {
+            let starts = buckets.column(0).as_primitive::<TimestampMicrosecondType>().iter();
+            let times = starts.flatten().map(|it| it..it.saturating_add(granularity.micros()));
+            let times: &Stretches = found.insert(times.collect());
+            let left = self.only_at(planning, packs, times)?;
+            if left.is_none_or(|(_, report)| report.read_rows() <= MOST_ROWS_AT_ONCE) {
+                break;
+            }
+            finer = &finer[..finer.partition_point(|&it| it < granularity)];
+            input = LogicalPlanBuilder::from(self.input().clone())
+                .filter(in_ranges(time.clone(), times.clone()))?
+                .build()?;
+        }
+        Ok(found)
     }
 
     /// The column of the input that is a table's time, if a reading of that table decides which
@@ -381,7 +397,7 @@ impl Wanted {
         let Some(reading) = reading.filter(|_| self.rows == 1 && !self.keeps_ties) else {
             return Ok(None);
         };
-        needs.ranked(reading, first.asc);
+        needs.ranked(reading, first.asc, first.nulls_first);
         for expr in self.groups.iter().chain(&self.filter) {
             needs.steady(&resolve(expr)?)?;
         }
@@ -393,6 +409,33 @@ impl Wanted {
             }
         }
         Ok(Some(records::Pick { needs, is_first: is_first.unwrap_or(true) }))
+    }
+
+    /// The ranking of the buckets of `input` by the finest of `granularities` that summaries make cheap.
+    fn ranking(
+        &self,
+        planning: &Planning,
+        packs: &Indexes,
+        (input, time): (&LogicalPlan, &Expr),
+        granularities: &[Granularity],
+    ) -> Result<Option<(Granularity, Draft)>> {
+        let mut best: Option<(Granularity, Draft)> = None;
+        for &granularity in granularities.iter().rev() {
+            let ranking = self.best_buckets(planning, input, time, granularity)?;
+            let ranking = session::optimize_again(&planning.state, ranking)?;
+            let draft = Planner::new(&planning.state, packs, &[]).draft(ranking)?;
+            let costs_more = best.as_ref().is_some_and(|(_, Draft { report, .. })| {
+                draft.report.saving() < report.saving().min(ROWS_PER_CELL)
+                    || draft.report.read_rows() > report.read_rows() + MOST_ROWS_AT_ONCE
+            });
+            if draft.report.beat_a_swarm() && !costs_more {
+                best = Some((granularity, draft));
+            } else if best.is_some() || granularity < Granularity::HOUR {
+                // A short range may suit hours, and not days.
+                break;
+            }
+        }
+        Ok(best)
     }
 
     /// A plan for the starts of the buckets of `granularity` in which `input` may have wanted rows.

@@ -18,6 +18,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
     Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, SubqueryAlias, TableScan, ident,
 };
+use datafusion::physical_expr::PhysicalExpr;
 
 use super::cover::Reads;
 use super::{Report, Rewritten};
@@ -225,8 +226,16 @@ impl Trace {
 
     /// The files that the scan would read.
     pub(super) fn files(&self, session: &SessionState) -> Result<Vec<&DataFile>> {
+        Ok(self.table.files_for(self.predicate(session)?.as_ref()))
+    }
+
+    /// What the scan would prune by.
+    pub(super) fn predicate(
+        &self,
+        session: &SessionState,
+    ) -> Result<Option<Arc<dyn PhysicalExpr>>> {
         let filters = unnormalize_cols(self.scan.filters.iter().cloned());
-        Ok(self.table.files_for(scan::predicate(session, self.table.schema(), &filters)?.as_ref()))
+        scan::predicate(session, self.table.schema(), &filters)
     }
 
     /// `expr`, which is over the traced plan's output `schema`, in terms of the table's columns.

@@ -29,6 +29,7 @@ use datafusion::logical_expr::{
 
 use super::lineage::{Trace, table_column};
 use super::readings::{self, Limit, Uses};
+use crate::summary::extreme_time::ExtremeTime;
 
 /// Multiplying microseconds by more than this wraps as a rule, so the operand is a better probe.
 const MOST_FACTOR: u64 = 1_000;
@@ -47,6 +48,8 @@ pub(super) struct Needs<'a> {
     pub(super) probes: Vec<Expr>,
     /// Columns that must have no NULL in any of the rows that the summary is of.
     pub(super) complete: BTreeSet<String>,
+    /// The reading by which one row of each group is picked, and whether its NULLs come first.
+    pub(super) ranking: Option<(ExtremeTime, bool)>,
     /// Why no summary will do.
     pub(super) obstacle: Option<String>,
 }
@@ -61,6 +64,7 @@ impl<'a> Needs<'a> {
             uses: BTreeMap::new(),
             probes: Vec::new(),
             complete: BTreeSet::new(),
+            ranking: None,
             obstacle: None,
         }
     }
@@ -161,7 +165,8 @@ impl<'a> Needs<'a> {
 
     /// Requires that a cell have the time of its lowest value in `column`, or else of its highest.
     /// That is to ask when it passed a limit which is not yet known.
-    pub(super) fn ranked(&mut self, column: &str, is_lowest: bool) {
+    pub(super) fn ranked(&mut self, column: &str, is_lowest: bool, nulls_first: bool) {
+        self.ranking = Some((ExtremeTime { reading: column.to_owned(), is_lowest }, nulls_first));
         self.uses_of(column).limits.push(Limit { is_upper: is_lowest, cut: None });
     }
 

@@ -29,6 +29,7 @@ use super::cells::Form;
 use super::lineage::{TABLE, mentions, table_column};
 use super::needs::Needs;
 use crate::summary::bands::{Band, Bands};
+use crate::summary::extreme_time::ExtremeTime;
 use crate::summary::state::State;
 use crate::summary::{Omitted, Rollup, Summarised};
 
@@ -153,6 +154,16 @@ pub(super) fn comparison<'e>(test: &'e Expr, table: &DFSchema) -> Option<(&'e st
     Some((reading(tested, table)?, cuts))
 }
 
+/// Whether `filter` is a [`comparison`] that no row passes without a value in `column`.
+fn drops_nulls(filter: &Expr, column: &str, table: &DFSchema) -> bool {
+    let may_pass = match filter {
+        Expr::BinaryExpr(BinaryExpr { op, .. }) => !op.returns_null_on_null(),
+        Expr::InList(InList { list, .. }) => list.is_empty(),
+        other => !matches!(other, Expr::IsNotNull(_)),
+    };
+    !may_pass && comparison(filter, table).is_some_and(|(tested, _)| tested == column)
+}
+
 /// The column, and the expression that it is compared with, if `condition` sets one a limit.
 pub(super) fn limit<'e>(
     condition: &'e Expr,
@@ -203,6 +214,11 @@ impl Chooser<'_> {
                     .extend(histograms.map(|it| (it.rollup, Form::Histogram((*column).clone()))));
             }
         }
+        if let Some(extreme) = self.extreme_that_is_picked(source, &readings) {
+            let rollups = manifest.rollups_with(dimensions.iter().copied());
+            let rollups = rollups.filter(|it| it.has_extreme_times);
+            adequate.extend(rollups.map(|it| (it, Form::Extreme(extreme.clone()))));
+        }
         match self.form_of_rollups(source, &readings) {
             Ok(form) => {
                 adequate.extend(manifest.rollups_with(dimensions).map(|it| (it, form.clone())));
@@ -211,6 +227,32 @@ impl Chooser<'_> {
             Err(_) => {}
         }
         Ok(adequate)
+    }
+
+    /// The extreme whose first row is the only one of a cell of `source` that the query can pick, if there
+    /// is one. `readings` are the columns that it looks at, other than dimensions.
+    fn extreme_that_is_picked(
+        &self,
+        source: &Summarised,
+        readings: &[&String],
+    ) -> Option<&ExtremeTime> {
+        let (extreme @ ExtremeTime { reading, is_lowest }, nulls_first) =
+            self.needs.ranking.as_ref()?;
+        let (uses, bands) = (self.needs.uses.get(reading)?, source.manifest.bands.get(reading)?);
+        // The extreme must pass whatever any of the cell's values does, and be in the same group.
+        let leads_the_values = uses.cuts.iter().all(|cut| !cut.divides(bands))
+            && uses
+                .limits
+                .iter()
+                .all(|it| it.is_upper == *is_lowest || !may_divide(it.cut, Some(bands)));
+        let leads_the_nulls = !(uses.minds_nulls || *nulls_first)
+            || self.filters.iter().any(|it| drops_nulls(it, reading, &self.needs.schema))
+            || source.is_complete(self.snapshot, reading);
+        let wants_the_first = self.states.iter().eq([&State::Min(self.needs.time.clone())]);
+        let is_enough = readings == [reading]
+            && !uses.is_exact
+            && !source.manifest.unmeasured.contains(reading);
+        (is_enough && wants_the_first && leads_the_values && leads_the_nulls).then_some(extreme)
     }
 
     /// Whether the query's filters drop every row of the `omitted` series.

@@ -22,6 +22,9 @@
 //! cell is a record. So is the first with its highest value, and the first that passes a limit. If
 //! a query shows no other column, the plan above picks among the records what it would among all rows.
 //!
+//! A rollup that [has the times of its extremes](crate::summary::extreme_time) has two records of each reading
+//! in each cell, whether or not the reading repeats. They do for a row that is picked by that reading.
+//!
 //! Rows that tie with a record are not kept, so this is only for an operator that picks exactly one.
 
 use std::collections::BTreeSet;

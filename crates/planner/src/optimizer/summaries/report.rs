@@ -62,8 +62,12 @@ impl Report {
 
     /// How many times fewer rows are read.
     pub(super) fn saving(&self) -> u64 {
-        let sum = |rows: fn(&Reading) -> u64| self.0.iter().map(rows).sum::<u64>();
-        sum(|it| it.raw_rows) / sum(|it| it.read_rows).max(1)
+        self.0.iter().map(|it| it.raw_rows).sum::<u64>() / self.read_rows().max(1)
+    }
+
+    /// About how many rows and cells are read.
+    pub(super) fn read_rows(&self) -> u64 {
+        self.0.iter().map(|it| it.read_rows).sum()
     }
 
     /// Notes that so many of the rows that it was to read will not be fetched after all.

@@ -1,12 +1,15 @@
 //! Numbering a file's combinations of dimensions, in the order in which they are met.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::take;
 use arrow::datatypes::Schema;
-use arrow::row::{RowConverter, Rows, SortField};
-use datafusion::common::{HashMap, Result};
+use arrow::row::{Row, RowConverter, Rows, SortField};
+use datafusion::common::Result;
+use datafusion::common::hash_utils::RandomState;
+use hashbrown::HashTable;
 
 use super::shape::run_starts;
 
@@ -28,7 +31,7 @@ pub(in crate::summary) struct Run {
 
 /// A tree, with a level for each dimension.
 pub(in crate::summary) struct Combinations {
-    columns: Vec<usize>,
+    pub(super) columns: Vec<usize>,
     levels: Vec<Level>,
     count: u32,
 }
@@ -37,9 +40,9 @@ struct Level {
     converter: RowConverter,
     /// This dimension's value in each combination.
     values: Rows,
-    /// From a prefix and a value to the prefix that is one longer. A prefix is named by the first
-    /// combination that had it.
-    longer: HashMap<Vec<u8>, Combination>,
+    /// The prefixes that end at this level, each with the one that is a dimension shorter. They are found by
+    /// that and their value. A prefix is named by the first combination that had it.
+    longer: HashTable<(Combination, Combination)>,
     /// For each combination, its prefix up to this level.
     prefixes: Vec<Combination>,
 }
@@ -50,7 +53,7 @@ impl Combinations {
             let field = SortField::new(schema.field(column).data_type().clone());
             let converter = RowConverter::new(vec![field])?;
             let values = converter.empty_rows(0, 0);
-            Ok(Level { converter, values, longer: HashMap::new(), prefixes: Vec::new() })
+            Ok(Level { converter, values, longer: HashTable::new(), prefixes: Vec::new() })
         };
         let levels = columns.iter().map(level).collect::<Result<_>>()?;
         Ok(Combinations { columns: columns.to_vec(), levels, count: 0 })
@@ -76,21 +79,31 @@ impl Combinations {
     /// The combination that has, for each dimension, the value at `row` of `values`.
     fn find_or_add(&mut self, values: &[Rows], row: usize) -> Combination {
         let new = Combination(self.count);
-        let (mut prefix, mut path, mut key) = (Combination(0), Vec::new(), Vec::new());
-        for (level, values) in self.levels.iter_mut().zip(values) {
-            key.clear();
-            key.extend(prefix.0.to_le_bytes().iter().chain(values.row(row).data()));
-            prefix = *level.longer.entry_ref(key.as_slice()).or_insert(new);
-            path.push(prefix);
+        let hasher = RandomState::default();
+        let hash = |shorter: Combination, value: Row| hasher.hash_one((shorter, value.data()));
+        // From the empty prefix to the whole.
+        let mut path = vec![Combination(0)];
+        for (level, values) in self.levels.iter().zip(values) {
+            let (shorter, value) = (path[path.len() - 1], values.row(row));
+            let found = level.longer.find(hash(shorter, value), |&(prefix, theirs)| {
+                theirs == shorter && level.values.row(prefix.index()) == value
+            });
+            path.push(found.map_or(new, |&(prefix, _)| prefix));
         }
-        if prefix == new {
+        let whole = path[path.len() - 1];
+        if whole == new {
             self.count += 1;
-            for ((level, values), prefix) in self.levels.iter_mut().zip(values).zip(path) {
-                level.values.push(values.row(row));
-                level.prefixes.push(prefix);
+            for ((level, theirs), pair) in self.levels.iter_mut().zip(values).zip(path.windows(2)) {
+                let Level { values, longer, prefixes, .. } = level;
+                values.push(theirs.row(row));
+                prefixes.push(pair[1]);
+                if pair[1] == new {
+                    let hash = |it: &(Combination, _)| hash(it.1, values.row(it.0.index()));
+                    longer.insert_unique(hash(&(new, pair[0])), (new, pair[0]), hash);
+                }
             }
         }
-        prefix
+        whole
     }
 
     /// The first combination that agrees with `combination` in its first `dimensions`.

@@ -19,8 +19,8 @@ use datafusion::common::{HashSet, Result};
 use parquet::arrow::ProjectionMask;
 
 use super::Source;
+use super::cells::end_of_bucket;
 use super::combinations::{Combination, Combinations, Run};
-use super::rollups::end_of_bucket;
 use super::tally::{Entry, MOST_ENTRIES, Tally, encode};
 use crate::summary::bands::Bands;
 use crate::summary::{Granularity, Histogram, Omitted, Rollup};
@@ -152,7 +152,10 @@ impl<'a> Histograms<'a> {
             let keys = Vec::from_iter(keys.map(|&it| field(it)));
             let part =
                 tally.write(self.combinations, &keys, (&field(column), bands))?.finish(parts)?;
-            Ok(Histogram { rollup: Rollup { granularity, dimensions, part }, omitted })
+            Ok(Histogram {
+                rollup: Rollup { granularity, dimensions, has_extreme_times: false, part },
+                omitted,
+            })
         };
         kept.into_iter().map(write).collect()
     }

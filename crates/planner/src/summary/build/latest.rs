@@ -6,7 +6,9 @@
 use std::ops::Range;
 
 use arrow::array::{Array, BooleanArray, BooleanBufferBuilder, RecordBatch};
-use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::compute::{
+    SortColumn, concat_batches, filter_record_batch, lexsort_to_indices, take_record_batch,
+};
 use datafusion::common::Result;
 use parquet::arrow::arrow_reader::RowSelection;
 
@@ -94,8 +96,13 @@ impl<'a> Latest<'a> {
             room = left;
             latest.extend((kept.num_rows() > 0).then_some(kept));
         }
-        let mut part = PartWriter::default();
-        part.write(&concat_batches(self.source.metadata.schema(), &latest)?)?;
+        // In order of dimensions, so that a question about one series fetches one page.
+        let rows = concat_batches(self.source.metadata.schema(), &latest)?;
+        drop(latest);
+        let keys = combinations.columns.iter().chain([&self.source.time]);
+        let keys = keys.map(|&key| SortColumn { values: rows.column(key).clone(), options: None });
+        let mut part = PartWriter::new(combinations.columns.iter().copied());
+        part.write(&take_record_batch(&rows, &lexsort_to_indices(&Vec::from_iter(keys), None)?)?)?;
         Ok(Some(part))
     }
 

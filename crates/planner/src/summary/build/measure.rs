@@ -3,17 +3,20 @@
 //! These are the definitions of [`State`] over again, as plain loops. Through the query engine, with
 //! an accumulator for each state, summarising a file took several times as long as sorting it.
 
-use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array,
+    TimestampMicrosecondArray as Times,
+};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::{cast, filter};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, Int64Type};
 use datafusion::common::Result;
 
 use crate::summary::bands::Rank;
+use crate::summary::extreme_time::ExtremeTime;
 use crate::summary::state::State;
 use crate::summary::variance::Moments;
 
@@ -33,10 +36,19 @@ pub(super) struct Values {
     doubles: ScalarBuffer<f64>,
     /// Empty for a float, and unscaled for a decimal.
     whole: ScalarBuffer<i128>,
+    /// The time of each, if those of extremes are kept.
+    times: ScalarBuffer<i64>,
 }
 
 impl Values {
-    pub(super) fn of(column: &ArrayRef) -> Result<Values> {
+    pub(super) fn of(column: &ArrayRef, times: Option<&Times>) -> Result<Values> {
+        let times = match (times, column.nulls()) {
+            (None, _) => ScalarBuffer::default(),
+            (Some(times), None) => times.values().clone(),
+            (Some(times), Some(nulls)) => {
+                nulls.valid_indices().map(|it| times.values()[it]).collect()
+            }
+        };
         let (column, before) = match column.nulls().filter(|it| it.null_count() > 0) {
             None => (Arc::clone(column), None),
             Some(nulls) => {
@@ -48,17 +60,7 @@ impl Values {
                 (filter(column, &nulls.inner().clone().into())?, Some(before.collect()))
             }
         };
-        let doubles =
-            cast(&column, &DataType::Float64)?.as_primitive::<Float64Type>().values().clone();
-        let whole = match column.data_type() {
-            DataType::Float32 | DataType::Float64 => ScalarBuffer::default(),
-            DataType::Decimal128(..) => column.as_primitive::<Decimal128Type>().values().clone(),
-            _ => {
-                let integers = cast(&column, &DataType::Int64)?;
-                integers.as_primitive::<Int64Type>().values().iter().map(|&it| it.into()).collect()
-            }
-        };
-        Ok(Values { before, doubles, whole })
+        Ok(Values { before, doubles: doubles(&column)?, whole: whole(&column)?, times })
     }
 
     /// Where those of some `rows` are.
@@ -68,11 +70,62 @@ impl Values {
     }
 }
 
+fn doubles(column: &ArrayRef) -> Result<ScalarBuffer<f64>> {
+    Ok(cast(column, &DataType::Float64)?.as_primitive::<Float64Type>().values().clone())
+}
+
+fn whole(column: &ArrayRef) -> Result<ScalarBuffer<i128>> {
+    Ok(match column.data_type() {
+        DataType::Float32 | DataType::Float64 => ScalarBuffer::default(),
+        DataType::Decimal128(..) => column.as_primitive::<Decimal128Type>().values().clone(),
+        _ => {
+            let integers = cast(column, &DataType::Int64)?;
+            integers.as_primitive::<Int64Type>().values().iter().map(|&it| it.into()).collect()
+        }
+    })
+}
+
 /// One column's states, by cell. They end with the last cell that has a value, so an empty column takes no memory.
 pub(super) struct Measure {
+    field: Field,
     doubles: Vec<Doubles>,
     /// `None` for a float.
     whole: Option<Vec<Whole>>,
+    /// `None` unless they are kept.
+    extremes: Option<Vec<Extremes>>,
+}
+
+/// The first row with the lowest value, and the first with the highest. Each is a key that is less for a
+/// more extreme value, and then an [encoded](ExtremeTime::encode) time.
+#[derive(Clone, Copy)]
+struct Extremes([(i64, i64); 2]);
+
+impl Extremes {
+    const EMPTY: Extremes = Extremes([(i64::MAX, i64::MAX); 2]);
+
+    /// Each of the two is a [key](Extremes::key) and an encoded time.
+    fn new(lowest: (i64, i64), (highest, time): (i64, i64)) -> Extremes {
+        Extremes([lowest, (!highest, time)])
+    }
+
+    /// An integer in SQL's order for the value at `place`: from `whole`, which is empty for a float.
+    fn key(doubles: &[f64], whole: &[i128], place: usize) -> i64 {
+        whole.get(place).map_or_else(|| Rank::of(doubles[place] + 0.0).0, |&it| it as i64)
+    }
+
+    fn absorb(&mut self, other: Extremes) {
+        self.0 = [self.0[0].min(other.0[0]), self.0[1].min(other.0[1])];
+    }
+
+    fn add_all(&mut self, values: &Values, places: Range<usize>) {
+        for place in places {
+            let key = Extremes::key(&values.doubles, &values.whole, place);
+            if key <= self.0[0].0 || !key <= self.0[1].0 {
+                let row = (key, ExtremeTime::encode(values.times[place], values.doubles[place]));
+                self.absorb(Extremes::new(row, row));
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -163,12 +216,20 @@ impl Whole {
 }
 
 impl Measure {
-    pub(super) fn new(data_type: &DataType) -> Measure {
-        Measure { doubles: Vec::new(), whole: (!data_type.is_floating()).then(Vec::new) }
+    /// It cannot keep the times of the extremes of a decimal.
+    pub(super) fn new(field: &Field, keeps_times: bool) -> Measure {
+        Measure {
+            field: field.clone(),
+            doubles: Vec::new(),
+            whole: (!field.data_type().is_floating()).then(Vec::new),
+            extremes: keeps_times.then(Vec::new),
+        }
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        size_of_val(&self.doubles[..]) + self.whole.as_deref().map_or(0, size_of_val)
+        size_of_val(&self.doubles[..])
+            + self.whole.as_deref().map_or(0, size_of_val)
+            + self.extremes.as_deref().map_or(0, size_of_val)
     }
 
     /// Adds empty cells, up to the last of `cells`.
@@ -176,6 +237,7 @@ impl Measure {
         let length = cells.fold(self.doubles.len(), |length, cell| length.max(cell + 1));
         self.doubles.resize(length, Doubles::EMPTY);
         self.whole.iter_mut().for_each(|whole| whole.resize(length, Whole::EMPTY));
+        self.extremes.iter_mut().for_each(|extremes| extremes.resize(length, Extremes::EMPTY));
     }
 
     /// Adds the values of each stretch to its cell.
@@ -185,6 +247,9 @@ impl Measure {
         self.make_room(stretches.clone().map(|(cell, _)| cell));
         for (cell, places) in stretches.clone() {
             self.doubles[cell].add_all(&values.doubles[places]);
+        }
+        if let Some(extremes) = &mut self.extremes {
+            stretches.clone().for_each(|(cell, places)| extremes[cell].add_all(values, places));
         }
         if let Some(whole) = &mut self.whole {
             for (cell, places) in stretches {
@@ -208,16 +273,87 @@ impl Measure {
                 whole[cell as usize].absorb(part);
             }
         }
+        if let Some((extremes, finer)) = self.extremes.as_mut().zip(finer.extremes.as_ref()) {
+            for (&cell, &part) in cell_of_finer.iter().zip(finer) {
+                extremes[cell as usize].absorb(part);
+            }
+        }
     }
 
-    /// Takes out the states of so many `cells`, and keeps no memory.
-    pub(super) fn take(&mut self, cells: usize) -> Measure {
+    /// Merges stored cells into those that they are parts of. It consumes as many of `columns` as
+    /// [`Measure::take`] makes. They are all NULL if the cells are from before the column was added.
+    pub(super) fn add_stored(
+        &mut self,
+        columns: &mut &[ArrayRef],
+        cell_of_row: &[u32],
+    ) -> Result<()> {
+        self.make_room(cell_of_row.iter().map(|&cell| cell as usize));
+        let mut next = || columns.split_off_first().expect("a rollup has every state");
+        let [counts, totals, least, greatest, m2s] = std::array::from_fn(|_| next());
+        let counts = counts.as_primitive::<Int64Type>();
+        let rows = (0..counts.len()).filter(|&row| counts.is_valid(row) && counts.value(row) > 0);
+        let rows = rows.map(|row| (row, cell_of_row[row] as usize));
+        let (totals, m2s) = (doubles(totals)?, doubles(m2s)?);
+        let (least, greatest) =
+            ((doubles(least)?, whole(least)?), (doubles(greatest)?, whole(greatest)?));
+        for (row, cell) in rows.clone() {
+            self.doubles[cell].absorb(Doubles {
+                moments: Moments { count: counts.value(row), total: totals[row], m2: m2s[row] },
+                least: Rank::of(least.0[row]),
+                greatest: Rank::of(greatest.0[row]),
+            });
+        }
+        if let Some(cells) = &mut self.whole {
+            let sums = whole(next())?;
+            for (row, cell) in rows.clone() {
+                cells[cell].absorb(Whole {
+                    sum: sums[row],
+                    least: least.1[row],
+                    greatest: greatest.1[row],
+                });
+            }
+        }
+        if let Some(cells) = &mut self.extremes {
+            let ends = [least, greatest].map(|values| (values, next().as_primitive::<Int64Type>()));
+            for (row, cell) in rows {
+                let [lowest, highest] = (ends.each_ref()).map(|((doubles, whole), times)| {
+                    (Extremes::key(doubles, whole, row), times.value(row))
+                });
+                cells[cell].absorb(Extremes::new(lowest, highest));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes out the states of so many `cells`, as the first few of `fields`, and keeps no memory. The
+    /// times of extremes follow, if it has kept them and is given the cells' `first_times`.
+    pub(super) fn take(
+        &mut self,
+        cells: usize,
+        fields: &[FieldRef],
+        first_times: Option<&Times>,
+    ) -> Result<Vec<ArrayRef>> {
         self.make_room(cells.checked_sub(1).into_iter());
-        Measure { doubles: take(&mut self.doubles), whole: self.whole.as_mut().map(take) }
+        let taken = std::mem::replace(self, Measure::new(&self.field, self.extremes.is_some()));
+        let states = State::all_of(&taken.field).zip(fields);
+        let states = states.map(|(state, field)| taken.column(&state, field.data_type()));
+        let mut columns = states.collect::<Result<Vec<_>>>()?;
+        if let Some((extremes, first_times)) = taken.extremes.as_ref().zip(first_times) {
+            columns.extend([0, 1].map(|end| -> ArrayRef {
+                let time = |(cell, first_time): (usize, Option<i64>)| {
+                    first_time.map(|first_time| match taken.doubles[cell].moments.count {
+                        0 => ExtremeTime::encode(first_time, 0.0),
+                        _ => extremes[cell].0[end].1,
+                    })
+                };
+                Arc::new(Int64Array::from_iter(first_times.iter().enumerate().map(time)))
+            }));
+        }
+        Ok(columns)
     }
 
     /// `state` in each cell, as `data_type`. But for the count, it is NULL where there is no value.
-    pub(super) fn column(&self, state: &State, data_type: &DataType) -> Result<ArrayRef> {
+    fn column(&self, state: &State, data_type: &DataType) -> Result<ArrayRef> {
         let cells = || self.doubles.iter().map(|cell| (cell.moments.count > 0).then_some(cell));
         let doubles = |get: fn(&Doubles) -> f64| -> ArrayRef {
             Arc::new(Float64Array::from_iter(cells().map(|cell| cell.map(get))))

@@ -5,6 +5,7 @@
 //! that repeats is read once more for its [histograms]. Nothing here depends on the
 //! order of its rows for being right, only for being quick and worth it.
 
+mod cells;
 mod combinations;
 mod histograms;
 mod latest;
@@ -16,10 +17,11 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_table::{Definition, ParquetWriter, Summaries, Summariser, encodings, row_bytes};
+use apiary_table::{
+    Definition, ParquetWriter, Summaries, Summariser, ValueFilter, encodings, row_bytes,
+};
 use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
@@ -29,18 +31,20 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::metadata::RowGroupMetaData;
 use parquet::file::properties::EnabledStatistics;
+use parquet::file::statistics::Statistics;
 use parquet::schema::types::ColumnPath;
 
+pub(super) use self::cells::Cells;
 pub(super) use self::combinations::{Combinations, Run};
 use self::histograms::{Histograms, Layout};
 use self::latest::Latest;
-use self::range_detection::Banding;
+pub(super) use self::range_detection::{Banding, Outliers};
 use self::rollups::Rollups;
-pub(super) use self::rollups::sorted;
 use self::shape::Shape;
 pub(super) use self::tally::{Entry, MOST_ENTRIES, Tally, encode};
-use super::state::State;
+use super::extreme_time::ExtremeTime;
 use super::{Manifest, Part, Rollup};
 
 /// A smaller file is read raw in a millisecond.
@@ -96,6 +100,17 @@ impl Source {
         self.metadata.metadata().file_metadata().num_rows() as u64
     }
 
+    /// The rows in each slice of time. Row groups whose times overlap are parts of one.
+    fn slices(&self) -> Vec<usize> {
+        let times = |group: &RowGroupMetaData| match group.column(self.time).statistics() {
+            Some(Statistics::Int64(it)) => (it.min_opt().copied(), it.max_opt().copied()),
+            _ => (None, None),
+        };
+        let slices =
+            self.metadata.metadata().row_groups().chunk_by(|a, b| times(b).0 <= times(a).1);
+        slices.map(|groups| groups.iter().map(|it| it.num_rows() as usize).sum()).collect()
+    }
+
     /// The time column of a `batch` that has all the file's columns.
     fn times<'a>(&self, batch: &'a RecordBatch) -> &'a TimestampMicrosecondArray {
         batch.column(self.time).as_primitive()
@@ -133,22 +148,23 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
     let banded = Vec::from_iter(readings.iter().copied().filter(|&it| !type_of(it).is_decimal()));
     let Some((shape, banding)) = Shape::survey(&source, &series, &banded)? else { return Ok(None) };
 
+    let names = |columns: &[usize]| columns.iter().map(|&column| source.name(column)).collect();
     let mut manifest = Manifest {
-        time_column: source.name(time),
-        dimensions: shape.dimensions.iter().map(|&column| source.name(column)).collect(),
-        unmeasured: unmeasured.into_iter().map(|column| source.name(column)).collect(),
-        beat: shape.beat,
-        rollups: Vec::new(),
-        latest: None,
-        knows_values: true,
         bands: banding.0.iter().map(|(it, bands)| (source.name(*it), bands.clone())).collect(),
-        histograms: BTreeMap::new(),
+        ..Manifest::empty(
+            source.name(time),
+            names(&shape.dimensions),
+            names(&unmeasured),
+            shape.beat,
+        )
     };
     let mut parts = Vec::new();
     let Reading { rollups, latest, layout, combinations } =
         read(&source, (&shape, &banding), &measures)?;
     for (&(granularity, dimensions), cells) in shape.rollups.iter().zip(rollups) {
-        manifest.rollups.push(Rollup { granularity, dimensions, part: cells.finish(&mut parts)? });
+        let has_extreme_times = shape.with_extreme_times.contains(&(granularity, dimensions));
+        let part = cells.finish(&mut parts)?;
+        manifest.rollups.push(Rollup { granularity, dimensions, has_extreme_times, part });
     }
     manifest.latest = latest.map(|it| it.finish(&mut parts)).transpose()?;
 
@@ -159,7 +175,7 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
         let of_column = histograms.of(column, manifest.bands.get(&name), &mut parts)?;
         manifest.histograms.extend((!of_column.is_empty()).then_some((name, of_column)));
     }
-    let description = serde_json::to_string(&manifest).expect("a manifest is plain data");
+    let description = manifest.into_description();
     Ok((!parts.is_empty()).then_some(Summaries { description, parts }))
 }
 
@@ -179,33 +195,65 @@ fn read(
     measures: &[usize],
 ) -> Result<Reading> {
     let mut combinations = Combinations::new(source.schema(), &shape.dimensions)?;
-    let (mut rollups, mut latest) = (Rollups::new(source, shape, measures)?, Latest::new(source));
+    let (mut rollups, mut latest) =
+        (Rollups::new(source, (shape, banding), measures)?, Latest::new(source));
     let mut layout = Layout::default();
+    let passes = rollups.passes(shape.cells);
+    let is_one_pass = passes.len() == 1;
     for batch in source.reader().build()? {
         let batch = batch?;
         let runs = combinations.runs(&batch)?;
-        rollups.add(&batch, (&runs, &banding.outliers(&batch)?), &combinations)?;
+        if is_one_pass {
+            rollups.add(&batch, (&runs, &banding.outliers(&batch)?), &combinations)?;
+        }
         latest.add(&batch, &runs);
         layout.add(source.times(&batch), &runs);
+    }
+    for rows in passes.into_iter().filter(|_| !is_one_pass) {
+        for batch in source.reader().with_row_selection(rows).build()? {
+            let batch = batch?;
+            let runs = combinations.runs(&batch)?;
+            rollups.add(&batch, (&runs, &banding.outliers(&batch)?), &combinations)?;
+        }
+        rollups.end_pass(&combinations)?;
     }
     let (rollups, latest) = (rollups.finish(&combinations)?, latest.finish(&mut combinations)?);
     Ok(Reading { rollups, latest, layout, combinations })
 }
 
 /// One summary, while it is being written.
-#[derive(Default)]
 pub(super) struct PartWriter {
     parquet: Option<ParquetWriter>,
     rows: u64,
+    dimensions: Vec<usize>,
+    /// What has been written of each of those.
+    values: Vec<Option<ValueFilter>>,
 }
 
 impl PartWriter {
+    /// For rows that have their dimensions in these columns.
+    pub(super) fn new(dimensions: impl IntoIterator<Item = usize>) -> PartWriter {
+        let dimensions = Vec::from_iter(dimensions);
+        PartWriter { parquet: None, rows: 0, dimensions, values: Vec::new() }
+    }
+
+    /// For each dimension of a type that can be filtered, the values that it has had.
+    pub(super) fn values(&self) -> &[Option<ValueFilter>] {
+        &self.values
+    }
+
     /// Adds a row group, or several if it is large.
     pub(super) fn write(&mut self, batch: &RecordBatch) -> Result<()> {
         let parquet = match &mut self.parquet {
             Some(parquet) => parquet,
-            empty => empty.insert(parquet_writer(batch.schema())?),
+            empty => empty
+                .insert(parquet_writer(batch.schema())?.with_page_filters(self.dimensions.clone())),
         };
+        let values = self.dimensions.iter().enumerate().map(|(place, &column)| {
+            let new = ValueFilter::of(batch.column(column))?;
+            self.values.get(place).map_or(Some(new.clone()), |old| Some(old.as_ref()?.union(&new)))
+        });
+        self.values = values.collect();
         self.rows += batch.num_rows() as u64;
         Ok(parquet.write_row_groups(batch)?)
     }
@@ -230,8 +278,6 @@ fn parquet_writer(schema: SchemaRef) -> Result<ParquetWriter> {
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_data_page_row_count_limit(PAGE_ROWS)
         .set_write_batch_size(PAGE_ROWS);
-    // A rollup's columns are its dimensions, its time and its states.
-    let dimensions = schema.index_of(&State::Rows.name()).unwrap_or(0).saturating_sub(1);
     for field in schema.fields() {
         let column = ColumnPath::new(vec![field.name().clone()]);
         // Nothing is ever pruned by a state.
@@ -245,9 +291,14 @@ fn parquet_writer(schema: SchemaRef) -> Result<ParquetWriter> {
             properties =
                 properties.set_column_encoding(column.clone(), Encoding::BYTE_STREAM_SPLIT);
         }
+        if field.name().ends_with('}') && field.name().starts_with(ExtremeTime::PREFIX) {
+            properties = properties
+                .set_column_dictionary_enabled(column.clone(), false)
+                .set_column_encoding(column.clone(), Encoding::DELTA_BINARY_PACKED);
+        }
         if field.name().starts_with("total{") || field.name().starts_with("m2{") {
             properties = properties.set_column_dictionary_enabled(column, false);
         }
     }
-    Ok(ParquetWriter::new(Vec::new(), schema, properties.build())?.with_page_filters(0..dimensions))
+    Ok(ParquetWriter::new(Vec::new(), schema, properties.build())?)
 }

@@ -31,10 +31,10 @@ struct Share {
 
 /// The bands of some columns of a file.
 #[derive(Default)]
-pub(super) struct Banding(pub(super) Vec<(usize, Bands)>);
+pub(in crate::summary) struct Banding(pub(in crate::summary) Vec<(usize, Bands)>);
 
 /// The outlying bands that a row has values in, as a bit for each.
-pub(super) type Outliers = u32;
+pub(in crate::summary) type Outliers = u32;
 
 fn doubles(column: &ArrayRef) -> Result<Float64Array> {
     Ok(cast(column, &DataType::Float64)?.as_primitive::<Float64Type>().clone())
@@ -102,7 +102,7 @@ impl Banding {
     }
 
     /// Those of each row of `batch`. Rows share a cell only if these are equal.
-    pub(super) fn outliers(&self, batch: &RecordBatch) -> Result<Vec<Outliers>> {
+    pub(in crate::summary) fn outliers(&self, batch: &RecordBatch) -> Result<Vec<Outliers>> {
         let (mut outliers, mut bit) = (vec![0; batch.num_rows()], 0);
         for (column, bands) in self.0.iter().filter(|(_, it)| !it.outlying().is_empty()) {
             let (values, usual) = (doubles(batch.column(*column))?, bands.all()[0]);

@@ -5,6 +5,7 @@
 //! never repeat gets nothing that mentions them.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
@@ -16,20 +17,24 @@ use datafusion::common::{HashSet, Result};
 
 use super::Source;
 use super::range_detection::{Banding, RangeDetection};
-use crate::summary::Granularity;
+use crate::summary::{Granularity, extreme_time};
 
 /// A column is steady if it changes within a series no more often than once in this many rows.
 const STEADY_ROWS: u64 = 500;
-/// How many rows a cell must stand for. A cell is about as large as fifteen rows, so at the
-/// farm's density all rollups together add a few percent. Hours and days are asked for so often that
+/// How many rows a cell must stand for. A cell is about as large as fifteen rows, so at a
+/// reading a second, five minutes of each series add a twentieth. Hours and days are asked for so often that
 /// they are worth keeping for a sparse table too, where the bytes matter less.
-const ROWS_PER_FINE_CELL: u64 = 400;
+const ROWS_PER_FINE_CELL: u64 = 128;
 const ROWS_PER_COARSE_CELL: u64 = 16;
 /// So are minutes, if they come to no more than a few megabytes a day.
 const FEW_CELLS_A_DAY: u64 = 50_000;
 const ROWS_PER_CELL_IF_FEW: u64 = 80;
-/// A bound on memory.
-const MOST_COMBINATIONS: u64 = 100_000;
+/// The times of extremes add half to a cell. Where it stands for fewer rows than this, or than the next for a
+/// day, reading those rows is cheap enough.
+const ROWS_PER_CELL_WITH_TIMES: u64 = 128;
+const ROWS_PER_DAY_WITH_TIMES: u64 = 32;
+/// A bound on memory. A file gets more than the least only if each combination can have a cell.
+const MOST_COMBINATIONS: RangeInclusive<u64> = 100_000..=400_000;
 /// Another, since the combinations are counted for every prefix of the dimensions. In a wide table
 /// that is mostly empty, nearly every column is steady.
 const MOST_CANDIDATES: usize = 32;
@@ -43,6 +48,8 @@ pub(super) struct Shape {
     pub(super) dimensions: Vec<usize>,
     /// The granularity of each rollup, and how many of the dimensions it has.
     pub(super) rollups: Vec<(Granularity, usize)>,
+    /// Those of them that have the times of extremes.
+    pub(super) with_extreme_times: Vec<(Granularity, usize)>,
     /// The coarsest granularity of which every time is a multiple.
     pub(super) beat: Option<Granularity>,
     /// About how many cells the largest rollup has, before outliers are set apart.
@@ -123,7 +130,9 @@ impl Shape {
             values > MOST_FLAG_COMBINATIONS && moving.any(|(it, _)| *it == column)
         };
         let (counters, steady): (Vec<_>, Vec<_>) =
-            by_variety(source, steady, MOST_COMBINATIONS)?.into_iter().partition(is_counter);
+            by_variety(source, steady, most_combinations(source))?
+                .into_iter()
+                .partition(is_counter);
         let [counters, steady] =
             [counters, steady].map(|it| Vec::from_iter(it.iter().map(|it| it.1)));
         let shape_of = |dimensions: &[usize]| -> Result<(Shape, u64)> {
@@ -132,11 +141,27 @@ impl Shape {
             dimensions.truncate(combinations.len() - 1);
             let changes = candidates.iter().zip(&changes).filter(|(it, _)| dimensions.contains(it));
             let stretches = series_hours + changes.map(|(_, changes)| changes).sum::<u64>();
-            let (rollups, cells) = choose(rows, &combinations, buckets, stretches);
-            Ok((
-                Shape { dimensions, rollups, beat: beats.last().copied(), cells },
-                combinations[combinations.len() - 1],
-            ))
+            let chosen = choose(rows, &combinations, buckets, stretches);
+            let has_times = |&&(granularity, _, cells): &&(Granularity, usize, u64)| {
+                let rows_per_cell = match granularity {
+                    Granularity::DAY => ROWS_PER_DAY_WITH_TIMES,
+                    _ => ROWS_PER_CELL_WITH_TIMES,
+                };
+                cells <= rows / rows_per_cell
+                    && [first, last].iter().all(|time| extreme_time::TIMES.contains(time))
+            };
+            let shape = Shape {
+                dimensions,
+                rollups: chosen.iter().map(|it| (it.0, it.1)).collect(),
+                with_extreme_times: chosen
+                    .iter()
+                    .filter(has_times)
+                    .map(|it| (it.0, it.1))
+                    .collect(),
+                beat: beats.last().copied(),
+                cells: chosen.iter().map(|(.., cells)| *cells).max().unwrap_or(0),
+            };
+            Ok((shape, combinations[combinations.len() - 1]))
         };
         let (plain, combinations) = shape_of(&steady)?;
 
@@ -174,6 +199,11 @@ impl Shape {
     }
 }
 
+fn most_combinations(source: &Source) -> u64 {
+    (source.rows() / ROWS_PER_COARSE_CELL)
+        .clamp(*MOST_COMBINATIONS.start(), *MOST_COMBINATIONS.end())
+}
+
 /// For each row but the first, whether it differs from the one before in any of `columns`.
 fn changes_in(batch: &RecordBatch, columns: &[usize]) -> Result<BooleanBuffer> {
     let pairs = batch.num_rows().saturating_sub(1);
@@ -207,8 +237,9 @@ fn by_variety(source: &Source, columns: Vec<usize>, most: u64) -> Result<Vec<(u6
 /// The combinations of each prefix of `columns`, from the empty one until they are too many.
 fn count_prefixes(source: &Source, columns: &[usize]) -> Result<Vec<u64>> {
     let prefixes: Vec<_> = (1..=columns.len()).map(|length| &columns[..length]).collect();
-    let counts = count_combinations(source, &prefixes, MOST_COMBINATIONS)?.into_iter();
-    Ok([1].into_iter().chain(counts.take_while(|&count| count <= MOST_COMBINATIONS)).collect())
+    let most = most_combinations(source);
+    let counts = count_combinations(source, &prefixes, most)?.into_iter();
+    Ok([1].into_iter().chain(counts.take_while(|&count| count <= most)).collect())
 }
 
 /// Counts by hash, which is near enough for a choice, and stops soon after `most`.
@@ -240,7 +271,7 @@ fn count_combinations(source: &Source, sets: &[&[usize]], most: u64) -> Result<V
     Ok(seen.iter().map(|seen| seen.len() as u64).collect())
 }
 
-/// The rollups worth having, finest first, and the cells of the largest. Cells are reckoned as if every combination had rows in
+/// The rollups worth having, finest first, with their dimensions and cells. Cells are reckoned as if every combination had rows in
 /// every bucket, which can only overstate them. Hours and days can also have no more cells than the
 /// file has `stretches` of rows with one hour and one combination. Late rows come in few of those.
 fn choose(
@@ -248,7 +279,7 @@ fn choose(
     combinations: &[u64],
     buckets: impl Fn(Granularity) -> u64,
     stretches: u64,
-) -> (Vec<(Granularity, usize)>, u64) {
+) -> Vec<(Granularity, usize, u64)> {
     let mut chosen: Vec<(Granularity, usize, u64)> = Vec::new();
     for (dimensions, &combinations) in combinations.iter().enumerate().rev() {
         for granularity in Granularity::ALL {
@@ -267,11 +298,7 @@ fn choose(
             }
         }
     }
-    let most_cells = chosen.iter().map(|(.., cells)| *cells).max().unwrap_or(0);
-    (
-        chosen.into_iter().map(|(granularity, dimensions, _)| (granularity, dimensions)).collect(),
-        most_cells,
-    )
+    chosen
 }
 
 #[cfg(test)]
@@ -279,11 +306,11 @@ mod tests {
     use super::*;
 
     fn rollups(rows: u64, seconds: u64, combinations: &[u64]) -> String {
-        let (chosen, _) =
+        let chosen =
             choose(rows, combinations, |granularity| seconds.div_ceil(granularity.0.into()), rows);
         let names: Vec<_> = chosen
             .iter()
-            .map(|(granularity, dimensions)| format!("{granularity}/{dimensions}"))
+            .map(|(granularity, dimensions, _)| format!("{granularity}/{dimensions}"))
             .collect();
         names.join(" ")
     }
@@ -291,7 +318,10 @@ mod tests {
     #[test]
     fn dense_files_get_minutes_and_sparse_ones_only_days() {
         // 2,500 sensors in 120 fields: two hours at a reading a second, then a day at one in 40 s.
-        assert_eq!(rollups(18_000_000, 7_200, &[1, 120, 2_500]), "15m/2 1h/2 1m/1 5m/1 15m/1 1m/0");
+        assert_eq!(
+            rollups(18_000_000, 7_200, &[1, 120, 2_500]),
+            "5m/2 15m/2 1h/2 1m/1 5m/1 15m/1 1m/0"
+        );
         assert_eq!(
             rollups(5_500_000, 86_400, &[1, 120, 2_500]),
             "1h/2 1day/2 5m/1 15m/1 1h/1 1day/1 1m/0"
@@ -303,7 +333,9 @@ mod tests {
     fn late_rows_get_hours_if_they_come_an_hour_of_a_sensor_at_a_time() {
         let buckets = |granularity: Granularity| 60 * 86_400 / u64::from(granularity.0);
         let has_hours = |stretches| {
-            choose(1_000_000, &[1, 2_500], buckets, stretches).0.contains(&(Granularity::HOUR, 1))
+            choose(1_000_000, &[1, 2_500], buckets, stretches)
+                .iter()
+                .any(|it| (it.0, it.1) == (Granularity::HOUR, 1))
         };
         assert!(has_hours(11_000) && !has_hours(900_000));
     }

@@ -116,7 +116,7 @@ impl Tally {
         entries: impl Iterator<Item = (Option<i64>, Entry)>,
     ) {
         let prefix = all.prefix(combination, self.dimensions);
-        let bucket = time.map(|it| it.saturating_sub(it.rem_euclid(self.granularity.micros())));
+        let bucket = time.map(|it| self.granularity.start_of(it));
         let number = *self.numbers.entry((prefix, bucket)).or_insert_with(|| {
             self.cells.push(Cell { prefix, bucket, entries: HashMap::new(), nulls: Entry::EMPTY });
             self.cells.len() - 1
@@ -187,7 +187,7 @@ impl Tally {
                 (bands.and_then(band), rank(code).value().is_nan())
             })
         };
-        let (mut part, mut pending) = (PartWriter::default(), Vec::new());
+        let (mut part, mut pending) = (PartWriter::new(0..self.dimensions), Vec::new());
         for (done, &number) in (1..).zip(order.values()) {
             let start = pending.len();
             pending.extend(self.cells[number as usize].iter().map(|(code, it)| (number, code, it)));

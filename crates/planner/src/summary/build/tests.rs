@@ -52,14 +52,20 @@ async fn rollups_hold_the_states_as_they_are_defined() {
     let context =
         SessionContext::new_with_state(session::state(session::config(1), Arc::default()));
     let rows = collect(context.sql(ROWS).await.unwrap()).await;
-    let mut file = PartWriter::default();
+    let mut file = PartWriter::new([]);
     file.write(&rows).unwrap();
     let bytes = Bytes::from(file.parquet.unwrap().finish().unwrap());
     let metadata = ArrowReaderMetadata::load(&bytes, ArrowReaderOptions::new()).unwrap();
     let source = Source { bytes, metadata, time: 0 };
     let rollups = [(60, 2), (900, 2), (86_400, 2), (300, 1), (3_600, 0)];
     let rollups = rollups.map(|(seconds, dimensions)| (Granularity(seconds), dimensions));
-    let shape = Shape { dimensions: vec![1, 2], rollups: rollups.into(), beat: None, cells: 0 };
+    let shape = Shape {
+        dimensions: vec![1, 2],
+        rollups: rollups.into(),
+        with_extreme_times: Vec::new(),
+        beat: None,
+        cells: 0,
+    };
     let Reading { rollups: parts, latest, .. } =
         read(&source, (&shape, &Banding::default()), &MEASURES).unwrap();
     assert!(latest.is_none(), "some rows have no time");

@@ -1,227 +1,240 @@
-//! Merging the summaries of a pack's members into its own.
+//! Making the summaries of a pack, some megabytes at a time.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_dialect::session;
-use apiary_exec::scan::ScanFile;
-use apiary_table::Definition;
-use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
-use arrow::compute::{concat_batches, filter_record_batch, partition};
-use arrow::datatypes::{DataType, Schema, TimestampMicrosecondType};
+use apiary_exec::scan::skipping;
+use apiary_table::Snapshot;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::{Schema, TimestampMicrosecondType as Micros};
 use bytes::Bytes;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, internal_err};
 use datafusion::dataframe::DataFrame;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, ident, lit, when};
+use datafusion::logical_expr::lit;
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
 
-use super::histograms::Candidate;
-use crate::summary::bands::{Band, Bands};
-use crate::summary::build::{PartWriter, sorted};
+use super::candidates::{Candidate, Kind};
+use super::mergers::Merger;
+use super::shards::{self, ShardInput};
+use crate::summary::bands::Bands;
+use crate::summary::build::{Outliers, PartWriter};
 use crate::summary::file_set::scan_of;
-use crate::summary::state::State;
-use crate::summary::{Granularity, Histogram, Manifest, Part, Rollup, Summarised};
+use crate::summary::{Granularity, Manifest, Part, Shard, Summarised};
 
-/// Finer buckets are asked for over hours or days, which lie in few files.
-const FINEST: Granularity = Granularity(900);
-/// A merge never spills. It holds each value that it reads about three times over.
-const BYTES_PER_VALUE: usize = 24;
-/// However much memory there is, a query for a part of a pack should not read much in vain.
-const MOST_VALUES: usize = 6 << 20;
+/// A step ends once it has made this much, so that a pack never has to fit in memory.
+const STEP_BYTES: usize = 8 << 20;
+/// Summaries that are smaller than this cost a query more in requests than in bytes, so they are
+/// worth merging even if that leaves as many rows.
+const FEW_ROWS: u64 = 2_048;
+/// Otherwise one that is not made for the requests that it saves must be this many times smaller than its sources.
+const SAVING: u64 = 3;
+/// The filters of shards are in the index, which every node reads. They are left out where they would
+/// save little, or be large.
+const LEAST_FILTERED_SHARDS: usize = 4;
+const MOST_FILTERED_VALUES: usize = 1_024;
 
-/// What a pack of some members will have, before anything is read.
-pub struct QuerySpec {
+/// What a pack of some members might have, before anything is read.
+pub struct MergePlan {
     table: Schema,
     /// As yet without parts.
     manifest: Manifest,
-    states: Vec<State>,
-    /// Finest first: a granularity, a number of dimensions, and the rollup of each member to make it from.
-    rollups: Vec<(Granularity, usize, Vec<ScanFile>)>,
-    latest: Option<Vec<ScanFile>>,
-    histograms: Vec<Candidate>,
+    /// The time of the cells that are for its whole span.
+    first_day: i64,
+    candidates: Vec<Candidate>,
 }
 
-impl QuerySpec {
+/// How far the making of a pack has come.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Progress {
+    /// With the summaries that are finished.
+    pub manifest: Manifest,
+    /// Whether those are all.
+    pub is_done: bool,
+    /// It decides where shards end, so it must be the same in each step.
+    memory_bytes: usize,
+    /// How many candidates have been dealt with, and the shards so far of the next.
+    candidates: usize,
+    shards: Vec<Shard>,
+}
+
+impl MergePlan {
     /// `members` must agree on their time column.
-    pub fn new(definition: &Definition, members: &[Summarised], memory_bytes: usize) -> QuerySpec {
-        let most_values = MOST_VALUES.min(memory_bytes / BYTES_PER_VALUE) as u64;
+    pub fn new(snapshot: &Snapshot, members: &[Summarised]) -> MergePlan {
+        let definition = snapshot.definition();
         let manifests = || members.iter().map(|member| &*member.manifest);
         let Manifest { time_column, mut dimensions, .. } = Manifest::clone(&members[0].manifest);
         dimensions.retain(|name| manifests().all(|it| it.dimensions.contains(name)));
         let mut unmeasured: Vec<_> = manifests().flat_map(|it| it.unmeasured.clone()).collect();
         unmeasured.sort();
         unmeasured.dedup();
-
-        let table = transform_schema_to_view(&definition.schema);
-        let measures = table.fields().iter();
-        let measures =
-            measures.filter(|it| it.data_type().is_numeric() && !unmeasured.contains(it.name()));
-        let mut states =
-            vec![State::Rows, State::Min(time_column.clone()), State::Max(time_column.clone())];
-        states.extend(measures.flat_map(|measure| State::all_of(measure)));
-
-        let gather = |part_of: &dyn Fn(&Manifest) -> Option<Part>, columns: usize| {
-            let parts = members.iter().map(|it| Some(it.scan(part_of(&it.manifest)?)));
-            let parts: Vec<_> = parts.collect::<Option<_>>()?;
-            (parts.iter().map(|it| it.rows).sum::<u64>() * columns as u64 <= most_values)
-                .then_some(parts)
-        };
-        let mut rollups = Vec::new();
-        for width in (0..=dimensions.len()).rev() {
-            for granularity in
-                Granularity::ALL.into_iter().filter(|&granularity| granularity >= FINEST)
-            {
-                let smallest = |manifest: &Manifest| {
-                    let adequate = manifest.rollups_with(&dimensions[..width]);
-                    adequate
-                        .filter(|it| it.granularity <= granularity)
-                        .map(|it| it.part)
-                        .min_by_key(|it| it.rows)
-                };
-                let parts = gather(&smallest, width + 1 + states.len());
-                rollups.extend(parts.map(|parts| (granularity, width, parts)));
-            }
-        }
-        let latest = gather(&|manifest| manifest.latest, table.fields().len());
         let beat = manifests().map(|it| it.beat).min().flatten();
-        let bands = members[0].manifest.bands.keys().filter_map(|column| {
+        let mut manifest = Manifest::empty(time_column, dimensions, unmeasured, beat);
+
+        // Cells can be kept apart for only so many outlying bands. Nothing is then known of further columns.
+        let mut room = Outliers::BITS as usize;
+        manifest.bands.extend(members[0].manifest.bands.keys().filter_map(|column| {
             let all: Option<Vec<_>> = manifests().map(|it| it.bands.get(column)).collect();
-            Some((column.clone(), Bands::union(&all?)))
-        });
-        let histograms = Candidate::all(members, &dimensions, memory_bytes);
-        let manifest = Manifest {
-            time_column,
-            dimensions,
-            unmeasured,
-            beat,
-            rollups: Vec::new(),
-            latest: None,
-            knows_values: true,
-            bands: bands.collect(),
-            histograms: BTreeMap::new(),
-        };
-        QuerySpec { table, manifest, states, rollups, latest, histograms }
+            let bands = Bands::union(&all?);
+            room = room.checked_sub(bands.outlying().len())?;
+            Some((column.clone(), bands))
+        }));
+        let start = members.iter().map(|it| it.span.start).min().expect("a pack has members");
+        let summarised = snapshot.files().filter(|file| file.summaries().is_some());
+        let mut spans = summarised.filter_map(|file| skipping::span(definition, file));
+        let expires_next = definition.options.retention.is_some() && spans.all(|it| it.end > start);
+        MergePlan {
+            table: transform_schema_to_view(&definition.schema),
+            first_day: Granularity::DAY.start_of(start),
+            candidates: Candidate::all(members, &manifest, expires_next),
+            manifest,
+        }
     }
 
-    /// The pack's manifest, and its parts in order of index.
-    pub async fn follow(self, node: SessionState) -> Result<(Manifest, Vec<Bytes>)> {
+    /// The progress before the first step. Each step may take `memory_bytes`.
+    pub fn begin(&self, memory_bytes: usize) -> Progress {
+        let manifest = self.manifest.clone();
+        Progress { manifest, is_done: false, memory_bytes, candidates: 0, shards: Vec::new() }
+    }
+
+    /// Makes the pack's next few objects, in order of index.
+    pub async fn step(&self, node: SessionState, progress: &mut Progress) -> Result<Vec<Bytes>> {
         let session =
             session::state(node.config().clone().with_target_partitions(1), Arc::default());
-        let (mut manifest, mut parts) = (self.manifest.clone(), Vec::new());
-        let mut store = |rows: RecordBatch| -> Result<Part> {
-            let mut part = PartWriter::default();
-            part.write(&rows)?;
-            part.finish(&mut parts)
-        };
-        for (granularity, dimensions, sources) in self.rollups.clone() {
-            let cells =
-                run(&session, self.cells(&session, granularity, dimensions, sources)?).await?;
-            let is_as_good = |it: &Rollup| {
-                it.granularity.does_for(it.part.rows, granularity, cells.num_rows() as u64)
-            };
-            if !manifest.rollups.iter().any(is_as_good) {
-                manifest.rollups.push(Rollup {
-                    granularity,
-                    dimensions,
-                    part: store(sorted(&cells, dimensions + 1)?)?,
-                });
+        let mut step = Step { plan: self, session, progress, objects: Vec::new() };
+        while let Some(candidate) = self.candidates.get(step.progress.candidates) {
+            if step.is_full() {
+                return Ok(step.objects);
             }
+            step.work_on(candidate).await?;
+            step.progress.candidates += usize::from(step.progress.shards.is_empty());
         }
-        if let Some(sources) = self.latest.clone() {
-            let series = manifest.dimensions.iter().map(|name| ident(name).sort(true, true));
-            let order = series.chain([ident(&manifest.time_column).sort(false, false)]);
-            let rows =
-                run(&session, scan_of("members", self.table.clone(), sources, None)?.sort(order)?);
-            manifest.latest = Some(store(self.latest_of(&rows.await?)?)?);
-        }
-        for candidate in &self.histograms {
-            let &Candidate { ref column, granularity, dimensions, ref omitted, .. } = candidate;
-            let kept = manifest.histograms.get(column).map_or(&[][..], Vec::as_slice);
-            let is_wanted = |entries| {
-                !kept.iter().any(|Histogram { rollup, omitted: theirs }| {
-                    theirs.is_within(omitted)
-                        && rollup.granularity.does_for(rollup.part.rows, granularity, entries)
-                })
-            };
-            let merged =
-                candidate.merge(&session, (&self.table, &self.manifest), is_wanted).await?;
-            if let Some(entries) = merged {
-                let rollup = Rollup { granularity, dimensions, part: entries.finish(&mut parts)? };
-                let histogram = Histogram { rollup, omitted: omitted.clone() };
-                manifest.histograms.entry(column.clone()).or_default().push(histogram);
-            }
-        }
-        Ok((manifest, parts))
+        step.progress.is_done = true;
+        Ok(step.objects)
+    }
+}
+
+struct Step<'a> {
+    plan: &'a MergePlan,
+    session: SessionState,
+    progress: &'a mut Progress,
+    objects: Vec<Bytes>,
+}
+
+impl Step<'_> {
+    fn is_full(&self) -> bool {
+        self.objects.iter().map(Bytes::len).sum::<usize>() >= STEP_BYTES
     }
 
-    /// A plan for one rollup.
-    fn cells(
-        &self,
-        session: &SessionState,
-        granularity: Granularity,
-        width: usize,
-        sources: Vec<ScanFile>,
-    ) -> Result<LogicalPlanBuilder> {
-        let Manifest { time_column, dimensions, .. } = &self.manifest;
-        let keys = || dimensions[..width].iter().chain([time_column]);
-        let key_fields =
-            keys().map(|name| Ok(self.table.field_with_name(name)?.clone().with_nullable(true)));
-        let state_fields = self.states.iter().map(|state| state.field(&self.table));
-        let schema = Schema::new(key_fields.chain(state_fields).collect::<Result<Vec<_>>>()?);
+    /// Makes `candidate` or passes it over, unless it leaves some shards in the progress.
+    async fn work_on(&mut self, candidate: &Candidate) -> Result<()> {
+        let MergePlan { table, manifest, .. } = self.plan;
+        let capacity =
+            candidate.merger(table, manifest)?.capacity(self.progress.memory_bytes) as u64;
+        if self.progress.shards.is_empty() {
+            let all = ShardInput { filter: lit(true), rows: candidate.source_rows() };
+            let worthwhile = match candidate.saves_requests() {
+                true => u64::MAX,
+                false => (all.rows / SAVING).max(FEW_ROWS * candidate.sources.len() as u64),
+            };
+            if let Some((rows, merger)) =
+                self.merge(candidate, &all, capacity.min(worthwhile)).await?
+            {
+                if !candidate.is_redundant_in(&self.progress.manifest, rows) {
+                    let part = self.store(merger.finish()?)?;
+                    candidate.add_to(&mut self.progress.manifest, part);
+                }
+                return Ok(());
+            }
+        }
+        match candidate.saves_requests() {
+            true => self.in_shards(candidate, capacity).await,
+            false => Ok(()),
+        }
+    }
 
-        let stride = ScalarValue::new_interval_mdn(0, 0, granularity.micros() * 1_000);
-        let bucket =
-            session.scalar_functions()["date_bin"].call(vec![lit(stride), ident(time_column)]);
-        let name = |index: usize| format!("{{{index}}}");
-        let groups = dimensions[..width].iter().map(ident).chain([bucket]);
-        let groups = groups.enumerate().map(|(index, key)| key.alias(name(index)));
-        let bands = self.manifest.bands.iter().filter(|(_, it)| !it.outlying().is_empty());
-        let bands = bands.map(|(column, bands)| {
-            Ok(band_of_cell(column, bands)?.alias(format!("band{{{column}}}")))
+    async fn in_shards(&mut self, candidate: &Candidate, capacity: u64) -> Result<()> {
+        let keys = candidate.keys(&self.plan.table, &self.plan.manifest)?;
+        let dimensions = &keys[..candidate.dimensions];
+        let inputs =
+            shards::divide(&self.session, &candidate.sources, dimensions, capacity).await?;
+        for input in &inputs[self.progress.shards.len()..] {
+            if self.is_full() {
+                return Ok(());
+            }
+            let Some((rows, merger)) = self.merge(candidate, input, capacity).await? else {
+                return internal_err!("a shard has more rows than its sources");
+            };
+            let likely_rows = rows * candidate.source_rows() / input.rows;
+            if self.progress.shards.is_empty()
+                && candidate.is_redundant_in(&self.progress.manifest, likely_rows)
+            {
+                return Ok(());
+            }
+            let writer = merger.finish()?;
+            let values = writer.values().iter().cloned().map(|values| {
+                let is_worthwhile = inputs.len() >= LEAST_FILTERED_SHARDS;
+                values.filter(|it| is_worthwhile && it.values() <= MOST_FILTERED_VALUES)
+            });
+            let shard = Shard { values: values.collect(), part: self.store(writer)? };
+            self.progress.shards.push(shard);
+        }
+        let shards = std::mem::take(&mut self.progress.shards);
+        let whole = shards.iter().map(|it| it.part).reduce(|all, next| Part {
+            index: all.index,
+            rows: all.rows + next.rows,
+            bytes: all.bytes + next.bytes,
         });
-        let groups = groups.chain(bands.collect::<Result<Vec<_>>>()?);
-        let merged =
-            (width + 1..).zip(&self.states).map(|(index, state)| state.merged().alias(name(index)));
-        let columns = schema.fields().iter().enumerate();
-        let columns = columns
-            .map(|(index, it)| cast(ident(name(index)), it.data_type().clone()).alias(it.name()));
-        scan_of("members", schema.clone(), sources, None)?
-            .aggregate(groups, merged)?
-            .project(columns)
-    }
-
-    /// The latest of `rows`, which are in order of dimensions and then newest first.
-    fn latest_of(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        let column = |name: &String| rows.schema().index_of(name).map(|index| rows.column(index));
-        let times = column(&self.manifest.time_column)?.as_primitive::<TimestampMicrosecondType>();
-        let keys = self.manifest.dimensions.iter().map(|name| column(name).map(Arc::clone));
-        let groups = match keys.collect::<Result<Vec<_>, _>>()? {
-            keys if keys.is_empty() => Vec::from_iter(Some(0..rows.num_rows())),
-            keys => partition(&keys)?.ranges(),
-        };
-        let mut keep = Vec::with_capacity(rows.num_rows());
-        for group in groups {
-            let firsts =
-                rows.columns().iter().filter_map(|it| group.clone().find(|&row| it.is_valid(row)));
-            let peaks: Vec<_> = firsts.map(|row| times.value(row)).collect();
-            keep.extend(group.map(|row| peaks.contains(&times.value(row))));
+        if let Some(whole) = whole {
+            candidate.add_to(&mut self.progress.manifest, whole);
+            self.progress.manifest.shards.insert(whole.index, shards);
         }
-        Ok(filter_record_batch(rows, &BooleanArray::from(keep))?)
+        Ok(())
+    }
+
+    /// A merger that has been given `input`, and how many rows it holds; `None` if over `most_rows`.
+    async fn merge(
+        &self,
+        candidate: &Candidate,
+        input: &ShardInput,
+        most_rows: u64,
+    ) -> Result<Option<(u64, Box<dyn Merger>)>> {
+        let mut merger = candidate.merger(&self.plan.table, &self.plan.manifest)?;
+        let sources = scan_of("members", merger.schema().clone(), candidate.sources.clone(), None)?;
+        let sources = sources.filter(input.filter.clone())?.build()?;
+        let mut batches = DataFrame::new(self.session.clone(), sources).execute_stream().await?;
+        let (mut read, mut held) = (0, 0);
+        while let Some(mut batch) = batches.try_next().await? {
+            if candidate.granularity == Granularity::SPAN && !matches!(candidate.kind, Kind::Latest)
+            {
+                batch = with_one_time(batch, candidate.dimensions, self.plan.first_day)?;
+            }
+            read += batch.num_rows() as u64;
+            if batch.num_rows() > 0 {
+                held = merger.add(batch)? as u64;
+            }
+            if held > most_rows {
+                return Ok(None);
+            }
+        }
+        match read == input.rows {
+            true => Ok(Some((held, merger))),
+            false => internal_err!("{read} rows were merged in place of {}", input.rows),
+        }
+    }
+
+    fn store(&mut self, writer: PartWriter) -> Result<Part> {
+        let index = self.progress.manifest.objects() + self.progress.shards.len();
+        Ok(Part { index, ..writer.finish(&mut self.objects)? })
     }
 }
 
-/// The number of that of the `bands` of `column` which a cell's values are in.
-fn band_of_cell(column: &str, bands: &Bands) -> Result<Expr> {
-    let value = || cast(State::Min(column.to_owned()).column(), DataType::Float64);
-    (1..).zip(bands.outlying()).try_fold(lit(0), |others, (number, Band(least, greatest))| {
-        when(value().between(lit(least.value()), lit(greatest.value())), lit(number))
-            .otherwise(others)
-    })
-}
-
-async fn run(session: &SessionState, plan: LogicalPlanBuilder) -> Result<RecordBatch> {
-    let batches = DataFrame::new(session.clone(), plan.build()?).collect().await?;
-    let first = batches.first().expect("a summary has rows");
-    Ok(concat_batches(&first.schema(), &batches)?)
+/// `cells` with `time` in that `column`, but for those of the rows that have no time.
+fn with_one_time(cells: RecordBatch, column: usize, time: i64) -> Result<RecordBatch> {
+    let (schema, mut columns, _) = cells.into_parts();
+    let times = columns[column].as_primitive::<Micros>().unary::<_, Micros>(|_| time);
+    columns[column] = Arc::new(times.with_data_type(schema.field(column).data_type().clone()));
+    Ok(RecordBatch::try_new(schema, columns)?)
 }

@@ -2,21 +2,27 @@
 
 mod ends;
 mod exactness;
+mod extreme_times;
 mod joins;
 mod one_series;
 mod packs;
 mod partials;
 mod questions;
 mod restatements;
+mod shards;
 mod sums;
 mod time_series;
 mod values;
 mod zones;
 
+use std::sync::Arc;
+
 use apiary_bucket::Env;
 use apiary_query::{Request, Result};
 use apiary_table::{SortedFile, TableName, check};
+use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
+use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
 
 use self::questions::Questions;
 use crate::{Node, cells, store};
@@ -45,6 +51,11 @@ fn readings(start: &str, step: f64, rows: u64) -> String {
 
 /// Replaces the files that are not yet sorted with one that is, as compaction would.
 async fn compact_into(node: &Node, hours: Option<std::ops::Range<i64>>) {
+    compact_in_slices(node, hours, None).await;
+}
+
+/// Like [`compact_into`], with the rows sorted within slices of so many `minutes`.
+async fn compact_in_slices(node: &Node, hours: Option<std::ops::Range<i64>>, minutes: Option<i64>) {
     let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
     let definition = snapshot.definition();
     let inputs = snapshot.files().filter(|file| file.sorted_layout(definition).is_none()).cloned();
@@ -56,8 +67,13 @@ async fn compact_into(node: &Node, hours: Option<std::ops::Range<i64>>) {
         &batches.map(|batch| batch.unwrap()).collect::<Vec<_>>(),
     )
     .unwrap();
-    let keys = [1, 2, 0].map(|key| SortColumn { values: rows.column(key).clone(), options: None });
-    let mut file = SortedFile::new(definition, hours, None, 0).unwrap();
+    let slices = minutes.map(|minutes| -> ArrayRef {
+        let times = rows.column(0).as_primitive::<TimestampMicrosecondType>();
+        Arc::new(times.unary::<_, Int64Type>(|time| time.div_euclid(minutes * 60_000_000)))
+    });
+    let keys = slices.into_iter().chain([1, 2, 0].map(|key| rows.column(key).clone()));
+    let keys = Vec::from_iter(keys.map(|values| SortColumn { values, options: None }));
+    let mut file = SortedFile::new(definition, hours, minutes, 0).unwrap();
     file.write(&take_record_batch(&rows, &lexsort_to_indices(&keys, None).unwrap()).unwrap())
         .unwrap();
     compaction.add(file).await.unwrap();

@@ -2,7 +2,7 @@
 
 use apiary_table::{Checksums, TableName};
 
-use super::{check, compact_into};
+use super::{check, compact_in_slices, compact_into};
 use crate::{Node, store};
 
 /// A day of 3,000 sensors. Neither their names nor their numbers say which field they are in, and
@@ -98,4 +98,33 @@ async fn one_sensors_rows_are_fetched_by_the_page_and_damage_to_any_of_those_is_
         }
     }
     assert!(noticed >= 6);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn over_a_hundred_thousand_series_get_about_one_cell_each_and_their_latest_rows() {
+    let node = Node::start(&store());
+    let create = "CREATE TABLE readings (ts TIMESTAMP, device INT, metric VARCHAR, value DOUBLE)
+                  WITH (time_column = 'ts', series = 'device,metric')";
+    node.ask(create).await.unwrap();
+    let insert = "INSERT INTO readings
+                  SELECT to_timestamp_seconds(1790812800 + step * 600), n / 6, 'm' || (n % 6), sqrt(n * 18 + step)
+                  FROM generate_series(0, 179999) AS series(n), generate_series(0, 17) AS steps(step)";
+    node.ask(insert).await.unwrap();
+    compact_in_slices(&node, None, Some(60)).await;
+
+    let mut summaries = node.store.contents("summaries/");
+    summaries.retain(|key, _| key.ends_with(".parquet"));
+    let all_bytes: usize = summaries.values().map(|it| it.len()).sum();
+    let largest = summaries.into_values().max_by_key(|it| it.len());
+    let cells = Checksums::verified_footer(&largest.unwrap()).unwrap().file_metadata().num_rows();
+    assert!((180_000..181_000).contains(&cells), "{cells} cells");
+    for sql in [
+        "SELECT metric, avg(value), count(*) FROM readings WHERE device = 15000 GROUP BY 1",
+        "SELECT DISTINCT ON (metric) * FROM readings WHERE device = 77 ORDER BY metric, ts DESC",
+    ] {
+        assert!(check(&node, sql).await, "{sql}");
+        let cold = Node::start(&node.store);
+        assert_eq!(cold.ask(sql).await.unwrap().len(), 6);
+        assert!((cold.bucket.usage().bytes_read as usize) < all_bytes / 10, "{sql}");
+    }
 }

@@ -1,0 +1,81 @@
+//! A file's [`Manifest`] as it stands in the ledger.
+//!
+//! Every node reads and holds one for each file, so it is binary, in base64. Format 1 wrote JSON, at
+//! four times the size.
+
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
+use serde::{Deserialize, Serialize};
+
+use super::bands::Bands;
+use super::{Granularity, Histogram, Manifest, Omitted, Part, Rollup};
+
+/// Postcard stores no names, so the order of these fields is part of the format.
+#[derive(Serialize, Deserialize)]
+struct Description {
+    time_column: String,
+    dimensions: Vec<String>,
+    unmeasured: Vec<String>,
+    beat: Option<Granularity>,
+    rollups: Vec<StoredRollup>,
+    latest: Option<Part>,
+    readings: BTreeMap<String, Reading>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Reading {
+    bands: Option<Bands>,
+    histograms: Vec<(StoredRollup, Omitted)>,
+}
+
+type StoredRollup = (Granularity, usize, bool, Part);
+
+fn stored(rollup: Rollup) -> StoredRollup {
+    (rollup.granularity, rollup.dimensions, rollup.has_extreme_times, rollup.part)
+}
+
+fn restored((granularity, dimensions, has_extreme_times, part): StoredRollup) -> Rollup {
+    Rollup { granularity, dimensions, has_extreme_times, part }
+}
+
+impl Manifest {
+    /// It must be that of a file, whose summaries have no shards.
+    pub(super) fn into_description(self) -> String {
+        let Manifest { time_column, dimensions, unmeasured, beat, latest, .. } = self;
+        let mut readings = BTreeMap::<_, Reading>::new();
+        for (column, bands) in self.bands {
+            readings.entry(column).or_default().bands = Some(bands);
+        }
+        for (column, histograms) in self.histograms {
+            let histograms = histograms.into_iter().map(|it| (stored(it.rollup), it.omitted));
+            readings.entry(column).or_default().histograms = histograms.collect();
+        }
+        let rollups = self.rollups.into_iter().map(stored).collect();
+        let description =
+            Description { time_column, dimensions, unmeasured, beat, rollups, latest, readings };
+        STANDARD_NO_PAD.encode(postcard::to_stdvec(&description).expect("it is plain data"))
+    }
+
+    pub(super) fn from_description(text: &str) -> Option<Manifest> {
+        if text.starts_with('{') {
+            return serde_json::from_str(text).ok();
+        }
+        let Description { time_column, dimensions, unmeasured, beat, rollups, latest, readings } =
+            postcard::from_bytes(&STANDARD_NO_PAD.decode(text).ok()?).ok()?;
+        let mut manifest = Manifest {
+            rollups: rollups.into_iter().map(restored).collect(),
+            latest,
+            ..Manifest::empty(time_column, dimensions, unmeasured, beat)
+        };
+        for (column, Reading { bands, histograms }) in readings {
+            for (rollup, omitted) in histograms {
+                let histogram = Histogram { rollup: restored(rollup), omitted };
+                manifest.histograms.entry(column.clone()).or_default().push(histogram);
+            }
+            manifest.bands.extend(bands.map(|bands| (column, bands)));
+        }
+        Some(manifest)
+    }
+}

@@ -1,0 +1,174 @@
+//! Which summaries a pack might have, and what each would be made from. Nothing is read for this.
+
+use apiary_exec::scan::{ScanFile, WantedValues};
+
+use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Rollup, Summarised};
+
+/// Finer buckets are asked for over hours, which lie in few files.
+const FINEST: Granularity = Granularity(300);
+/// Buckets of under an hour are asked for over days, so they are packed only up to this many cells.
+const MOST_FINE_CELLS: u64 = 128 << 10;
+/// The times of extremes add half to a rollup, and in hours they are wanted only at the ends of a range.
+const MOST_CELLS_WITH_TIMES: u64 = 128 << 10;
+/// A pack is made again whenever one of its files is replaced, so no summary is made from more than this.
+const MOST_SOURCE_BYTES: u64 = 160 << 20;
+/// The oldest pack of a table that has a `retention` is made again each time that a file expires.
+const MOST_SOURCE_BYTES_IF_EXPIRING: u64 = 16 << 20;
+/// Each reading has histograms, so those that merging hardly shrinks have a lower limit.
+const MOST_DAILY_HISTOGRAM_BYTES: u64 = 32 << 20;
+
+/// One summary that a pack might have.
+pub(super) struct Candidate {
+    pub(super) kind: Kind,
+    pub(super) granularity: Granularity,
+    /// How many of the pack's dimensions it has.
+    pub(super) dimensions: usize,
+    /// The summary of each member to make it from.
+    pub(super) sources: Vec<ScanFile>,
+}
+
+pub(super) enum Kind {
+    Rollup { has_extreme_times: bool },
+    Latest,
+    Histogram { column: String, omitted: Omitted },
+}
+
+impl Candidate {
+    /// Those for a `pack` of `members`. Each comes after all of its kind that are finer.
+    pub(super) fn all(
+        members: &[Summarised],
+        pack: &Manifest,
+        expires_next: bool,
+    ) -> Vec<Candidate> {
+        let spans = || members.iter().map(|member| &member.span);
+        let day = |time: i64| time.div_euclid(Granularity::DAY.micros());
+        let has_days =
+            spans().map(|it| day(it.start) + 2).min() <= spans().map(|it| day(it.end)).max();
+        let shapes = |granularities: &'static [Granularity]| {
+            let granularities = granularities.iter().copied().filter(|&it| it >= FINEST);
+            let granularities = granularities.chain(has_days.then_some(Granularity::SPAN));
+            let prefixes = (0..=pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
+            prefixes.flat_map(move |prefix| granularities.clone().map(move |it| (it, prefix)))
+        };
+        let mut all = Vec::from_iter(
+            shapes(&Granularity::ALL).filter_map(|it| Candidate::rollup(members, it)),
+        );
+        all.extend(Candidate::latest(members, pack.dimensions.len()));
+        let columns = members[0].manifest.histograms.keys();
+        for column in columns.filter(|it| !pack.dimensions.contains(it)) {
+            let shapes = shapes(&Granularity::OF_HISTOGRAMS);
+            all.extend(shapes.filter_map(|shape| Candidate::histogram(members, column, shape)));
+        }
+        let most_bytes =
+            if expires_next { MOST_SOURCE_BYTES_IF_EXPIRING } else { MOST_SOURCE_BYTES };
+        all.retain(|it| it.source_bytes() <= most_bytes);
+        all
+    }
+
+    fn rollup(
+        members: &[Summarised],
+        (granularity, dimensions): (Granularity, &[String]),
+    ) -> Option<Candidate> {
+        let smallest = members.iter().map(|member| {
+            let adequate = member.manifest.rollups_with(dimensions);
+            adequate.filter(|it| it.granularity <= granularity).min_by_key(|it| it.part.rows)
+        });
+        let smallest: Vec<_> = smallest.collect::<Option<_>>()?;
+        let cells: u64 = smallest.iter().map(|it| it.part.rows).sum();
+        let has_extreme_times = smallest.iter().all(|it| it.has_extreme_times)
+            && (granularity >= Granularity::DAY || cells <= MOST_CELLS_WITH_TIMES);
+        (granularity >= Granularity::HOUR || cells <= MOST_FINE_CELLS).then(|| Candidate {
+            kind: Kind::Rollup { has_extreme_times },
+            granularity,
+            dimensions: dimensions.len(),
+            sources: sources(members, smallest.iter().map(|it| it.part)),
+        })
+    }
+
+    fn latest(members: &[Summarised], dimensions: usize) -> Option<Candidate> {
+        let parts: Vec<_> = members.iter().map(|it| it.manifest.latest).collect::<Option<_>>()?;
+        let sources = sources(members, parts.into_iter());
+        Some(Candidate { kind: Kind::Latest, granularity: Granularity::SPAN, dimensions, sources })
+    }
+
+    fn histogram(
+        members: &[Summarised],
+        column: &str,
+        (granularity, dimensions): (Granularity, &[String]),
+    ) -> Option<Candidate> {
+        let smallest = members.iter().map(|member| {
+            let adequate = member.manifest.histograms_with(column, dimensions).filter(|it| {
+                it.rollup.granularity <= granularity
+                    && it.omitted.0.keys().all(|it| dimensions.contains(it))
+            });
+            adequate.min_by_key(|it| (it.omitted.iter().count(), it.rollup.part.rows))
+        });
+        let smallest: Vec<_> = smallest.collect::<Option<_>>()?;
+        let mut omitted = Omitted::default();
+        for (dimension, value) in smallest.iter().flat_map(|it| it.omitted.iter()) {
+            omitted.add(dimension, value);
+        }
+        Some(Candidate {
+            kind: Kind::Histogram { column: column.to_owned(), omitted },
+            granularity,
+            dimensions: dimensions.len(),
+            sources: sources(members, smallest.iter().map(|it| it.rollup.part)),
+        })
+    }
+
+    pub(super) fn source_rows(&self) -> u64 {
+        self.sources.iter().map(|it| it.rows).sum()
+    }
+
+    fn source_bytes(&self) -> u64 {
+        self.sources.iter().map(|it| it.size_bytes).sum()
+    }
+
+    /// Whether it is worth having even if it is as large as its sources, for the requests that it saves.
+    pub(super) fn saves_requests(&self) -> bool {
+        match (&self.kind, self.granularity) {
+            (Kind::Histogram { .. }, Granularity::HOUR) => false,
+            (Kind::Histogram { .. }, Granularity::DAY) => {
+                self.source_bytes() <= MOST_DAILY_HISTOGRAM_BYTES
+            }
+            _ => true,
+        }
+    }
+
+    /// Whether `pack` already has a summary that does for this one, if this has so many `rows`.
+    pub(super) fn is_redundant_in(&self, pack: &Manifest, rows: u64) -> bool {
+        let does_for = |it: &Rollup| it.granularity.does_for(it.part.rows, self.granularity, rows);
+        match &self.kind {
+            Kind::Latest => false,
+            &Kind::Rollup { has_extreme_times } => pack
+                .rollups
+                .iter()
+                .any(|it| does_for(it) && it.has_extreme_times >= has_extreme_times),
+            Kind::Histogram { column, omitted } => {
+                let mut kept = pack.histograms.get(column).into_iter().flatten();
+                kept.any(|it| it.omitted.is_within(omitted) && does_for(&it.rollup))
+            }
+        }
+    }
+
+    /// Lists it in `pack`, as this `part`.
+    pub(super) fn add_to(&self, pack: &mut Manifest, part: Part) {
+        let Candidate { granularity, dimensions, .. } = *self;
+        let rollup =
+            |has_extreme_times| Rollup { granularity, dimensions, has_extreme_times, part };
+        match &self.kind {
+            Kind::Latest => pack.latest = Some(part),
+            &Kind::Rollup { has_extreme_times } => pack.rollups.push(rollup(has_extreme_times)),
+            Kind::Histogram { column, omitted } => {
+                let histogram = Histogram { rollup: rollup(false), omitted: omitted.clone() };
+                pack.histograms.entry(column.clone()).or_default().push(histogram);
+            }
+        }
+    }
+}
+
+/// The objects of one of the `parts` for each of `members`.
+fn sources(members: &[Summarised], parts: impl Iterator<Item = Part>) -> Vec<ScanFile> {
+    let all = WantedValues::default();
+    members.iter().zip(parts).flat_map(|(member, part)| member.scan(part, &all)).collect()
+}

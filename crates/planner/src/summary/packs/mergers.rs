@@ -1,0 +1,237 @@
+//! Merging the rows of several summaries of one kind.
+//!
+//! This is not left to `GROUP BY`, which would take -0.0 for 0.0 and hold all that it reads. Rollups and
+//! histograms are merged by the code that builds those of files.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
+use arrow::compute::{
+    SortColumn, SortOptions, concat_batches, filter_record_batch, lexsort_to_indices, partition,
+    take_record_batch,
+};
+use arrow::datatypes::{Field, Int64Type, Schema, TimestampMicrosecondType};
+use datafusion::common::Result;
+
+use super::candidates::{Candidate, Kind};
+use crate::summary::bands::Bands;
+use crate::summary::build::{
+    Banding, Cells, Combinations, Entry, MOST_ENTRIES, PartWriter, Run, Tally, encode,
+};
+use crate::summary::state::State;
+use crate::summary::{Granularity, Manifest};
+
+/// A merge never spills. It holds each value about three times over.
+const BYTES_PER_VALUE: usize = 24;
+/// What an entry of a histogram takes while it is merged.
+const BYTES_PER_ENTRY: usize = 100;
+/// However much memory there is, the tail of a shard should be small beside the pages that are read of it.
+const MOST_VALUES: usize = 4 << 20;
+
+/// Merges one summary, or one shard of it.
+pub(super) trait Merger: Send {
+    /// The columns that it reads of the members' summaries.
+    fn schema(&self) -> &Schema;
+
+    /// How many rows it may hold.
+    fn capacity(&self, memory_bytes: usize) -> usize {
+        MOST_VALUES.min(memory_bytes / BYTES_PER_VALUE) / self.schema().fields().len()
+    }
+
+    /// Adds `batch`, and returns how many rows it now holds.
+    fn add(&mut self, batch: RecordBatch) -> Result<usize>;
+
+    /// It must have been given some rows.
+    fn finish(self: Box<Self>) -> Result<PartWriter>;
+}
+
+impl Candidate {
+    /// Its dimensions, and then the time.
+    pub(super) fn keys(&self, table: &Schema, pack: &Manifest) -> Result<Vec<Field>> {
+        let keys = pack.dimensions[..self.dimensions].iter().chain([&pack.time_column]);
+        keys.map(|name| Ok(table.field_with_name(name)?.clone().with_nullable(true))).collect()
+    }
+
+    pub(super) fn merger(&self, table: &Schema, pack: &Manifest) -> Result<Box<dyn Merger>> {
+        let (keys, granularity) = (self.keys(table, pack)?, self.granularity.min(Granularity::DAY));
+        Ok(match &self.kind {
+            &Kind::Rollup { has_extreme_times } => {
+                Box::new(OfRollups::new(table, pack, (granularity, keys), has_extreme_times)?)
+            }
+            Kind::Histogram { column, .. } => {
+                Box::new(OfHistograms::new(table, pack, (granularity, keys), column)?)
+            }
+            Kind::Latest => {
+                let keys = keys.iter().map(|key| table.index_of(key.name()));
+                let keys = keys.collect::<Result<_, _>>()?;
+                Box::new(OfLatestRows { schema: table.clone(), keys, batches: Vec::new() })
+            }
+        })
+    }
+}
+
+struct OfRollups {
+    cells: Cells,
+    combinations: Combinations,
+    /// A cell's minimum tells which band all its values are in.
+    banding: Banding,
+}
+
+impl OfRollups {
+    fn new(
+        table: &Schema,
+        pack: &Manifest,
+        (granularity, keys): (Granularity, Vec<Field>),
+        has_extreme_times: bool,
+    ) -> Result<OfRollups> {
+        let measures = table.fields().iter();
+        let measures = measures
+            .filter(|it| it.data_type().is_numeric() && !pack.unmeasured.contains(it.name()))
+            .map(|it| (Field::clone(it), has_extreme_times && pack.bands.contains_key(it.name())));
+        let dimensions = Vec::from_iter(0..keys.len() - 1);
+        let cells = Cells::new(granularity, keys, &Vec::from_iter(measures), has_extreme_times)?;
+        let banded = pack.bands.iter().filter(|(column, _)| !pack.unmeasured.contains(column));
+        let banding = banded.map(|(column, bands)| {
+            Ok((cells.schema().index_of(&State::Min(column.clone()).name())?, bands.clone()))
+        });
+        Ok(OfRollups {
+            combinations: Combinations::new(cells.schema(), &dimensions)?,
+            banding: Banding(banding.collect::<Result<_>>()?),
+            cells,
+        })
+    }
+}
+
+impl Merger for OfRollups {
+    fn schema(&self) -> &Schema {
+        self.cells.schema()
+    }
+
+    fn add(&mut self, batch: RecordBatch) -> Result<usize> {
+        let (runs, outliers) = (self.combinations.runs(&batch)?, self.banding.outliers(&batch)?);
+        self.cells.add_stored(&batch, (&runs, &outliers), &self.combinations)?;
+        Ok(self.cells.count())
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<PartWriter> {
+        let mut part = PartWriter::new(0..self.cells.dimensions);
+        part.write(&self.cells.take(&self.combinations)?)?;
+        Ok(part)
+    }
+}
+
+struct OfHistograms {
+    /// The dimensions, the bucket, the value, its rows and their first and last times.
+    schema: Schema,
+    keys: Vec<Field>,
+    bands: Option<Bands>,
+    tally: Tally,
+    combinations: Combinations,
+}
+
+impl OfHistograms {
+    fn new(
+        table: &Schema,
+        pack: &Manifest,
+        (granularity, keys): (Granularity, Vec<Field>),
+        column: &str,
+    ) -> Result<OfHistograms> {
+        let (mut fields, time) = (keys.clone(), || pack.time_column.clone());
+        fields.push(table.field_with_name(column)?.clone().with_nullable(true));
+        for state in [State::Rows, State::Min(time()), State::Max(time())] {
+            fields.push(state.field(table)?);
+        }
+        let schema = Schema::new(fields);
+        Ok(OfHistograms {
+            // With time as one more dimension, a run is within one cell.
+            combinations: Combinations::new(&schema, &Vec::from_iter(0..keys.len()))?,
+            tally: Tally::new(granularity, keys.len() - 1),
+            bands: pack.bands.get(column).cloned(),
+            schema,
+            keys,
+        })
+    }
+}
+
+impl Merger for OfHistograms {
+    fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    fn capacity(&self, memory_bytes: usize) -> usize {
+        MOST_ENTRIES.min(memory_bytes / BYTES_PER_ENTRY)
+    }
+
+    fn add(&mut self, batch: RecordBatch) -> Result<usize> {
+        let column = |index: usize| batch.column(self.keys.len() - 1 + index);
+        let [buckets, firsts, lasts] =
+            [0, 3, 4].map(|it| column(it).as_primitive::<TimestampMicrosecondType>());
+        let (codes, counts) = (encode(column(1))?, column(2).as_primitive::<Int64Type>());
+        for Run { combination, rows } in self.combinations.runs(&batch)? {
+            let bucket = buckets.is_valid(rows.start).then(|| buckets.value(rows.start));
+            let entries = rows.map(|row| {
+                let [first_time, last_time] =
+                    [(firsts, Entry::EMPTY.first_time), (lasts, Entry::EMPTY.last_time)].map(
+                        |(times, unknown)| {
+                            if times.is_valid(row) { times.value(row) } else { unknown }
+                        },
+                    );
+                let entry = Entry { rows: counts.value(row), first_time, last_time };
+                (codes.is_valid(row).then(|| codes.value(row)), entry)
+            });
+            self.tally.add((&self.combinations, combination), bucket, entries);
+        }
+        Ok(self.tally.entries())
+    }
+
+    fn finish(self: Box<Self>) -> Result<PartWriter> {
+        let value = self.schema.field(self.keys.len());
+        self.tally.write(&self.combinations, &self.keys, (value, self.bands.as_ref()))
+    }
+}
+
+struct OfLatestRows {
+    schema: Schema,
+    /// The columns of the dimensions, and then that of the time.
+    keys: Vec<usize>,
+    batches: Vec<RecordBatch>,
+}
+
+impl Merger for OfLatestRows {
+    fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    fn add(&mut self, batch: RecordBatch) -> Result<usize> {
+        self.batches.push(batch);
+        Ok(self.batches.iter().map(RecordBatch::num_rows).sum())
+    }
+
+    fn finish(self: Box<Self>) -> Result<PartWriter> {
+        let OfLatestRows { keys, batches, .. } = *self;
+        let (&time, dimensions) = keys.split_last().expect("time is a key");
+        let mut rows = concat_batches(&batches[0].schema(), &batches)?;
+        drop(batches);
+        let order = keys.iter().map(|&key| SortColumn {
+            values: Arc::clone(rows.column(key)),
+            options: Some(SortOptions::default().with_descending(key == time)),
+        });
+        rows = take_record_batch(&rows, &lexsort_to_indices(&Vec::from_iter(order), None)?)?;
+
+        let times = rows.column(time).as_primitive::<TimestampMicrosecondType>();
+        let groups = match dimensions {
+            [] => Vec::from_iter(Some(0..rows.num_rows())),
+            _ => partition(rows.project(dimensions)?.columns())?.ranges(),
+        };
+        let mut keep = Vec::with_capacity(rows.num_rows());
+        for group in groups {
+            let firsts =
+                rows.columns().iter().filter_map(|it| group.clone().find(|&row| it.is_valid(row)));
+            let peaks: Vec<_> = firsts.map(|row| times.value(row)).collect();
+            keep.extend(group.map(|row| peaks.contains(&times.value(row))));
+        }
+        let mut part = PartWriter::new(dimensions.iter().copied());
+        part.write(&filter_record_batch(&rows, &BooleanArray::from(keep))?)?;
+        Ok(part)
+    }
+}

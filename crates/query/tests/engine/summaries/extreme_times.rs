@@ -1,0 +1,77 @@
+//! Rollups that keep the times of their extremes must pick the row that raw rows would.
+
+use super::packs::pack;
+use super::{check, compact_into, explain};
+use crate::{Node, store};
+
+/// Nine days of six sensors. `battery` never repeats and has an error code. `frost` has ties, both zeros at
+/// its extremes, NULLs, a NaN, and a sensor with no value. No double can tell the `ticks` apart.
+async fn farm() -> Node {
+    let node = Node::start(&store());
+    let create = "CREATE TABLE readings (ts TIMESTAMP, field INT, sensor VARCHAR,
+                    battery DOUBLE, frost REAL, ticks BIGINT)
+                  WITH (time_column = 'ts', series = 'field,sensor')";
+    node.ask(create).await.unwrap();
+    // The first days are before 1970.
+    for day in -3..6 {
+        let insert = format!(
+            "INSERT INTO readings
+             SELECT to_timestamp_seconds({day} * 86400 + n * 3), n % 2, 's' || (n % 6),
+               CASE WHEN m % 4001 = 7 THEN -999 ELSE 3.5 + sin(m) / 2 END,
+               CASE WHEN n % 6 = 5 OR m % 1013 = 0 THEN NULL
+                    WHEN m = 100000 THEN CAST('NaN' AS DOUBLE)
+                    WHEN m * 7919 % 53 < 2 THEN round(sin(m) / 4)
+                    ELSE m * 7919 % 53 * (n % 2 - 0.5e0) / 16 END,
+               9100000000000000000 + m * 104729 % 997
+             FROM (SELECT n, n + ({day} + 3) * 28800 AS m FROM generate_series(0, 28799) AS series(n))"
+        );
+        node.ask(&insert).await.unwrap();
+        compact_into(&node, Some(day * 24..day * 24 + 24)).await;
+    }
+    pack(&node).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_row_with_an_extreme_comes_from_cells_only_where_that_is_exact() {
+    let node = farm().await;
+    let uses_times = async |group: &str, reading: &str, filter: &str, order: &str| {
+        let sql = format!(
+            "SELECT DISTINCT ON ({group}) {group}, ts, 'is ' || {reading} FROM readings
+             WHERE {filter} ORDER BY {group}, {reading} {order}"
+        );
+        check(&node, &sql).await;
+        explain(&node, &sql).await.contains(&format!("the times of the extremes of {reading}"))
+    };
+    for reading in ["battery", "frost", "ticks"] {
+        for order in ["ASC NULLS LAST, ts", "DESC NULLS LAST, ts"] {
+            for (group, filter) in [
+                ("sensor", "true"),
+                ("field", "ts >= '1969-12-30T05:06:07' AND ts < '1970-01-05T01:02:03'"),
+                ("CAST(ts AS DATE)", "sensor IN ('s0', 's2')"),
+                ("sensor, CAST(ts AS DATE)", "true"),
+            ] {
+                assert!(
+                    uses_times(group, reading, filter, order).await,
+                    "{reading} {order} {filter}"
+                );
+            }
+        }
+    }
+    for (reading, filter, order, expected) in [
+        ("battery", "battery > 0", ", ts", true),
+        ("battery", "battery < 3.2", ", ts", true),
+        ("battery", "battery > 3.2", ", ts", false),
+        ("battery", "battery < 3.2", "DESC, ts", false),
+        ("battery", "true", "DESC NULLS FIRST, ts", true),
+        ("battery", "frost > 0", ", ts", false),
+        ("frost", "true", ", ts DESC", false),
+        ("frost", "true", "DESC NULLS FIRST, ts", false),
+        ("frost", "frost IS NOT NULL", "DESC NULLS FIRST, ts", true),
+        ("frost", "frost IS NULL", ", ts", false),
+        ("frost", "frost <> 0", ", ts", false),
+        ("frost", "true", ", battery", false),
+    ] {
+        let used = uses_times("sensor", reading, filter, order).await;
+        assert_eq!(used, expected, "{reading} {order} where {filter}");
+    }
+}

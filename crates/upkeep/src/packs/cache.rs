@@ -1,0 +1,134 @@
+//! The indexes of packs that a node has read, and when it reads them again.
+//!
+//! An old index costs only time, and little of that: it lacks the newest few packs. The index of a long
+//! table takes over a megabyte, and changes a few times a day. So a query seldom waits for a large one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Moment, Task};
+use apiary_table::{Snapshot, TableName};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use super::{Index, Indexes, Manifest, Pace, folder, index_key};
+
+const FRESH_FOR: Duration = Duration::from_secs(10);
+/// A larger index is read again only if its hash has changed.
+const SMALL_BYTES: usize = 32 << 10;
+/// That is done in the background, unless it was last done this long ago.
+const USABLE_FOR: Duration = Duration::from_secs(60 * 60);
+
+/// The indexes that this node has read.
+#[derive(Debug)]
+pub struct Packs<M> {
+    shared: Arc<Shared<M>>,
+    fan_in: usize,
+    in_background: Mutex<BTreeMap<TableName, Task<()>>>,
+}
+
+#[derive(Debug)]
+struct Shared<M> {
+    bucket: Bucket,
+    known: Mutex<BTreeMap<TableName, Known<M>>>,
+}
+
+#[derive(Debug)]
+struct Known<M> {
+    index: Arc<Index<M>>,
+    checked_at: Moment,
+    /// The hash with which the object begins, if it is large.
+    hash: Option<[u8; blake3::OUT_LEN]>,
+    /// Whether the table had too few files for a pack, when it was last queried.
+    is_needless: bool,
+}
+
+impl<M: Manifest + 'static> Packs<M> {
+    /// For tables that are packed at `pace`.
+    pub fn new(bucket: Bucket, pace: Pace) -> Self {
+        let shared = Arc::new(Shared { bucket, known: Mutex::default() });
+        Packs { shared, fan_in: pace.fan_in, in_background: Mutex::default() }
+    }
+
+    /// Reads those that are unknown or stale. A query does this while it waits for the ledger.
+    pub async fn refresh(&self, tables: impl Iterator<Item = &TableName>) {
+        join_all(tables.map(|table| self.refresh_one(table))).await;
+    }
+
+    async fn refresh_one(&self, table: &TableName) {
+        let env = self.shared.bucket.env();
+        let (hash, age) = match self.shared.known.lock().get_mut(table) {
+            Some(known) if known.is_needless || env.since(known.checked_at) <= FRESH_FOR => return,
+            Some(known) => {
+                (known.hash, env.since(std::mem::replace(&mut known.checked_at, env.now())))
+            }
+            None => (None, Duration::MAX),
+        };
+        let read = Arc::clone(&self.shared).read_unless_it_has(table.clone(), hash);
+        match hash.is_some() && age < USABLE_FOR {
+            true => drop(self.in_background.lock().insert(table.clone(), env.spawn(read))),
+            false => read.await,
+        }
+    }
+
+    /// The index of each of `snapshots` that is large enough to have one.
+    pub async fn of(&self, snapshots: Vec<&Snapshot>) -> Indexes<M> {
+        let indexes = snapshots.into_iter().map(|snapshot| async move {
+            let (table, is_needless) = (snapshot.name(), snapshot.files().len() < self.fan_in);
+            // One that was needless has not been kept fresh.
+            let known = self.shared.known.lock().get_mut(table).and_then(|known| {
+                let was_needless = std::mem::replace(&mut known.is_needless, is_needless);
+                (!was_needless).then(|| Arc::clone(&known.index))
+            });
+            match known {
+                _ if is_needless => None,
+                Some(index) => Some((table.clone(), index)),
+                None => Some((table.clone(), self.shared.read(table).await)),
+            }
+        });
+        join_all(indexes).await.into_iter().flatten().collect()
+    }
+
+    /// Does without the pack whose part `key` could not be read, and has it made again.
+    pub async fn discard(&self, key: &str) {
+        let Shared { bucket, known } = &*self.shared;
+        for (table, known) in known.lock().iter_mut() {
+            if key.strip_prefix(&folder(table)).is_some_and(|rest| rest.starts_with('/')) {
+                (known.index, known.checked_at, known.hash) =
+                    (Arc::default(), bucket.env().now(), None);
+            }
+        }
+        if let Err(error) = bucket.delete(&[key.to_owned()]).await {
+            tracing::debug!(%error, "cannot delete a damaged pack");
+        }
+    }
+}
+
+impl<M: Manifest> Shared<M> {
+    async fn read_unless_it_has(
+        self: Arc<Self>,
+        table: TableName,
+        hash: Option<[u8; blake3::OUT_LEN]>,
+    ) {
+        if let Some(hash) = hash
+            && let Ok(Some(start)) =
+                self.bucket.get_range(&index_key(&table), 0..hash.len() as u64).await
+            && *start.bytes == hash
+        {
+            return;
+        }
+        self.read(&table).await;
+    }
+
+    async fn read(&self, table: &TableName) -> Arc<Index<M>> {
+        let Ok((index, bytes)) = Index::read_with_bytes(&self.bucket, table).await else {
+            return Arc::default();
+        };
+        let (index, checked_at) = (Arc::new(index), self.bucket.env().now());
+        let hash = bytes.first_chunk().copied().filter(|_| bytes.len() > SMALL_BYTES);
+        let known = Known { index: Arc::clone(&index), checked_at, hash, is_needless: false };
+        self.known.lock().insert(table.clone(), known);
+        index
+    }
+}
