@@ -6,11 +6,10 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use xtask::{run, workspace_root};
+use xtask::package::Arch;
+use xtask::workspace_root;
 
-const TARGET: &str = "aarch64-unknown-linux-gnu";
-const TOOLS: &str = "gcc-aarch64-linux-gnu libc6-dev-arm64-cross qemu-user";
-/// Where those packages put the board's C library.
+/// Where Debian's cross-compiler has the board's C library.
 const SYSROOT: &str = "/usr/aarch64-linux-gnu";
 /// A Raspberry Pi 3's processor, which has nothing beyond ARMv8.0.
 const OLDEST_CPU: &str = "cortex-a53";
@@ -25,43 +24,16 @@ const SMOKE_SQL: &str = "
 const SMOKE_ANSWER: &str = "300000,7,44999850000\n";
 
 pub(crate) fn build() -> Result<()> {
-    for tool in ["aarch64-linux-gnu-gcc", "qemu-aarch64"] {
-        let found = Command::new(tool).arg("--version").output();
-        found.with_context(|| format!("{tool} is missing; on Debian: apt-get install {TOOLS}"))?;
-    }
-    add_target()?;
-    let target_dir = workspace_root().join("target");
-    run(crate::cargo("build --release --locked --package apiary --bin apiary")
-        .args(["--target", TARGET, "--target-dir"])
-        .arg(target_dir.join("cross"))
-        .env("CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER", "aarch64-linux-gnu-gcc")
-        // Flags that were meant for this machine may name its processor.
-        .env("CARGO_ENCODED_RUSTFLAGS", ""))?;
-
-    let out = target_dir.join("board");
-    fs::create_dir_all(&out)?;
-    let (built, binary) = (target_dir.join("cross").join(TARGET), out.join("apiary"));
-    let mut strip = Command::new("aarch64-linux-gnu-strip");
-    run(strip.arg(built.join("release/apiary")).arg("-o").arg(&binary))?;
-    for file in fs::read_dir(workspace_root().join("deploy"))? {
-        let file = file?;
-        fs::copy(file.path(), out.join(file.file_name()))?;
-    }
-    for page_bytes in PAGE_SIZES_BYTES {
-        smoke_test(&binary, page_bytes, &target_dir.join("cross/bucket"))?;
-    }
+    let out = workspace_root().join("target/board");
+    xtask::package::lay_out(&crate::release::build(Arch::Aarch64)?, &out)?;
     println!("Copy {} to a board, and there run: sudo ./install", out.display());
     Ok(())
 }
 
-/// Leaves alone a compiler that has the target already, as Debian's can.
-fn add_target() -> Result<()> {
-    let mut rustc = Command::new(std::env::var_os("RUSTC").unwrap_or_else(|| "rustc".into()));
-    let libraries = rustc.args(["--print", "target-libdir", "--target", TARGET]).output()?.stdout;
-    match Path::new(String::from_utf8(libraries)?.trim()).is_dir() {
-        true => Ok(()),
-        false => run(Command::new("rustup").args(["target", "add", TARGET])),
-    }
+/// Tries `binary` on emulated boards.
+pub(crate) fn check(binary: &Path) -> Result<()> {
+    let bucket = workspace_root().join("target/cross/bucket");
+    PAGE_SIZES_BYTES.into_iter().try_for_each(|page_bytes| smoke_test(binary, page_bytes, &bucket))
 }
 
 /// Has a node take rows and answer for them, on an emulated board with pages of this size.

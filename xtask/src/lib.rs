@@ -3,6 +3,8 @@
 //! They go under `target/tools`, or under `APIARY_TOOLS_DIR` if several checkouts share them.
 //! This is a library so that the test rig can ask for a tool too, and a bare `cargo test` works.
 
+pub mod package;
+
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -65,6 +67,11 @@ pub fn python_with_clickhouse() -> Result<PathBuf> {
 /// One that has the programs with which people reach a node: psql, drivers, pandas and so on.
 pub fn clients() -> Result<PathBuf> {
     python_with("clients", CLIENTS)
+}
+
+/// One that has dbt and its adapter for Postgres.
+pub fn dbt() -> Result<PathBuf> {
+    python_with("dbt", include_str!("../requirements-dbt.txt"))
 }
 
 /// One that has ruff and mypy.

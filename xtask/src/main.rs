@@ -3,6 +3,7 @@
 mod board;
 mod lint_python;
 mod quick;
+mod release;
 mod suites;
 
 use std::process::Command;
@@ -17,6 +18,7 @@ const USAGE: &str = "usage: cargo xtask TASK
   check-history [FLAG...]           run the history checker
   lint-python                       run ruff and mypy
   tools                             install the programs that tests need
+  package [ARCH | BINARY]...        make tarballs, .debs and the wheel, in target/packages
   board                             build for a single-board computer";
 
 fn main() -> Result<()> {
@@ -26,6 +28,7 @@ fn main() -> Result<()> {
         Some((task, [target, filters @ ..])) if task == "quick" => quick::test(target, filters),
         Some((task, [])) if task == "tools" => install_tools(),
         Some((task, [])) if task == "lint-python" => lint_python::check(),
+        Some((task, sources)) if task == "package" => release::package(sources),
         Some((task, [])) if task == "board" => board::build(),
         Some((task, args)) if task == "check-history" => {
             run(&mut cargo("build --release --workspace --all-targets"))?;
