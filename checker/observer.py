@@ -22,6 +22,7 @@ from .lab import order
 from .record import DERIVED, KEYED_TABLES, STORY_TABLES, Request, Version, save
 
 _REJECTED_LINES = "apiary_rejected_lines"  # The nodes make this table, and it holds no batches.
+_ALERTS = "apiary_alert_"  # An alert has a ledger, under its name with this before it.
 _FENCE_BYTES = 64  # No ticket is so short.
 _ZSTD = bytes.fromhex("28b52ffd")
 _WATCHES = {
@@ -113,9 +114,10 @@ def receipts_of_other_tables(view: View, requests: list[Request], won: set[str])
 
     Only a slot's first winner counts; `won` has the slots that have had one.
     """
+    ours = view.table, _ALERTS + view.table, _REJECTED_LINES
     for request in requests:
         match request.verb, request.key.split("/"):
-            case "PUT", ["tables", table, "_delta_log", name] if not table.startswith((view.table, _REJECTED_LINES)):
+            case "PUT", ["tables", table, "_delta_log", name] if not table.startswith(ours):
                 with suppress(OSError, ValueError, LookupError):  # Harmed already, and so it excuses nothing.
                     if name.endswith(".json") and request.key not in won:
                         won.add(request.key)
@@ -139,7 +141,8 @@ def observe(view: View, folder: Path, stop: Event) -> None:
             requests = [request_from(view.prefix, entry) for entry in entries if _matters(entry)]
             save(folder, "requests", requests)
             save(folder, "receipts", receipts_of_other_tables(view, requests, won))
-        for table in [*view.prefix.glob(f"tables/{view.table}*"), view.prefix / "tables" / _REJECTED_LINES]:
+        tables = [table for start in ("", _ALERTS) for table in view.prefix.glob(f"tables/{start}{view.table}*")]
+        for table in [*tables, view.prefix / "tables" / _REJECTED_LINES]:
             save(folder, "versions", ledgers.setdefault(table, Ledger(table, view.began_at)).news())
         if last:
             return

@@ -9,12 +9,14 @@ from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from queue import SimpleQueue
 
+from . import stories
 from .client import Call, Client
 from .record import STORY_TABLES, Op
 from .stage import Role, Stage
-from .stories import STORIES
 from .swarm import Node
+from .view_stories import VIEW_STORIES
 
+STORIES = stories.STORIES | VIEW_STORIES
 HEAD_START = 0.5  # How long a client waits for a first attempt before it tries another node.
 _CLIENTS = 4
 
@@ -87,6 +89,8 @@ class Script:
         return op
 
     def _look(self) -> None:
+        for sql in self._story.after:
+            self._run(sql)
         for table in self._tables.values():
             for how, sql in ("definition", f"SHOW CREATE TABLE {table}"), ("rows", f"SELECT * FROM {table}"):
                 self._insist(Op("statement", table, how, sql=sql), self._client.well_node(but=-1))

@@ -13,6 +13,7 @@ class Story(NamedTuple):
     statement: str
     between: list[str]
     instead: str | None = None  # What is sent under the same id the second time, if not the statement itself.
+    after: tuple[str, ...] = ()  # What is run once every attempt has ended.
 
 
 def _made(table: str, *values: str, column: str = "v") -> list[str]:

@@ -12,6 +12,7 @@ from .model import Model
 from .record import Attempt, Op, Record, Trial
 
 _SET_HISTORY = re.compile(r"ALTER TABLE (IF EXISTS )?(\w+) SET \(history = '(\d+) hours'\)")
+_ALERT = re.compile(r"ALERT (IF (?:NOT )?EXISTS )?(\w+)(?: WITH \(.*?\))?")
 _HISTORY = re.compile(r"history = '(\d+) hours'")
 _COLUMN = re.compile(r"(\w+)\"? (?:VARCHAR|INT)")
 
@@ -23,15 +24,17 @@ class _Outcome(NamedTuple):
 
 
 class Reference:
-    """A table's `history` is kept as its comment."""
+    """A table's `history` is kept as its comment, and an alert is a view."""
 
     def __init__(self, database: duckdb.DuckDBPyConnection) -> None:
         self._database = database
+        for (view,) in database.execute("SELECT view_name FROM duckdb_views() WHERE NOT internal").fetchall():
+            database.execute(f"DROP VIEW {view}")
         for (table,) in database.execute("SHOW TABLES").fetchall():
             database.execute(f"DROP TABLE {table}")
 
     def run(self, sql: str) -> _Outcome:
-        words = sql
+        words = _ALERT.sub(r"VIEW \1apiary_alert_\2", sql)
         if option := _SET_HISTORY.fullmatch(sql):
             if option[1] and self.definition(option[2]) is None:
                 return _Outcome(sql, True)

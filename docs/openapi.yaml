@@ -96,6 +96,7 @@ paths:
                       required: [name, columns, time_column, series]
                       properties:
                         name: {type: string}
+                        kind: {enum: [table, view, alert]}
                         columns:
                           type: array
                           items:
@@ -288,6 +289,52 @@ paths:
                         state: {enum: [alive, expired, left]}
                         disk: {type: integer, description: "Names its cache, if it has one."}
                         build: {type: string, description: "A hash of the source of its program. The first release gives none."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/boards:
+    get:
+      operationId: listBoards
+      summary: List the boards by name, with those that went down within the month
+      responses:
+        "200":
+          description: A board that has restarted is listed once.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [boards]
+                properties:
+                  boards:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, site, state, node, build]
+                      properties:
+                        name: {type: string}
+                        site: {type: string}
+                        state: {enum: [alive, expired, left]}
+                        node: {type: string, description: "The id of its latest node."}
+                        build: {type: string}
+                        address: {type: [string, "null"]}
+                        url: {type: [string, "null"]}
+                        disk_bytes: {type: [integer, "null"]}
+                        disk_free_bytes: {type: [integer, "null"]}
+                        started: {type: [string, "null"], format: date-time}
+                        last_heard: {type: [string, "null"], format: date-time}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/boards/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}, example: shed-7-door}
+    delete:
+      operationId: forgetBoard
+      summary: Take a board that is down off the list. Needs an admin token.
+      responses:
+        "200":
+          description: Whether a board of this name was listed as down.
+          content:
+            application/json:
+              schema: {type: object, required: [forgotten], properties: {forgotten: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/bill:

@@ -10,10 +10,9 @@ from functools import partial
 
 from ..faults import Nemesis
 from ..lab import Lab
-from ..resenders import Script, stalled_link, stem_of
+from ..resenders import STORIES, Script, stalled_link, stem_of
 from ..run import PATIENCE, audit, load
 from ..stage import Stage
-from ..stories import STORIES
 
 _NODES = 5
 

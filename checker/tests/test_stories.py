@@ -7,7 +7,7 @@ from typing import Any
 import duckdb
 
 from checker.record import Attempt, Op, Trial
-from checker.stories import STORIES
+from checker.resenders import STORIES
 from checker.story_checks import Reference
 
 from .history import failure
@@ -55,9 +55,9 @@ class Stories(Case):
         self.made()
         for key, hours in ("x", 5), ("y", 7), ("x", 5):
             self.sent(f"ALTER TABLE a SET (history = '{hours} hours')", key=key)
-        self.holds("1", history="7h")
+        self.holds("1", history="7 hours")
         self.passes()
-        self.holds("1", history="5h")
+        self.holds("1", history="5 hours")
         self.caught_by(CHECK)
 
     def test_an_applied_statement_is_refused_later(self) -> None:

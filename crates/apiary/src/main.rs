@@ -17,7 +17,7 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
-/// `deploy/install` compares the format with that of the node that is running.
+/// `deploy/apiary-setup` compares the format with that of the node that is running.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     format!("{}, format {FORMAT}, build {}", env!("CARGO_PKG_VERSION"), env!("APIARY_BUILD"))
 });
@@ -32,8 +32,10 @@ enum Command {
     Sql(sql::Options),
     /// Append files to a table.
     Load(load::Options),
-    /// Show the nodes and the tables.
+    /// Show the boards and the tables.
     Status(status::Options),
+    /// Check a node's settings, store, clock and disk, and say what to do about them.
+    Doctor(server::doctor::Options),
     /// Make, list and revoke the tokens that let clients in.
     Token(token::Options),
     /// Verify the ledgers and files in a bucket, without writing to it.
@@ -76,6 +78,7 @@ pub(crate) fn run(build: Build) -> ExitCode {
         Command::Sql(options) => cli::block_on(sql::run(options)),
         Command::Load(options) => cli::block_on(load::run(options)),
         Command::Status(options) => cli::block_on(status::run(options)),
+        Command::Doctor(options) => cli::block_on(server::doctor::run(options)),
         Command::Token(options) => cli::block_on(token::run(options)),
         Command::Check(options) => cli::block_on(check::run(options)),
         Command::Repair(options) => cli::block_on(repair::run(options)),

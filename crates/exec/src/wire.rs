@@ -93,6 +93,12 @@ impl<T: Send + Sync + 'static> Held<T> {
         self.0.downcast_ref::<Slot<T>>().and_then(|slot| slot.0.lock().clone()).ok_or_else(gone)
     }
 
+    /// Puts `value` in the place of the one that is held. Only the worker can.
+    pub fn set(&self, value: T) -> Result<()> {
+        *self.0.downcast_ref::<Slot<T>>().ok_or_else(gone)?.0.lock() = Some(Arc::new(value));
+        Ok(())
+    }
+
     /// The value, which no later call can then use. Only the worker can have it.
     pub fn take(&self) -> Result<T> {
         let value = self.0.downcast_ref::<Slot<T>>().and_then(|slot| slot.0.lock().take());

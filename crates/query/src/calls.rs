@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::distributed::swarm;
 use crate::engine::Engine;
 use crate::worker::{self, Handler, OWN_CALLS, Retirement, Worker, handler};
-use crate::{packer, pg_catalog, plan, write};
+use crate::{packer, pg_catalog, plan, views, write};
 
 fn handlers() -> Vec<Handler> {
     let mut handlers = vec![
@@ -33,7 +33,9 @@ fn handlers() -> Vec<Handler> {
         handler::<swarm::RunTask>(),
         handler::<swarm::Stage>(),
         handler::<swarm::TryHere>(),
+        handler::<views::WriteOutViews>(),
         handler::<write::Assign>(),
+        handler::<write::DescribeQuery>(),
         handler::<write::FindCandidates>(),
         handler::<write::PlanAlteration>(),
         handler::<write::PlanColumns>(),

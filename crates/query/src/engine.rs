@@ -10,7 +10,7 @@ use apiary_exec::buffers::{Buffer, Buffers};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{self, Account, Class};
-use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot};
+use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot, likely_behind_views};
 use apiary_planner::optimizer::summaries::partials::Keeping;
 use apiary_planner::resources::{Load, Resources};
 use apiary_planner::sql::{Source, Statement};
@@ -378,9 +378,12 @@ impl Engine {
             None => ReadSnapshot::default(),
         };
         let pin = async {
-            let anticipate = permit.call(Anticipate(source.needs.tables.keys().cloned().collect()));
+            let behind_views = likely_behind_views(&self.tables, &source.needs);
+            let likely = source.needs.tables.keys().cloned().chain(behind_views);
+            let anticipate = permit.call(Anticipate(likely.collect()));
             let pin = Catalog::pin(&self.tables, &source.needs, &read_snapshot, doubts);
             let catalog = tokio::try_join!(pin, anticipate)?.0;
+            permit.write_out_views(&request.sql, &source, &catalog).await?;
             let session =
                 Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
             Ok::<_, Error>((catalog, session))

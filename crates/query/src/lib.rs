@@ -20,6 +20,7 @@ mod plan;
 mod progress;
 mod query;
 mod request;
+mod views;
 pub mod worker;
 mod write;
 
@@ -35,7 +36,7 @@ pub use apiary_exec::scan::{self, one_nan};
 pub use apiary_planner::optimizer::summaries::partials::Keeping;
 pub use apiary_planner::resources::Load;
 pub use apiary_planner::sql::scope::Scope;
-pub use apiary_planner::sql::{tokenize, verb_of_write};
+pub use apiary_planner::sql::{header_of_create_as, tokenize, verb_of_write};
 pub use calls::serve_as_worker;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
 pub use engine::Engine;

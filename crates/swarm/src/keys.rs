@@ -22,6 +22,9 @@ pub(crate) const SETTINGS: &str = "settings";
 /// Overwritten by each sweep, to read the store's clock and to tell others that one was begun.
 pub(crate) const SWEPT: &str = "hints/_swarm/swept";
 
+/// The folder in which each node describes its machine.
+pub(crate) const HOSTS: &str = "hints/_swarm/hosts";
+
 /// The folder of leases.
 pub(crate) const LEASES: &str = "nodes";
 

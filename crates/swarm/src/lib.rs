@@ -27,6 +27,7 @@ pub use bill::Bill;
 pub use build::Build;
 pub use floors::{SettingsFloor, raise_settings_floor, read_settings_floor};
 pub use keys::{STATEMENTS, is_statement_key};
+pub use membership::boards::{Board, Host};
 pub use membership::fence::Closer;
 pub use membership::health::Unhealthy;
 pub use membership::lease::{Hold, Holding, Lease, LeaseLost, Urgency};

@@ -19,7 +19,7 @@ use serde::Deserialize;
 use crate::floors::{ENDED, Floors};
 use crate::jobs::garbage;
 use crate::membership::lease::{self, Entry};
-use crate::{Member, NodeId, keys};
+use crate::{Member, NodeId, NodeState, keys};
 
 const CONCURRENT_READS: usize = 32;
 /// Long enough to fence a node whose heartbeat is overdue.
@@ -143,6 +143,10 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
             && now_ms - date_ms <= (STATEMENTS_KEPT_FOR + LONGEST_SILENCE).as_millis() as i64
     };
     garbage.extend(old_statements(bucket, before.next, has_expired).await?);
+    // Only a departure leaves such a hint behind, so a swarm at rest does not pay for the listing.
+    if member.roster().nodes().iter().any(|node| node.state != NodeState::Alive) {
+        garbage.extend(member.past_board_hints().await?);
+    }
     bucket.delete(&garbage).await?;
     bucket.tidy(keys::LEASES, age).await?;
     bucket.tidy(garbage::FOLDER, age).await?;

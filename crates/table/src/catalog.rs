@@ -37,7 +37,11 @@ impl Catalog {
         Ok(self.read().await?.1)
     }
 
-    /// The same for one GET if nothing is new, though a lost entry may then hide later ones.
+    pub(crate) fn known(&self) -> Names {
+        self.known.lock().1.clone()
+    }
+
+    /// The names for one GET if nothing is new, though a lost entry may then hide later ones.
     pub(crate) async fn poll(&self) -> Result<Names> {
         let (next, names) = self.known.lock().clone();
         let is_new = match self.is_read.load(Ordering::Relaxed) {

@@ -14,7 +14,7 @@ use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
 use crate::length_of_time::length_of_time;
 use crate::line_names::OlderRows;
-use crate::{Error, LineNames, Result, Version};
+use crate::{AlertState, Error, LineNames, Result, Version, View};
 
 /// The most columns that a table can have.
 pub const MOST_COLUMNS: usize = 1_024;
@@ -34,6 +34,8 @@ const INFERRED_SERIES: &str = "apiary-inferred-series";
 const TAGS: &str = "apiary-tags";
 /// Holds [`Definition::line_names`] as JSON.
 const LINE_NAMES: &str = "apiary-line-names";
+/// Holds [`Definition::view`] as JSON.
+const VIEW: &str = "apiary-view";
 const PRIMARY_KEY: &str = "primary_key";
 const OPTIONS: [&str; 6] =
     ["time_column", "series", PRIMARY_KEY, "retention", "history", "key_retention"];
@@ -181,9 +183,16 @@ pub struct Alteration {
     /// The new primary key, which the committer admits only once it has found the rows to be unique.
     #[serde(default)]
     pub(crate) primary_key: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    alert_state: Option<Box<AlertState>>,
 }
 
 impl Alteration {
+    /// Gives an alert its `next` state. It fails unless the alert is still at the revision before that.
+    pub fn of_alert(next: AlertState) -> Alteration {
+        Alteration { alert_state: Some(Box::new(next)), ..Alteration::default() }
+    }
+
     /// Adds a column, which is NULL in the rows so far.
     pub fn add_column(mut self, column: &Field) -> Result<Alteration> {
         if !column.is_nullable() {
@@ -254,6 +263,7 @@ pub struct Definition {
     tags: Option<Vec<String>>,
     pub(crate) older_rows: Option<OlderRows>,
     stored_schema: SchemaRef,
+    view: Option<Arc<View>>,
     metadata: Metadata,
 }
 
@@ -286,6 +296,17 @@ impl Definition {
         self.altered(
             &Alteration::default().add_tags(self.options.series.clone()).add_line_names(names),
         )
+    }
+
+    /// Its query, if it is of a view or an alert.
+    pub fn view(&self) -> Option<&View> {
+        self.view.as_deref()
+    }
+
+    pub(crate) fn with_view(&self, view: &View) -> Result<Definition> {
+        let (mut metadata, view) = (self.metadata(), serde_json::to_string(view));
+        metadata.configuration.insert(VIEW.to_owned(), view.expect("it is plain data"));
+        Definition::try_from(metadata)
     }
 
     /// The columns that lines have used as tags, in order of name. They only ever grow. `None` for a
@@ -327,6 +348,15 @@ impl Definition {
 
     /// The same table after `alteration`.
     pub(crate) fn altered(&self, alteration: &Alteration) -> Result<Definition> {
+        match (self.view(), &alteration.alert_state) {
+            (None, None) => {}
+            (Some(view), Some(next)) => return self.with_view(&view.in_state(next)?),
+            _ => {
+                return Err(Error::InvalidDefinition(
+                    "a view cannot be altered, only replaced".into(),
+                ));
+            }
+        }
         let mut fields = schema::from_delta(&self.metadata.schema_string)?.fields().to_vec();
         for column in &alteration.columns {
             for field in schema::from_delta(column)?.fields() {
@@ -468,7 +498,9 @@ impl TryFrom<Metadata> for Definition {
             None => schema.clone(),
         };
         let names = metadata.configuration.get(LINE_NAMES).and_then(|it| LineNames::decode(it));
+        let view = metadata.configuration.get(VIEW).map(|view| serde_json::from_str(view));
         Ok(Definition {
+            view: view.transpose().map_err(Error::internal)?,
             id: metadata.id,
             schema,
             options,
@@ -484,6 +516,13 @@ impl TryFrom<Metadata> for Definition {
 /// Whether other Delta readers could not open a table that had `c` in the name of a column.
 pub fn is_banned_in_column_name(c: char) -> bool {
     c.is_control() || " ,;{}()=".contains(c)
+}
+
+/// Fails if a table could not be created with these columns and `options`.
+pub fn check_definition(schema: &Schema, options: &BTreeMap<String, String>) -> Result<()> {
+    check_columns(schema)?;
+    schema::to_delta(schema)?;
+    TableOptions::parse(options, schema).map(drop)
 }
 
 /// Refuses too many columns, and names that other Delta readers could not open.

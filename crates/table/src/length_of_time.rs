@@ -8,7 +8,7 @@ use crate::{Error, Result};
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 
 /// Every option that is a length of time says how long something is kept at least, so a month has 31 days and a year 366.
-pub(crate) fn length_of_time(text: &str) -> Option<Duration> {
+pub fn length_of_time(text: &str) -> Option<Duration> {
     // The parser panics on some sums that overflow. A committer parses the options of every `ALTER` that
     // it finds in a write queue, so a panic here would stop each committer in turn, and the table for good.
     let parse = |text: &str| catch_unwind(|| humantime::parse_duration(text)).ok()?.ok();

@@ -31,6 +31,7 @@ mod tables;
 mod transaction;
 mod upgrade;
 mod upsert;
+mod view;
 
 pub use apiary_bucket::FORMAT;
 pub use append::{Ack, Append, MAX_ROW_BYTES};
@@ -43,7 +44,7 @@ pub use data_file::{
 };
 pub use definition::{
     Alteration, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN, TableOptions,
-    check_columns, is_banned_in_column_name,
+    check_columns, check_definition, is_banned_in_column_name,
 };
 pub use delta::schema::declared_with_time_zone;
 pub use delta::stats::{Bound, ColumnStats};
@@ -52,7 +53,7 @@ pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
 pub use idempotency::{IdempotencyKey, KeySizes};
 pub use ledger::acknowledged::Acknowledged;
 pub use ledger::{AsOf, Commit, Doubt, Manifest, Prefetcher, Version, history};
-pub use length_of_time::{check_length_of_time, format_length_of_time};
+pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};
 pub use memory::{Claim, Memory, Resident, TableRoom, TableTurn, Workspace, open_bytes};
 pub use name::TableName;
@@ -64,3 +65,4 @@ pub use transaction::{Savepoint, Transaction};
 pub use upgrade::delete_obsolete_objects;
 pub use upsert::key::DEFAULT_TIME_COLUMN;
 pub use upsert::{OnMatch, Resolver};
+pub use view::{Alert, AlertState, AlertStatus, TableKind, View};

@@ -20,8 +20,8 @@ use crate::ledger::{Ledger, Outcome, Prefetcher};
 use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
 use crate::{
-    Ack, Alteration, Append, AsOf, Definition, Doubt, Error, IdempotencyKey, KeySizes, LineNames,
-    Memory, Pin, Result, Snapshot, TableName, Version,
+    Ack, Alert, Alteration, Append, AsOf, Definition, Doubt, Error, IdempotencyKey, KeySizes,
+    LineNames, Memory, Pin, Result, Snapshot, TableKind, TableName, Version,
 };
 
 /// Beyond this many, tables that are only being read are dropped from memory.
@@ -164,6 +164,11 @@ impl Tables {
         self.0.catalog.poll().await
     }
 
+    /// [`Tables::names`] as they were last read. That costs no request.
+    pub fn known_names(&self) -> Arc<BTreeSet<TableName>> {
+        self.0.catalog.known()
+    }
+
     /// Waits until this node has won a version, and returns its last of each table since the previous
     /// call. That costs no request.
     pub async fn next_wins(&self) -> BTreeMap<TableName, Version> {
@@ -229,6 +234,12 @@ impl Tables {
     /// The table's history as it was last read, if it is in memory. That costs no request.
     pub fn known_history(&self, name: &TableName) -> Option<Duration> {
         Some(self.table(name).ledger.known_definition()?.options.history)
+    }
+
+    /// The table's definition as it was last read, if it is in memory. That costs no request.
+    pub fn known_definition(&self, name: &TableName) -> Option<Arc<Definition>> {
+        let table = self.0.known.lock().open.get(name).cloned();
+        table?.ledger.known_definition()
     }
 
     /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
@@ -298,9 +309,11 @@ impl Tables {
         Ok(version)
     }
 
-    /// Upkeep may have stopped following a ledger that was trimmed. If this fails it finds out later.
+    /// Upkeep may have stopped following a ledger that was trimmed, and an alert's is read only once a period.
+    /// If this fails they find out later.
     pub(crate) async fn announce_creation(&self, table: &Table) {
-        if table.ledger.known_floor() > Version(0) {
+        if table.ledger.known_floor() > Version(0) || Alert::name_in(&table.ledger.table).is_some()
+        {
             self.0.catalog.stir().await.ok();
         }
     }
@@ -369,6 +382,7 @@ impl Tables {
         if state.definition.is_none() && (key.is_none() || state.next == Version(0)) {
             return Err(Error::NotFound(name.clone()));
         }
+        state.definition.iter().try_for_each(|it| it.require(TableKind::Table, name))?;
         self.define(name, Operation::Drop { table: state.table_id() }, state.table_id(), key).await
     }
 
@@ -418,6 +432,7 @@ impl Tables {
     }
 
     async fn begin(&self, name: &TableName, definition: Arc<Definition>) -> Result<Append> {
+        definition.require(TableKind::Table, name)?;
         let table = self.table(name);
         let writer = table.writer().await?;
         writer.context().table_seen(Some(definition.clone()));
@@ -454,7 +469,7 @@ impl Tables {
     {
         let table = self.table(name);
         let last_seen = table.writer().await?.context().last_seen_table();
-        let definition = match last_seen {
+        let definition = match last_seen.filter(|it| it.view().is_none()) {
             None => self.snapshot(name).await?.definition().clone(),
             Some(last_seen) => match fill(self.begin(name, last_seen.clone()).await?).await {
                 Ok(append) => {
@@ -480,7 +495,13 @@ impl Tables {
 
     /// The table as [`Tables::ingest`] would first take it to be. It may since have changed.
     pub async fn last_seen(&self, name: &TableName) -> Result<Option<Arc<Definition>>> {
-        Ok(self.table(name).writer().await?.context().last_seen_table())
+        Ok(self
+            .table(name)
+            .writer()
+            .await?
+            .context()
+            .last_seen_table()
+            .filter(|it| it.view().is_none()))
     }
 
     /// About what the columns of a table take on this node just now, which is nothing unless it is open.

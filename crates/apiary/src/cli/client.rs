@@ -285,6 +285,13 @@ impl Client {
         .await
     }
 
+    pub(super) async fn delete<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
+        self.patiently(|node| async move {
+            Ok(send(self.http.delete(at(node, path))).await?.json().await?)
+        })
+        .await
+    }
+
     pub(super) async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
         self.patiently(|node| async move {
             Ok(send(self.http.get(at(node, path))).await?.json().await?)

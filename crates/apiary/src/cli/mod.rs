@@ -95,6 +95,6 @@ fn progress_style(template: &str) -> ProgressStyle {
 }
 
 /// A count with its noun: `1 row`, `12,345 rows`.
-fn count(number: u64, noun: &str) -> String {
+pub(crate) fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
 }

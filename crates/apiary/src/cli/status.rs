@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use apiary_bucket::Usage;
-use apiary_swarm::{Node, NodeState};
+use apiary_swarm::{Board, Node, NodeState};
+use apiary_table::TableKind;
 use indicatif::{HumanBytes, HumanCount};
 use serde::Deserialize;
 
@@ -17,9 +18,13 @@ use crate::formats::decode::lines::REJECTED_TABLE;
 /// What to show.
 #[derive(Debug, clap::Args)]
 pub struct Options {
-    /// List every node, instead of counting them by site.
+    /// List every board, and not only those that are down.
     #[arg(long)]
     all: bool,
+
+    /// First take this board, which is down for good, off the list.
+    #[arg(long, value_name = "BOARD")]
+    forget: Option<String>,
 
     #[command(flatten)]
     nodes: Nodes,
@@ -28,6 +33,11 @@ pub struct Options {
 #[derive(Deserialize)]
 struct Roster {
     nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Boards {
+    boards: Vec<Board>,
 }
 
 #[derive(Deserialize)]
@@ -51,6 +61,7 @@ struct Catalog {
 #[derive(Deserialize)]
 struct Table {
     name: String,
+    kind: TableKind,
     version: u64,
     files: u64,
     rows: u64,
@@ -60,10 +71,16 @@ struct Table {
 /// Prints the swarm as one of its nodes sees it.
 pub async fn run(options: Options) -> Result<()> {
     let client = Client::new(options.nodes)?;
+    if let Some(name) = &options.forget {
+        let reply: serde_json::Value = client.delete(&["v1", "boards", name]).await?;
+        ensure!(reply["forgotten"] == true, "no board called {name} is down");
+    }
     let Roster { nodes } = client.get(&["v1", "nodes"]).await?;
     let Catalog { tables } = client.get(&["v1", "tables"]).await?;
-    unless_pipe_closed(print(nodes, &tables, options.all, &mut io::stdout()).map_err(Into::into))?;
-    // This comes last, since a large swarm takes seconds to add it up.
+    unless_pipe_closed(print(&nodes, tables, &mut io::stdout()).map_err(Into::into))?;
+    // These come last, since a large swarm takes seconds to read every heartbeat.
+    let Boards { boards } = client.get(&["v1", "boards"]).await?;
+    unless_pipe_closed(print_boards(boards, options.all, &mut io::stdout()).map_err(Into::into))?;
     let bill = client.get(&["v1", "bill"]).await?;
     unless_pipe_closed(print_bill(bill, &mut io::stdout()).map_err(Into::into))
 }
@@ -88,25 +105,42 @@ fn print_bill(bill: Bill, out: &mut impl Write) -> io::Result<()> {
         .print(&[requests.into_iter().chain(bytes).collect()], out)
 }
 
-fn print(
-    mut nodes: Vec<Node>,
-    tables: &[Table],
-    all: bool,
-    out: &mut impl Write,
-) -> io::Result<()> {
+fn print_boards(mut boards: Vec<Board>, all: bool, out: &mut impl Write) -> io::Result<()> {
+    boards.retain(|board| all || board.state != NodeState::Alive);
+    if boards.is_empty() {
+        return Ok(());
+    }
+    writeln!(out, "\n{}{}\n", count(boards.len() as u64, "board"), if all { "" } else { " down" })?;
+    let row = |Board { host, site, node, state, build, last_heard, .. }| {
+        let disk = host.disk_free_bytes.zip(host.disk_bytes);
+        let disk =
+            disk.map(|(free, size)| format!("{} free of {}", HumanBytes(free), HumanBytes(size)));
+        let last_heard = last_heard.map(|at| at.format("%F %T UTC").to_string());
+        let [last_heard, address, disk] =
+            [last_heard, host.address, disk].map(Option::unwrap_or_default);
+        vec![
+            site,
+            host.name,
+            state.to_string(),
+            last_heard,
+            address,
+            disk,
+            build.to_string(),
+            node.to_string(),
+        ]
+    };
+    let names = ["site", "board", "state", "last heard", "address", "disk", "build", "node"];
+    Layout::new(names.map(|name| (name, false)))
+        .print(&Vec::from_iter(boards.into_iter().map(row)), out)
+}
+
+fn print(nodes: &[Node], mut tables: Vec<Table>, out: &mut impl Write) -> io::Result<()> {
     let alive = nodes.iter().filter(|node| node.state == NodeState::Alive).count();
     writeln!(out, "{} alive\n", count(alive as u64, "node"))?;
-    print_builds(&nodes, out)?;
-    if all {
-        nodes.sort_by(|a, b| a.site.cmp(&b.site));
-        let row =
-            |node: &Node| vec![node.site.clone(), node.id.to_string(), node.state.to_string()];
-        Layout::new([("site", false), ("node", false), ("state", false)])
-            .print(&nodes.iter().map(row).collect::<Vec<_>>(), out)?;
-    } else {
-        print_sites(&nodes, out)?;
-    }
+    print_builds(nodes, out)?;
+    print_sites(nodes, out)?;
 
+    tables.retain(|table| table.kind == TableKind::Table);
     writeln!(out, "\n{}", count(tables.len() as u64, "table"))?;
     if tables.is_empty() {
         return Ok(());

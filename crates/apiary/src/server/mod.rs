@@ -10,8 +10,11 @@
 //! run on the threads of [`Compute`], and queries in a [`worker`] process, so they cannot cost a node its lease.
 
 mod acknowledged;
+mod alerts;
+pub mod doctor;
 pub(crate) mod expected;
 pub(crate) mod gate;
+mod host;
 mod http;
 mod ingest;
 mod memory;
@@ -174,7 +177,8 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     let tls = options.tls.acceptor()?;
     let listener = listen(&options.listen).await?;
     let scheme = if tls.is_some() { "https" } else { "http" };
-    tracing::info!("{LISTENING_ON}{scheme}://{}", listener.local_addr()?);
+    let address = listener.local_addr()?;
+    tracing::info!("{LISTENING_ON}{scheme}://{address}");
     let pg_listener = OptionFuture::from(options.pg_listen.as_deref().map(listen));
     let pg_listener = pg_listener.await.transpose()?;
     let pg_address = pg_listener.as_ref().map(TcpListener::local_addr).transpose()?;
@@ -232,6 +236,9 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     };
     let (node, _worker) = assemble(bucket, settings, options, build, spill_dir.as_ref())?;
     let node = Arc::new(node);
+    let _describing = host::describe(&node.member, options, scheme, address);
+    let alerts =
+        (!options.no_upkeep).then(|| alerts::start(node.tables.clone(), node.engine.clone()));
     *readiness.write() = Err("the node is joining the swarm".to_owned());
     let notes = (options.cache_dir.as_ref().zip(spill_dir.as_ref()))
         .map(|(dir, spill)| acknowledged::Notes::new(dir, spill.cache_id, node.tables.clone()));
@@ -266,6 +273,7 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     tracing::info!("leaving");
     *readiness.write() = Err("the node is leaving".to_owned());
     draining.cancel();
+    drop(alerts);
     let leave = async {
         node.upkeep.lock().take();
         let drain = async { tokio::join!(server, pg_server, node.jobs.hand_back()) };
@@ -324,7 +332,7 @@ async fn wait_for_store<T, F: Future<Output = settings::Result<T>>>(
     loop {
         match attempt().await {
             Err(settings::Error::Store(error)) if error.is_transient() => {
-                tracing::warn!("waiting, because {error}");
+                tracing::warn!("waiting, because {error} (if this lasts, run `apiary doctor`)");
                 *readiness.write() = Err(format!("the node is waiting, because {error}"));
             }
             outcome => return Ok(outcome?),

@@ -69,9 +69,13 @@ pub struct Options {
     #[arg(long, env = "APIARY_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
 
+    /// What people call this board. It is the same board whenever it has this name. [default: its host name]
+    #[arg(long, env = "APIARY_NAME", value_parser = parse_name)]
+    name: Option<String>,
+
     /// The name of the shed, or whatever else fails together.
     #[arg(long, env = "APIARY_SITE", value_name = "NAME", default_value = "default")]
-    #[arg(value_parser = parse_site)]
+    #[arg(value_parser = parse_name)]
     pub(super) site: String,
 
     /// Heartbeat this often even when idle, such as 5s. [default: only as often as needed]
@@ -113,6 +117,10 @@ impl Options {
         Ok(())
     }
 
+    pub(super) fn name(&self) -> String {
+        self.name.clone().unwrap_or_else(super::host::host_name)
+    }
+
     pub(super) fn threads(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
@@ -135,7 +143,7 @@ fn keeping() -> impl TypedValueParser<Value = Keeping> {
 }
 
 /// Every node reads the roster, which holds the site of every other.
-fn parse_site(text: &str) -> Result<String, String> {
+fn parse_name(text: &str) -> Result<String, String> {
     if text.is_empty() || text.len() > 64 || text.contains(char::is_control) {
         return Err("expected a name of 1 to 64 bytes, without control characters".to_owned());
     }

@@ -80,6 +80,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("floors/_swarm/hint", "floors/_swarm/hint", All, CostsOnlyTime),
     kind("hints/<t>/collected", "hints/*/collected", All, CostsOnlyTime),
     kind("hints/_swarm/swept", "hints/_swarm/swept", All, CostsOnlyTime),
+    kind("hints/_swarm/hosts/<node>", "hints/_swarm/hosts/*", All, CostsOnlyTime),
     kind("measured/since", "measured/since", All, CostsOnlyTime),
     kind("hints/_swarm/measured", "hints/_swarm/measured", All, CostsOnlyTime),
     kind("summaries/<t>/<data file>.<i>.parquet", "summaries/*", All, CostsOnlyTime),

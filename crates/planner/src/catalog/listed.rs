@@ -20,13 +20,16 @@ pub struct Listed {
     pub name: TableName,
     pub columns: Columns,
     pub create_statement: Box<str>,
+    /// Its query, if it is a view.
+    pub view: Option<Box<str>>,
 }
 
 impl Listed {
     pub(super) fn new(snapshot: Snapshot) -> Listed {
         Listed {
             name: snapshot.name().clone(),
-            columns: Columns(Arc::clone(&snapshot.definition().schema)),
+            columns: Columns(snapshot.definition().visible_schema()),
+            view: snapshot.definition().view().map(|view| view.query.as_str().into()),
             create_statement: create_statement(&snapshot).into(),
         }
     }
@@ -39,7 +42,7 @@ impl TableProvider for Listed {
     }
 
     fn table_type(&self) -> TableType {
-        TableType::Base
+        if self.view.is_some() { TableType::View } else { TableType::Base }
     }
 
     fn get_table_definition(&self) -> Option<&str> {

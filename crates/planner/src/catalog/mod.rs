@@ -3,6 +3,8 @@
 pub mod history;
 mod listed;
 mod pruning;
+pub mod system;
+mod views;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,10 +12,12 @@ use std::sync::Arc;
 use apiary_table::{
     ColumnStats, DataFile, Doubt, Pin, Snapshot, TableName, Tables, Version, format_length_of_time,
 };
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use async_trait::async_trait;
 use chrono::{DateTime, Utc};
 use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::internal_err;
 use datafusion::datasource::DefaultTableSource;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::logical_expr::{
@@ -27,6 +31,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 pub use self::listed::Listed;
+use self::system::SystemTable;
+pub use self::views::likely_behind_views;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::Rows;
 use apiary_exec::scan::ranges::InRanges;
@@ -44,6 +50,7 @@ pub struct Catalog {
     /// Every table, if the statement reads `information_schema`.
     /// They are given up as they are sent to the worker.
     pub listed: Mutex<Vec<Listed>>,
+    pub system: BTreeMap<SystemTable, RecordBatch>,
     pub doubts: Doubts,
 }
 
@@ -81,10 +88,8 @@ impl Doubts {
 }
 
 impl Catalog {
-    /// Each snapshot of a table's present has every write that was acknowledged before this call.
-    /// If there is a place for `doubts`, that is so only once they are settled. A table that is in `basis`
-    /// is read as it is there.
-    pub async fn pin(
+    /// As [`Catalog::pin`], for only the tables that `needs` names itself.
+    async fn pin_named(
         tables: &Tables,
         needs: &Needs,
         read_snapshot: &ReadSnapshot,
@@ -144,6 +149,7 @@ impl Catalog {
             named,
             histories,
             listed: Mutex::new(listed?),
+            system: BTreeMap::new(),
             doubts,
         })
     }
@@ -257,7 +263,7 @@ pub struct PinnedTable {
 
 impl PinnedTable {
     pub fn new(snapshot: Snapshot) -> PinnedTable {
-        let schema = Arc::new(transform_schema_to_view(&snapshot.definition().schema));
+        let schema = Arc::new(transform_schema_to_view(&snapshot.definition().visible_schema()));
         PinnedTable {
             create_statement: create_statement(&snapshot),
             schema,
@@ -370,7 +376,7 @@ impl TableProvider for PinnedTable {
     }
 
     fn table_type(&self) -> TableType {
-        TableType::Base
+        self.snapshot.definition().view().map_or(TableType::Base, |_| TableType::View)
     }
 
     fn get_table_definition(&self) -> Option<&str> {
@@ -391,6 +397,9 @@ impl TableProvider for PinnedTable {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        if self.table_type() == TableType::View {
+            return internal_err!("the view {} was not written out", self.snapshot.name());
+        }
         let filter = scan::predicate(session, self.schema(), filters)?;
         let files = self.files_for(filter.as_ref());
         let (table, portions) =
@@ -423,6 +432,9 @@ impl TableProvider for PinnedTable {
 
 /// For `SHOW CREATE TABLE`.
 fn create_statement(snapshot: &Snapshot) -> String {
+    if let Some(view) = snapshot.definition().view() {
+        return views::create_statement(snapshot, view);
+    }
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let column = |field: &Field| {
         let sql_type = match field.data_type() {

@@ -32,6 +32,11 @@ pub(super) fn check(statement: &Statement) -> Result<()> {
     statement.visit(&mut Clauses).break_value().map_or(Ok(()), Err)
 }
 
+/// The same for the mention of a view, whose clauses are about to be lost.
+pub(super) fn check_table(factor: &TableFactor) -> Verdict {
+    Clauses.pre_visit_table_factor(factor)
+}
+
 /// Postgres and DuckDB join two texts that only a new line parts. The parser takes the second for an alias.
 pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     let is_text = |it: &TokenWithSpan| {
@@ -69,7 +74,7 @@ impl Visitor for Clauses {
         match statement {
             Statement::Insert(it) => insert(it),
             Statement::Delete(it) => delete(it),
-            // Nothing depends on a table, so CASCADE and RESTRICT both hold.
+            // Views find their tables by name, so nothing depends on one, and CASCADE and RESTRICT both hold.
             Statement::Drop {
                 object_type: _,
                 if_exists: _,

@@ -30,12 +30,6 @@ pub struct Columns(Held<Box<ast::Statement>>);
 
 impl CreateTable {
     pub(super) fn check(create: &ast::CreateTable) -> Result<CreateTable> {
-        if create.query.is_some() {
-            return Err(Error::unsupported(
-                "CREATE TABLE AS is not supported, because a failure could leave the table made \
-                 but empty; use CREATE TABLE and then INSERT INTO ... SELECT",
-            ));
-        }
         let create = &mut create.clone();
         let key = primary_key::take_from(create)?;
         let unenforced = |what: &dyn std::fmt::Display, at| {

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 /// Planning takes some hundred times the memory of the text.
-const MAX_TEXT_BYTES: usize = 512 * 1024;
+pub(super) const MAX_TEXT_BYTES: usize = 512 * 1024;
 
 /// Enough for a thousand comparisons joined by `OR`.
 const MAX_CHAIN_TOKENS: usize = 4096;

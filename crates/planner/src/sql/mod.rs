@@ -7,6 +7,7 @@
 mod alter;
 mod clauses;
 mod create;
+mod create_as;
 mod limits;
 mod on_conflict;
 mod past;
@@ -15,10 +16,11 @@ pub mod scope;
 mod survey;
 mod trial_parse;
 mod update;
+mod views;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use apiary_table::{IfAbsent, Snapshot, TableName};
+use apiary_table::{IfAbsent, Snapshot, TableKind, TableName, Transaction};
 use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
 use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
@@ -28,9 +30,12 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Toke
 
 pub use self::alter::AlterTable;
 pub use self::create::{Columns, CreateTable};
+pub use self::create_as::{CreateAs, Created, IfExists, header_of_create_as, origin_of_webhook};
 pub use self::on_conflict::{OnConflict, Target};
 pub use self::past::Past;
 use self::survey::{Named, resolve};
+pub(crate) use self::views::MOST_NESTED_VIEWS;
+pub use self::views::{Views, views_among};
 pub use apiary_dialect::limits::expansion::check_expansion;
 use apiary_dialect::limits::parsing;
 use apiary_dialect::time_series::as_of;
@@ -38,6 +43,7 @@ use apiary_dialect::workarounds::{Grammar, query_syntax, respell, respell_tokens
 use apiary_exec::error::{Error, Result};
 use apiary_exec::wire::Held;
 
+use crate::catalog::system::SystemTable;
 use crate::sql::scope::Scope;
 
 /// DataFusion's own `SHOW TABLES` also lists the views of `information_schema`.
@@ -70,7 +76,14 @@ pub enum Write {
         source: Source,
     },
     CreateTable(CreateTable),
+    CreateAs(CreateAs),
     AlterTable(AlterTable),
+    /// Of a view or an alert.
+    DropView {
+        table: TableName,
+        kind: TableKind,
+        if_exists: bool,
+    },
     DropTable {
         table: TableName,
         if_exists: bool,
@@ -85,7 +98,8 @@ impl Statement {
             | Statement::Write(
                 Write::Insert { source, .. }
                 | Write::Delete { source, .. }
-                | Write::Update { source, .. },
+                | Write::Update { source, .. }
+                | Write::CreateAs(CreateAs { source, .. }),
             ) => Some(source),
             Statement::Write(_) => None,
         }
@@ -109,14 +123,17 @@ impl Write {
             | Write::Update { table, .. }
             | Write::CreateTable(CreateTable { table, .. })
             | Write::AlterTable(AlterTable { table, .. })
+            | Write::CreateAs(CreateAs { table, .. })
+            | Write::DropView { table, .. }
             | Write::DropTable { table, .. } => table,
         }
     }
 
     pub fn if_absent(&self) -> IfAbsent {
         match self {
-            Write::CreateTable(_) => IfAbsent::Create,
+            Write::CreateTable(_) | Write::CreateAs(_) => IfAbsent::Create,
             Write::AlterTable(AlterTable { if_exists: true, .. })
+            | Write::DropView { if_exists: true, .. }
             | Write::DropTable { if_exists: true, .. } => IfAbsent::Skip,
             _ => IfAbsent::Refuse,
         }
@@ -128,11 +145,13 @@ impl Write {
 pub struct Source {
     pub tree: Held<Tree>,
     pub needs: Needs,
+    /// Whether it stands for the `DO UPDATE` of its statement.
+    pub is_of_conflict: bool,
 }
 
 impl Source {
     fn new(tree: Tree, needs: Needs) -> Source {
-        Source { tree: Held::new(tree), needs }
+        Source { tree: Held::new(tree), needs, is_of_conflict: false }
     }
 }
 
@@ -155,11 +174,15 @@ pub struct Needs {
     pub past: BTreeMap<String, (Past, Place)>,
     /// Whether the definitions of all tables are needed too.
     pub information_schema: bool,
+    pub system: BTreeSet<SystemTable>,
     /// The one of `tables` that is only inserted into, so that none of its rows is read.
     pub unread: Option<TableName>,
     /// The tables that the statement's transaction has written, as it sees them. `None` is one that it has dropped.
     #[serde(skip)]
     pub held: BTreeMap<TableName, Option<Snapshot>>,
+    /// That transaction, for the tables that turn out to be read through views.
+    #[serde(skip)]
+    pub transaction: Option<Transaction>,
 }
 
 /// A table's name, and where it stands in the text.
@@ -175,6 +198,7 @@ impl Mention {
         match resolve(name)? {
             Named::Table(mention) => Ok(mention),
             Named::Past { at, .. } => Err(Error::invalid("a table's past is read-only").at(at)),
+            Named::System(_) => Err(Error::invalid("the schema system is read-only")),
             Named::InformationSchema => Err(Error::invalid("information_schema is read-only")),
         }
     }
@@ -182,22 +206,27 @@ impl Mention {
 
 /// Recurses as deep as `sql` is nested, so call it on a query thread.
 pub fn parse(sql: &str) -> Result<Statement> {
+    parse_with(sql, &Views::new())
+}
+
+/// As [`parse`], once it is known which of the names in `sql` are of `views`.
+pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
     let tokens = tokens_within_limits(&Grammar, sql)?;
     let first_words = first_words(&tokens);
     if let Some(query) = past::describe_history(&tokens) {
         return parse(&query);
     }
 
-    let end = tokens.last().map_or(Location::empty(), |last| last.span.end);
-    clauses::check_tokens(&tokens)?;
-    let (folded, places) = past::fold_clauses(&tokens);
-    let respelled = as_of::syntax::respell(&folded).or((!places.is_empty()).then_some(folded));
-    let respelled = respell_tokens(respelled.as_ref().unwrap_or(&tokens)).or(respelled);
-    let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
-    let mut tree = parsing::within_time(tokens.len(), || parse_one(input, end))??;
+    if let Some(write) = create_as::parse(sql, &tokens, views)? {
+        return Ok(Statement::Write(write));
+    }
+
+    let (mut tree, places) = read(sql, &tokens)?;
     move_with_into_insert(&mut tree);
     let is_update = update::read_as_insert(&mut tree)?;
     past::check_folded(&tree, places)?;
+    views::write_out(&mut tree, views)?;
+    show_view_as_table(&mut tree);
     let on_conflict = on_conflict::read(&tree)?;
     let mut needs = survey::survey(&mut tree)?;
     on_conflict::remove(&mut tree);
@@ -282,6 +311,17 @@ pub fn parse(sql: &str) -> Result<Statement> {
     Ok(Statement::Query(Source::new(tree, needs)))
 }
 
+/// The tree of `sql`, which has these `tokens`, and the places of its `AS OF` clauses.
+fn read(sql: &str, tokens: &[TokenWithSpan]) -> Result<(Tree, BTreeSet<Location>)> {
+    let end = tokens.last().map_or(Location::empty(), |last| last.span.end);
+    clauses::check_tokens(tokens)?;
+    let (folded, places) = past::fold_clauses(tokens);
+    let respelled = as_of::syntax::respell(&folded).or((!places.is_empty()).then_some(folded));
+    let respelled = respell_tokens(respelled.as_deref().unwrap_or(tokens)).or(respelled);
+    let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
+    Ok((parsing::within_time(tokens.len(), || parse_one(input, end))??, places))
+}
+
 /// As [`parse`], and within the same limits, for one query that `parser` reads in Postgres's dialect.
 pub fn parse_postgres_query(
     sql: &str,
@@ -350,6 +390,16 @@ fn move_with_into_insert(tree: &mut Tree) {
     }
 }
 
+/// DataFusion knows only `SHOW CREATE TABLE`, which also shows a view.
+fn show_view_as_table(tree: &mut Tree) {
+    if let Tree::Statement(statement) = tree
+        && let ast::Statement::ShowCreate { obj_type: kind @ ast::ShowCreateObject::View, .. } =
+            &mut **statement
+    {
+        *kind = ast::ShowCreateObject::Table;
+    }
+}
+
 fn tokens_within_limits(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
     limits::check_length(sql)?;
     let tokens = Tokenizer::new(dialect, sql).tokenize_with_location();
@@ -388,7 +438,7 @@ fn is_query(tree: &Tree) -> bool {
     }
 }
 
-/// Names a kind of statement, such as `CREATE VIEW` or `COPY`.
+/// Names a kind of statement, such as `CREATE INDEX` or `COPY`.
 fn first_words(tokens: &[TokenWithSpan]) -> String {
     let words: Vec<_> =
         tokens.iter().take(2).map(|it| it.token.to_string().to_uppercase()).collect();

@@ -56,7 +56,8 @@ pub(super) fn read(tree: &Tree) -> Result<Option<OnConflict>> {
     respell(&mut tree)?;
     // As in DuckDB, `DO UPDATE` need not name the key.
     let target = if matches!(target, Target::Any) { Target::PrimaryKey } else { target };
-    Ok(Some(OnConflict { target, update: Some(Box::new(Source::new(tree, needs))) }))
+    let update = Source { is_of_conflict: true, ..Source::new(tree, needs) };
+    Ok(Some(OnConflict { target, update: Some(Box::new(update)) }))
 }
 
 /// Leaves the plain `INSERT`. The table's alias is of use only in the clause.

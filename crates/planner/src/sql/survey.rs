@@ -7,13 +7,14 @@ use apiary_dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
 use apiary_dialect::walk::VisitMut;
 use apiary_dialect::workarounds::query_syntax;
 use apiary_exec::error::{Error, ErrorKind, Result};
-use apiary_table::TableName;
+use apiary_table::{TableName, View};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{self, ObjectName, Query, Spanned, TableFactor, VisitorMut};
 use datafusion::sql::sqlparser::tokenizer::Location;
 
 use super::{Mention, Needs, Past, clauses, limits};
+use crate::catalog::system::{self, SystemTable};
 
 /// A `WITH` query is planned again wherever it is named, so thirty that each name the last one
 /// twice make a billion. Planning cannot be interrupted, and so must be bounded beforehand.
@@ -23,6 +24,7 @@ pub(super) enum Named {
     Table(Mention),
     Past { name: String, past: Past, at: Location },
     InformationSchema,
+    System(SystemTable),
 }
 
 pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
@@ -40,6 +42,14 @@ pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
             named.map_err(|error| error.at(at))
         }
         (CATALOG, "information_schema" | PG_CATALOG) => Ok(Named::InformationSchema),
+        (CATALOG, system::SCHEMA) => {
+            let table = SystemTable::ALL.into_iter().find(|it| it.name() == &*full.table);
+            table.map(Named::System).ok_or_else(|| {
+                let known = SystemTable::ALL.map(SystemTable::name).join(", ");
+                let message = format!("table {name} does not exist: that schema has {known}");
+                Error::new(ErrorKind::NotFound, message).at(at)
+            })
+        }
         _ => {
             let message = format!("table {name} does not exist: all are in {CATALOG}.{SCHEMA}");
             Err(Error::new(ErrorKind::NotFound, message).at(at))
@@ -57,7 +67,26 @@ impl Needs {
                 _ = self.past.entry(name).or_insert((past, super::Place(at)))
             }
             Named::InformationSchema => self.information_schema = true,
+            Named::System(table) => _ = self.system.insert(table),
         }
+    }
+
+    /// What a view of this statement stores as [`View::reads`].
+    pub fn reads(&self) -> Vec<String> {
+        let public =
+            self.tables.keys().map(TableName::as_str).chain(self.past.keys().map(|it| &**it));
+        (public.map(|name| format!("{SCHEMA}.{name}")))
+            .chain(self.system.iter().map(|it| format!("{}.{}", system::SCHEMA, it.name())))
+            .chain(self.information_schema.then(|| "information_schema.tables".to_owned()))
+            .collect()
+    }
+
+    pub(crate) fn add_reads_of(&mut self, view: &View) -> Result<()> {
+        for name in &view.reads {
+            let parts = name.splitn(2, '.').map(|part| ast::Ident::with_quote('"', part));
+            self.add(resolve(&ObjectName::from(Vec::from_iter(parts)))?);
+        }
+        Ok(())
     }
 }
 
@@ -76,39 +105,62 @@ pub(super) fn survey(tree: &mut Tree) -> Result<Needs> {
     }
 }
 
+/// The `WITH` queries that can be named at the place being visited, each with a `T`.
 #[derive(Default)]
-struct Survey {
-    needs: Needs,
-    /// The queries that enclose the place being visited, outermost first.
-    scopes: Vec<Scope>,
+pub(super) struct WithNames<T> {
+    /// One for each query that encloses that place, outermost first.
+    scopes: Vec<Scope<T>>,
 }
 
-struct Scope {
+struct Scope<T> {
     /// The names of its `WITH` queries, which are the first subqueries to be visited.
     names: Vec<String>,
-    /// The size of each of those that has been visited.
-    sizes: Vec<usize>,
+    /// One for each of those that has been visited.
+    visited: Vec<T>,
     recursive: bool,
-    /// The size of its body so far.
-    relations: usize,
 }
 
-impl Survey {
-    /// The size of the `WITH` query that `name` stands for here, if it does.
-    fn size_of_with_query(&self, name: &ObjectName) -> Option<usize> {
+impl<T: Copy> WithNames<T> {
+    pub(super) fn enter(&mut self, query: &Query) {
+        let with = query.with.iter().flat_map(|with| &with.cte_tables);
+        let names = with.map(|it| IdentNormalizer::default().normalize(it.alias.name.clone()));
+        let recursive = query.with.as_ref().is_some_and(|with| with.recursive);
+        self.scopes.push(Scope { names: names.collect(), visited: Vec::new(), recursive });
+    }
+
+    /// Ends the visit of a query. If that is a `WITH` query, gives it `value` and returns true.
+    pub(super) fn leave(&mut self, value: T) -> bool {
+        self.scopes.pop();
+        let outer = self.scopes.last_mut().filter(|it| it.visited.len() < it.names.len());
+        outer.map(|outer| outer.visited.push(value)).is_some()
+    }
+
+    /// The value of the `WITH` query that `name` stands for here, if it does. Within that query it is `own`.
+    pub(super) fn find(&self, name: &ObjectName, own: T) -> Option<T> {
         let [ast::ObjectNamePart::Identifier(name)] = &name.0[..] else { return None };
         let name = IdentNormalizer::default().normalize(name.clone());
         self.scopes.iter().rev().find_map(|scope| {
             let index = scope.names.iter().position(|it| *it == name)?;
-            let is_itself = scope.recursive && index == scope.sizes.len();
-            scope.sizes.get(index).copied().or(is_itself.then_some(1))
+            let is_itself = scope.recursive && index == scope.visited.len();
+            scope.visited.get(index).copied().or(is_itself.then_some(own))
         })
     }
+}
 
+#[derive(Default)]
+struct Survey {
+    needs: Needs,
+    /// With the size of each.
+    with_names: WithNames<usize>,
+    /// The size so far of the body of each query that encloses the place being visited, outermost first.
+    sizes: Vec<usize>,
+}
+
+impl Survey {
     fn count(&mut self, relations: usize) -> ControlFlow<Error> {
-        let Some(scope) = self.scopes.last_mut() else { return ControlFlow::Continue(()) };
-        scope.relations += relations;
-        if scope.relations > MAX_RELATIONS {
+        let Some(size) = self.sizes.last_mut() else { return ControlFlow::Continue(()) };
+        *size += relations;
+        if *size > MAX_RELATIONS {
             return ControlFlow::Break(Error::invalid(format!(
                 "the statement reads more than {MAX_RELATIONS} tables and subqueries, \
                  counting a WITH query each time that it is used"
@@ -122,26 +174,15 @@ impl VisitorMut for Survey {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        let with = query.with.iter().flat_map(|with| &with.cte_tables);
-        let names = with.map(|it| IdentNormalizer::default().normalize(it.alias.name.clone()));
-        self.scopes.push(Scope {
-            names: names.collect(),
-            sizes: Vec::new(),
-            recursive: query.with.as_ref().is_some_and(|with| with.recursive),
-            relations: 1,
-        });
+        self.with_names.enter(query);
+        self.sizes.push(1);
         ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
-        let relations = self.scopes.pop().map_or(0, |scope| scope.relations);
-        match self.scopes.last_mut() {
-            Some(outer) if outer.sizes.len() < outer.names.len() => {
-                outer.sizes.push(relations);
-                self.count(1)
-            }
-            _ => self.count(relations),
-        }
+        let relations = self.sizes.pop().unwrap_or(0);
+        let is_with_query = self.with_names.leave(relations);
+        self.count(if is_with_query { 1 } else { relations })
     }
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
@@ -151,7 +192,7 @@ impl VisitorMut for Survey {
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         let TableFactor::Table { name, alias, args, .. } = factor else { return self.count(1) };
-        let with_query = self.size_of_with_query(name);
+        let with_query = self.with_names.find(name, 1);
         if args.is_none() && with_query.is_none() {
             match resolve(name) {
                 Ok(named) => {

@@ -246,11 +246,13 @@ fn fingerprint(marked: &Plan) -> Result<u64> {
     Ok(fingerprint)
 }
 
-pub(super) fn parse(sql: &str) -> Result<Statement> {
+pub(super) fn parse(sql: &str, views: &sql::Views) -> Result<Statement> {
     use sql::Statement::{Query, Write};
-    use sql::Write::Insert;
-    match sql::parse(sql).map_err(|error| DataFusionError::External(Box::new(error)))? {
-        Query(source) | Write(Insert { source, .. }) => Ok(source.tree.take()?),
+    use sql::Write::{CreateAs, Insert};
+    match sql::parse_with(sql, views).map_err(|error| DataFusionError::External(Box::new(error)))? {
+        Query(source) | Write(Insert { source, .. } | CreateAs(sql::CreateAs { source, .. })) => {
+            Ok(source.tree.take()?)
+        }
         _ => not_impl_err!("only a query can be cut into stages"),
     }
 }

@@ -18,6 +18,7 @@ use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_planner::catalog::{PinnedTable, ReadSnapshot};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::optimizer::facts::{Facts, Notes};
+use apiary_planner::sql::views_among;
 use apiary_planner::summary::packs::Indexes;
 use apiary_table::Snapshot;
 use chrono::{DateTime, Utc};
@@ -59,7 +60,17 @@ impl QuerySpec {
         let (mut snapshots, rewrites) = (BTreeMap::new(), Rewrites::of(state.config_options()));
         // Most of what the ledger says of a file is about its summaries. A long scan has no use for that.
         let has_summaries = packs.is_some() && rewrites.has_used(Rewrite::Summaries);
-        for reference in state.resolve_table_references(&parse(sql)?)? {
+        let public = state.schema_for_ref(TableReference::bare(""))?;
+        for name in public.table_names() {
+            if let Some(table) = public.table(&name).await?
+                && let Some(PinnedTable { snapshot, .. }) = table.downcast_ref()
+                && snapshot.definition().view().is_some()
+            {
+                snapshots.insert(name, snapshot.clone());
+            }
+        }
+        let statement = parse(sql, &views_among(snapshots.values()))?;
+        for reference in state.resolve_table_references(&statement)? {
             if reference.schema().is_some_and(|schema| schema != session::SCHEMA) {
                 return not_impl_err!("other nodes cannot read {reference}");
             }
@@ -97,6 +108,7 @@ impl QuerySpec {
     ) -> Result<(Plan, Arc<TaskContext>)> {
         let state = self.session(node)?;
         let Tables { snapshots, packs } = self.tables()?;
+        let statement = parse(&self.sql, &views_among(snapshots.values()))?;
         for (name, snapshot) in snapshots {
             let schema = state.schema_for_ref(TableReference::bare(name.as_str()))?;
             schema.register_table(name, Arc::new(PinnedTable::new(snapshot)))?;
@@ -105,7 +117,7 @@ impl QuerySpec {
         // Only the steps that are not run again would look at the clock.
         let (env, facts) = (Env::system(), Arc::new(Facts::Recalling(self.notes.clone())));
         let planning = Planning { state, env, packs, facts, keeper: None };
-        Ok((plan_for_tasks(planning, parse(&self.sql)?, sizes).await?, context))
+        Ok((plan_for_tasks(planning, statement, sizes).await?, context))
     }
 
     /// The query's settings and start time, with the memory and the store of `node`, and no tables.

@@ -183,6 +183,7 @@ impl Inspector {
     async fn in_transaction(&self, mut source: Source) -> Result<Source> {
         if let Some(transaction) = &self.transaction {
             source.needs.held = views(transaction, &source.needs, |_| false).await?;
+            source.needs.transaction = Some(transaction.clone());
         }
         Ok(source)
     }
@@ -217,7 +218,8 @@ impl Inspector {
                 | Statement::Write(
                     Write::Insert { source, .. }
                     | Write::Delete { source, .. }
-                    | Write::Update { source, .. },
+                    | Write::Update { source, .. }
+                    | Write::CreateAs(sql::CreateAs { source, .. }),
                 ) => (source, None),
                 _ => return Err(Error::unsupported("this statement can have no parameters")),
             },
@@ -225,6 +227,7 @@ impl Inspector {
         let source = self.in_transaction(source).await?;
         let catalog =
             Catalog::pin(&self.tables, &source.needs, &ReadSnapshot::default(), None).await?;
+        permit.write_out_views(sql, &source, &catalog).await?;
         let zone = about.as_ref().and_then(|(it, _)| TimeZone::parse(it.settings.get("TimeZone")?));
         let session = Session::with(&catalog, zone.unwrap_or_default(), permit.client()).await?;
         Ok((Question { session, tree: source.tree, about }, catalog))

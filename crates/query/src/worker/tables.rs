@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
+use apiary_dialect::session::CATALOG;
 use apiary_exec::error::Result;
-use apiary_exec::wire::{Columns, Held};
+use apiary_exec::wire::{Batch, Columns, Held};
 use apiary_planner::catalog::history::History;
+use apiary_planner::catalog::system::{self, SystemTable};
 use apiary_planner::catalog::{Catalog, Listed, PinnedTable};
 use apiary_table::{Snapshot, TableName, Version};
 use arrow::datatypes::SchemaRef;
+use datafusion::catalog::{MemTable, MemorySchemaProvider, SchemaProvider};
 use datafusion::common::TableReference;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::execution::SessionState;
@@ -26,12 +29,16 @@ pub(crate) struct Pinned {
     named: BTreeMap<String, Held<Snapshot>>,
     histories: BTreeMap<String, (TableName, Version)>,
     listed: Vec<Held<Vec<Listed>>>,
+    system: Vec<(SystemTable, Batch)>,
 }
 
 impl Pinned {
     /// Gives the worker what it lacks of these tables. Call it once.
     pub(crate) async fn send(catalog: &Catalog, client: &Client) -> Result<Pinned> {
         let mut pinned = Pinned { histories: catalog.histories.clone(), ..Pinned::default() };
+        pinned
+            .system
+            .extend(catalog.system.iter().map(|(table, rows)| (*table, Batch(rows.clone()))));
         for (name, (snapshot, _)) in &catalog.named {
             pinned.named.insert(name.clone(), client.copy_of(snapshot).await?);
         }
@@ -77,6 +84,15 @@ impl Pinned {
         }
         for (name, (table, newest)) in &self.histories {
             schema.register_table(name.clone(), History::table(bucket, table, *newest)?)?;
+        }
+        if !self.system.is_empty() {
+            let schema = MemorySchemaProvider::new();
+            for (table, Batch(rows)) in &self.system {
+                let rows = MemTable::try_new(rows.schema(), vec![vec![rows.clone()]])?;
+                schema.register_table(table.name().to_owned(), Arc::new(rows))?;
+            }
+            let catalog = state.catalog_list().catalog(CATALOG).expect("every session has it");
+            catalog.register_schema(system::SCHEMA, Arc::new(schema))?;
         }
         Ok(())
     }

@@ -86,6 +86,7 @@ impl Engine {
     ) -> Result<(Catalog, Session)> {
         let catalog =
             Catalog::pin(&self.tables, &source.needs, &ReadSnapshot::default(), None).await?;
+        permit.write_out_views(&request.sql, source, &catalog).await?;
         // `now()` is fixed by the next call. It must not be earlier than anything in the catalog was written.
         let session = Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
         Ok((catalog, session))

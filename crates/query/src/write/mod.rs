@@ -4,6 +4,7 @@ mod alter;
 mod assignments;
 mod condition;
 mod create;
+mod create_as;
 mod delete;
 mod drop;
 mod insert;
@@ -23,6 +24,7 @@ use futures::{StreamExt, stream};
 
 pub(crate) use self::alter::PlanAlteration;
 pub(crate) use self::create::PlanColumns;
+pub(crate) use self::create_as::DescribeQuery;
 pub(crate) use self::delete::PlanCondition;
 pub(crate) use self::on_conflict::{PlanConflictUpdate, ResolveConflicts};
 pub(crate) use self::remote::{FindCandidates, TestRows};
@@ -30,7 +32,7 @@ pub(crate) use self::update::{Assign, PlanUpdate};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::catalog::Catalog;
-use apiary_planner::sql::Write;
+use apiary_planner::sql::{CreateAs, Created, Write};
 
 use crate::engine::Engine;
 use crate::request::{Answer, Request};
@@ -50,8 +52,13 @@ impl Engine {
     ) -> Result<Answer> {
         rewrites.note_write();
         let (table, if_absent) = (write.table().clone(), write.if_absent());
-        let counts_rows =
-            matches!(write, Write::Insert { .. } | Write::Delete { .. } | Write::Update { .. });
+        let counts_rows = matches!(
+            write,
+            Write::Insert { .. }
+                | Write::Delete { .. }
+                | Write::Update { .. }
+                | Write::CreateAs(CreateAs { what: Created::Table { .. }, .. })
+        );
         let transaction = request.transaction.as_ref();
         let id = request.query_id.as_ref();
         if let Some((id, swarm)) = id.zip(self.swarm.as_ref())
@@ -98,6 +105,15 @@ impl Engine {
                 Write::AlterTable(alter) => self.alter_table(transaction, alter, key, permit).await,
                 Write::CreateTable(create) => {
                     self.create_table(transaction, create, key, permit).await
+                }
+                Write::CreateAs(create) => {
+                    let ack =
+                        Box::pin(self.create_as(request, rewrites, create, key, permit, read));
+                    ack.await.map_err(|error| rewrites.withhold_refusal(error))
+                }
+                Write::DropView { table, kind, if_exists } => {
+                    drop(permit);
+                    Box::pin(self.drop_view(transaction, (&table, kind), if_exists, key)).await
                 }
                 Write::DropTable { table, if_exists } => {
                     drop(permit);

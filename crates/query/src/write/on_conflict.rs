@@ -53,6 +53,7 @@ impl Engine {
             }
         };
         source.needs.held.clone_from(&needs.held);
+        source.needs.transaction.clone_from(&needs.transaction);
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
         let planned = permit.call(PlanConflictUpdate { session, tree: source.tree }).await?;
         let resolver = Arc::new(RemoteResolver {

@@ -21,6 +21,7 @@ impl Request {
             let needs = &mut source.needs;
             needs.held =
                 views(transaction, needs, |name| needs.unread.as_ref() != Some(name)).await?;
+            needs.transaction = Some(transaction.clone());
             // No other query could use a result of rows that are not committed.
             if !needs.held.is_empty() {
                 rewrites.forgo(Rewrite::KeptPartials);

@@ -25,6 +25,8 @@ macro_rules! stories {
 stories![
     a_season_of_readings,
     tables_come_and_go,
+    tables_made_of_queries,
+    views,
     looking_back,
     buckets_follow_the_wall_clock,
     a_statement_sent_twice,

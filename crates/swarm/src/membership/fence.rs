@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use apiary_bucket::{Bucket, Claim, Error, FORMAT, Result, Slot};
 use async_trait::async_trait;
+use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 
@@ -115,6 +116,18 @@ impl Fencer {
                 });
             }
         }
+    }
+
+    /// The time of the last beat of `node`, even if its lease has ended, unless that has been deleted.
+    pub(crate) async fn last_heard(&self, node: NodeId) -> Result<Option<DateTime<Utc>>> {
+        let Some((_, Some((mut slot, mut entry)))) = self.head(node).await? else {
+            return Ok(None);
+        };
+        while matches!(entry, Entry::Fence { .. } | Entry::Closed(_)) && slot > Slot::FIRST {
+            slot = Slot(slot.0 - 1);
+            entry = lease::chain(&self.bucket, node).read(slot).await?.unwrap_or(Entry::Damaged);
+        }
+        Ok(if let Entry::Beat(beat) = entry { Some(beat.at) } else { None })
     }
 
     /// The format that the last entry of `node`'s lease states, if that is a beat.

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Result, Slot, Task, Usage, Watched};
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use crate::bill::{Meter, SHORTEST_WINDOW};
 use crate::floors::FloorChain;
 use crate::jobs::garbage::PastJobs;
+use crate::membership::boards::{self, KnownBoards};
 use crate::membership::fence::{Fencer, Watcher};
 use crate::membership::lease::{Beat, Holder};
 use crate::membership::pin::{self, PinCloser};
@@ -65,6 +67,9 @@ struct Shared {
     meter: Meter,
     last_bill: tokio::sync::Mutex<Option<(Moment, Bill)>>,
     past_jobs: tokio::sync::Mutex<PastJobs>,
+    known_boards: tokio::sync::Mutex<KnownBoards>,
+    /// Whether this node describes its board, and so expects that others do.
+    has_board: AtomicBool,
 }
 
 impl fmt::Debug for Member {
@@ -97,6 +102,8 @@ impl Member {
             meter: Meter::new(bucket.clone()),
             last_bill: Default::default(),
             past_jobs: Default::default(),
+            known_boards: Default::default(),
+            has_board: Default::default(),
             bucket: bucket.clone(),
             config,
             build,
@@ -218,6 +225,23 @@ impl Member {
         self.shared.floors.settings.until(|floor| floor.filter(is_above)).await;
     }
 
+    pub(super) fn known_boards(&self) -> &tokio::sync::Mutex<KnownBoards> {
+        &self.shared.known_boards
+    }
+
+    pub(super) fn has_board(&self) -> bool {
+        self.shared.has_board.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn note_has_board(&self) {
+        self.shared.has_board.store(true, Ordering::Relaxed);
+    }
+
+    /// This node's line of the roster, while it has this `id`.
+    pub(super) fn own_line(&self, id: NodeId) -> Node {
+        self.shared.line(id, NodeState::Alive)
+    }
+
     pub(crate) fn past_jobs(&self) -> &tokio::sync::Mutex<PastJobs> {
         &self.shared.past_jobs
     }
@@ -268,7 +292,11 @@ impl Member {
         lease.finish_leaving();
         lease.lost().await;
         let state = self.watch(lease.node()).await;
-        self.shared.roster.announce(&self.shared.line(lease.node(), state)).await;
+        let line = self.shared.line(lease.node(), state);
+        futures::join!(
+            self.shared.roster.announce(&line),
+            self.shared.record_end_of_board(line.id, state)
+        );
     }
 }
 
@@ -393,7 +421,20 @@ impl Shared {
     /// Watches `node` to the end of its lease, and tells the roster.
     async fn bury(self: Arc<Self>, node: Node) {
         let state = self.fencer.watch(node.id, &Neighbour { of: &self, id: node.id }).await;
+        if self.has_board.load(Ordering::Relaxed) {
+            // This watch is dropped as soon as the roster has the news.
+            let (this, id) = (self.clone(), node.id);
+            self.bucket.spawn(async move { this.record_end_of_board(id, state).await }).detach();
+        }
         self.roster.announce(&Node { state, ..node }).await;
+    }
+
+    async fn record_end_of_board(&self, node: NodeId, state: NodeState) {
+        if self.has_board.load(Ordering::Relaxed)
+            && let Ok(heard) = self.fencer.last_heard(node).await
+        {
+            boards::record_end(&self.bucket, node, state, heard).await.ok();
+        }
     }
 }
 

@@ -17,6 +17,9 @@ pub(crate) struct Transact {
     pub(crate) redefinition: Redefinition,
     /// By path. Each must still be live.
     pub(crate) remove: BTreeSet<String>,
+    /// Whether those must also be all the files that the table has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) removes_all: bool,
     pub(crate) add: Vec<Add>,
     /// Whether some of the added files are more than copies of removed ones with fewer rows.
     pub(crate) has_new_rows: bool,
@@ -54,7 +57,7 @@ impl Transact {
         let is_as_seen = match &self.redefinition {
             Redefinition::Alter { before, .. } => state.definition.as_ref() == Some(before),
             Redefinition::Keep => state.definition.is_some(),
-            Redefinition::Replace(_) => true,
+            Redefinition::Replace(_) => !self.removes_all || state.files.len() == self.remove.len(),
         };
         let is_live = |path: &String| state.files.contains_key(path.as_str());
         if !self.table.is_nil() && state.table_id() != self.table {

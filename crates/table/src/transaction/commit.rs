@@ -10,7 +10,7 @@ use crate::commit::commit_request::{Operation, Request};
 use crate::commit::transact::{Redefinition, Transact};
 use crate::ledger::{Outcome, State};
 use crate::rewrite::Party;
-use crate::{Ack, Error, IdempotencyKey, IfAbsent, Result, Statement, TableName};
+use crate::{Ack, Error, IdempotencyKey, IfAbsent, Result, Statement, TableKind, TableName};
 
 /// A commit that has been overtaken so often fails, and its client is told to try again later.
 const MOST_LOSSES: usize = 100;
@@ -152,10 +152,11 @@ impl Transaction {
             self.with_uploads(&held, |paths| paths.extend(offered.into_iter().cloned()));
         }
         let ack = table.acknowledge(&decision?, rows).map_err(|error| match error {
+            Error::NotFound(name) if held.replaces_any => Error::Conflicted(name),
             Error::NotFound(name) => Error::Dropped(name),
             other => other,
         })?;
-        if held.found.is_nil() {
+        if held.found.is_nil() || held.definition.is_some_and(|it| it.kind() == TableKind::Alert) {
             self.0.tables.announce_creation(&table).await;
         }
         Ok(Some(ack))
@@ -203,10 +204,15 @@ impl Held {
             }
             _ => Redefinition::Keep,
         };
+        let all_read = latest.filter(|_| self.rows_read_at.is_some());
         Ok(Operation::Transact(Transact {
             table,
             redefinition,
-            remove: self.replaced.keys().cloned().collect(),
+            remove: match all_read {
+                Some(state) => state.files.keys().map(ToString::to_string).collect(),
+                None => self.replaced.keys().cloned().collect(),
+            },
+            removes_all: all_read.is_some(),
             add: files,
             has_new_rows: !self.added.is_empty(),
             rows,

@@ -27,6 +27,10 @@ pub(super) struct Held {
     pub(super) definition: Option<Arc<Definition>>,
     /// Whether it was created with `IF NOT EXISTS`.
     pub(super) may_adopt: bool,
+    /// Whether it was created with `OR REPLACE`.
+    pub(super) replaces_any: bool,
+    /// If it was made from the rows of the table that it replaces, a version that had just those rows.
+    pub(super) rows_read_at: Option<Version>,
     pub(super) alterations: Vec<Alteration>,
     /// The columns of a primary key that is to be added to the committed table.
     pub(super) new_key: Option<Vec<String>>,
@@ -62,6 +66,8 @@ impl Held {
             first_read: state.next.previous().unwrap_or_default(),
             definition: state.definition.clone(),
             may_adopt: false,
+            replaces_any: false,
+            rows_read_at: None,
             alterations: Vec::new(),
             new_key: None,
             has_upserts: false,

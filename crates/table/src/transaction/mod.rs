@@ -22,6 +22,7 @@ mod id;
 mod keys;
 mod redo;
 mod relocate;
+mod replace;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,8 +45,8 @@ use crate::rewrite::{Deletion, Upload};
 use crate::upsert::plan::Plan;
 use crate::upsert::write::{Copies, Proposed, Write};
 use crate::{
-    Alteration, Append, Condition, Definition, Error, OnMatch, Pin, Result, Snapshot, TableName,
-    Tables,
+    Alteration, Append, Condition, Definition, Error, OnMatch, Pin, Result, Snapshot, TableKind,
+    TableName, Tables,
 };
 
 /// The most that a transaction keeps in memory. It is nearly all descriptions of files, and those of
@@ -168,16 +169,21 @@ impl Transaction {
         options: &BTreeMap<String, String>,
         if_absent: bool,
     ) -> Result<()> {
-        let tables = &self.0.tables;
-        let definition = Definition::new(schema, options, tables.member().bucket().env())?;
-        let mut held = match self.held(name) {
-            Some(held) => Held::clone(&held),
-            None => Held::of(&*self.latest(name).await?),
-        };
+        let definition = Definition::new(schema, options, self.0.tables.member().bucket().env())?;
+        self.define(name, definition, if_absent).await
+    }
+
+    async fn define(
+        &self,
+        name: &TableName,
+        definition: Definition,
+        if_absent: bool,
+    ) -> Result<()> {
+        let mut held = self.held_or_latest(name).await?;
         if held.definition.is_some() {
             return Err(Error::AlreadyExists(name.clone()));
         }
-        tables.enter(name, Duration::ZERO).await?;
+        self.0.tables.enter(name, Duration::ZERO).await?;
         held.redefine(Some(Arc::new(definition)));
         held.may_adopt = if_absent && held.found.is_nil();
         self.keep_write(held)
@@ -185,7 +191,14 @@ impl Transaction {
 
     /// Holds the drop of a table.
     pub async fn drop_table(&self, name: &TableName) -> Result<()> {
-        let mut held = self.held_for(&self.view_of_columns(name).await?);
+        self.drop_of_kind(name, TableKind::Table).await
+    }
+
+    /// Holds the drop of a table, a view or an alert, which must be of that `kind`.
+    pub async fn drop_of_kind(&self, name: &TableName, kind: TableKind) -> Result<()> {
+        let found = self.view_of_columns(name).await?;
+        found.definition().require(kind, name)?;
+        let mut held = self.held_for(&found);
         held.redefine(None);
         self.keep_write(held)
     }
@@ -200,6 +213,7 @@ impl Transaction {
 
     /// Begins an insert into the table of `view`. Fill it, and give it back to be held.
     pub async fn append(&self, view: &Snapshot) -> Result<Append> {
+        view.definition().require(TableKind::Table, view.name())?;
         let table = self.0.tables.table(view.name());
         // If this node dies, its files are collected only under a name that has a ledger.
         if !table.has_ledger().await? {
@@ -345,6 +359,7 @@ impl Transaction {
     /// `held` with the definition of `latest`, and replacing only files that are live in it.
     async fn following(&self, held: &Held, latest: &State) -> Result<Held> {
         let mut held = held.clone();
+        self.follow_replaced(&mut held, latest).await?;
         held.follow_definition(latest)?;
         if held.files().any(|file| latest.condemns(&file.path)) {
             return Err(Error::Condemned(held.name));
@@ -359,6 +374,13 @@ impl Transaction {
 
     fn held(&self, name: &TableName) -> Option<Arc<Held>> {
         self.0.held.lock().tables.iter().find(|held| held.name == *name).cloned()
+    }
+
+    async fn held_or_latest(&self, name: &TableName) -> Result<Held> {
+        match self.held(name) {
+            Some(held) => Ok(Held::clone(&held)),
+            None => Ok(Held::of(&*self.latest(name).await?)),
+        }
     }
 
     fn held_for(&self, view: &Snapshot) -> Held {

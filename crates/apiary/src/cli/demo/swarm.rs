@@ -41,7 +41,7 @@ impl Swarm {
             let process = Command::new(std::env::current_exe()?)
                 .args(["node", "--leave-with-stdin", "--bucket", bucket])
                 .args(["--listen", if number == 1 { first_listen } else { ANY_PORT }])
-                .args(["--site", &format!("shed-{number}")])
+                .args(["--site", &format!("shed-{number}"), "--name", &format!("board-{number}")])
                 .args(["--threads", &cores.div_ceil(count).min(4).to_string()])
                 .arg("--cache-dir")
                 .arg(scratch.join(format!("cache-{number}")))

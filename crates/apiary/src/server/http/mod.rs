@@ -14,7 +14,8 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use apiary_bucket::{Env, Usage};
-use apiary_table::{Definition, Snapshot, TableName};
+use apiary_query::Scope;
+use apiary_table::{Snapshot, TableName};
 use apiary_upkeep::Status;
 use arrow::datatypes::FieldRef;
 use axum::extract::rejection::PathRejection;
@@ -23,8 +24,8 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::routing::{delete, get, post};
+use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde_json::{Value, json};
 
@@ -55,6 +56,8 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/api/v2/write", post(lines::write))
         .route("/write", post(lines::write_v1))
         .route("/v1/nodes", get(nodes))
+        .route("/v1/boards", get(boards))
+        .route("/v1/boards/{name}", delete(forget_board))
         .route("/v1/bill", get(bill))
         .route_layer(middleware::from_fn_with_state(front.clone(), access::guard))
         // What follows is open to anybody, unless it looks for a token itself.
@@ -130,6 +133,20 @@ async fn nodes(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({ "nodes": node.member.fresh_roster().await?.nodes() })))
 }
 
+async fn boards(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
+    Ok(Json(json!({ "boards": node.member.boards_as_last_heard().await? })))
+}
+
+async fn forget_board(
+    Serving(node): Serving,
+    Extension(scope): Extension<Scope>,
+    name: Result<Path<String>, PathRejection>,
+) -> Result<Json<Value>, ApiError> {
+    scope.require(Scope::Admin)?;
+    let Path(name) = name.map_err(|problem| ApiError::new(Code::InvalidRequest, problem))?;
+    Ok(Json(json!({ "forgotten": node.member.forget_board(&name).await? })))
+}
+
 async fn bill(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
     let to_cents = |dollars: f64| (dollars * 100.0).round() / 100.0;
     let priced = |usage: Usage| {
@@ -169,11 +186,12 @@ async fn table(
 
 async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
     let describe = |table: Snapshot| {
-        let Definition { schema, options, .. } = &**table.definition();
+        let (schema, options) = (table.definition().visible_schema(), &table.definition().options);
         let column =
             |it: &FieldRef| json!({ "name": it.name(), "type": it.data_type().to_string() });
         json!({
             "name": table.name().as_str(),
+            "kind": table.definition().kind(),
             "version": table.version(),
             "files": table.files().len(),
             "rows": table.files().map(|file| file.rows).sum::<u64>(),

@@ -132,7 +132,7 @@ impl Rig {
 
     /// The plan as DataFusion makes it, with no marks.
     pub(super) async fn uncut(&self, sql: &str, sizes: &Sizes) -> Result<Plan> {
-        plan_for_tasks(self.planning(), parse(sql)?, sizes).await
+        plan_for_tasks(self.planning(), parse(sql, &Default::default())?, sizes).await
     }
 
     pub(super) async fn plan(&self, sql: &str, sizes: Sizes) -> Result<StagedPlan> {

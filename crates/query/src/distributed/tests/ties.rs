@@ -27,7 +27,9 @@ async fn alone(rig: &Rig, sql: &str, seed: u64) -> Result<Vec<RecordBatch>> {
         options.optimizer.hash_join_single_partition_threshold = 0;
         options.optimizer.hash_join_single_partition_threshold_rows = 0;
     }
-    let plan = state.create_physical_plan(&statement_to_plan(&state, parse(sql)?).await?).await?;
+    let plan = state
+        .create_physical_plan(&statement_to_plan(&state, parse(sql, &Default::default())?).await?)
+        .await?;
     let plan = rig.joins.apply_to(plan, state.config_options())?;
     fusion::collect(plan, state.task_ctx()).await
 }

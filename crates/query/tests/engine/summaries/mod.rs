@@ -13,6 +13,7 @@ mod shards;
 mod sums;
 mod time_series;
 mod values;
+mod views;
 mod zones;
 
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! What kind of statement it is. Those about the connection are short, and are parsed whole here.
 
-use apiary_query::verb_of_write;
+use apiary_query::{header_of_create_as, verb_of_write};
+use apiary_table::TableKind;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use crate::server::postgres::error::{Error, Result, State};
@@ -50,7 +51,16 @@ impl Command {
             Some("insert") => return write("INSERT 0", true),
             Some("update") => return write("UPDATE", true),
             Some("delete") => return write("DELETE", true),
-            Some("create") => return write("CREATE TABLE", false),
+            Some("create") => {
+                return match header_of_create_as(tokens.iter().copied()) {
+                    Some((TableKind::Table, _)) => write("SELECT", true),
+                    Some((TableKind::View, _)) => write("CREATE VIEW", false),
+                    Some((TableKind::Alert, _)) => write("CREATE ALERT", false),
+                    None => write("CREATE TABLE", false),
+                };
+            }
+            Some("drop") if words.get(1) == Some(&"view") => return write("DROP VIEW", false),
+            Some("drop") if words.get(1) == Some(&"alert") => return write("DROP ALERT", false),
             Some("alter") => return write("ALTER TABLE", false),
             Some(_) => return write("DROP TABLE", false),
             None => {}

@@ -1,0 +1,129 @@
+//! The schema `system`: the swarm's boards, sites and alerts, as tables.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_exec::error::Result;
+use apiary_swarm::{Board, NodeState};
+use apiary_table::{Alert, Error as TableError, Tables, View};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use chrono::{DateTime, Utc};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::sql::origin_of_webhook;
+
+pub const SCHEMA: &str = "system";
+const CONCURRENT_READS: usize = 16;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SystemTable {
+    Alerts,
+    Boards,
+    Sites,
+}
+
+impl SystemTable {
+    pub const ALL: [SystemTable; 3] =
+        [SystemTable::Alerts, SystemTable::Boards, SystemTable::Sites];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            SystemTable::Alerts => "alerts",
+            SystemTable::Boards => "boards",
+            SystemTable::Sites => "sites",
+        }
+    }
+}
+
+pub(super) async fn read(table: SystemTable, tables: &Tables) -> Result<RecordBatch> {
+    let member = tables.member();
+    let columns = match table {
+        SystemTable::Alerts => alerts(tables).await?,
+        SystemTable::Boards => {
+            boards(&member.boards_as_last_heard().await.map_err(TableError::from)?)
+        }
+        SystemTable::Sites => sites(&member.boards().await.map_err(TableError::from)?),
+    };
+    let columns = columns.into_iter().map(|(name, values)| (name, values, true));
+    Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
+}
+
+type Columns = Vec<(&'static str, ArrayRef)>;
+
+fn boards(all: &[Board]) -> Columns {
+    vec![
+        ("name", texts(all, |it| Some(it.host.name.clone()))),
+        ("site", texts(all, |it| Some(it.site.clone()))),
+        ("state", texts(all, |it| Some(it.state.to_string()))),
+        ("address", texts(all, |it| it.host.address.clone())),
+        ("url", texts(all, |it| it.host.url.clone())),
+        ("build", texts(all, |it| Some(it.build.to_string()))),
+        ("disk_bytes", numbers(all, |it| it.host.disk_bytes)),
+        ("disk_free_bytes", numbers(all, |it| it.host.disk_free_bytes)),
+        ("started", times(all, |it| it.started)),
+        ("last_heard", times(all, |it| it.last_heard)),
+        ("node", texts(all, |it| Some(it.node.to_string()))),
+    ]
+}
+
+fn sites(boards: &[Board]) -> Columns {
+    let mut sites = BTreeMap::<&str, (u64, Vec<&str>)>::new();
+    for board in boards {
+        let (alive, down) = sites.entry(&board.site).or_default();
+        match board.state {
+            NodeState::Alive => *alive += 1,
+            NodeState::Expired | NodeState::Left => down.push(&board.host.name),
+        }
+    }
+    let all = &Vec::from_iter(sites);
+    vec![
+        ("site", texts(all, |(site, _)| Some((*site).to_owned()))),
+        ("alive", numbers(all, |(_, (alive, _))| Some(*alive))),
+        ("down", numbers(all, |(_, (_, down))| Some(down.len() as u64))),
+        ("boards_down", texts(all, |(_, (_, down))| (!down.is_empty()).then(|| down.join(", ")))),
+    ]
+}
+
+async fn alerts(tables: &Tables) -> Result<Columns> {
+    let names = tables.names().await?;
+    let names = Vec::from_iter(names.iter().filter(|it| Alert::name_in(it).is_some()).cloned());
+    let read = |name| async move { tables.snapshot(&name).await };
+    let mut snapshots = stream::iter(names).map(read).buffered(CONCURRENT_READS);
+    let all = &mut Vec::new();
+    while let Some(snapshot) = snapshots.next().await {
+        let snapshot = match snapshot {
+            Err(TableError::NotFound(_)) => continue,
+            snapshot => snapshot?,
+        };
+        if let Some(View { alert: Some(alert), query, .. }) = snapshot.definition().view() {
+            all.push((
+                Alert::name_in(snapshot.name()).map(str::to_owned),
+                alert.clone(),
+                query.clone(),
+            ));
+        }
+    }
+    Ok(vec![
+        ("name", texts(all, |(name, ..)| name.clone())),
+        ("status", texts(all, |(_, it, _)| Some(it.state.status.to_string()))),
+        ("since", times(all, |(_, it, _)| it.state.since)),
+        ("undelivered", numbers(all, |(_, it, _)| Some(it.state.undelivered.len() as u64))),
+        ("every_seconds", numbers(all, |(_, it, _)| Some(it.every.as_secs()))),
+        ("webhook_host", texts(all, |(_, it, _)| origin_of_webhook(&it.webhook))),
+        ("query", texts(all, |(.., query)| Some(query.clone()))),
+    ])
+}
+
+fn texts<T>(rows: &[T], pick: impl Fn(&T) -> Option<String>) -> ArrayRef {
+    Arc::new(StringArray::from_iter(rows.iter().map(pick)))
+}
+
+fn numbers<T>(rows: &[T], pick: impl Fn(&T) -> Option<u64>) -> ArrayRef {
+    Arc::new(Int64Array::from_iter(rows.iter().map(|row| Some(pick(row)? as i64))))
+}
+
+fn times<T>(rows: &[T], pick: impl Fn(&T) -> Option<DateTime<Utc>>) -> ArrayRef {
+    let micros = rows.iter().map(|row| Some(pick(row)?.timestamp_micros()));
+    Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone("UTC"))
+}

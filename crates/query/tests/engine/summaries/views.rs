@@ -1,0 +1,29 @@
+//! A view reads the summaries that its query would.
+
+use std::collections::BTreeSet;
+
+use apiary_bucket::Env;
+
+use super::questions::Questions;
+use super::{check, explain, farm};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn generated_questions_read_the_same_summaries_as_views() {
+    let node = farm().await;
+    // The reasons in brackets name columns, which a view may have renamed.
+    let ways = async |sql: &str| {
+        let plan = explain(&node, sql).await;
+        BTreeSet::from_iter(plan.lines().map(|line| line.split(" (").next().unwrap().to_owned()))
+    };
+    let (mut questions, mut summarised) = (Questions(Env::simulated(2)), 0);
+    for _ in 0..150 {
+        let sql = questions.next();
+        if node.ask(&sql).await.is_ok() {
+            let made = node.ask(&format!("CREATE OR REPLACE VIEW v AS {sql}")).await;
+            made.unwrap_or_else(|error| panic!("{sql}: {error}"));
+            assert_eq!(ways("SELECT * FROM v").await, ways(&sql).await, "{sql}");
+            summarised += usize::from(check(&node, "SELECT * FROM v").await);
+        }
+    }
+    assert!(summarised > 75, "only {summarised} used summaries");
+}

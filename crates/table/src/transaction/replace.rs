@@ -1,0 +1,92 @@
+//! `CREATE OR REPLACE`: one version drops whatever has a name, and creates its successor.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::Schema;
+use futures::TryStreamExt;
+
+use super::Transaction;
+use super::held::Held;
+use crate::ledger::State;
+use crate::{Definition, Error, Result, TableName, Version, View, history};
+
+/// The versions that leave a table's rows as they were.
+const KEEP_ROWS: [&str; 2] = ["HOUSEKEEPING", "OPTIMIZE"];
+
+impl Transaction {
+    /// Holds the creation of a table in place of any that has its name at the commit.
+    ///
+    /// If its rows come from the old table, `read` is the version that they came from. The commit then fails
+    /// with [`Error::RowsChanged`] if others have written since, because their writes would be lost.
+    pub async fn replace(
+        &self,
+        name: &TableName,
+        schema: &Schema,
+        options: &BTreeMap<String, String>,
+        read: Option<Version>,
+    ) -> Result<()> {
+        let definition = Definition::new(schema, options, self.0.tables.member().bucket().env())?;
+        let mut held = self.replaced_by(name, definition).await?;
+        // A view of this transaction's own writes has a version that is not yet committed.
+        held.rows_read_at = read.map(|read| read.min(held.first_read));
+        self.keep_write(held)
+    }
+
+    /// Holds the creation of a view or an alert.
+    pub async fn create_view(&self, name: &TableName, view: &View, or_replace: bool) -> Result<()> {
+        let definition = Definition::of_view(view, self.0.tables.member().bucket().env())?;
+        match or_replace {
+            true => self.keep_write(self.replaced_by(name, definition).await?),
+            false => self.define(name, definition, false).await,
+        }
+    }
+
+    async fn replaced_by(&self, name: &TableName, definition: Definition) -> Result<Held> {
+        let mut held = self.held_or_latest(name).await?;
+        held.definition.iter().try_for_each(|old| old.require(definition.kind(), name))?;
+        self.0.tables.enter(name, Duration::ZERO).await?;
+        held.redefine(Some(Arc::new(definition)));
+        Ok(Held { replaces_any: true, ..held })
+    }
+
+    /// Has `held` replace the table that `latest` has, if it may.
+    pub(super) async fn follow_replaced(&self, held: &mut Held, latest: &State) -> Result<()> {
+        if let Some((read, newest)) = held.rows_read_at.zip(latest.next.previous()) {
+            if !self.are_rows_unchanged(&held.name, read, newest).await? {
+                return Err(Error::RowsChanged(held.name.clone()));
+            }
+            held.rows_read_at = Some(newest);
+        }
+        if held.replaces_any && held.found != latest.table_id() {
+            if let Some((theirs, ours)) = latest.definition.as_ref().zip(held.definition.as_ref()) {
+                theirs.require(ours.kind(), &held.name)?;
+            }
+            held.found = latest.table_id();
+        }
+        Ok(())
+    }
+
+    async fn are_rows_unchanged(
+        &self,
+        name: &TableName,
+        from: Version,
+        to: Version,
+    ) -> Result<bool> {
+        if from >= to {
+            return Ok(true);
+        }
+        let mut pages = pin!(history(self.0.tables.member().bucket(), name, to));
+        while let Some(page) = pages.try_next().await? {
+            for commit in page {
+                let keeps_rows = KEEP_ROWS.contains(&commit.operation.as_str());
+                if !keeps_rows || commit.version == from.next() {
+                    return Ok(keeps_rows);
+                }
+            }
+        }
+        Ok(false)
+    }
+}

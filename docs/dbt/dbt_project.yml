@@ -1,0 +1,4 @@
+name: farm
+profile: farm
+flags:
+  send_anonymous_usage_stats: false

@@ -1,0 +1,10 @@
+sources:
+  - name: public
+    tables:
+      - name: readings
+
+models:
+  - name: daily
+    columns:
+      - name: field
+        data_tests: [not_null]
