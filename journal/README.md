@@ -67,6 +67,11 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [One rule for deleting files](one-rule-for-deleting-files.md)
 - [Checkpoints for a long ledger](checkpoints-for-a-long-ledger.md)
 
+**A farm with no server**
+- [A view is a table without rows](views.md)
+- [Alerts that nobody owns](alerts.md)
+- [Names for boards, outside the roster](named-boards.md), and packages
+
 **Backups and repairs**
 - [Backing up a bucket that is in use](backups.md)
 - [Repairing beside running nodes](repair.md)

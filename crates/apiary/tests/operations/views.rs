@@ -1,7 +1,7 @@
 //! Views and `CREATE TABLE AS` in a swarm, and through Postgres clients. `query`'s stories have their meaning.
 
 use anyhow::{Context, Result, ensure};
-use apiary_lab::{Batch, NodeConfig, Rig};
+use apiary_lab::{Batch, Client, NodeConfig, Rig};
 use tokio::process::Command;
 
 use crate::{PATIENCE, ask, node, output, start};
@@ -13,19 +13,32 @@ const READINGS: &str = "CREATE TABLE readings WITH (time_column = 'ts', series =
 const HOURLY: &str =
     "SELECT date_trunc('hour', ts) AS hour, field, avg(moisture) FROM readings GROUP BY 1, 2";
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_view_is_spread_and_reads_summaries_as_its_query_would() -> Result<()> {
-    let rig = start(3, node().args(["--spread", "always"])).await?;
-    let client = rig.client();
-    assert_eq!(ask(&client, READINGS).await?, "72000");
-    ask(&client, &format!("CREATE VIEW hourly AS {HOURLY}")).await?;
-    // Summaries are made when files are merged.
-    ask(&client, "INSERT INTO readings SELECT * FROM readings").await?;
-    client.until_tidy("readings", PATIENCE).await.context("the table stays untidy")?;
+const QUESTION: &str = "SELECT field, count(*), min(avg) FROM hourly GROUP BY 1 ORDER BY 1";
 
-    let question = "SELECT field, count(*), min(avg) FROM hourly GROUP BY 1 ORDER BY 1";
-    let plan = ask(&client.at(1), &format!("EXPLAIN {question}")).await?;
+/// It takes two files for a query to be spread, and for upkeep to merge them and make summaries.
+async fn make_hourly(client: &Client) -> Result<()> {
+    assert_eq!(ask(client, READINGS).await?, "72000");
+    ask(client, &format!("CREATE VIEW hourly AS {HOURLY}")).await?;
+    ask(client, "INSERT INTO readings SELECT * FROM readings").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_reads_summaries_as_its_query_would() -> Result<()> {
+    let rig = start(2, node()).await?;
+    let client = rig.client();
+    make_hourly(&client).await?;
+    client.until_tidy("readings", PATIENCE).await.context("the table stays untidy")?;
+    let plan = ask(&client.at(1), &format!("EXPLAIN {QUESTION}")).await?;
     ensure!(plan.contains(": rollup") && !plan.contains(": raw"), "{plan}");
+    assert_eq!(ask(&client.at(1), QUESTION).await?, "0,20,4.0\n1,20,5.0");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_is_spread_as_its_query_would_be() -> Result<()> {
+    let rig = start(3, node().args(["--spread", "always", "--no-upkeep"])).await?;
+    let (client, question) = (rig.client(), QUESTION);
+    make_hourly(&client).await?;
     let copy = format!("CREATE TABLE copy AS {question}");
     for (sql, id, expected) in [(question, "ask", "0,20,4.0 1,20,5.0"), (&copy, "copy", "2")] {
         assert_eq!(client.at(1).sql_with_id(sql, id).await?.lines().join(" "), expected);
