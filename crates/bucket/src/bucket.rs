@@ -67,7 +67,7 @@ pub struct Bucket {
 pub(crate) enum Traffic {
     Ordinary,
     Urgent,
-    Bulk(Flow),
+    Bulk(Arc<Flow>),
 }
 
 /// Whether one reply to a read is believed.
@@ -176,7 +176,20 @@ impl Bucket {
     /// that this returns, with its clones, take turns with those of the others.
     #[must_use]
     pub fn bulk(&self) -> Bucket {
-        Bucket { traffic: Traffic::Bulk(Flow::default()), ..self.clone() }
+        Bucket { traffic: Traffic::Bulk(Arc::default()), ..self.clone() }
+    }
+
+    pub(crate) fn flow(&self) -> Option<&Arc<Flow>> {
+        match &self.traffic {
+            Traffic::Bulk(flow) => Some(flow),
+            Traffic::Ordinary | Traffic::Urgent => None,
+        }
+    }
+
+    /// The bytes that this [bulk](Bucket::bulk) handle has moved so far, unfinished transfers included. For any
+    /// other handle, those of all bulk handles.
+    pub fn bulk_bytes(&self) -> u64 {
+        self.shared.pacer.moved_bytes(self.flow().map(|flow| &**flow))
     }
 
     /// The same bucket, for reads that a person is waiting for. On a distant store with a long tail, small
@@ -232,13 +245,19 @@ impl Bucket {
         self.shared.clock.now()
     }
 
+    /// The first moment `after` this one at which the store's clock shows a multiple of `period`. Nodes that
+    /// have made some dozens of requests agree on these moments to within about a round trip.
+    pub fn next_tick(&self, period: Duration, after: Moment) -> Moment {
+        self.shared.clock.next_tick(period, after)
+    }
+
     /// How long a small request has typically taken of late.
     pub fn round_trip(&self) -> Duration {
         let usual = self.shared.timings.lock().round_trip();
         usual.max(self.slowness().unwrap_or_default().min(hedge::LONGEST_HEDGE))
     }
 
-    /// Whether the store answers as quickly as one in a nearby data centre, when the link is free.
+    /// Whether the store answers as quickly as one in a nearby data centre.
     pub fn is_near(&self) -> bool {
         self.shared.pacer.is_near()
     }

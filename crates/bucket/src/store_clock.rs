@@ -34,6 +34,8 @@ pub(crate) enum SecondClock {
 #[derive(Debug)]
 struct State {
     anchor: (Moment, DateTime<Utc>),
+    /// The reply that puts the time latest. Dates have whole seconds, so this is the one nearest the truth.
+    latest_stated: (Moment, DateTime<Utc>),
     /// Since when the store's clock has kept pace with ours, unless it has yet to be heard.
     in_step_since: Option<(Moment, DateTime<Utc>)>,
     /// The earlier times for which it did, each of which ended in a leap.
@@ -61,6 +63,7 @@ impl StoreClock {
         let anchor = (env.now(), first_guess);
         let state = State {
             anchor,
+            latest_stated: anchor,
             in_step_since: None,
             earlier_spans: Vec::new(),
             skipped: Duration::ZERO,
@@ -77,13 +80,30 @@ impl StoreClock {
         self.state.lock().time_at(self.env.now())
     }
 
+    /// See [`Bucket::next_tick`](crate::Bucket::next_tick).
+    pub(crate) fn next_tick(&self, period: Duration, after: Moment) -> Moment {
+        let (then, stated) = self.state.lock().latest_stated;
+        let time = stated + (after - then) - (then - after);
+        let period_ms = period.as_millis().max(1) as i64;
+        after
+            + Duration::from_millis(
+                (period_ms - time.timestamp_millis().rem_euclid(period_ms)) as u64,
+            )
+    }
+
     /// Learns from the store having said `stated` at some point between `sent` and now.
     pub(crate) fn observe(&self, sent: Moment, stated: DateTime<Utc>) {
         let mut state = self.state.lock();
         let now = self.env.now();
         let (latest, span) = (state.time_at(now), state.span_at(now));
         if stated < latest - (now - sent) - TOLERANCE || stated > latest + TOLERANCE {
-            state.anchor = (now, stated);
+            (state.anchor, state.latest_stated) = ((now, stated), (now, stated));
+        }
+        // Our own clock may be fast by this part.
+        const DRIFT: u32 = 10_000;
+        let (then, stated_then) = state.latest_stated;
+        if stated + (now - then) / DRIFT > stated_then + (now - then) {
+            state.latest_stated = (now, stated);
         }
         let time = state.time_at(now);
         if let Some((moment, start)) = state.in_step_since {

@@ -52,8 +52,8 @@ impl Bucket {
     ) -> Result<Written> {
         self.unless_away()?;
         let key: Arc<str> = key.into();
-        let (is_bulk, progress) = (matches!(self.traffic, Traffic::Bulk(_)), Progress::default());
-        let upload = Upload::new(bytes, &self.shared.pacer, is_bulk, &progress);
+        let (is_bulk, progress) = (self.flow().is_some(), Progress::default());
+        let upload = Upload::new(bytes, &self.shared.pacer, self.flow(), &progress);
         let body_bytes = upload.bytes.len();
         let put = self.request_with(Verb::Put, body_bytes, Some(progress.clone()), move |shared| {
             let (key, upload) = (key.clone(), upload.clone());
@@ -104,7 +104,7 @@ impl Bucket {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>> {
-        let Traffic::Bulk(flow) = self.traffic.clone() else {
+        let Some(flow) = self.flow().cloned() else {
             return self.download_at_once(key, range).await;
         };
         // A caller that is not polled for a while would keep its place in the pacer's queue from all others.
@@ -197,6 +197,7 @@ impl Bucket {
         while let Some(Some(chunk)) = self.env().timeout(BODY_STALL_LIMIT, body.next()).await {
             let chunk = chunk?;
             self.shared.usage.lock().bytes_read += chunk.len() as u64;
+            self.flow().inspect(|flow| self.shared.pacer.note_moved(flow, chunk.len()));
             bytes.extend_from_slice(&chunk);
         }
         if bytes.len() != expected {
@@ -230,7 +231,7 @@ impl Bucket {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send,
     {
-        let (shared, is_bulk) = (self.shared.clone(), matches!(self.traffic, Traffic::Bulk(_)));
+        let (shared, is_bulk) = (self.shared.clone(), self.flow().is_some());
         let is_urgent = matches!(self.traffic, Traffic::Urgent)
             && verb == Verb::Get
             && body_bytes <= SMALL_READ_BYTES;

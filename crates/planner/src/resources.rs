@@ -80,6 +80,7 @@ impl Resources {
         permit: &Permit,
         add_rules: fn(SessionStateBuilder) -> SessionStateBuilder,
     ) -> SessionState {
+        permit.account().traffic().bulk(&self.bucket);
         let config = session::config(self.runner.compute.threads());
         let config = config.with_extension(Arc::clone(&self.reader));
         let config = config.with_extension(Arc::clone(&self.partials));

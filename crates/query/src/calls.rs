@@ -31,6 +31,7 @@ fn handlers() -> Vec<Handler> {
         handler::<swarm::OpenJob>(),
         handler::<swarm::RunLastStep>(),
         handler::<swarm::RunTask>(),
+        handler::<swarm::ReadActivity>(),
         handler::<swarm::Stage>(),
         handler::<swarm::TryHere>(),
         handler::<views::WriteOutViews>(),

@@ -105,6 +105,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT", "jobs/*/tasks/*", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/", "jobs/*/out/?.*", Last, IsAnError),
     kind("jobs/KEY/NONCE/out/answer.RANDOM/", "jobs/*/out/answer.*", First, IsAnError),
+    kind("jobs/KEY/NONCE/progress/NODE", "{job}/progress/1", Planted("{}"), CostsOnlyTime),
     kind("jobs/KEY/NONCE/manifests/STAGE", "{job}/manifests/0", Planted("[]"), CostsOnlyTime),
     kind("jobs/KEY/NONCE/end", "jobs/*/end", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/last-step", "jobs/*/last-step", Last, IsAnErrorUnlessLost),

@@ -13,6 +13,7 @@ mod upload;
 mod window;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -37,19 +38,27 @@ const REQUEST_BYTES: u64 = 8 << 10;
 const SLICE_TIME: Duration = Duration::from_millis(20);
 const SHORTEST_SLICE_BYTES: u64 = 2 << 10;
 
+/// A store that answers this quickly is taken to be behind a wide link, until it shows otherwise.
+const NEAR: Duration = Duration::from_millis(50);
+
 /// Every board has given way long before a delay has lasted this long. So the delay is not of their
 /// making, and counts as the base delay from then on.
 const FOREIGN_DELAY_AFTER: Duration = Duration::from_secs(6);
 
-/// The reads of one [bulk](crate::Bucket::bulk) handle wait here, so that handles take turns at the window.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Flow(Arc<tokio::sync::Mutex<()>>);
+/// The transfers of one [bulk](crate::Bucket::bulk) handle.
+#[derive(Debug, Default)]
+pub(crate) struct Flow {
+    /// Its reads wait here first, so that flows take turns at the window.
+    queue: tokio::sync::Mutex<()>,
+    moved_bytes: AtomicU64,
+}
 
 /// Paces the bulk transfers of one process.
 #[derive(Debug)]
 pub(crate) struct Pacer {
     env: Env,
     delays: Mutex<Delays>,
+    moved_bytes: AtomicU64,
     downloads: Watched<Downloads>,
     download_queue: tokio::sync::Mutex<()>,
     upload_window: Mutex<Window>,
@@ -62,8 +71,8 @@ pub(crate) struct Pacer {
 #[derive(Debug, Default)]
 struct Delays {
     base: BaseDelay,
-    /// Stands in for the base delay until enough requests have been timed.
-    first_guess: Duration,
+    /// This stands in for the base delay until enough requests have been timed.
+    latest_median: Duration,
 }
 
 #[derive(Debug)]
@@ -105,6 +114,7 @@ impl Pacer {
         Pacer {
             env,
             delays: Mutex::default(),
+            moved_bytes: AtomicU64::default(),
             downloads: Watched::new(Downloads { window, bytes_in_flight: 0, not_before: now }),
             download_queue: tokio::sync::Mutex::default(),
             upload_window: Mutex::new(Window::new(FIRST_UPLOAD_WINDOW_BYTES)),
@@ -116,26 +126,39 @@ impl Pacer {
     /// Notes the median time of this node's latest reads, and whether there were enough to rely on.
     pub(crate) fn note_median(&self, median: Duration, is_reliable: bool) {
         let mut delays = self.delays.lock();
-        match is_reliable {
-            true => delays.base.note_median(median, self.env.now()),
-            false => delays.first_guess = median,
+        delays.latest_median = median;
+        if is_reliable {
+            delays.base.note_median(median, self.env.now());
         }
     }
 
+    pub(crate) fn note_moved(&self, flow: &Flow, bytes: usize) {
+        for count in [&self.moved_bytes, &flow.moved_bytes] {
+            count.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+
+    /// What one `flow` has moved so far, or all of them.
+    pub(crate) fn moved_bytes(&self, flow: Option<&Flow>) -> u64 {
+        flow.map_or(&self.moved_bytes, |flow| &flow.moved_bytes).load(Relaxed)
+    }
+
     pub(crate) fn is_near(&self) -> bool {
-        window::is_near(self.base_delay())
+        // The base delay is slow to notice that the way to the store has become longer.
+        self.base_delay() < NEAR && self.delays.lock().latest_median < NEAR * 3 / 2
     }
 
     fn base_delay(&self) -> Duration {
         let delays = self.delays.lock();
-        delays.base.get().unwrap_or(delays.first_guess)
+        delays.base.get().unwrap_or(delays.latest_median)
     }
 
     /// Waits until some of `wanted_bytes` may be asked for.
     pub(crate) async fn next_piece(self: &Arc<Self>, flow: &Flow, wanted_bytes: u64) -> Piece {
-        let _first_of_flow = flow.0.lock().await;
+        let _first_of_flow = flow.queue.lock().await;
         let _first_of_all = self.download_queue.lock().await;
-        self.downloads.change(|it| it.window.note_use(self.base_delay(), self.env.now()));
+        self.downloads
+            .change(|it| it.window.note_use(self.base_delay(), self.is_near(), self.env.now()));
         let not_before = self.downloads.read(|it| it.not_before);
         if not_before > self.env.now() {
             self.env.sleep_until(not_before).await;
@@ -178,7 +201,7 @@ impl Pacer {
             self.env.sleep_until(*due).await;
         }
         let mut window = self.upload_window.lock();
-        window.note_use(self.base_delay(), self.env.now());
+        window.note_use(self.base_delay(), self.is_near(), self.env.now());
         let bytes = window.bytes() as f64 * SLICE_TIME.div_duration_f64(window.round_trip());
         let bytes = (bytes as u64).max(SHORTEST_SLICE_BYTES).min(most_bytes);
         // A timer that was late is made up for, but a pause is not.
@@ -207,7 +230,7 @@ impl Pacer {
                 let is_window_full = self.upload_queue.try_lock().map_or(true, |due| *due > began);
                 let answer = Answer { bytes: u64::MAX, took, is_window_full };
                 let window = &mut self.upload_window.lock();
-                window.note_use(self.base_delay(), self.env.now());
+                window.note_use(self.base_delay(), self.is_near(), self.env.now());
                 self.note_answer(window, answer);
             }
             self.env.sleep_until(began + AT_MOST_EVERY).await;

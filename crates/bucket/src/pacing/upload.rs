@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{FutureExt, Stream, stream};
 
-use super::Pacer;
+use super::{Flow, Pacer};
 use crate::{Env, Moment, Watched};
 
 /// An upload that is not paced shows its progress in slices of this size.
@@ -61,7 +61,8 @@ pub(crate) struct Upload {
 #[derive(Debug, Clone)]
 struct Slicing {
     pacer: Arc<Pacer>,
-    is_paced: bool,
+    /// Set if it is paced.
+    flow: Option<Arc<Flow>>,
     progress: Progress,
 }
 
@@ -75,12 +76,13 @@ impl Upload {
     pub(crate) fn new(
         bytes: Bytes,
         pacer: &Arc<Pacer>,
-        is_bulk: bool,
+        flow: Option<&Arc<Flow>>,
         progress: &Progress,
     ) -> Upload {
-        let is_paced = is_bulk && bytes.len() > UNPACED_BYTES;
-        let slicing = || Slicing { pacer: pacer.clone(), is_paced, progress: progress.clone() };
-        Upload { slicing: (is_paced || bytes.len() > LONGEST_SLICE_BYTES).then(slicing), bytes }
+        let flow = flow.filter(|_| bytes.len() > UNPACED_BYTES).cloned();
+        let is_sliced = flow.is_some() || bytes.len() > LONGEST_SLICE_BYTES;
+        let slicing = || Slicing { pacer: pacer.clone(), flow, progress: progress.clone() };
+        Upload { slicing: is_sliced.then(slicing), bytes }
     }
 
     /// The bytes, each slice once it may be sent. `None` if they are few, and go at once.
@@ -99,8 +101,8 @@ impl Upload {
 
 impl Slicing {
     async fn next_bytes(&self, mut bytes: usize) -> usize {
-        let Slicing { pacer, is_paced, progress } = self;
-        if *is_paced {
+        let Slicing { pacer, flow, progress } = self;
+        if let Some(flow) = flow {
             let mut turn = std::pin::pin!(pacer.next_slice_bytes(bytes as u64));
             bytes = match (&mut turn).now_or_never() {
                 Some(bytes) => bytes,
@@ -109,6 +111,7 @@ impl Slicing {
                     turn.await
                 }
             } as usize;
+            pacer.note_moved(flow, bytes);
         }
         progress.0.change(|it| it.last_slice = Some(pacer.env.now()));
         bytes

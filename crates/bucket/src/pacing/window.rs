@@ -33,8 +33,6 @@ const JAM_DELAY: Duration = Duration::from_millis(60);
 const MOST_SHARES_AFTER_JAM: f64 = 20.0;
 /// More than a node ever asks for at once.
 const MOST_BYTES: f64 = (256 << 20) as f64;
-/// A store that answers this quickly is taken to be behind a wide link, until it shows otherwise.
-const NEAR: Duration = Duration::from_millis(50);
 /// A window that has not been used for this long says nothing of the link any more.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3);
 const FORGOTTEN_IF_NEAR_AFTER: Duration = Duration::from_secs(600);
@@ -63,10 +61,6 @@ impl BaseDelay {
     pub(super) fn get(&self) -> Option<Duration> {
         self.lowest.iter().map(|&(_, lowest)| lowest).min()
     }
-}
-
-pub(super) fn is_near(round_trip: Duration) -> bool {
-    round_trip < NEAR
 }
 
 /// The time of one request.
@@ -113,8 +107,8 @@ impl Window {
 
     /// Notes that a transfer is under way. After a pause the window begins anew, since the
     /// other boards of the shed are likely to be starting on the same job.
-    pub(super) fn note_use(&mut self, base: Duration, now: Moment) {
-        let (limit, bytes) = match is_near(base) {
+    pub(super) fn note_use(&mut self, base: Duration, is_near: bool, now: Moment) {
+        let (limit, bytes) = match is_near {
             true => (FORGOTTEN_IF_NEAR_AFTER, MOST_BYTES),
             false => (FORGOTTEN_AFTER, self.first_bytes),
         };

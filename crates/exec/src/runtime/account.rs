@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::User;
+use super::{Traffic, User};
 use crate::error::{Error, ErrorKind};
 
 /// The machine's own clock. Threads take real time even where the store and its clock are simulated.
@@ -39,6 +39,7 @@ struct Entries {
     /// The parts of its [`Fitting`], which the allocator reads without a lock. No rows means no limit.
     fitting_rows: AtomicUsize,
     needs_one_thread: AtomicBool,
+    traffic: Traffic,
     state: Mutex<State>,
 }
 
@@ -118,6 +119,10 @@ impl Account {
     /// Where the time has gone so far.
     pub fn profile(&self) -> Profile {
         Profile { cpu: self.cpu(), ..self.0.state.lock().profile }
+    }
+
+    pub fn traffic(&self) -> &Traffic {
+        &self.0.traffic
     }
 
     pub fn user(&self) -> &User {

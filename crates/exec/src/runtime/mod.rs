@@ -23,6 +23,7 @@ pub mod rewrites;
 mod scheduler;
 mod spill;
 mod threads;
+mod traffic;
 
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
@@ -54,6 +55,7 @@ use self::memory::{GRANTS_PERCENT, Memory, Share};
 use self::outbox::{Outbox, Signals};
 pub use self::scheduler::with_current_query;
 use self::spill::Spills;
+pub use self::traffic::Traffic;
 use crate::error::{Error, ErrorKind, Result};
 
 /// How long a query may run without a grant of memory.

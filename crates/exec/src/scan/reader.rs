@@ -35,7 +35,7 @@ use super::ScanFile;
 use super::cache::{Disk, DiskCounts};
 use super::copy::OpenCopy;
 use crate::error::{Error, ErrorKind, UnreadableFile};
-use crate::runtime::DiskCache;
+use crate::runtime::{DiskCache, Traffic};
 
 /// A file up to this size is fetched whole: one request instead of two or more.
 const SMALL_FILE_BYTES: u64 = Checksums::READ_WHOLE_BYTES;
@@ -185,6 +185,7 @@ pub struct Reader {
     store: Arc<dyn ObjectStore>,
     io: Handle,
     requests: Semaphore,
+    bulk_requests: Semaphore,
     /// Apart from `chunks`, so that one large scan cannot flush what every query needs.
     files: Cache<Arc<str>, Arc<OpenFile>, BySize>,
     pub(super) copies: Cache<Arc<str>, Arc<OpenCopy>, BySize>,
@@ -214,6 +215,7 @@ impl Reader {
             store,
             io: Handle::current(),
             requests: Semaphore::new(MAX_REQUESTS),
+            bulk_requests: Semaphore::new(MAX_REQUESTS),
             // The counts are the entries expected, which size the caches' shards and histories.
             files: Cache::with_weighter((half >> 16) as usize, half - half / 4, BySize),
             copies: Cache::with_weighter((half >> 18) as usize, half / 4, BySize),
@@ -283,7 +285,7 @@ impl Reader {
 
     /// Reads the footer, once however many queries ask at the same time.
     pub(super) async fn open(&self, file: &ScanFile) -> Result<Arc<OpenFile>, Cause> {
-        self.files.get_or_insert_async(&file.key, self.read_footer(file)).await
+        open_once(&self.files, &file.key, self.read_footer(file)).await
     }
 
     async fn read_footer(&self, file: &ScanFile) -> Result<Arc<OpenFile>, Cause> {
@@ -504,6 +506,7 @@ impl Reader {
     async fn look_on_disk(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
         let Some(disk) = &self.disk else { return vec![None; ranges.len()] };
         let found = disk.get(file, ranges).await;
+        found.iter().flatten().for_each(|bytes| Traffic::note_read(bytes.len() as u64));
         let mut counts = self.counts.lock();
         counts.disk_hits += found.iter().flatten().count() as u64;
         counts.hit_bytes += found.iter().flatten().map(|it| it.len() as u64).sum::<u64>();
@@ -511,6 +514,7 @@ impl Reader {
     }
 
     fn note_memory_hit(&self, file: &ScanFile, range: &Range<u64>) {
+        Traffic::note_read(range.end - range.start);
         {
             let mut counts = self.counts.lock();
             counts.memory_hits += 1;
@@ -523,6 +527,7 @@ impl Reader {
 
     /// `bytes` came from the store, and have passed the file's checksums.
     fn note_miss(&self, file: &ScanFile, range: &Range<u64>, bytes: Bytes) {
+        Traffic::note_read(bytes.len() as u64);
         {
             let mut counts = self.counts.lock();
             counts.misses += 1;
@@ -537,9 +542,13 @@ impl Reader {
         if range.start > range.end || range.end > file.size_bytes {
             return Err(POINTS_OUTSIDE.into());
         }
-        let _turn = self.requests.acquire().await?;
-        let (store, path) = (Arc::clone(&self.store), Path::parse(&*file.key)?);
-        let wanted = range.end - range.start;
+        let (wanted, path) = (range.end - range.start, Path::parse(&*file.key)?);
+        // Bulk requests may wait long for the link, and must not keep others from their turns.
+        let (store, turns) = match Traffic::bulk_store_for(wanted) {
+            Some(bulk) => (bulk, &self.bulk_requests),
+            None => (Arc::clone(&self.store), &self.requests),
+        };
+        let _turn = turns.acquire().await?;
         let request = self.io.spawn(async move { store.get_range(&path, range).await });
         let bytes = AbortOnDropHandle::new(request).await??;
         if bytes.len() as u64 != wanted {
@@ -585,6 +594,23 @@ impl Reader {
         }
         DataFusionError::External(Box::new(UnreadableFile { key: Arc::clone(&file.key), cause }))
     }
+}
+
+/// What `cache` has for `key`, or else what `read` gives. Those who ask at the same time share one read, but
+/// bulk readers have one of their own: a look-up must not wait for a read that is giving way to it.
+pub(super) async fn open_once<T, W: Weighter<Arc<str>, Arc<T>> + Clone>(
+    cache: &Cache<Arc<str>, Arc<T>, W>,
+    key: &Arc<str>,
+    read: impl Future<Output = Result<Arc<T>, Cause>>,
+) -> Result<Arc<T>, Cause> {
+    let is_bulk = !cache.contains_key(key) && Traffic::bulk_store_for(0).is_some();
+    let in_bulk: Option<Arc<str>> = is_bulk.then(|| format!("{key} in bulk").into());
+    let open = cache.get_or_insert_async(in_bulk.as_ref().unwrap_or(key), read).await?;
+    if let Some(in_bulk) = in_bulk {
+        cache.insert(Arc::clone(key), Arc::clone(&open));
+        cache.remove(&in_bulk);
+    }
+    Ok(open)
 }
 
 /// Makes `read` a second time if its bytes fail their checks, since they may have been garbled on their way.

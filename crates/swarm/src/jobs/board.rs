@@ -238,8 +238,9 @@ impl Board {
     /// Polls for ever.
     pub(super) async fn follow(&self) {
         let env = self.env();
-        // Nodes that start together, as after a power cut, would otherwise poll in step for ever.
-        let mut share = env.random_fraction();
+        // Nodes that start together, as after a power cut, would otherwise poll at the same instants for ever.
+        let (place, started) = (env.random_fraction(), env.now());
+        let mut share = place;
         loop {
             let sent = env.now();
             if let Err(error) = self.refresh().await {
@@ -247,8 +248,14 @@ impl Board {
                 back_off(env).await;
             }
             let seen = self.known.read(|known| known.next);
-            let interval = self.own_interval().mul_f64(share);
+            let mut interval = self.own_interval().mul_f64(share);
             share = 0.95 + env.random_fraction() / 10.0;
+            // A node that has just started cannot tell yet how large the swarm is.
+            let is_small = !self.is_hinted() && sent - started > polling::ASLEEP_AFTER;
+            if is_small && self.own_interval() == polling::SLOWEST {
+                let (bucket, roster) = (self.member.bucket(), self.member.roster());
+                interval = polling::next_slow_poll(bucket, &roster, place, sent) - sent;
+            }
             let interval = interval.max(self.member.bucket().slow_poll().min(polling::SLOWEST));
             tokio::select! {
                 biased;

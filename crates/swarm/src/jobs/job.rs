@@ -280,6 +280,10 @@ impl Job {
         (&self.name, self.nonce) == (&other.name, other.nonce)
     }
 
+    pub(super) fn report_key(&self, node: NodeId) -> String {
+        self.key().report(self.nonce, node)
+    }
+
     pub(super) fn waking(&self) -> Duration {
         Duration::from_millis(self.waking_ms)
     }

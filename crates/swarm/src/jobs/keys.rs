@@ -14,6 +14,7 @@
 //! jobs/KEY/NONCE/{answered,kept}.copy     the same again, in case the store loses either
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
 //! jobs/KEY/NONCE/manifests/STAGE          a copy of the endings of a stage's chains
+//! jobs/KEY/NONCE/progress/NODE            how long a node expects to need for its tasks
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
 //! jobs/KEY/NONCE/out/answer.RANDOM/       the rows of a long answer, as one node made them
 //! jobs/KEY/note                           which node is doing some work alone; KEY is of the id only
@@ -28,7 +29,7 @@ use apiary_bucket::is_hex;
 use serde::{Deserialize, Serialize};
 
 use super::TaskId;
-use crate::Build;
+use crate::{Build, NodeId};
 
 /// The chain of boards.
 pub(crate) const BOARD: &str = "board";
@@ -78,7 +79,7 @@ impl JobKey {
             [nonce, "end" | "last-step" | "attended" | "refused"]
             | [nonce, "answered" | "answered.copy" | "kept" | "kept.copy"]
             | [nonce, "tasks", _, _]
-            | [nonce, "manifests", _]
+            | [nonce, "manifests" | "progress", _]
             | [nonce, "out", _, ..]
                 if is_hex(nonce, 16) =>
             {
@@ -153,6 +154,10 @@ impl JobKey {
 
     pub(super) fn manifest(self, nonce: u64, stage: usize) -> String {
         format!("{JOBS}/{self}/{nonce:016x}/manifests/{stage}")
+    }
+
+    pub(super) fn report(self, nonce: u64, node: NodeId) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/progress/{node}")
     }
 
     pub(super) fn output(self, nonce: u64, task: TaskId, random: u64) -> String {

@@ -39,6 +39,7 @@ mod participant_set;
 mod placement;
 mod polling;
 mod progress;
+mod reports;
 mod survey;
 mod task;
 mod task_permits;
@@ -75,6 +76,7 @@ pub(crate) use self::keys::BOARD;
 pub use self::last_step::LastStep;
 pub use self::local::LocalJob;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
+pub use self::reports::Activity;
 pub use self::survey::{JobSurvey, OutputTest};
 pub use self::task::{Attempt, AttemptState};
 pub use self::worker::Counts;
@@ -127,6 +129,12 @@ pub trait Plan: Send + Sync + 'static {
     /// Whether the run that gave `result` had to fetch data that its node will have cached next time.
     fn was_cold(&self, _result: &Bytes) -> bool {
         false
+    }
+
+    /// What this node has done for the job so far, if that can be told. While it grows, other nodes leave
+    /// this node's tasks to it, unless they would finish them sooner.
+    async fn activity(&self) -> Option<Activity> {
+        None
     }
 
     /// A clock that runs while this node's processors work for anything but this job.

@@ -5,13 +5,17 @@
 //! concerned it, as quickly as those whom it concerned can afford together, and less and less often
 //! while nothing does.
 //!
+//! A job waits for the last of its nodes. So at their slowest the nodes of a small swarm poll at the same ticks
+//! of the store's clock, and a job waits half an interval on average, in place of nearly a whole one. Those of a
+//! large swarm do not, since all would then catch up with the board in the same second.
+//!
 //! Nodes cannot wake each other, so those that a job may be placed on never stop for long. The rest, which
 //! are not [on call](crate::Member::keep_on_call), look twice a minute at most. A scan has a use for a thousand nodes at most, so
 //! the board's key is spared however large the swarm.
 
 use std::time::Duration;
 
-use apiary_bucket::Moment;
+use apiary_bucket::{Bucket, Moment};
 
 use super::participant_set::ParticipantSet;
 use crate::Roster;
@@ -35,6 +39,15 @@ const MOST_GETS_PER_SECOND: f64 = 2_500.0;
 /// The time over which changes are counted. Until about this long into a run of jobs they are
 /// underestimated, and the polls have yet to make way for them.
 const BUSTLE_FADES_IN: Duration = Duration::from_secs(1);
+
+/// When a node that is at its slowest polls next. Its `place`, between 0 and 1, spreads the swarm's polls
+/// as thinly as those of one that is awake.
+pub(super) fn next_slow_poll(bucket: &Bucket, roster: &Roster, place: f64, last: Moment) -> Moment {
+    /// The last poll may have been a little early for its tick.
+    const SAME_TICK: Duration = Duration::from_millis(100);
+    let offset = (POLL_PER_NODE * roster.alive().count() as u32).min(SLOWEST).mul_f64(place);
+    bucket.next_tick(SLOWEST, (last + SAME_TICK).earlier_by(offset)) + offset
+}
 
 /// The time between the polls of a node that is not on call, and is needed only if all who are have died.
 pub(super) fn off_call(roster: &Roster) -> Duration {

@@ -8,8 +8,9 @@
 //!
 //! Standing by is one rule: *if a task's attempts have not changed for long enough, make one.* That
 //! is work stealing when there is no attempt, a race when there is a slow one, and recovery when
-//! there is a dead one. It needs no report of progress, so it also covers a node whose heart beats
-//! while its disk is stalled. Long enough is longer for a task whose data its own node has cached.
+//! there is a dead one. It needs no word from the holder, so it also covers a node whose heart beats
+//! while its disk is stalled. Long enough is longer for a task whose data its own node has cached, and
+//! for a node that [reports progress](super::reports).
 //!
 //! A node that is slow with the first of several tasks will be slower still with the rest. So as soon as
 //! that one is overdue they all are, and each goes to another node.
@@ -27,6 +28,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::attempt::{Run, Stake};
 use super::holders::Holders;
 use super::placement::{self, NAMED};
+use super::reports::{self, Reports};
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::task_permits::{Need, Request, TaskPermit};
 use super::view::{Pace, View};
@@ -89,6 +91,7 @@ pub(super) struct Work {
     /// How many of this node's own tasks are ready and waiting for a task permit.
     backlog: Watched<usize>,
     has_taken_over: AtomicBool,
+    reports: Reports,
     dropped: CancellationToken,
     _on_drop: DropGuard,
 }
@@ -97,8 +100,8 @@ impl Work {
     pub(super) fn new(worker: Arc<Worker>, view: Arc<View>) -> Work {
         let (started, dropped) = (worker.env().now(), CancellationToken::new());
         let _on_drop = dropped.clone().drop_guard();
-        let (backlog, has_taken_over) = Default::default();
-        Work { worker, view, started, backlog, has_taken_over, dropped, _on_drop }
+        let (backlog, has_taken_over, reports) = Default::default();
+        Work { worker, view, started, backlog, has_taken_over, reports, dropped, _on_drop }
     }
 
     fn env(&self) -> &Env {
@@ -115,6 +118,7 @@ impl Work {
             biased;
             () = self.worker.until_excused(&self.view) => {}
             _ = stages => {}
+            never = self.reports.write(&self.view, || self.node()) => never,
         }
         std::future::pending().await
     }
@@ -146,10 +150,13 @@ impl Work {
         let Some(inputs) = self.view.inputs(task, Pace::Eager).await else { return };
         // Staked before the wait for a task permit, so that one heartbeat names all of this node's tasks.
         let stake = Stake::new(&self.worker, &self.view, task);
+        let mut reported = self.reports.take_in_hand(&self.view, task);
         self.backlog.change(|backlog| *backlog += 1);
         let task_permit = self.task_permit(task, Need::Due, false).await;
         self.backlog.change(|backlog| *backlog -= 1);
+        reported.begin(self.env().now());
         self.attempt(task, 0, inputs, task_permit, stake).await;
+        drop(reported);
         self.stand_by(task, 0).await;
     }
 
@@ -208,10 +215,21 @@ impl Work {
         let (env, ready) = (self.env(), self.env().now());
         let (mut seen, mut since, mut asked) = (self.view.state(task), ready, ready);
         let mut time_to_compare = pin!(self.until_owner_can_be_judged(task, rank).fuse());
+        // A task that has not left its own node is kept for it until it can have reported.
+        let first_report = reports::time_to_report(&self.view, task);
+        let first_report =
+            (!first_report.is_zero()).then(|| ready.max(self.all_awake()) + first_report);
+        let mut left_until: Option<(Moment, State)> = None;
         loop {
+            let deadline = |seen: &State, since| {
+                let left = left_until.as_ref().filter(|(_, then)| then.attempts == seen.attempts);
+                let kept = first_report.filter(|_| self.is_with_owner(task, seen));
+                let earliest = kept.max(left.map(|&(until, _)| until));
+                self.deadline(task, rank, seen, since).max(earliest.unwrap_or(since))
+            };
             // Asking before the deadline, too, finds the claim that starts the real clock.
             let routine = (env.since(ready) / 2).max(self.step() * 4).min(SLOWEST_LOOK);
-            let pause = (self.deadline(task, rank, &seen, since) - env.now()).min(routine);
+            let pause = (deadline(&seen, since) - env.now()).min(routine);
             let news = async {
                 tokio::select! {
                     biased;
@@ -220,7 +238,7 @@ impl Work {
                 }
             };
             let has_news = env.timeout(pause, news).await.is_some();
-            let is_due = env.now() >= self.deadline(task, rank, &seen, since);
+            let is_due = env.now() >= deadline(&seen, since);
             if !has_news && !is_due && env.since(asked) < self.slow_look() {
                 continue;
             }
@@ -243,11 +261,33 @@ impl Work {
             } else if state.attempts != seen.attempts {
                 (since, seen) = (self.changed_by(&state), state);
             }
-            if env.now() >= self.deadline(task, rank, &seen, since) {
+            if env.now() >= deadline(&seen, since) {
+                if let Some(until) = self.leave_to_others(task, &seen).await {
+                    left_until = Some((until, seen.clone()));
+                    continue;
+                }
                 self.take_over(task, &seen, &inputs).await;
                 (seen, since) = (self.view.state(task), env.now());
             }
         }
+    }
+
+    /// Whether `task` has yet to be claimed, or is in its first run and that is at its own node.
+    fn is_with_owner(&self, task: TaskId, state: &State) -> bool {
+        let owner = self.view.job.placement.owner(task);
+        state.holders().filter(|&holder| Some(holder) == owner).count() == state.attempts.len()
+    }
+
+    /// Until when to leave an overdue `task` to a node that reports progress with it.
+    async fn leave_to_others(&self, task: TaskId, state: &State) -> Option<Moment> {
+        if !reports::may_exist(self.env().since(self.started) + self.view.job.waking()) {
+            return None;
+        }
+        let is_running = !state.attempts.is_empty();
+        let owner = self.view.job.placement.owner(task).filter(|_| !is_running);
+        let others = state.holders().chain(owner).filter(|&node| node != self.node());
+        let verdicts = others.map(|node| self.reports.leave_to(&self.view, task, node, is_running));
+        join_all(verdicts).await.into_iter().flatten().max()
     }
 
     /// A moment by which the task was as `state` says. This node may have been too busy to look
@@ -403,6 +443,8 @@ impl Work {
         }
         self.has_taken_over.store(true, Ordering::Relaxed);
         let stake = Stake::new(&self.worker, &self.view, task);
+        let mut reported = self.reports.take_in_hand(&self.view, task);
+        reported.begin(env.now());
         self.attempt(task, seen.attempts.len(), inputs.clone(), task_permit, stake).await;
     }
 

@@ -167,8 +167,12 @@ impl Worker {
 
     /// This node's view of the job at `key`, if there is such a job.
     pub(super) async fn load(&self, key: JobKey) -> Result<Option<Arc<View>>, Error> {
+        self.load_from(self.bucket(), key).await
+    }
+
+    async fn load_from(&self, bucket: &Bucket, key: JobKey) -> Result<Option<Arc<View>>, Error> {
         let read = async {
-            let Some(object) = self.bucket().get(&key.job()).await? else { return Ok(None) };
+            let Some(object) = bucket.get(&key.job()).await? else { return Ok(None) };
             self.view_of(Job::decode(key, object.bytes)?).await.map(Some)
         };
         tokio::select! {
@@ -181,9 +185,9 @@ impl Worker {
     /// The same for whoever comes with an id. A job that the store has lost looks like one that was
     /// never made, and the id would get a second answer. So it is put back from its copy.
     pub(super) async fn find(&self, key: JobKey) -> Result<Option<Arc<View>>, Error> {
-        let bucket = self.bucket().clone();
+        let bucket = self.bucket().urgent();
         let copy = self.bucket().spawn(async move { bucket.get(&key.job_copy()).await });
-        if let Some(view) = self.load(key).await? {
+        if let Some(view) = self.load_from(&self.bucket().urgent(), key).await? {
             return Ok(Some(view));
         }
         let Some(copy) = copy.await? else { return Ok(None) };

@@ -97,3 +97,24 @@ async fn a_dead_node_is_listed_as_such_within_two_minutes_though_the_store_takes
     let slow = Profile { median: seconds(3), p99: seconds(6), ..Profile::near() };
     is_listed_as_dead_within_two_minutes(slow, false).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_leave_together_just_after_a_jam_are_soon_in_the_roster() {
+    let swarm = Swarm::start(30, Profile::rural(), None).await;
+    let jam = Duration::from_millis(1_500);
+    swarm.store.set_profile(Profile { median: jam, p99: jam, ..Profile::default() });
+    for _ in 0..40 {
+        join_all(swarm.members.iter().map(|member| member.bucket().has("board"))).await;
+    }
+    swarm.store.set_profile(Profile::rural());
+    let (env, began) = (swarm.store.env(), swarm.store.env().now());
+    let leave = async |member: &Member| {
+        member.leave().await;
+        env.since(began)
+    };
+    let mut waits = join_all(swarm.members[..28].iter().map(leave)).await;
+    waits.sort();
+    println!("leaving took {waits:.1?}");
+    assert!(waits[27] < seconds(10));
+    assert_eq!(swarm.count(NodeState::Left).await, 28);
+}

@@ -41,11 +41,12 @@ use crate::{
 struct Swapper {
     table: Arc<Table>,
     writer: Arc<Writer>,
+    bulk: apiary_bucket::Bucket,
 }
 
 impl Swapper {
     async fn new(table: Arc<Table>) -> Result<Swapper> {
-        Ok(Swapper { writer: table.writer().await?, table })
+        Ok(Swapper { writer: table.writer().await?, bulk: table.ledger.bucket.bulk(), table })
     }
 
     fn node_bytes(&self) -> usize {
@@ -55,7 +56,10 @@ impl Swapper {
     /// Fails with [`Error::Conflicted`] if the file has been replaced and is gone.
     async fn fetch(&self, file: &Arc<DataFile>) -> Result<Contents> {
         let ledger = &self.table.ledger;
-        match Contents::fetch(&ledger.bucket, file.clone()).await? {
+        // The merges of fresh files keep queries quick, and take little of the link.
+        const BULK_FROM_BYTES: u64 = 256 << 10;
+        let bucket = if file.size_bytes < BULK_FROM_BYTES { &ledger.bucket } else { &self.bulk };
+        match Contents::fetch(bucket, file.clone()).await? {
             Some(contents) => Ok(contents),
             None => Err(ledger.why_missing(file).await),
         }
@@ -103,7 +107,7 @@ impl Swapper {
             .map(|(index, bytes)| (TableName::summary_key(&key, index), bytes));
         let copy = copy.map(|bytes| (SeriesCopy::key(&key), bytes));
         let objects = summaries.chain(copy).chain([(key.clone(), encoded.bytes)]);
-        try_join_all(objects.map(|(key, bytes)| async move { bucket.put(&key, bytes).await }))
+        try_join_all(objects.map(|(key, bytes)| async move { self.bulk.put(&key, bytes).await }))
             .await?;
         Ok((upload, tally))
     }

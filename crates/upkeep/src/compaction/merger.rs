@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
-use apiary_swarm::jobs::{Assignment, Fault, Plan, Runner};
+use apiary_swarm::jobs::{Activity, Assignment, Fault, Plan, Runner};
 use apiary_table::{
     Claim, Compaction, DataFile, Definition, Error, ErrorKind, Result, Snapshot, TableName, Tables,
 };
@@ -258,5 +258,13 @@ impl Plan for Job {
             }
             Err(error) => Err(Fault::Node(error.to_string())),
         }
+    }
+
+    /// The bulk transfers of a node's own process are those of its upkeep.
+    async fn activity(&self) -> Option<Activity> {
+        Some(Activity {
+            transferred_bytes: self.merger.bucket().bulk_bytes(),
+            ..Activity::default()
+        })
     }
 }

@@ -59,7 +59,8 @@ impl PartUploader {
     pub async fn upload(&mut self, parts: Vec<Bytes>) -> apiary_table::Result<()> {
         let keys = (self.checksums.len()..).map(|index| part_key(&self.stem, index));
         self.checksums.extend(parts.iter().map(|part| FileChecksum::of(part)));
-        let uploads = keys.zip(parts).map(async |(key, part)| self.bucket.put(&key, part).await);
+        let uploads =
+            keys.zip(parts).map(async |(key, part)| self.bucket.bulk().put(&key, part).await);
         try_join_all(uploads).await?;
         Ok(())
     }

@@ -92,7 +92,7 @@ impl OpenCopy {
             let index = index.filter(has_all_rows).ok_or("its index is not valid")?;
             Ok(Arc::new(OpenCopy { object: unopened.0, index: Arc::new(index) }))
         };
-        reader.copies.get_or_insert_async(&key, read).await
+        crate::scan::reader::open_once(&reader.copies, &key, read).await
     }
 
     /// What must be fetched to decode some `pages` of these `columns`, in order.

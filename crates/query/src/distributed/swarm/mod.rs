@@ -32,7 +32,7 @@ pub use self::quarantine::{Quarantine, run_quarantined};
 use self::staging::Candidate;
 pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};
 use self::tasks::TaskRunner;
-pub(crate) use self::tasks::{OpenJob, RunTask};
+pub(crate) use self::tasks::{OpenJob, ReadActivity, RunTask};
 use apiary_exec::buffers::Buffers;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};

@@ -83,7 +83,9 @@ async fn run_within(
     // What an earlier try was still uploading must not land on this one's.
     let output_prefix = format!("{output_prefix}/try-{tries}");
     let task = Task { stage: task.stage, index: task.index, output_prefix, joins };
-    let (staged, bucket) = (staged.clone(), resources.bucket.giving_way());
+    let traffic = permit.account().traffic();
+    traffic.forgo_allowance();
+    let (staged, bucket) = (staged.clone(), traffic.bulk(&resources.bucket).giving_way());
     let context = resources.session(permit).task_ctx();
     let run = permit.run(async move {
         match staged.run_task(task, &inputs, &bucket, context).await {
@@ -136,6 +138,20 @@ impl Call for RunTask {
         let before = time_for_others();
         let outcome = run_task(resources, &staged, &self.assignment, account, self.effort).await;
         Ok((outcome, time_for_others().saturating_sub(before)))
+    }
+}
+
+/// Asks what the tasks of a job have done so far.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadActivity;
+
+impl Call for ReadActivity {
+    type Reply = jobs::Activity;
+
+    async fn run(self, cx: Context) -> Result<Self::Reply, Error> {
+        let (cpu, traffic) = (cx.account().profile().cpu, cx.account().traffic());
+        let transferred_bytes = traffic.bulk(&cx.resources().bucket).bulk_bytes();
+        Ok(jobs::Activity { cpu, read_bytes: traffic.read_bytes(), transferred_bytes })
     }
 }
 
@@ -250,6 +266,10 @@ impl Plan for OpenPlan {
 
     fn cached_bytes(&self, task: TaskId) -> u64 {
         self.staged.cached_bytes(task.stage, task.index)
+    }
+
+    async fn activity(&self) -> Option<jobs::Activity> {
+        self.client.call(ReadActivity).await.ok()
     }
 
     fn was_cold(&self, result: &Bytes) -> bool {

@@ -1,0 +1,56 @@
+//! What a statement has read and fetched, and whether that makes its fetches [bulk](Bucket::bulk).
+//!
+//! No estimate decides this either. A query fetches at full speed until it has had more than a routine
+//! question needs. The tasks of a job have no such allowance, since every board of the shed has some.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use apiary_bucket::Bucket;
+use object_store::ObjectStore;
+
+use super::with_current_query;
+
+/// About a second of a rural link.
+const ALLOWANCE_BYTES: u64 = 12 << 20;
+
+/// The reads of one statement, or of one job's tasks on this node.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    bulk: OnceLock<Bucket>,
+    read_bytes: AtomicU64,
+    fetched_bytes: AtomicU64,
+}
+
+impl Traffic {
+    /// The bulk handle on `bucket` that all its transfers share.
+    pub fn bulk(&self, bucket: &Bucket) -> &Bucket {
+        self.bulk.get_or_init(|| bucket.bulk())
+    }
+
+    /// Makes all its fetches bulk.
+    pub fn forgo_allowance(&self) {
+        self.fetched_bytes.fetch_max(ALLOWANCE_BYTES, Relaxed);
+    }
+
+    /// The bytes of data files that it has read, from the caches or the store.
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes.load(Relaxed)
+    }
+
+    /// Adds to those for the query that this thread works for.
+    pub fn note_read(bytes: u64) {
+        with_current_query(|query| query.account.traffic().read_bytes.fetch_add(bytes, Relaxed));
+    }
+
+    /// Counts `bytes` that the query of this thread is about to fetch. If they are bulk, returns where from.
+    pub fn bulk_store_for(bytes: u64) -> Option<Arc<dyn ObjectStore>> {
+        let bulk = with_current_query(|query| {
+            let Traffic { bulk, fetched_bytes, .. } = query.account.traffic();
+            bulk.get()
+                .filter(|_| fetched_bytes.fetch_add(bytes, Relaxed) >= ALLOWANCE_BYTES)
+                .cloned()
+        });
+        Some(bulk??.object_store())
+    }
+}
