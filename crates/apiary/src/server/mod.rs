@@ -282,6 +282,9 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
         }
         match env.timeout(LEAVE_LIMIT, node.member.leave()).await {
             Some(()) => tracing::info!("left"),
+            None if node.member.lease().is_lost() => {
+                tracing::info!("left, and other nodes will enter that in the roster");
+            }
             None => tracing::warn!("the store is away, so other nodes will have to fence this one"),
         }
     };

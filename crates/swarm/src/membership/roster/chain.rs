@@ -185,13 +185,19 @@ impl RosterChain {
         }
         let notices: Vec<_> = news.iter().map(keys::notice).collect();
         let post = || try_join_all(notices.iter().map(|key| self.bucket.put(key, Bytes::new())));
+        let sent = env.now();
         post().await?;
+        // A node that makes few requests remembers a jam for minutes, and one that is leaving has only seconds.
+        let mut latest_trip = env.since(sent);
         let mut backoff = BACKOFF_PER_LINE * self.cached().nodes.len().max(SHORT) as u32;
         while !is_told() {
             let before = self.cached().next;
-            let wait = backoff.min(LONGEST_BACKOFF) + self.bucket.round_trip() * 8;
+            let wait =
+                backoff.min(LONGEST_BACKOFF) + self.bucket.round_trip().min(latest_trip * 2) * 8;
             env.sleep(wait.mul_f64(env.place_among(CROWD))).await;
+            let asked = env.now();
             let roster = self.refresh().await?;
+            latest_trip = latest_trip.min(env.since(asked));
             let is_overdue = backoff == LONGEST_BACKOFF;
             if is_told() {
                 break;
