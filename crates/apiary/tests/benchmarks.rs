@@ -66,6 +66,25 @@ async fn a_tiny_slice_of_the_farm_answers_exactly_and_counts_what_each_question_
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tiny_slice_scans_exactly_by_postgres_on_empty_cards_and_while_a_shed_is_lost()
+-> Result<()> {
+    let data = tempfile::tempdir()?;
+    let flags = "--dense=20s --thinned-to=5d --files=0 --loaders=1 --threads=2 --sheds=2 --boards=2 \
+                 --gateways=1 --writers=12 --flush=2s --asked-every=1s --only=moisture --profile=near \
+                 --only-readings=moisture,conductivity --acts=empty-disks,scans,lost-shed --postgres \
+                 --limit=5m --check-for=30m";
+    let data_dir = format!("--data-dir={}", data.path().display());
+    let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary"), &data_dir];
+    let args = mixed::farm::Args::parse_from(common.into_iter().chain(flags.split_whitespace()));
+    let report = mixed::farm::run(&args).await?;
+
+    report.verdict.ensure_right()?;
+    assert_eq!(report.figures.failures, [].into());
+    assert!(report.verdict.checked > 10 && report.verdict.unchecked == 0, "{}", report.verdict);
+    Ok(())
+}
+
 /// The first run loads the bucket and keeps it. Had the writes to one copy reached the original, the
 /// runs after it would find rows that their oracles were never told of.
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! A small client of a node's public HTTP interface.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -116,6 +116,8 @@ pub struct Ack {
 pub struct Answer {
     /// The version that was read of each table.
     pub versions: BTreeMap<String, u64>,
+    /// The versions that may have been read instead, if the answer did not name its own.
+    pub later_versions: BTreeMap<String, BTreeSet<u64>>,
     /// The rows.
     pub batches: Vec<RecordBatch>,
     /// Where the node says that the time went.
@@ -365,7 +367,7 @@ impl Client {
         let timing = header(&response, "Server-Timing").unwrap_or("").to_owned();
         let body = response.bytes().await?;
         let batches = StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
-        Ok(Answer { versions, batches, timing })
+        Ok(Answer { versions, batches, timing, ..Answer::default() })
     }
 }
 

@@ -1,5 +1,6 @@
 //! What can be asked a question: Apiary, and the peers that it is timed beside.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,11 +18,14 @@ use super::mixed::Twin;
 use super::questions::Query;
 use super::sql_server::SqlServer;
 use super::testbed::{Testbed, Versions};
+use crate::peers::ask_by_postgres;
 use crate::{Answer, Client};
 
 pub(super) enum Engine {
     /// One client for each seat.
     Apiary(Vec<Client>),
+    /// The Postgres listener of one node. Each query has a new connection, and is sent once.
+    ApiaryByPostgres(SocketAddr),
     Peer(Peer),
     Rollup(Rollup),
     /// DuckDB with the tables of the mixed run.
@@ -49,7 +53,7 @@ impl Engine {
     /// The process of a peer.
     pub(super) fn server(&self) -> Option<&SqlServer> {
         match self {
-            Self::Apiary(_) => None,
+            Self::Apiary(_) | Self::ApiaryByPostgres(_) => None,
             Self::Peer(peer) => Some(&peer.duckdb),
             Self::Twin(twin) => Some(&twin.duckdb),
             Self::Rollup(rollup) => Some(&rollup.clickhouse),
@@ -71,6 +75,15 @@ impl Engine {
                 "Apiary",
                 ask_apiary(&clients[seat % clients.len()], &query, limit, &setbacks).await,
             ),
+            Self::ApiaryByPostgres(address) => {
+                let rows = tokio::time::timeout(limit, ask_by_postgres(*address, &query.sql)).await;
+                let (rows, versions) =
+                    (rows.unwrap_or(Err(anyhow!("timed out"))), acknowledged.clone());
+                (
+                    "Apiary",
+                    rows.map(|it| Answer { versions, batches: vec![it], ..Answer::default() }),
+                )
+            }
             Self::Peer(peer) => ("DuckDB", peer.ask(&query, limit).await),
             Self::Twin(twin) => ("DuckDB", twin.ask(&query, &acknowledged, limit).await),
             Self::Rollup(rollup) => ("ClickHouse", rollup.ask(&query, limit).await),

@@ -4,23 +4,26 @@
 //! answer can only be compared by value if they are known.
 
 use std::fs::File;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, StringBuilder};
+use arrow::datatypes::Schema;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use parking_lot::Mutex;
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::UnixStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, UnixStream};
 
-use super::{Cell, Rows, STATEMENT_LIMIT, postgres_text};
+use super::{Rows, STATEMENT_LIMIT, postgres_text};
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 /// Postgres refuses to run as root, so root runs it as this user, who is `nobody`.
@@ -58,7 +61,7 @@ const SETTINGS: [&str; 11] = [
 pub struct Postgres {
     keeper: Child,
     dir: PathBuf,
-    idle: Mutex<Vec<Connection>>,
+    idle: Mutex<Vec<Connection<UnixStream>>>,
 }
 
 impl Postgres {
@@ -134,11 +137,17 @@ impl Postgres {
         let idle = self.idle.lock().pop();
         let mut connection = match idle {
             Some(connection) => connection,
-            None => Connection::open(&self.dir).await?,
+            None => {
+                Connection::open(
+                    UnixStream::connect(self.dir.join(".s.PGSQL.5432")).await?,
+                    "postgres",
+                )
+                .await?
+            }
         };
         let outcome = connection.exchange(request).await?;
         self.idle.lock().push(connection);
-        outcome
+        Rows::of(&[outcome?], true)
     }
 }
 
@@ -149,54 +158,71 @@ impl Drop for Postgres {
     }
 }
 
-struct Connection {
-    socket: UnixStream,
+/// The rows that the node at `address` gives for `sql`, as [text](postgres_text::column).
+pub(crate) async fn ask_by_postgres(address: SocketAddr, sql: &str) -> Result<RecordBatch> {
+    let (socket, mut request) = (TcpStream::connect(address).await?, BytesMut::new());
+    socket.set_nodelay(true)?;
+    frontend::query(sql, &mut request)?;
+    Connection::open(socket, "apiary").await?.exchange(&request).await?
+}
+
+struct Connection<S> {
+    socket: S,
     received: BytesMut,
 }
 
-impl Connection {
-    async fn open(dir: &Path) -> Result<Connection> {
-        let socket = UnixStream::connect(dir.join(".s.PGSQL.5432")).await?;
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+    async fn open(socket: S, database: &str) -> Result<Self> {
         let mut connection = Connection { socket, received: BytesMut::new() };
         let mut request = BytesMut::new();
-        frontend::startup_message([("user", "lab"), ("database", "postgres")], &mut request)?;
+        frontend::startup_message([("user", "lab"), ("database", database)], &mut request)?;
         connection.exchange(&request).await??;
         Ok(connection)
     }
 
     /// The outer error is the connection's, and the inner one is the statement's.
-    async fn exchange(&mut self, request: &[u8]) -> Result<Result<Rows>> {
+    async fn exchange(&mut self, request: &[u8]) -> Result<Result<RecordBatch>> {
         self.socket.write_all(request).await?;
-        let (mut types, mut outcome) = (Vec::new(), Ok(Rows(Vec::new())));
+        let (mut fields, mut columns, mut rows) = (Vec::new(), Vec::<StringBuilder>::new(), 0);
+        let mut failure = None;
         loop {
             match self.next().await? {
-                Message::RowDescription(columns) => {
-                    types = columns.fields().map(|column| Ok(column.type_oid())).collect()?;
-                    outcome = Ok(Rows(Vec::new()));
+                Message::RowDescription(described) => {
+                    let described = described.fields();
+                    fields = described
+                        .map(|it| Ok(postgres_text::column(it.name(), it.type_oid())))
+                        .collect()?;
+                    (columns, rows) = (fields.iter().map(|_| StringBuilder::new()).collect(), 0);
                 }
                 Message::DataRow(row) => {
                     let ranges: Vec<_> = row.ranges().collect()?;
-                    let cells = ranges.into_iter().zip(&types).map(|(range, &oid)| match range {
-                        Some(range) => {
-                            postgres_text::cell(oid, std::str::from_utf8(&row.buffer()[range])?)
-                        }
-                        None => Ok(Cell::Null),
-                    });
-                    match (&mut outcome, cells.collect()) {
-                        (Ok(rows), Ok(cells)) => rows.0.push(cells),
-                        (Ok(_), Err(error)) => outcome = Err(error),
-                        (Err(_), _) => {}
+                    for (range, column) in ranges.into_iter().zip(&mut columns) {
+                        let text = range.map(|range| std::str::from_utf8(&row.buffer()[range]));
+                        column.append_option(text.transpose()?);
                     }
+                    rows += 1;
                 }
                 Message::ErrorResponse(error) => {
                     let message = error.fields().find(|field| Ok(field.type_() == b'M'))?;
                     let message = message.context("an error without a message")?;
-                    outcome = Err(anyhow!("{}", String::from_utf8_lossy(message.value_bytes())));
+                    failure = Some(anyhow!("{}", String::from_utf8_lossy(message.value_bytes())));
                 }
-                Message::ReadyForQuery(_) => return Ok(outcome),
+                Message::ReadyForQuery(_) => break,
                 _ => {}
             }
         }
+        let columns = columns.iter_mut().map(|it| Arc::new(it.finish()) as ArrayRef).collect();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        Ok(failure.map_or_else(
+            || {
+                Ok(RecordBatch::try_new_with_options(
+                    Arc::new(Schema::new(fields)),
+                    columns,
+                    &options,
+                )?)
+            },
+            Err,
+        ))
     }
 
     async fn next(&mut self) -> Result<Message> {

@@ -1,14 +1,31 @@
 //! Reading the text in which Postgres sends a value.
 
 use anyhow::{Context, Result, bail};
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Field};
 use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime};
 use postgres_protocol::Oid;
 use postgres_types::{Kind, Type};
 
 use super::rows::{Cell, DAY_MICROS};
 
+const TYPE_KEY: &str = "postgres.oid";
+
+/// A column of text that stands for values of the type `oid`.
+pub(super) fn column(name: &str, oid: Oid) -> Field {
+    Field::new(name, DataType::Utf8, true)
+        .with_metadata([(TYPE_KEY.into(), oid.to_string())].into())
+}
+
+/// The values of such a column. `None` if `field` is not one.
+pub(super) fn cells(field: &Field, texts: &ArrayRef) -> Option<Result<Vec<Cell>>> {
+    let oid = field.metadata().get(TYPE_KEY)?.parse().ok()?;
+    let texts = texts.as_string_opt::<i32>()?.iter();
+    Some(texts.map(|text| text.map_or(Ok(Cell::Null), |text| cell(oid, text))).collect())
+}
+
 /// The value that `text` stands for in a column of type `oid`.
-pub(super) fn cell(oid: Oid, text: &str) -> Result<Cell> {
+fn cell(oid: Oid, text: &str) -> Result<Cell> {
     let kind = Type::from_oid(oid).unwrap_or(Type::TEXT);
     read(&kind, text).with_context(|| format!("could not read {text:?} as Postgres's {kind}"))
 }

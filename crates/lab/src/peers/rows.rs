@@ -49,8 +49,10 @@ impl Rows {
         for batch in batches {
             let first = rows.len();
             rows.resize(first + batch.num_rows(), Vec::new());
-            for column in batch.columns() {
-                rows[first..].iter_mut().zip(cells(column)?).for_each(|(row, cell)| row.push(cell));
+            for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+                let cells =
+                    super::postgres_text::cells(field, column).unwrap_or_else(|| cells(column))?;
+                rows[first..].iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
             }
         }
         Ok(if is_ordered { Rows(rows) } else { Rows(rows).sorted() })

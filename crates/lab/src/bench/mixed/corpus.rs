@@ -43,6 +43,14 @@ pub(super) struct Spelling {
     for_duckdb: Option<&'static str>,
 }
 
+impl Entry {
+    /// The same question about a period that is `factor` times as long.
+    pub(super) fn with_period_times(self, factor: f64) -> Entry {
+        let scale = |length: Millis| (length as f64 * factor) as Millis;
+        Entry { period: scale(self.period.start)..scale(self.period.end), ..self }
+    }
+}
+
 impl CorpusArgs {
     pub(super) fn read(&self) -> Result<Vec<Entry>> {
         self.read_or(&["tuning.sql"])
@@ -209,6 +217,11 @@ impl Spelling {
         let count = |text: &str| self.sql.matches(text).count();
         let ends: usize = ["{now}", "{to}", "{to_day}", "{day}"].map(count).iter().sum();
         ends >= count(&format!("FROM {table}")) + count(&format!("JOIN {table}"))
+    }
+
+    /// Whether it has `name` as a word.
+    pub(super) fn mentions(&self, name: &str) -> bool {
+        self.sql.split(|it: char| !it.is_alphanumeric() && it != '_').any(|word| word == name)
     }
 
     /// Whether the only time in its braces is the present.

@@ -86,7 +86,19 @@ pub(super) struct Data {
     pub(super) history: Range<Millis>,
     /// The times of arrival at which the parts of the history begin and end.
     cuts: Vec<Millis>,
+    /// The readings that are NULL in every row.
+    unkept: Vec<&'static str>,
     directory: PathBuf,
+}
+
+/// The readings of the wide table other than those `kept`. If none is named, all are kept.
+pub(super) fn unkept_readings(kept: &[String]) -> Result<Vec<&'static str>> {
+    let readings = Vec::from_iter(SCHEMAS[0].fields()[3..].iter().map(|it| it.name().as_str()));
+    for name in kept {
+        anyhow::ensure!(readings.contains(&&**name), "no reading {name:?}: there are {readings:?}");
+    }
+    let is_unkept = |name: &&str| !kept.is_empty() && !kept.iter().any(|it| it == name);
+    Ok(readings.into_iter().filter(is_unkept).collect())
 }
 
 impl Data {
@@ -97,7 +109,13 @@ impl Data {
         let farm_rows = (rows as f64 * stretch * SENSORS as f64 / ROWS_PER_SECOND as f64) as u64;
         let farms = [seed, !seed].map(|seed| Farm::new(seed, farm_rows));
         let parts = rows.div_ceil(ROWS_PER_PART).max(8);
-        Data::of(farms, cuts(start..HISTORY.end, parts).collect(), &format!("mixed-{rows}"), parent)
+        Data::of(
+            farms,
+            cuts(start..HISTORY.end, parts).collect(),
+            Vec::new(),
+            &format!("mixed-{rows}"),
+            parent,
+        )
     }
 
     /// All six months: the last `dense` of them at the real density, and the rest with a reading
@@ -106,6 +124,7 @@ impl Data {
         seed: u64,
         dense: Millis,
         thinned_period: Millis,
+        kept_readings: &[String],
         parent: &Path,
     ) -> Result<Self> {
         let dense_from = HISTORY.start.max(HISTORY.end - dense);
@@ -118,12 +137,19 @@ impl Data {
         let thinned = cut(HISTORY.start..dense_from, thinned_period);
         let cuts = thinned.chain(cut(dense_from..HISTORY.end, SECOND).skip(1));
         let name = format!("farm-{}s-{}s", dense / SECOND, thinned_period / SECOND);
-        Data::of(farms, cuts.collect(), &name, parent)
+        Data::of(farms, cuts.collect(), unkept_readings(kept_readings)?, &name, parent)
     }
 
-    fn of(farms: [Farm; 2], cuts: Vec<Millis>, name: &str, parent: &Path) -> Result<Self> {
+    fn of(
+        farms: [Farm; 2],
+        cuts: Vec<Millis>,
+        unkept: Vec<&'static str>,
+        name: &str,
+        parent: &Path,
+    ) -> Result<Self> {
         let ([stations, machines], history) = (farms, cuts[0]..HISTORY.end);
-        let mut data = Data { stations, machines, history, cuts, directory: PathBuf::new() };
+        let mut data =
+            Data { stations, machines, history, cuts, unkept, directory: PathBuf::new() };
         // Naming the directory after its contents keeps other seeds and older generators out of it.
         let last = [data.part(data.parts() - 2)?.1, data.part(data.parts() - 1)?.1].concat();
         let name = format!("{name}-{}", &blake3::hash(&last).to_hex()[..12]);
@@ -178,7 +204,15 @@ impl Data {
             Arc::new(Int32Array::from_iter_values(rows.iter().map(Moment::rssi))),
             Arc::new(StringArray::from_iter_values(rows.iter().map(Moment::status))),
         ];
-        RecordBatch::try_new(SCHEMAS[0].clone(), columns).expect("the columns follow the schema")
+        let columns =
+            columns.into_iter().zip(SCHEMAS[0].fields()).map(|(column, field)| {
+                match self.unkept.contains(&field.name().as_str()) {
+                    true => arrow::array::new_null_array(field.data_type(), column.len()),
+                    false => column,
+                }
+            });
+        RecordBatch::try_new(SCHEMAS[0].clone(), columns.collect())
+            .expect("the columns follow the schema")
     }
 
     fn metrics(&self, devices: impl Iterator<Item = usize>, window: Range<Millis>) -> RecordBatch {

@@ -9,20 +9,22 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_distr::Exp1;
 
-use super::Args;
 use super::sheds::{Purpose, Sheds};
-use crate::bench::farm::READINGS;
-use crate::bench::mixed::PANELS;
+use super::{Act, Args, millis};
+use crate::bench::farm::{HISTORY, READINGS};
 use crate::bench::mixed::corpus::Entry;
+use crate::bench::mixed::{PANELS, data};
 use crate::bench::questions::{Class, Question};
 
 /// There is a dashboard for every so many look-ups and routine questions, as in the mixed run.
 const QUESTIONS_PER_DASHBOARD: usize = 4;
 
-/// The look-ups, routine and value questions that a run asks.
+/// The questions that a run asks.
 pub(super) struct Deck {
+    /// Look-ups, routine and value questions.
     pub(super) entries: Vec<Entry>,
-    /// Those that would read the padding, since they name no end of time.
+    pub(super) scans: Vec<Entry>,
+    /// Those that would read the padding, since they name no end of time, or a reading that is not kept.
     pub(super) left_out: Vec<&'static str>,
 }
 
@@ -30,14 +32,19 @@ pub(super) fn read(args: &Args) -> Result<Deck> {
     let files: &[_] =
         if args.held_out { &["farm-held-out.sql"] } else { &["tuning.sql", "farm.sql"] };
     let mut entries = args.corpus.read_or(files)?;
-    entries.retain(|entry| entry.class != Class::Scan);
+    entries.retain(|entry| entry.class != Class::Scan || args.acts.contains(&Act::Scans));
+    let unkept = data::unkept_readings(&args.only_readings)?;
     for entry in &mut entries {
         entry.spellings.retain(|spelling| args.files == 0 || spelling.has_an_end_for(READINGS));
+        entry.spellings.retain(|spelling| !unkept.iter().any(|name| spelling.mentions(name)));
     }
     let left_out = entries.extract_if(.., |entry| entry.spellings.is_empty());
     let left_out = left_out.map(|entry| entry.name).collect();
     ensure!(!entries.is_empty(), "no question can be asked: scans and {left_out:?} are left out");
-    Ok(Deck { entries, left_out })
+    let part = millis(args.dense) as f64 / (HISTORY.end - HISTORY.start) as f64;
+    let scans = entries.extract_if(.., |entry| entry.class == Class::Scan);
+    let scans = scans.map(|entry| entry.with_period_times(part.min(1.0))).collect();
+    Ok(Deck { entries, scans, left_out })
 }
 
 pub(super) async fn ask(sheds: &Sheds<'_>, deck: &Deck) -> Result<()> {
@@ -67,7 +74,7 @@ pub(super) async fn ask(sheds: &Sheds<'_>, deck: &Deck) -> Result<()> {
 }
 
 /// One question, or a dashboard of several.
-fn question(sheds: &Sheds, entries: &[&Entry], index: usize) -> Result<Question> {
+pub(super) fn question(sheds: &Sheds, entries: &[&Entry], index: usize) -> Result<Question> {
     let mut rng = sheds.rng("question", index);
     let mut question = Question { class: Class::Dashboard, shape: "dashboard", queries: vec![] };
     for entry in entries {

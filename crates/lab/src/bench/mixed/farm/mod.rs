@@ -3,7 +3,7 @@
 //!
 //! - `load` fills a bucket through the binary's own writers, and `padding` brings it to the farm's
 //!   number of files. Nothing here reads or writes Apiary's own formats.
-//! - `sheds` starts the nodes and puts questions to them. `probes` and `deck` choose the questions.
+//! - `sheds` starts the nodes and puts questions to them. `probes`, `deck` and `scans` choose the questions.
 //! - `cost` works out each question's rounds of requests and bytes from the proxy's record.
 //! - `oracle` checks the answers, and `report` sums up and says which dimensions were true.
 
@@ -14,18 +14,20 @@ mod oracle;
 mod padding;
 mod probes;
 mod report;
+mod scans;
 mod sheds;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
 
 use self::load::Loaded;
 use self::oracle::Oracle;
+use self::probes::{PLACED_SCAN, WARM_SCAN};
 pub use self::report::Figures;
 use self::sheds::Sheds;
 use super::Twin;
@@ -54,6 +56,9 @@ pub struct Args {
     /// How often the average sensor reads in the months before that
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     thinned_to: Duration,
+    /// Leaves every other reading of `readings` NULL, and the questions about those unasked [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "COLUMNS")]
+    only_readings: Vec<String>,
     /// Pads `readings` to this many files. With 0, questions that name no end of time are asked too
     #[arg(long, default_value_t = report::TRUE_FILES)]
     files: u64,
@@ -69,6 +74,9 @@ pub struct Args {
     held_out: bool,
     #[command(flatten)]
     corpus: CorpusArgs,
+    /// Asks by the Postgres protocol in place of HTTP
+    #[arg(long)]
+    postgres: bool,
     /// How often each question of the corpus is asked
     #[arg(long, default_value_t = 1)]
     passes: usize,
@@ -105,6 +113,9 @@ pub struct Args {
     /// How the store behaves once the nodes have started
     #[arg(long, default_value = "rural-queued")]
     profile: String,
+    /// Narrows every link to the share that `--boards` boards have of a full shed's
+    #[arg(long)]
+    scaled_links: bool,
 
     /// Checks answers for this long, the probes' first, and counts the rest
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
@@ -127,14 +138,29 @@ enum Act {
     Corpus,
     /// A scan of every row, cold and then warm, with other questions beside it
     Scan,
+    /// Once the cards have their share: a scan of every row by itself, then the corpus's scans, three at once
+    Scans,
+    /// Empties every card, and scans every row with other questions beside it
+    EmptyDisks,
+    /// Once the cards have their share: a scan of every row before, while and after the last shed is killed
+    LostShed,
 }
 
 /// Runs the benchmark. Wrong answers are in the verdict; an error means that there is none.
 pub async fn run(args: &Args) -> Result<Checked<Figures>> {
     let started = Instant::now();
+    let before_last = args.acts.split_last().map_or(&[][..], |(_, before)| before);
+    ensure!(!before_last.contains(&Act::LostShed), "lost-shed must be the last act");
+    ensure!(args.sheds > 1 || !args.acts.contains(&Act::LostShed), "lost-shed needs two sheds");
     let deck = deck::read(args)?;
     let (dense, thinned_to) = (millis(args.dense), millis(args.thinned_to));
-    let data = Arc::new(Data::with_dense_end(args.rig.seed, dense, thinned_to, &args.data_dir)?);
+    let data = Arc::new(Data::with_dense_end(
+        args.rig.seed,
+        dense,
+        thinned_to,
+        &args.only_readings,
+        &args.data_dir,
+    )?);
     let loaded = Loaded::get(args, &data, started).await?;
     note(started, &format!("starting the nodes on a copy of {}", loaded.directory.display()));
     let (sheds, writers) = Sheds::start(args, &data, &loaded).await?;
@@ -146,7 +172,23 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
         match act {
             Act::Probes => probes::ask(&sheds).await?,
             Act::Corpus => deck::ask(&sheds, &deck).await?,
-            Act::Scan => probes::scan(&sheds).await?,
+            Act::Scan => {
+                probes::cold_scan(&sheds).await?;
+                probes::scan_alone(&sheds, WARM_SCAN, 0).await?;
+            }
+            Act::Scans => {
+                sheds.until_cards_are_filled().await?;
+                probes::scan_alone(&sheds, PLACED_SCAN, 0).await?;
+                scans::ask(&sheds, &deck).await?;
+            }
+            Act::EmptyDisks => {
+                sheds.empty_cards()?;
+                probes::cold_scan(&sheds).await?;
+            }
+            Act::LostShed => {
+                sheds.until_cards_are_filled().await?;
+                probes::lose_a_shed(&sheds).await?;
+            }
         }
     }
     let record = sheds.stop(writers, quiet).await?;

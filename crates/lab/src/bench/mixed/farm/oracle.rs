@@ -22,6 +22,7 @@ use crate::bench::farm::{HISTORY, HOUR, Millis};
 use crate::bench::mixed::twin::{PLAIN_TIMES, Twin, ensure_same};
 use crate::bench::mixed::{UNTIMED_LIMIT, text};
 use crate::bench::questions::Query;
+use crate::bench::testbed::Versions;
 
 /// The span of a look-up of the latest rows.
 pub(super) const LATEST: Range<Millis> = HISTORY.end..Millis::MAX;
@@ -96,15 +97,43 @@ impl Oracle {
 }
 
 impl Hurried<'_> {
-    /// Compares `answer` with what comes of the rows of `<source>_<table>` that pass `filter`.
+    /// Compares `answer` with what comes of the rows of `<source>_<table>` that pass `filter`, at each
+    /// of the versions that it may have read, until one agrees.
     async fn compare(
         &self,
+        case: (&Query, &Answer),
+        source: &str,
+        filter: &str,
+    ) -> Result<Result<()>> {
+        let (query, answer) = case;
+        let mut candidates = vec![answer.versions.clone()];
+        for (table, later) in answer.later_versions.iter().filter(|(it, _)| self.reads(query, it)) {
+            for mut versions in candidates.clone() {
+                candidates.extend(later.iter().map(|&version| {
+                    versions.insert(table.clone(), version);
+                    versions.clone()
+                }));
+            }
+        }
+        let mut finding = Ok(());
+        for versions in &candidates {
+            finding = self.compare_at(versions, case, source, filter).await?;
+            if finding.is_ok() {
+                break;
+            }
+        }
+        Ok(finding)
+    }
+
+    async fn compare_at(
+        &self,
+        versions: &Versions,
         (query, answer): (&Query, &Answer),
         source: &str,
         filter: &str,
     ) -> Result<Result<()>> {
         let rows_of = |table: &str| {
-            let version = answer.versions.get(table).copied().unwrap_or_default();
+            let version = versions.get(table).copied().unwrap_or_default();
             format!(
                 "(SELECT {PLAIN_TIMES} FROM {source}_{table} WHERE version <= {version} {filter})"
             )
@@ -157,13 +186,12 @@ mod tests {
     use crate::bench::farm::{DAY, MINUTE, READINGS, SECOND};
     use crate::bench::mixed::data::Data;
     use crate::bench::oracle::Acknowledged;
-    use crate::bench::testbed::Versions;
     use crate::bench::writers::Write;
 
     #[tokio::test]
     async fn whatever_the_span_an_answer_is_right_only_for_all_rows_of_its_version() -> Result<()> {
         let scratch = tempfile::tempdir()?;
-        let data = Data::with_dense_end(1, 5 * SECOND, 30 * DAY, scratch.path())?;
+        let data = Data::with_dense_end(1, 5 * SECOND, 30 * DAY, &[], scratch.path())?;
         for index in 0..data.parts() {
             let (table, parquet) = data.part(index)?;
             std::fs::write(scratch.path().join(format!("{table}-{index}")), parquet)?;

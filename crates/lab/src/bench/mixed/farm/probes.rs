@@ -55,7 +55,15 @@ const SENSOR_SEASON: Probe = probe("sensor-season-by-hour", "sensor-season-by-ho
 const EMPTY_DISK: Probe = probe("fields-season-empty-disk", "fields-season-by-hour", "8 MB, 2 s");
 const BATTERY: Probe = probe("lowest-battery", "lowest-battery", "3 s");
 pub(super) const COLD_SCAN: Probe = probe("scan-cold", "correlation", "1.25 x bytes / bandwidth");
-const WARM_SCAN: Probe = probe("scan-warm", "correlation", "8 s at a true share");
+pub(super) const WARM_SCAN: Probe = probe("scan-warm", "correlation", "8 s at a true share");
+pub(super) const PLACED_SCAN: Probe = probe("scan-placed", "correlation", "8 s at a true share");
+const AROUND_A_LOSS: [Probe; 3] = [
+    probe("scan-before-losing-a-shed", "correlation", "8 s at a true share"),
+    probe("scan-losing-a-shed", "correlation", "20 s more"),
+    probe("scan-after-losing-a-shed", "correlation", "20 s more"),
+];
+/// The shed is killed this far into the scan, as a part of the time that the one before took.
+const LOSS_AT: f64 = 0.4;
 const BESIDE_A_SCAN: [Probe; 2] = [
     probe("look-up-beside-cold-scan", "latest-reading", "p99 1.25 s"),
     probe("routine-beside-cold-scan", "fields-week-by-day", "p99 2.5 s"),
@@ -63,8 +71,8 @@ const BESIDE_A_SCAN: [Probe; 2] = [
 
 /// In the order of the report.
 pub(super) fn all() -> impl Iterator<Item = Probe> {
-    let rest = [SENSOR_SEASON, EMPTY_DISK, BATTERY, COLD_SCAN, WARM_SCAN];
-    [IDLE, IN_USE].into_iter().chain(OF_A_DAY).chain(rest).chain(BESIDE_A_SCAN)
+    let rest = [SENSOR_SEASON, EMPTY_DISK, BATTERY, COLD_SCAN, WARM_SCAN, PLACED_SCAN];
+    [IDLE, IN_USE].into_iter().chain(OF_A_DAY).chain(rest).chain(AROUND_A_LOSS).chain(BESIDE_A_SCAN)
 }
 
 /// Lets the boards fall behind the ledger, and returns when that was. One board of each shed is kept
@@ -111,8 +119,8 @@ pub(super) async fn ask(sheds: &Sheds<'_>) -> Result<()> {
     on_idle_boards(BATTERY, 0).await
 }
 
-/// Scans every row while two boards of each shed are in use, and then again with nothing beside it.
-pub(super) async fn scan(sheds: &Sheds<'_>) -> Result<()> {
+/// Scans every row while two boards of each shed are in use.
+pub(super) async fn cold_scan(sheds: &Sheds<'_>) -> Result<()> {
     let mut users = Vec::new();
     for shed in 0..sheds.args.sheds.into() {
         let boards = Vec::from_iter(sheds.args.reading_boards(shed));
@@ -133,14 +141,34 @@ pub(super) async fn scan(sheds: &Sheds<'_>) -> Result<()> {
         }
         anyhow::Ok(())
     });
-    let scanner = sheds.args.reading_boards(0).last().context("a board only reads")?;
     let cold = async {
         let _ends_the_others = over.clone().drop_guard();
-        sheds.ask(Purpose::Probe, COLD_SCAN.question(sheds, 0, 0)?, scanner).await;
-        Ok(())
+        scan_alone(sheds, COLD_SCAN, 0).await
     };
-    tokio::try_join!(cold, try_join_all(beside))?;
-    sheds.ask(Purpose::Probe, WARM_SCAN.question(sheds, 0, 0)?, scanner).await;
+    tokio::try_join!(cold, try_join_all(beside)).map(drop)
+}
+
+/// Scans every row, from a board of the first shed.
+pub(super) async fn scan_alone(sheds: &Sheds<'_>, probe: Probe, turn: usize) -> Result<()> {
+    let scanner = sheds.args.reading_boards(0).last().context("a board only reads")?;
+    sheds.ask(Purpose::Probe, probe.question(sheds, 0, turn)?, scanner).await;
+    Ok(())
+}
+
+/// The first scan after the loss is still placed on the dead, and a later one is not.
+pub(super) async fn lose_a_shed(sheds: &Sheds<'_>) -> Result<()> {
+    let [before, during, after] = AROUND_A_LOSS;
+    scan_alone(sheds, before, 0).await?;
+    let began = sheds.clock();
+    scan_alone(sheds, before, 1).await?;
+    let kill = async {
+        sleep((sheds.clock() - began).mul_f64(LOSS_AT)).await;
+        sheds.kill_last_shed();
+    };
+    tokio::join!(scan_alone(sheds, during, 0), kill).0?;
+    for turn in 0..3 {
+        scan_alone(sheds, after, turn).await?;
+    }
     Ok(())
 }
 

@@ -8,12 +8,12 @@ use anyhow::Result;
 use humantime::format_duration;
 use serde::Serialize;
 
-use super::Args;
 use super::cost::{Cost, Least, costs};
 use super::deck::Deck;
 use super::load::Loaded;
 use super::probes::{self, COLD_SCAN};
-use super::sheds::{Asking, CARD_BYTES_PER_S, Purpose, Record};
+use super::sheds::{Asking, CARD_BYTES_PER_S, Purpose, Record, TRUE_BOARDS_PER_SHED};
+use super::{Act, Args};
 use crate::bench::farm::{Millis, SHEDS};
 use crate::bench::questions::Class;
 use crate::bench::waits::Waits;
@@ -36,6 +36,8 @@ pub struct Figures {
     /// The same for the questions that are [dense](Sample::is_dense).
     dense_classes: BTreeMap<Class, Waits>,
     writes_beside_cold_scan: Option<Waits>,
+    /// How long the bytes that the busiest shed fetched during the cold scan take on its link.
+    cold_scan_link_s: Option<f64>,
     /// Every question that was timed.
     pub samples: Vec<Sample>,
     /// How often each error was met, and the nodes that died.
@@ -125,12 +127,25 @@ impl Figures {
             writes_beside_cold_scan: writes_during(args, record, |it| {
                 it.visit.shape == COLD_SCAN.name
             }),
+            cold_scan_link_s: cold_scan_link_s(args, &args.links()?, record),
             samples,
             failures,
             left_out: deck.left_out.clone(),
             bill: Bill::of(args, record),
         })
     }
+}
+
+fn cold_scan_link_s(args: &Args, links: &Profile, record: &Record) -> Option<f64> {
+    let scan = record.askings.iter().find(|it| it.visit.shape == COLD_SCAN.name)?;
+    let mut bytes = vec![0; args.sheds.into()];
+    for trip in record.trips.iter().filter(|trip| scan.during.contains(&trip.began)) {
+        if let Some(sum) = trip.node.and_then(|node| bytes.get_mut(node / usize::from(args.boards)))
+        {
+            *sum += trip.bytes_down;
+        }
+    }
+    Some(bytes.into_iter().max()? as f64 * 8.0 / (links.bandwidth?.down_mbit_per_s * 1e6))
 }
 
 /// The waits of the writers in the slice's sheds, from the first of some askings to the end of the last.
@@ -250,8 +265,11 @@ fn dimensions(
         dimension(
             "links",
             profile.parse::<Profile>()? == Profile::RURAL_QUEUED
-                && is_like(f64::from(*boards), 17.5),
-            format!("{profile}, each shared by {boards} boards"),
+                && (args.scaled_links || is_like(f64::from(*boards), TRUE_BOARDS_PER_SHED)),
+            format!(
+                "{profile}, each {} {boards} boards",
+                if args.scaled_links { "narrowed to the share of" } else { "shared by" }
+            ),
         ),
         dimension(
             "seldom asked",
@@ -271,7 +289,20 @@ fn dimensions(
             true,
             format!("{} MB/s, and one in ten half that", CARD_BYTES_PER_S / 1_000_000),
         ),
-        dimension("contents of cards", false, format!("{cache_size}, and nearly empty at first")),
+        dimension(
+            "contents of cards",
+            args.acts.iter().all(|act| matches!(act, Act::Scans | Act::LostShed)),
+            format!("{cache_size}; only `scans` and `lost-shed` wait for them to have their share"),
+        ),
+        dimension(
+            "readings",
+            args.only_readings.is_empty(),
+            if args.only_readings.is_empty() {
+                "all".to_owned()
+            } else {
+                args.only_readings.join(", ")
+            },
+        ),
         dimension(
             "nodes",
             i32::from(*sheds) == SHEDS,
@@ -348,6 +379,12 @@ impl fmt::Display for Figures {
                 writeln!(out, "  {:44}{} {}", probe.name, row(&samples), probe.aim)?;
             }
         }
+        if let Some(seconds) = self.cold_scan_link_s {
+            writeln!(
+                out,
+                "  the cold scan kept the busiest shed's link at work for {seconds:.1} s"
+            )?;
+        }
         if let Some(waits) = &self.writes_beside_cold_scan {
             writeln!(out, "  {:44}{waits}; the aim is p99 2.5 s", "writes-beside-cold-scan")?;
         }
@@ -373,7 +410,11 @@ impl fmt::Display for Figures {
             writeln!(out, "  {count} x {:.160}", failure.replace('\n', " "))?;
         }
         if !self.left_out.is_empty() {
-            writeln!(out, "  left out, for naming no end of time: {}", self.left_out.join(", "))?;
+            writeln!(
+                out,
+                "  left out, for naming no end of time or a reading that is not kept: {}",
+                self.left_out.join(", ")
+            )?;
         }
 
         writeln!(out, "\n{}\n\ndimensions of the farm", self.bill)?;

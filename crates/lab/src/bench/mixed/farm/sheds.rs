@@ -14,11 +14,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
 
 use super::load::Loaded;
 use super::oracle::LATEST;
 use super::padding::FIRST_CLUMP;
-use super::{Args, millis};
+use super::{Act, Args, millis};
 use crate::bench::dataset::Dataset;
 use crate::bench::engine::{Engine, Exchange};
 use crate::bench::farm::{HISTORY, Millis, SHEDS};
@@ -34,7 +35,12 @@ use crate::{Counts, NodeConfig, Profile, Rig, RigConfig};
 
 /// An SD card's speed. One card in ten has half of it.
 pub(super) const CARD_BYTES_PER_S: u64 = 40_000_000;
-const OPENING_AT_ONCE: usize = 8;
+const OPENING_AT_ONCE: usize = 16;
+/// The boards of a full shed.
+pub(super) const TRUE_BOARDS_PER_SHED: f64 = 17.5;
+/// The cards have their share once, for this long, less than so much has been written to the average one.
+const FILLED_AFTER: Duration = Duration::from_secs(30);
+const FILLED_BELOW_BYTES: u64 = 1 << 20;
 /// So many people ask, each from an address of their own.
 const USERS: usize = 30;
 
@@ -49,6 +55,8 @@ pub(super) struct Sheds<'a> {
     /// When each node was last asked, if since then.
     last_asked: Mutex<BTreeMap<usize, Duration>>,
     askings: Mutex<Vec<Asking>>,
+    /// The boards that were killed on purpose.
+    killed: Mutex<Range<usize>>,
 }
 
 /// Which table of the report a question belongs in.
@@ -111,8 +119,27 @@ impl Args {
     }
 
     fn config_at(&self, site: &str) -> Result<NodeConfig> {
-        let config = self.node_config(self.memory, self.cache_size)?.site(site);
-        Ok(NodeConfig { caged: true, ..config })
+        let mut config = self.node_config(self.memory, self.cache_size)?.site(site);
+        // A Postgres client cannot turn kept partials off for its scans alone.
+        if self.postgres && self.acts.iter().any(|act| !matches!(act, Act::Probes | Act::Corpus)) {
+            config = config.env("APIARY_KEEP_PARTIALS", "never");
+        }
+        Ok(NodeConfig { caged: true, postgres: self.postgres, ..config })
+    }
+
+    pub(super) fn links(&self) -> Result<Profile> {
+        let mut profile: Profile = self.profile.parse()?;
+        if let Some(bandwidth) = profile.bandwidth.as_mut().filter(|_| self.scaled_links) {
+            let part = f64::from(self.boards) / TRUE_BOARDS_PER_SHED;
+            bandwidth.down_mbit_per_s *= part;
+            bandwidth.up_mbit_per_s *= part;
+        }
+        Ok(profile)
+    }
+
+    /// For what takes the farm days. The latency stays, since nodes go by what they have seen of it.
+    fn wide_links(&self) -> Result<Profile> {
+        Ok(Profile { latency: self.links()?.latency, ..Profile::DIRECT })
     }
 }
 
@@ -123,9 +150,10 @@ impl<'a> Sheds<'a> {
         data: &Arc<Data>,
         loaded: &Loaded,
     ) -> Result<(Sheds<'a>, Writers)> {
-        let profile: Profile = args.profile.parse()?;
         let store_from = Some(loaded.directory.clone());
-        let rig = Rig::start(RigConfig { store_from, ..args.rig.config()? }).await?;
+        let rig =
+            Rig::start(RigConfig { store_from, ..args.rig.config()? }.profile(args.wide_links()?))
+                .await?;
         let sheds = (0..args.all_boards()).map(|it| format!("shed-{}", it / args.boards as usize));
         for site in sheds.chain((0..args.gateways).map(|gateway| format!("gateway-{gateway}"))) {
             rig.launch_node(args.config_at(&site)?)?;
@@ -135,7 +163,7 @@ impl<'a> Sheds<'a> {
         let opening = stream::iter(&nodes).map(|node| open_tables(node));
         opening.buffer_unordered(OPENING_AT_ONCE).try_collect::<()>().await?;
         nodes.iter().try_for_each(|node| slow_card(node))?;
-        rig.proxy().set_profile(profile).await?;
+        rig.proxy().set_profile(args.links()?).await?;
         rig.proxy().take_trips();
 
         let present = Present::begin(loaded.versions.clone());
@@ -153,6 +181,7 @@ impl<'a> Sheds<'a> {
             rig,
             last_asked: Mutex::default(),
             askings: Mutex::default(),
+            killed: Mutex::default(),
         };
         Ok((sheds, writers))
     }
@@ -173,6 +202,38 @@ impl<'a> Sheds<'a> {
         let node = self.rig.add_node(self.args.config_at(&format!("shed-{shed}"))?).await?;
         slow_card(&node)?;
         Ok(node.index())
+    }
+
+    /// Lifts the limits on links and cards until the boards have fetched what is placed on them.
+    pub(super) async fn until_cards_are_filled(&self) -> Result<()> {
+        let nodes = self.rig.nodes();
+        self.rig.proxy().set_profile(self.args.wide_links()?).await?;
+        nodes.iter().try_for_each(|node| node.cage()?.slow_disk(1_000 * CARD_BYTES_PER_S))?;
+        loop {
+            let before = card_bytes(&nodes)?;
+            tokio::time::sleep(FILLED_AFTER.min(self.args.asked_every)).await;
+            if card_bytes(&nodes)? - before < FILLED_BELOW_BYTES * nodes.len() as u64 {
+                break;
+            }
+        }
+        nodes.iter().try_for_each(|node| slow_card(node))?;
+        self.rig.proxy().set_profile(self.args.links()?).await
+    }
+
+    /// Deletes what every node has cached, and ends its query worker, which has more in memory.
+    pub(super) fn empty_cards(&self) -> Result<()> {
+        for node in self.rig.nodes() {
+            node.signal_query_worker(Signal::STOP);
+            std::fs::remove_dir_all(node.cache_dir().join("data"))?;
+            node.signal_query_worker(Signal::KILL);
+        }
+        Ok(())
+    }
+
+    pub(super) fn kill_last_shed(&self) {
+        let boards = self.args.all_boards() - usize::from(self.args.boards)..self.args.all_boards();
+        boards.clone().for_each(|board| self.rig.node(board).kill());
+        *self.killed.lock() = boards;
     }
 
     /// The board of `shed` that has been left alone the longest, of those that take no writes.
@@ -207,7 +268,12 @@ impl<'a> Sheds<'a> {
             // A kept partial result would spare the second scan its work.
             (client, limit) = (client.without("partials"), 4 * limit);
         }
-        let desk = Desk::new(Engine::Apiary(vec![client]), self.present.clone(), limit);
+        let by_postgres = self.rig.node(node).postgres_address().map(Engine::ApiaryByPostgres);
+        let desk = Desk::new(
+            by_postgres.unwrap_or(Engine::Apiary(vec![client])),
+            self.present.clone(),
+            limit,
+        );
         let sent = self.clock();
         let idle_for =
             sent.saturating_sub(self.last_asked.lock().insert(node, sent).unwrap_or(self.began));
@@ -231,10 +297,15 @@ impl<'a> Sheds<'a> {
             let acknowledged = self.present.acknowledged();
             audits.push(engine.ask(Query::plain(sql), acknowledged, 0, UNTIMED_LIMIT).await);
         }
-        let dead = nodes.iter().filter(|node| node.has_ended());
+        let dead = nodes
+            .iter()
+            .filter(|node| node.has_ended() && !self.killed.lock().contains(&node.index()));
         let last_words = |node: &Arc<Node>| format!("node {}: {}", node.index(), node.log_tail(3));
         let mut askings = self.askings.into_inner();
         askings.sort_by_key(|asking| asking.during.start);
+        if self.args.postgres {
+            askings.iter_mut().for_each(|asking| note_later_versions(&mut asking.visit, &writes));
+        }
         Ok(Record {
             askings,
             audits,
@@ -245,7 +316,7 @@ impl<'a> Sheds<'a> {
             took,
             cpu_s: cpu_s - self.cpu_before_s,
             peak_rss_bytes,
-            card_bytes: nodes.iter().map(|node| node.cage()?.slowed_bytes()).sum::<Result<_>>()?,
+            card_bytes: card_bytes(&nodes)?,
             deaths: dead.map(last_words).collect(),
         })
     }
@@ -261,6 +332,23 @@ async fn open_tables(node: &Node) -> Result<()> {
         node.client().sql_patiently(&latest).await?;
     }
     Ok(())
+}
+
+/// An answer by Postgres names no version, and may have seen any write that was sent before it ended.
+fn note_later_versions(visit: &mut Visit, writes: &[Write]) {
+    let ended = visit.sent + millis(visit.took());
+    for answer in visit.exchanges.iter_mut().flat_map(|exchange| &mut exchange.answer) {
+        for write in writes.iter().filter(|write| write.sent <= ended) {
+            let version = write.outcome.as_ref().ok().map(|it| it.version);
+            let later = version.filter(|it| Some(it) > answer.versions.get(write.table));
+            answer.later_versions.entry(write.table.to_owned()).or_default().extend(later);
+        }
+    }
+}
+
+/// What has been read from the cards and written to them, since they were slowed.
+fn card_bytes(nodes: &[Arc<Node>]) -> Result<u64> {
+    nodes.iter().map(|node| node.cage()?.slowed_bytes()).sum()
 }
 
 fn slow_card(node: &Node) -> Result<()> {
