@@ -129,8 +129,9 @@ async fn a_corrupt_or_stalled_cache_costs_only_time() -> Result<()> {
     for entry in fs::read_dir(node.cache_dir().join("data/0"))? {
         let path = entry?.path();
         let mut bytes = fs::read(&path)?;
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
+        // Each block of a file has a checksum of its own, and those that are sound may be used.
+        bytes.chunks_mut(4096).for_each(|sector| sector[sector.len() / 2] ^= 1);
+        bytes.last_mut().into_iter().for_each(|byte| *byte ^= 2);
         fs::write(&path, bytes)?;
         damaged += u64::from(!path.ends_with("id"));
     }
