@@ -22,6 +22,7 @@ struct Description {
     rollups: Vec<StoredRollup>,
     latest: Option<Part>,
     readings: BTreeMap<String, Reading>,
+    has_latest_by_band: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -43,7 +44,9 @@ fn restored((granularity, dimensions, has_extreme_times, part): StoredRollup) ->
 impl Manifest {
     /// It must be that of a file, whose summaries have no shards.
     pub(super) fn into_description(self) -> String {
-        let Manifest { time_column, dimensions, unmeasured, beat, latest, .. } = self;
+        let Manifest {
+            time_column, dimensions, unmeasured, beat, latest, has_latest_by_band, ..
+        } = self;
         let mut readings = BTreeMap::<_, Reading>::new();
         for (column, bands) in self.bands {
             readings.entry(column).or_default().bands = Some(bands);
@@ -53,8 +56,16 @@ impl Manifest {
             readings.entry(column).or_default().histograms = histograms.collect();
         }
         let rollups = self.rollups.into_iter().map(stored).collect();
-        let description =
-            Description { time_column, dimensions, unmeasured, beat, rollups, latest, readings };
+        let description = Description {
+            time_column,
+            dimensions,
+            unmeasured,
+            beat,
+            rollups,
+            latest,
+            readings,
+            has_latest_by_band,
+        };
         STANDARD_NO_PAD.encode(postcard::to_stdvec(&description).expect("it is plain data"))
     }
 
@@ -62,11 +73,22 @@ impl Manifest {
         if text.starts_with('{') {
             return serde_json::from_str(text).ok();
         }
-        let Description { time_column, dimensions, unmeasured, beat, rollups, latest, readings } =
-            postcard::from_bytes(&STANDARD_NO_PAD.decode(text).ok()?).ok()?;
+        // A field that is added at the end then reads as false, or empty, where it is missing.
+        let bytes = [STANDARD_NO_PAD.decode(text).ok()?, vec![0]].concat();
+        let Description {
+            time_column,
+            dimensions,
+            unmeasured,
+            beat,
+            rollups,
+            latest,
+            readings,
+            has_latest_by_band,
+        } = postcard::from_bytes(&bytes).ok()?;
         let mut manifest = Manifest {
             rollups: rollups.into_iter().map(restored).collect(),
             latest,
+            has_latest_by_band,
             ..Manifest::empty(time_column, dimensions, unmeasured, beat)
         };
         for (column, Reading { bands, histograms }) in readings {

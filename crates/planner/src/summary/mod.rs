@@ -55,6 +55,9 @@ pub struct Manifest {
     pub(crate) beat: Option<Granularity>,
     pub(crate) rollups: Vec<Rollup>,
     pub(crate) latest: Option<Part>,
+    /// Whether its latest rows include the last in each of its `bands`.
+    #[serde(default)]
+    pub(crate) has_latest_by_band: bool,
     /// False if it was made by a build that had neither of the next two, or has passed through one.
     #[serde(default)]
     pub knows_values: bool,
@@ -146,6 +149,7 @@ impl Manifest {
             beat,
             rollups: Vec::new(),
             latest: None,
+            has_latest_by_band: false,
             knows_values: true,
             bands: BTreeMap::new(),
             histograms: BTreeMap::new(),
@@ -223,6 +227,14 @@ impl<'a> Summarised<'a> {
             span: span.clone(),
             owner: Owner::Pack(pack),
         })
+    }
+
+    /// Whether all the files that it stands for are in `snapshot`. That is a look-up for each.
+    pub(crate) fn holds_for(&self, snapshot: &Snapshot) -> bool {
+        match self.owner {
+            Owner::File(_) => true,
+            Owner::Pack(pack) => pack.holds_for(snapshot),
+        }
     }
 
     /// Whether the ledger shows that each of its rows has a value in `column`.

@@ -213,7 +213,7 @@ impl<K: Maker> Packer<K> {
             env.random_u64(),
             env.random_u64()
         );
-        let mut parts = PartUploader { bucket: bucket.clone(), stem, checksums: Vec::new() };
+        let mut parts = PartUploader { bucket: bucket.bulk(), stem, checksums: Vec::new() };
         let manifest = self.maker.merge(snapshot, members, &mut parts).await?;
         let tail_bytes = |checksum: &Option<FileChecksum>| match checksum {
             Some(FileChecksum::OfTail { bytes, .. }) => *bytes,

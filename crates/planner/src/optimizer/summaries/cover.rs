@@ -49,7 +49,7 @@ pub(super) struct Reads {
     pub(super) portions: Portions,
 }
 
-/// A file that the query would read, or a pack that holds and has some.
+/// A file that the query would read, or a pack that has some. Whether that holds is checked only if it is chosen.
 enum Unit<'a> {
     File(&'a DataFile),
     Pack(Box<Summarised<'a>>, Vec<Unit<'a>>),
@@ -110,14 +110,18 @@ impl<'a> Coverer<'a> {
         })
     }
 
-    /// Covers the files of `trace` with their latest rows.
+    /// Covers the files of `trace` with their latest rows. One reading that the query looks at need not be a
+    /// dimension, if it `may_go_by_bands`.
     pub(super) fn with_latest(
         planner: &'a Planner,
         trace: &'a Trace,
         needs: &'a Needs,
+        may_go_by_bands: &dyn Fn(&String) -> bool,
     ) -> Result<Cover> {
         let Cover { mut summaries, raw, report } =
-            Coverer::cover(planner, trace, needs, Coverer::take_latest)?;
+            Coverer::cover(planner, trace, needs, |this, unit| {
+                this.take_latest(unit, may_go_by_bands)
+            })?;
         let summaries = summaries.remove(&Form::PLAIN);
         Ok(Cover {
             summaries: summaries.unwrap_or(Reads::nothing(needs.time_field())),
@@ -161,16 +165,16 @@ impl<'a> Coverer<'a> {
         });
         let members: Vec<_> = members.collect();
         match Summarised::pack(pack, self.snapshot.definition()) {
-            Some(summarised) if !members.is_empty() && pack.holds_for(self.snapshot) => {
+            Some(summarised) if !members.is_empty() => {
                 vec![Unit::Pack(Box::new(summarised), members)]
             }
             _ => members,
         }
     }
 
-    fn take_latest(&mut self, unit: &Unit) {
+    fn take_latest(&mut self, unit: &Unit, may_go_by_bands: &dyn Fn(&String) -> bool) {
         let latest_of = |source: &Summarised| -> Result<Vec<ScanFile>, String> {
-            self.check_columns(source)?;
+            self.check_columns(source, may_go_by_bands)?;
             let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
             let is_clean = self.prober.is_clean(&source.span);
             is_clean
@@ -181,7 +185,9 @@ impl<'a> Coverer<'a> {
             Unit::File(file) => {
                 Summarised::file(file, self.snapshot.definition()).and_then(|it| latest_of(&it))
             }
-            Unit::Pack(pack, _) => latest_of(pack),
+            Unit::Pack(pack, _) => latest_of(pack).and_then(|latest| {
+                pack.holds_for(self.snapshot).then_some(latest).ok_or("a file is gone".to_owned())
+            }),
         };
         match (latest, unit) {
             (Ok(latest), _) => {
@@ -196,7 +202,9 @@ impl<'a> Coverer<'a> {
                 self.tally.raw(&why, file.rows);
                 self.raw.files.push(ScanFile::from(*file));
             }
-            (Err(_), Unit::Pack(_, members)) => members.iter().for_each(|it| self.take_latest(it)),
+            (Err(_), Unit::Pack(_, members)) => {
+                members.iter().for_each(|it| self.take_latest(it, may_go_by_bands))
+            }
         }
     }
 
@@ -208,6 +216,7 @@ impl<'a> Coverer<'a> {
                     let rest = self.ragged(pack, rung.0, offer)?;
                     self.suits(pack, rung.0, members, offer, &rest).then_some((rung, rest))
                 });
+                let rung = rung.filter(|_| pack.holds_for(self.snapshot));
                 if let Some((rung, rest)) = &rung {
                     self.read_cells(unit, pack, rung, offer, rest);
                 }
@@ -232,8 +241,21 @@ impl<'a> Coverer<'a> {
         }
     }
 
-    fn check_columns(&self, source: &Summarised) -> Result<(), String> {
-        source.manifest.width_for(&self.needs.dimensions)?;
+    fn check_columns(
+        &self,
+        source: &Summarised,
+        may_go_by_bands: &dyn Fn(&String) -> bool,
+    ) -> Result<(), String> {
+        let (manifest, needed) = (&source.manifest, self.needs.dimensions.iter());
+        let reading = needed.clone().find(|it| !manifest.dimensions.contains(it)).filter(|&it| {
+            let decided = self.needs.uses.get(it).zip(manifest.bands.get(it));
+            manifest.has_latest_by_band
+                && may_go_by_bands(it)
+                && decided.is_some_and(|(uses, bands)| {
+                    uses.limits.is_empty() && uses.is_decided_by(bands)
+                })
+        });
+        manifest.width_for(needed.filter(|&it| Some(it) != reading))?;
         let lacking = self.needs.complete.iter().find(|it| !source.is_complete(self.snapshot, it));
         lacking.map_or(Ok(()), |column| Err(format!("{column} is NULL in some rows")))
     }

@@ -23,6 +23,7 @@ use super::cover::{Cover, Coverer};
 use super::ends::{Ends, MOST_ROWS, Search};
 use super::lineage::{Above, Trace, table_column, with_input};
 use super::needs::Needs;
+use super::readings::drops_nulls;
 use super::report::{AMPLE_SAVING, SAVING};
 use super::{Planner, Report, Rewritten, records};
 use crate::optimizer::repeatable::is_repeatable;
@@ -42,6 +43,8 @@ pub(super) struct Case<'a> {
     excused: Vec<Expr>,
     /// A column whose NULLs they drop. Latest rows are kept for each column, but not for pairs.
     not_null: Option<String>,
+    /// That, and those whose NULLs one of the aggregates drops.
+    all_not_null: BTreeSet<String>,
     /// Whether a [`Search`] is exact, and better than what would be done otherwise.
     pub(super) may_search: bool,
     /// Whether the operator picks just one of the rows that tie, so that [`records`] may do.
@@ -95,6 +98,7 @@ impl<'a> Case<'a> {
             ends,
             applied,
             excused,
+            all_not_null: not_null.iter().cloned().collect(),
             not_null,
             may_search: false,
             picks_one: false,
@@ -175,6 +179,7 @@ impl<'a> Case<'a> {
         // Rows without a time are always read, and a column without NULLs drops no row.
         let drops_rows = |it: &String| *it != self.needs.time && self.may_be_null(it);
         not_null.retain(|it| self.not_null.as_ref() == Some(it) || drops_rows(it));
+        self.all_not_null.extend(not_null.iter().cloned());
         self.may_search &= not_null.iter().eq(&self.not_null);
         Ok(match (name, &arguments[..]) {
             _ if not_null.len() > 1 => None,
@@ -236,7 +241,13 @@ impl<'a> Case<'a> {
         if ends.first || ends.rows > 1 || needs.obstacle.is_some() {
             return Ok(None);
         }
-        let Cover { summaries, raw, report } = Coverer::with_latest(planner, trace, &needs)?;
+        // The last row in each band is kept, but not the last NULL, nor the last in a band with another value.
+        let may_go_by_bands = |column: &String| {
+            self.all_not_null.iter().all(|it| it == column)
+                && applied.iter().any(|filter| drops_nulls(filter, column, &needs.schema))
+        };
+        let Cover { summaries, raw, report } =
+            Coverer::with_latest(planner, trace, &needs, &may_go_by_bands)?;
         if summaries.files.is_empty() {
             return Ok(None);
         }

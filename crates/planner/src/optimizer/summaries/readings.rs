@@ -51,6 +51,13 @@ pub(super) struct Uses {
     pub(super) is_shown: bool,
 }
 
+impl Uses {
+    /// Whether nothing but its `limits` can tell apart two values that are in one of `bands`.
+    pub(super) fn is_decided_by(&self, bands: &Bands) -> bool {
+        !self.is_exact && self.cuts.iter().all(|cut| !cut.divides(bands))
+    }
+}
+
 /// A place between two doubles.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Cut {
@@ -155,7 +162,7 @@ pub(super) fn comparison<'e>(test: &'e Expr, table: &DFSchema) -> Option<(&'e st
 }
 
 /// Whether `filter` is a [`comparison`] that no row passes without a value in `column`.
-fn drops_nulls(filter: &Expr, column: &str, table: &DFSchema) -> bool {
+pub(super) fn drops_nulls(filter: &Expr, column: &str, table: &DFSchema) -> bool {
     let may_pass = match filter {
         Expr::BinaryExpr(BinaryExpr { op, .. }) => !op.returns_null_on_null(),
         Expr::InList(InList { list, .. }) => list.is_empty(),
@@ -240,7 +247,7 @@ impl Chooser<'_> {
             self.needs.ranking.as_ref()?;
         let (uses, bands) = (self.needs.uses.get(reading)?, source.manifest.bands.get(reading)?);
         // The extreme must pass whatever any of the cell's values does, and be in the same group.
-        let leads_the_values = uses.cuts.iter().all(|cut| !cut.divides(bands))
+        let leads_the_values = uses.is_decided_by(bands)
             && uses
                 .limits
                 .iter()
@@ -249,9 +256,7 @@ impl Chooser<'_> {
             || self.filters.iter().any(|it| drops_nulls(it, reading, &self.needs.schema))
             || source.is_complete(self.snapshot, reading);
         let wants_the_first = self.states.iter().eq([&State::Min(self.needs.time.clone())]);
-        let is_enough = readings == [reading]
-            && !uses.is_exact
-            && !source.manifest.unmeasured.contains(reading);
+        let is_enough = readings == [reading] && !source.manifest.unmeasured.contains(reading);
         (is_enough && wants_the_first && leads_the_values && leads_the_nulls).then_some(extreme)
     }
 

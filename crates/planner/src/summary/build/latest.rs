@@ -1,5 +1,6 @@
 //! A file's latest rows: for each combination of dimensions, every row that has its greatest time,
 //! and for each column, every row that has the greatest time of those in which that column is not NULL.
+//! A column that has [bands](crate::summary::bands) has those for each, so the last valid reading is among them.
 //!
 //! One pass notes those times and about where they are. Only those places are then read again.
 
@@ -13,7 +14,8 @@ use datafusion::common::Result;
 use parquet::arrow::arrow_reader::RowSelection;
 
 use super::combinations::{Combinations, Run};
-use super::{PartWriter, Source};
+use super::shape::Shape;
+use super::{BandOfColumn, Banding, Outliers, PartWriter, Source};
 
 /// The latest rows are kept only if they are at most one in this many.
 const ROWS_PER_LATEST: usize = 16;
@@ -23,12 +25,13 @@ const MOST_PEAKS: usize = 2 << 20;
 pub(super) struct Latest<'a> {
     source: &'a Source,
     rows: usize,
-    /// By combination, and within that by column.
+    bands: Vec<BandOfColumn>,
+    /// By combination, and within that by band.
     peaks: Vec<Option<Peak>>,
     is_abandoned: bool,
 }
 
-/// The greatest time at which a column has a value, and rows of the file that include all those.
+/// The greatest time at which a column has a value in a band, and rows of the file that include all those.
 #[derive(Clone)]
 struct Peak {
     time: i64,
@@ -36,16 +39,25 @@ struct Peak {
 }
 
 impl<'a> Latest<'a> {
-    pub(super) fn new(source: &'a Source) -> Latest<'a> {
-        Latest { source, rows: 0, peaks: Vec::new(), is_abandoned: false }
+    pub(super) fn new(source: &'a Source, shape: &Shape, banding: &Banding) -> Latest<'a> {
+        let banding =
+            if Latest::is_by_band(source, shape, banding) { banding } else { &Banding::default() };
+        let bands = banding.bands_of_columns(source.schema().fields().len());
+        Latest { source, rows: 0, bands, peaks: Vec::new(), is_abandoned: false }
     }
 
-    /// Notes the file's next `batch`, which has been cut into `runs`.
-    pub(super) fn add(&mut self, batch: &RecordBatch, runs: &[Run]) {
-        let (times, columns, offset) = (self.source.times(batch), batch.num_columns(), self.rows);
+    /// Whether there is memory enough to tell bands apart.
+    pub(super) fn is_by_band(source: &Source, shape: &Shape, banding: &Banding) -> bool {
+        let bands = banding.bands_of_columns(source.schema().fields().len());
+        shape.combinations as usize * bands.len() <= MOST_PEAKS
+    }
+
+    /// Notes the file's next `batch`, which has been cut into `runs`, and whose rows have these `outliers`.
+    pub(super) fn add(&mut self, batch: &RecordBatch, (runs, outliers): (&[Run], &[Outliers])) {
+        let (times, bands, offset) = (self.source.times(batch), self.bands.len(), self.rows);
         self.rows += batch.num_rows();
         let last = runs.iter().map(|run| run.combination.index()).max().unwrap_or(0);
-        let peaks = self.peaks.len().max((last + 1) * columns);
+        let peaks = self.peaks.len().max((last + 1) * bands);
         // A row that has no time can sort anywhere.
         self.is_abandoned |=
             times.null_count() > 0 || peaks > MOST_PEAKS || u32::try_from(self.rows).is_err();
@@ -55,15 +67,17 @@ impl<'a> Latest<'a> {
         self.peaks.resize(peaks, None);
         for Run { combination, rows } in runs {
             let times = &times.values()[rows.clone()];
-            let (is_sorted, greatest) = (times.is_sorted(), times.iter().copied().max());
+            let is_sorted = times.is_sorted();
+            let any_outliers = outliers[rows.clone()].iter().fold(0, |any, it| any | it);
             let in_file = (offset + rows.start) as u32..(offset + rows.end) as u32;
-            let peaks = &mut self.peaks[combination.index() * columns..];
-            for (peak, column) in peaks.iter_mut().zip(batch.columns()) {
-                let time = column.nulls().map_or(greatest, |nulls| {
-                    let valid = rows.clone().zip(times).filter(|(row, _)| nulls.is_valid(*row));
-                    let mut valid = valid.map(|(_, &time)| time);
-                    if is_sorted { valid.next_back() } else { valid.max() }
+            let peaks = self.peaks[combination.index() * bands..].iter_mut().zip(&self.bands);
+            for (peak, band) in peaks.filter(|(_, band)| any_outliers != 0 || band.has(0)) {
+                let nulls = batch.column(band.column).nulls();
+                let in_band = rows.clone().zip(times).filter(|&(row, _)| {
+                    nulls.is_none_or(|nulls| nulls.is_valid(row)) && band.has(outliers[row])
                 });
+                let mut in_band = in_band.map(|(_, &time)| time);
+                let time = if is_sorted { in_band.next_back() } else { in_band.max() };
                 match (time, peak) {
                     (Some(time), Some(peak)) if time == peak.time => peak.rows.end = in_file.end,
                     (Some(time), peak) if peak.as_ref().is_none_or(|peak| time > peak.time) => {
@@ -83,10 +97,10 @@ impl<'a> Latest<'a> {
         let (mut latest, mut room) = (Vec::new(), self.rows / ROWS_PER_LATEST);
         for batch in self.source.reader().with_row_selection(self.places()).build()? {
             let batch = batch?;
-            let (times, columns) = (self.source.times(&batch).values(), batch.num_columns());
+            let (times, bands) = (self.source.times(&batch).values(), self.bands.len());
             let mut keep = BooleanBufferBuilder::new(batch.num_rows());
             for Run { combination, rows } in combinations.runs(&batch)? {
-                let peaks = &self.peaks[combination.index() * columns..][..columns];
+                let peaks = &self.peaks[combination.index() * bands..][..bands];
                 let mut peaks: Vec<_> = peaks.iter().flatten().map(|peak| peak.time).collect();
                 peaks.sort_unstable();
                 rows.for_each(|row| keep.append(peaks.binary_search(&times[row]).is_ok()));

@@ -40,7 +40,7 @@ pub(super) use self::cells::Cells;
 pub(super) use self::combinations::{Combinations, Run};
 use self::histograms::{Histograms, Layout};
 use self::latest::Latest;
-pub(super) use self::range_detection::{Banding, Outliers};
+pub(super) use self::range_detection::{BandOfColumn, Banding, Outliers};
 use self::rollups::Rollups;
 use self::shape::Shape;
 pub(super) use self::tally::{Entry, MOST_ENTRIES, Tally, encode};
@@ -57,6 +57,7 @@ const PAGE_ROWS: usize = 2_048;
 /// Large row groups, since each adds some kilobytes to the footer, and requests to a scan.
 const ROW_GROUP_ROWS: usize = 32 * PAGE_ROWS;
 /// Whoever reads one page of a column fetches its dictionary too.
+const DICTIONARY_BYTES: usize = 64 << 10;
 const STATE_DICTIONARY_BYTES: usize = 12 << 10;
 /// Each has a context of its own, and a rollup has five columns for each of the table's.
 const MOST_ZSTD_COLUMNS: usize = 1_024;
@@ -150,6 +151,7 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
 
     let names = |columns: &[usize]| columns.iter().map(|&column| source.name(column)).collect();
     let mut manifest = Manifest {
+        has_latest_by_band: Latest::is_by_band(&source, &shape, &banding),
         bands: banding.0.iter().map(|(it, bands)| (source.name(*it), bands.clone())).collect(),
         ..Manifest::empty(
             source.name(time),
@@ -195,29 +197,35 @@ fn read(
     measures: &[usize],
 ) -> Result<Reading> {
     let mut combinations = Combinations::new(source.schema(), &shape.dimensions)?;
-    let (mut rollups, mut latest) =
-        (Rollups::new(source, (shape, banding), measures)?, Latest::new(source));
-    let mut layout = Layout::default();
-    let passes = rollups.passes(shape.cells);
-    let is_one_pass = passes.len() == 1;
+    let new_rollups = |widths| Rollups::new(source, (shape, banding), measures, widths);
+    let mut in_passes = new_rollups(shape.least_width_by_series..usize::MAX)?;
+    let mut passes = in_passes.passes(shape.cells);
+    let mut in_order = new_rollups(0..shape.least_width_by_series)?;
+    if passes.len() == 1 {
+        (passes, in_passes, in_order) =
+            (Vec::new(), new_rollups(0..0)?, new_rollups(0..usize::MAX)?);
+    }
+    let (mut latest, mut layout) = (Latest::new(source, shape, banding), Layout::default());
     for batch in source.reader().build()? {
         let batch = batch?;
-        let runs = combinations.runs(&batch)?;
-        if is_one_pass {
-            rollups.add(&batch, (&runs, &banding.outliers(&batch)?), &combinations)?;
-        }
-        latest.add(&batch, &runs);
+        let (runs, outliers) = (combinations.runs(&batch)?, banding.outliers(&batch)?);
+        in_order.add(&batch, (&runs, &outliers), &combinations)?;
+        latest.add(&batch, (&runs, &outliers));
         layout.add(source.times(&batch), &runs);
     }
-    for rows in passes.into_iter().filter(|_| !is_one_pass) {
+    let mut rollups = in_order.finish(&combinations)?;
+    let latest = latest.finish(&mut combinations)?;
+    for rows in passes {
         for batch in source.reader().with_row_selection(rows).build()? {
             let batch = batch?;
             let runs = combinations.runs(&batch)?;
-            rollups.add(&batch, (&runs, &banding.outliers(&batch)?), &combinations)?;
+            in_passes.add(&batch, (&runs, &banding.outliers(&batch)?), &combinations)?;
         }
-        rollups.end_pass(&combinations)?;
+        in_passes.end_pass(&combinations)?;
     }
-    let (rollups, latest) = (rollups.finish(&combinations)?, latest.finish(&mut combinations)?);
+    rollups.extend(in_passes.finish(&combinations)?);
+    rollups.sort_by_key(|(position, _)| *position);
+    let rollups = rollups.into_iter().map(|(_, part)| part).collect();
     Ok(Reading { rollups, latest, layout, combinations })
 }
 
@@ -277,6 +285,7 @@ fn parquet_writer(schema: SchemaRef) -> Result<ParquetWriter> {
         .set_statistics_enabled(EnabledStatistics::Page)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_data_page_row_count_limit(PAGE_ROWS)
+        .set_dictionary_page_size_limit(DICTIONARY_BYTES)
         .set_write_batch_size(PAGE_ROWS);
     for field in schema.fields() {
         let column = ColumnPath::new(vec![field.name().clone()]);

@@ -36,6 +36,22 @@ pub(in crate::summary) struct Banding(pub(in crate::summary) Vec<(usize, Bands)>
 /// The outlying bands that a row has values in, as a bit for each.
 pub(in crate::summary) type Outliers = u32;
 
+/// The rows that have a value of one column, in one of its bands if it has any.
+#[derive(Clone, Copy)]
+pub(in crate::summary) struct BandOfColumn {
+    pub(in crate::summary) column: usize,
+    /// The bits of all the column's outlying bands, and that of this band unless it is the usual one.
+    mask: Outliers,
+    bit: Outliers,
+}
+
+impl BandOfColumn {
+    /// Whether it has a row that has these `outliers`, given that the row has a value.
+    pub(in crate::summary) fn has(self, outliers: Outliers) -> bool {
+        outliers & self.mask == self.bit
+    }
+}
+
 fn doubles(column: &ArrayRef) -> Result<Float64Array> {
     Ok(cast(column, &DataType::Float64)?.as_primitive::<Float64Type>().clone())
 }
@@ -99,6 +115,19 @@ impl Banding {
             usual.map(|usual| Bands::around(usual, outlying)).unwrap_or_default()
         });
         Banding(censuses.iter().map(|it| it.column).zip(bands).collect())
+    }
+
+    /// Each band of each of so many `columns`. One that has no bands counts as having one.
+    pub(in crate::summary) fn bands_of_columns(&self, columns: usize) -> Vec<BandOfColumn> {
+        let mut all =
+            Vec::from_iter((0..columns).map(|column| BandOfColumn { column, mask: 0, bit: 0 }));
+        for (column, bands) in &self.0 {
+            let bits = (all.len() - columns..).take(bands.outlying().len()).map(|bit| 1 << bit);
+            all[*column].mask = bits.clone().sum();
+            let usual = all[*column];
+            all.extend(bits.map(|bit| BandOfColumn { bit, ..usual }));
+        }
+        all
     }
 
     /// Those of each row of `batch`. Rows share a cell only if these are equal.

@@ -4,8 +4,10 @@
 //! A rollup that is too large for memory is built in several *passes*. Each slice of a sorted file has
 //! every series in order, so the first tenth of each has about the first tenth of the series. A pass reads
 //! such a share, and writes its cells. Two passes may have a cell for the same bucket, which does no harm.
+//! Rollups that lack the first series column would have each cell in every pass, so they take no part.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
@@ -46,10 +48,12 @@ struct Rollup {
 }
 
 impl<'a> Rollups<'a> {
+    /// Those of the shape's rollups that have one of these numbers of dimensions.
     pub(super) fn new(
         source: &'a Source,
         (shape, banding): (&Shape, &Banding),
         measures: &'a [usize],
+        widths: Range<usize>,
     ) -> Result<Self> {
         let field = |column: usize| source.schema().field(column).clone();
         let keeps_times = !shape.with_extreme_times.is_empty();
@@ -58,6 +62,7 @@ impl<'a> Rollups<'a> {
             Vec::from_iter(measures.iter().map(|&it| (field(it), keeps_times && has_bands(it))));
 
         let mut wanted: Vec<_> = shape.rollups.iter().copied().enumerate().collect();
+        wanted.retain(|(_, (_, dimensions))| widths.contains(dimensions));
         wanted.sort_by_key(|&(_, (granularity, dimensions))| (Reverse(dimensions), granularity));
         let mut rollups: Vec<Rollup> = Vec::new();
         for (position, (granularity, dimensions)) in wanted {
@@ -76,7 +81,7 @@ impl<'a> Rollups<'a> {
 
     /// The rows that each pass reads, if the largest rollup will have about so many `cells`.
     pub(super) fn passes(&self, cells: u64) -> Vec<RowSelection> {
-        let room = self.rollups.iter().map(Rollup::most_cells).min().unwrap_or(ROW_GROUP_CELLS);
+        let room = self.rollups.iter().map(Rollup::most_cells).min().unwrap_or(usize::MAX);
         // Outliers add cells, and the shares are not quite equal.
         let passes = (cells as usize * 5 / 4).div_ceil(room).clamp(1, MOST_PASSES);
         let slices = self.source.slices();
@@ -128,11 +133,13 @@ impl<'a> Rollups<'a> {
         }
     }
 
-    /// Each of the shape's rollups, in its order.
-    pub(super) fn finish(mut self, combinations: &Combinations) -> Result<Vec<PartWriter>> {
+    /// Each rollup, with its position in the shape.
+    pub(super) fn finish(
+        mut self,
+        combinations: &Combinations,
+    ) -> Result<Vec<(usize, PartWriter)>> {
         self.write(|rollup| rollup.cells.count() > 0, combinations)?;
-        self.rollups.sort_by_key(|rollup| rollup.position);
-        Ok(self.rollups.into_iter().map(|rollup| rollup.part).collect())
+        Ok(self.rollups.into_iter().map(|rollup| (rollup.position, rollup.part)).collect())
     }
 
     /// Writes the cells of the rollups that are due, and hands them on to the coarser ones.

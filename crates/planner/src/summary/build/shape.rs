@@ -24,7 +24,7 @@ const STEADY_ROWS: u64 = 500;
 /// How many rows a cell must stand for. A cell is about as large as fifteen rows, so at a
 /// reading a second, five minutes of each series add a twentieth. Hours and days are asked for so often that
 /// they are worth keeping for a sparse table too, where the bytes matter less.
-const ROWS_PER_FINE_CELL: u64 = 128;
+const ROWS_PER_FINE_CELL: u64 = 96;
 const ROWS_PER_COARSE_CELL: u64 = 16;
 /// So are minutes, if they come to no more than a few megabytes a day.
 const FEW_CELLS_A_DAY: u64 = 50_000;
@@ -54,6 +54,10 @@ pub(super) struct Shape {
     pub(super) beat: Option<Granularity>,
     /// About how many cells the largest rollup has, before outliers are set apart.
     pub(super) cells: u64,
+    /// How many combinations of all the dimensions there are.
+    pub(super) combinations: u64,
+    /// How many dimensions it takes to have the first series column, by which the file is sorted.
+    pub(super) least_width_by_series: usize,
 }
 
 impl Shape {
@@ -124,18 +128,20 @@ impl Shape {
         };
         // A counter that seldom ticks is steady, but tells nearly every series from the rest. Ahead of
         // the series it would make the coarser rollups almost as large as the finest, and none would
-        // have the series without it.
+        // have the series without it. One that has not ticked at all is known by its many values.
+        let varieties = by_variety(source, steady, most_combinations(source))?;
+        let of_first_series = varieties.iter().find(|(_, it)| series.first() == Some(it));
         let is_counter = |&(values, column): &(u64, usize)| {
             let mut moving = candidates.iter().zip(&changes).filter(|(_, changes)| **changes > 0);
-            values > MOST_FLAG_COMBINATIONS && moving.any(|(it, _)| *it == column)
+            let is_varied = source.schema().field(column).data_type().is_numeric()
+                && !series.contains(&column)
+                && of_first_series.is_some_and(|&(theirs, _)| values > theirs);
+            values > MOST_FLAG_COMBINATIONS && (is_varied || moving.any(|(it, _)| *it == column))
         };
-        let (counters, steady): (Vec<_>, Vec<_>) =
-            by_variety(source, steady, most_combinations(source))?
-                .into_iter()
-                .partition(is_counter);
+        let (counters, steady): (Vec<_>, Vec<_>) = varieties.iter().copied().partition(is_counter);
         let [counters, steady] =
             [counters, steady].map(|it| Vec::from_iter(it.iter().map(|it| it.1)));
-        let shape_of = |dimensions: &[usize]| -> Result<(Shape, u64)> {
+        let shape_of = |dimensions: &[usize]| -> Result<Shape> {
             let mut dimensions = [dimensions, &counters].concat();
             let combinations = count_prefixes(source, &dimensions)?;
             dimensions.truncate(combinations.len() - 1);
@@ -150,7 +156,10 @@ impl Shape {
                 cells <= rows / rows_per_cell
                     && [first, last].iter().all(|time| extreme_time::TIMES.contains(time))
             };
-            let shape = Shape {
+            let leading = dimensions.iter().position(|it| series.first() == Some(it));
+            Ok(Shape {
+                combinations: combinations[combinations.len() - 1],
+                least_width_by_series: leading.map_or(usize::MAX, |place| place + 1),
                 dimensions,
                 rollups: chosen.iter().map(|it| (it.0, it.1)).collect(),
                 with_extreme_times: chosen
@@ -160,13 +169,12 @@ impl Shape {
                     .collect(),
                 beat: beats.last().copied(),
                 cells: chosen.iter().map(|(.., cells)| *cells).max().unwrap_or(0),
-            };
-            Ok((shape, combinations[combinations.len() - 1]))
+            })
         };
-        let (plain, combinations) = shape_of(&steady)?;
+        let plain = shape_of(&steady)?;
 
         let mut room =
-            MOST_FLAG_COMBINATIONS.min(rows / ROWS_PER_FLAGGED_COMBINATION / combinations);
+            MOST_FLAG_COMBINATIONS.min(rows / ROWS_PER_FLAGGED_COMBINATION / plain.combinations);
         let flags = by_variety(source, others, MOST_FLAG_COMBINATIONS)?.into_iter().map_while(
             |(values, column)| {
                 room /= values;
@@ -181,11 +189,11 @@ impl Shape {
         // their own. But they multiply the cells of that last one, which may then not be kept.
         let steady = &steady[..steady.len().min(plain.dimensions.len())];
         let (coarse, last) = steady.split_at(steady.len().saturating_sub(1));
-        let (early, _) = shape_of(&[coarse, &flags, last].concat())?;
+        let early = shape_of(&[coarse, &flags, last].concat())?;
         if early.has_hours_by(last) >= plain.has_hours_by(last) {
             return Ok(Some(early));
         }
-        Ok(Some(shape_of(&[steady, &flags].concat())?.0))
+        Ok(Some(shape_of(&[steady, &flags].concat())?))
     }
 
     /// Whether some rollup has `columns`, and whether one of an hour or less does.

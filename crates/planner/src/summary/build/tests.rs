@@ -64,7 +64,9 @@ async fn rollups_hold_the_states_as_they_are_defined() {
         rollups: rollups.into(),
         with_extreme_times: Vec::new(),
         beat: None,
-        cells: 0,
+        cells: 100_000,
+        combinations: 91,
+        least_width_by_series: 1,
     };
     let Reading { rollups: parts, latest, .. } =
         read(&source, (&shape, &Banding::default()), &MEASURES).unwrap();

@@ -4,10 +4,10 @@ use apiary_exec::scan::{ScanFile, WantedValues};
 
 use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Rollup, Summarised};
 
-/// Finer buckets are asked for over hours, which lie in few files.
-const FINEST: Granularity = Granularity(300);
 /// Buckets of under an hour are asked for over days, so they are packed only up to this many cells.
 const MOST_FINE_CELLS: u64 = 128 << 10;
+/// Minutes are asked for over hours, which lie in few files.
+const MOST_CELLS_OF_MINUTES: u64 = 48 << 10;
 /// The times of extremes add half to a rollup, and in hours they are wanted only at the ends of a range.
 const MOST_CELLS_WITH_TIMES: u64 = 128 << 10;
 /// A pack is made again whenever one of its files is replaced, so no summary is made from more than this.
@@ -45,7 +45,7 @@ impl Candidate {
         let has_days =
             spans().map(|it| day(it.start) + 2).min() <= spans().map(|it| day(it.end)).max();
         let shapes = |granularities: &'static [Granularity]| {
-            let granularities = granularities.iter().copied().filter(|&it| it >= FINEST);
+            let granularities = granularities.iter().copied();
             let granularities = granularities.chain(has_days.then_some(Granularity::SPAN));
             let prefixes = (0..=pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
             prefixes.flat_map(move |prefix| granularities.clone().map(move |it| (it, prefix)))
@@ -77,7 +77,12 @@ impl Candidate {
         let cells: u64 = smallest.iter().map(|it| it.part.rows).sum();
         let has_extreme_times = smallest.iter().all(|it| it.has_extreme_times)
             && (granularity >= Granularity::DAY || cells <= MOST_CELLS_WITH_TIMES);
-        (granularity >= Granularity::HOUR || cells <= MOST_FINE_CELLS).then(|| Candidate {
+        let most_cells = match granularity {
+            Granularity::MINUTE => MOST_CELLS_OF_MINUTES,
+            _ if granularity < Granularity::HOUR => MOST_FINE_CELLS,
+            _ => u64::MAX,
+        };
+        (cells <= most_cells).then(|| Candidate {
             kind: Kind::Rollup { has_extreme_times },
             granularity,
             dimensions: dimensions.len(),

@@ -72,6 +72,7 @@ impl MergePlan {
         unmeasured.dedup();
         let beat = manifests().map(|it| it.beat).min().flatten();
         let mut manifest = Manifest::empty(time_column, dimensions, unmeasured, beat);
+        manifest.has_latest_by_band = manifests().all(|it| it.has_latest_by_band);
 
         // Cells can be kept apart for only so many outlying bands. Nothing is then known of further columns.
         let mut room = Outliers::BITS as usize;

@@ -64,7 +64,10 @@ impl Candidate {
             Kind::Latest => {
                 let keys = keys.iter().map(|key| table.index_of(key.name()));
                 let keys = keys.collect::<Result<_, _>>()?;
-                Box::new(OfLatestRows { schema: table.clone(), keys, batches: Vec::new() })
+                let banding =
+                    pack.bands.iter().map(|(it, bands)| Ok((table.index_of(it)?, bands.clone())));
+                let banding = Banding(banding.collect::<Result<_>>()?);
+                Box::new(OfLatestRows { schema: table.clone(), keys, banding, batches: Vec::new() })
             }
         })
     }
@@ -194,6 +197,7 @@ struct OfLatestRows {
     schema: Schema,
     /// The columns of the dimensions, and then that of the time.
     keys: Vec<usize>,
+    banding: Banding,
     batches: Vec<RecordBatch>,
 }
 
@@ -208,7 +212,7 @@ impl Merger for OfLatestRows {
     }
 
     fn finish(self: Box<Self>) -> Result<PartWriter> {
-        let OfLatestRows { keys, batches, .. } = *self;
+        let OfLatestRows { keys, banding, batches, .. } = *self;
         let (&time, dimensions) = keys.split_last().expect("time is a key");
         let mut rows = concat_batches(&batches[0].schema(), &batches)?;
         drop(batches);
@@ -224,9 +228,13 @@ impl Merger for OfLatestRows {
             _ => partition(rows.project(dimensions)?.columns())?.ranges(),
         };
         let mut keep = Vec::with_capacity(rows.num_rows());
+        let (bands, outliers) =
+            (banding.bands_of_columns(rows.num_columns()), banding.outliers(&rows)?);
         for group in groups {
-            let firsts =
-                rows.columns().iter().filter_map(|it| group.clone().find(|&row| it.is_valid(row)));
+            let firsts = bands.iter().filter_map(|band| {
+                let values = rows.column(band.column);
+                group.clone().find(|&row| values.is_valid(row) && band.has(outliers[row]))
+            });
             let peaks: Vec<_> = firsts.map(|row| times.value(row)).collect();
             keep.extend(group.map(|row| peaks.contains(&times.value(row))));
         }

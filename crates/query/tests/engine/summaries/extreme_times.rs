@@ -1,4 +1,5 @@
-//! Rollups that keep the times of their extremes must pick the row that raw rows would.
+//! Rollups that keep the times of their extremes must pick the row that raw rows would, and so must
+//! latest rows under a valid range.
 
 use super::packs::pack;
 use super::{check, compact_into, explain};
@@ -17,7 +18,7 @@ async fn farm() -> Node {
         let insert = format!(
             "INSERT INTO readings
              SELECT to_timestamp_seconds({day} * 86400 + n * 3), n % 2, 's' || (n % 6),
-               CASE WHEN m % 4001 = 7 THEN -999 ELSE 3.5 + sin(m) / 2 END,
+               CASE WHEN m % 4001 = 7 OR (n > 28780 AND n % 3 = 0) THEN -999 ELSE 3.5 + sin(m) / 2 END,
                CASE WHEN n % 6 = 5 OR m % 1013 = 0 THEN NULL
                     WHEN m = 100000 THEN CAST('NaN' AS DOUBLE)
                     WHEN m * 7919 % 53 < 2 THEN round(sin(m) / 4)
@@ -69,9 +70,36 @@ async fn the_row_with_an_extreme_comes_from_cells_only_where_that_is_exact() {
         ("frost", "frost IS NOT NULL", "DESC NULLS FIRST, ts", true),
         ("frost", "frost IS NULL", ", ts", false),
         ("frost", "frost <> 0", ", ts", false),
-        ("frost", "true", ", battery", false),
+        ("frost", "true", ", battery, ts", false),
     ] {
         let used = uses_times("sensor", reading, filter, order).await;
         assert_eq!(used, expected, "{reading} {order} where {filter}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_row_in_a_valid_range_is_among_the_latest_rows() {
+    let node = farm().await;
+    for (filter, expected) in [
+        ("battery BETWEEN 0 AND 5", true),
+        ("battery <> -999 AND battery IS NOT NULL", true),
+        ("battery < 0", true),
+        ("battery < 0 AND ts < '1970-01-06'", true),
+        ("battery > 0 AND ts < '1970-01-06'", true),
+        ("battery < 3.01", false),
+        ("battery > 0 AND frost IS NOT NULL", false),
+        ("battery > 0 AND frost > -100", false),
+        ("frost IS NULL", false),
+        ("frost IS NULL OR frost < -100", false),
+    ] {
+        let sql = format!(
+            "SELECT DISTINCT ON (sensor) * FROM readings WHERE {filter} ORDER BY sensor, ts DESC"
+        );
+        check(&node, &sql).await;
+        assert_eq!(explain(&node, &sql).await.contains("latest rows, packed"), expected, "{sql}");
+    }
+    let pair = "SELECT sensor, last_value(ts ORDER BY ts) FILTER (WHERE frost IS NOT NULL)
+                FROM readings WHERE battery < 0 GROUP BY 1";
+    check(&node, pair).await;
+    assert!(!explain(&node, pair).await.contains("latest rows"));
 }

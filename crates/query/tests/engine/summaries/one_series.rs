@@ -36,6 +36,10 @@ async fn one_sensor_is_found_in_any_field_without_fetching_the_rest() {
         assert_eq!(cold.ask(&sql).await.unwrap().len(), 24, "{sql}");
         cold.bucket.usage().bytes_read
     };
+    // The file is rolled up in several passes, which must not repeat the cells that have no series.
+    let mut summaries = farm.store.contents("summaries/").into_values();
+    let cells = |it| Checksums::verified_footer(&it).map(|it| it.file_metadata().num_rows());
+    assert!(summaries.any(|it| cells(it).is_some_and(|it| (720..730).contains(&it))));
     let for_all = bytes_fetched_for("sensor <> 's1234'").await;
     for few in ["sensor = 's1234'", "small = -266", "large IN (12340000000000, 5)"] {
         let for_few = bytes_fetched_for(few).await;
