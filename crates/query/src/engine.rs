@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use apiary_bucket::Bucket;
+use apiary_bucket::{Bucket, Moment};
 use apiary_exec::buffers::{Buffer, Buffers};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -39,6 +39,9 @@ const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Whoever joins a job that was started again may have to pass several that came to nothing.
 const MOST_CHANGES_OF_VERSIONS: usize = 4;
+
+/// A job takes more round trips than this from landing to answering, so a look for one holds for that long.
+const JOB_TAKES_ROUND_TRIPS: u32 = 6;
 
 /// Executes SQL on one node. Clones share everything.
 #[derive(Debug, Clone)]
@@ -256,6 +259,7 @@ impl Engine {
                         other => Ok(other),
                     }
                 };
+                let looked_at = self.bucket.env().now();
                 let found = tokio::try_join!(unless_answered, planned.map(Ok));
                 let (earlier, planned) = match found {
                     Ok((earlier, planned)) => (earlier?, planned),
@@ -272,12 +276,52 @@ impl Engine {
                     planned.as_ref().map_or(ReadSnapshot::default(), |(catalog, query)| {
                         catalog.read_snapshot(query.start_time)
                     });
-                let outcome = self.run(request, rewrites, earlier, planned, permit, take_id).await;
-                let answer = doubts.settle().await.and(outcome)?;
+                let is_new = is_first && earlier.is_none() && id.is_some();
+                let run = Box::pin(async {
+                    let outcome =
+                        self.run(request, rewrites, earlier, planned, permit, take_id).await;
+                    doubts.settle().await.and(outcome)
+                });
+                let (answer, has_no_job) = match is_new {
+                    true => self.watching_for_job(request, looked_at, run).await,
+                    false => (run.await, false),
+                };
+                let answer = answer?;
+                if has_no_job && !rewrites.is_posted() {
+                    return Ok(answer);
+                }
                 self.settle(request, rewrites, answer, read_snapshot).await
             }
             Statement::Write(write) => self.write(request, rewrites, write, permit).await,
         }
+    }
+
+    /// The outcome of `run`, and whether a recent look has found no job with the id of `request`, as one did that
+    /// began at `looked_at`. Another is made meanwhile, so that a short query need not end with a round trip for it.
+    async fn watching_for_job<T>(
+        &self,
+        request: &Request,
+        mut looked_at: Moment,
+        run: impl Future<Output = T>,
+    ) -> (T, bool) {
+        let (env, holds_for) =
+            (self.bucket.env(), self.bucket.round_trip() * JOB_TAKES_ROUND_TRIPS);
+        let look_again = async {
+            env.sleep_until(looked_at + holds_for / 2).await;
+            let began = env.now();
+            if let Some(swarm) = &self.swarm
+                && let Ok(None) = swarm.earlier(request).await
+            {
+                looked_at = began;
+            }
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = run => outcome,
+            never = look_again => never,
+        };
+        (outcome, env.since(looked_at) < holds_for)
     }
 
     /// `answer`, unless the id of `request` has a job and has had another. `planned` is what this

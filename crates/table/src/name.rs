@@ -93,6 +93,11 @@ impl TableName {
         key[TABLES.len() + 1..].split_once('/').expect("a file is in its table's folder").1
     }
 
+    /// The same for a `key` that may not be of this table.
+    pub(crate) fn own_file_path<'a>(&self, key: &'a str) -> Option<&'a str> {
+        key.strip_prefix("tables/")?.strip_prefix(self.as_str())?.strip_prefix('/')
+    }
+
     pub(crate) fn data_prefix(&self) -> String {
         format!("tables/{self}/data")
     }

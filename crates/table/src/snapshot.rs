@@ -96,7 +96,7 @@ impl Snapshot {
 
     /// The file at `key`, if it is one of them.
     pub fn file(&self, key: &str) -> Option<&Arc<DataFile>> {
-        self.state.files.get(key.strip_prefix(&self.name().file_key(""))?)
+        self.state.files.get(self.name().own_file_path(key)?)
     }
 }
 

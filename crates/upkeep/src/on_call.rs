@@ -38,7 +38,7 @@ impl UpkeepTask for OnCall {
     async fn tend(&self, table: &TableName) -> Result<Round> {
         let rows: u64 = match self.tables.snapshot_for_upkeep(table).await {
             Err(Error::NotFound(_)) => 0,
-            snapshot => snapshot?.files().fold(0, |rows, file| file.rows.saturating_add(rows)),
+            snapshot => snapshot?.rows(),
         };
         // Nodes hear of it before a growing table needs them, and some are there to replace those that rest.
         let scanning = (self.scanning_nodes)(rows.saturating_add(rows / 8));

@@ -33,8 +33,8 @@ impl Status {
         Status {
             version: snapshot.version(),
             files,
-            rows: snapshot.files().map(|file| file.rows).sum(),
-            bytes: snapshot.files().map(|file| file.size_bytes).sum(),
+            rows: snapshot.rows(),
+            bytes: snapshot.size_bytes(),
             upkeep_pending,
         }
     }

@@ -129,7 +129,11 @@ fn long_columns(scan: &TableScan) -> impl Iterator<Item = ValueSizes> {
     let read = scan.projected_schema.fields();
     let has_text = read.iter().any(|field| field.data_type().primitive_width().is_none());
     let table = PinnedTable::of(scan).filter(|_| has_text);
-    let files = table.into_iter().flat_map(|table| table.snapshot.files());
+    let files = table.into_iter().flat_map(|table| {
+        table
+            .snapshot
+            .files_among(|all| all.into_iter().filter(|it| it.has_long_values()).collect())
+    });
     let mut columns: BTreeMap<&str, ValueSizes> = BTreeMap::new();
     for (name, sizes) in files.flat_map(|file| file.long_values()) {
         let worst = columns.entry(name).or_default();

@@ -168,6 +168,10 @@ impl Entries {
         self.tags.get(name)?.texts().get(index)
     }
 
+    pub(crate) fn has_long_values(&self) -> bool {
+        self.tags.contains_key(super::long_values::TAG)
+    }
+
     pub(super) fn uploaded_ms(&self, index: usize) -> i64 {
         self.uploaded_ms.texts().parse(index)
     }

@@ -9,7 +9,7 @@ use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
 
 /// For each such column, `name=longest/mean`, with commas between. No name has a comma or a `=`.
-const TAG: &str = "apiary.longValues";
+pub(super) const TAG: &str = "apiary.longValues";
 const LONG_BYTES: usize = 256;
 /// Long strings count towards the size of a file as if they compressed no better than this. Sorting
 /// takes memory for them all the same, and a file is the least that can be sorted.

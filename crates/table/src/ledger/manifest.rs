@@ -90,6 +90,11 @@ impl Manifest {
         known.unwrap_or(ColumnStats::UNKNOWN)
     }
 
+    /// Whether any of its files has [long values](DataFile::long_values).
+    pub fn has_long_values(&self) -> bool {
+        self.stored.entries.has_long_values()
+    }
+
     pub(super) fn last_path(&self) -> &str {
         &self.stored.last_path
     }
