@@ -70,6 +70,7 @@ Its first runs found two bugs, both mended: a panic when a transaction inserted 
 | --- | --- |
 | `929f788` | Eight tests failed. Three were of memory and one of retention. A query with a catalog function misread a time, two tests found that another build lost a query's `now()`, and one used a withdrawn spelling of `CREATE TABLE`. The run was stopped during its last suite |
 | `943a3ea` | The machine was shut down after 26 suites. One test had failed, the one of a catalog function and a time zone, which was mended in a later commit |
+| `3fddf7a`, after the crates were split | Clippy refused a renamed field. The suites were then run by hand, at a load of 100 to 370, and two tests failed. One of time zones lost its several files to compaction before its last query, and now runs without upkeep. [The race for two winners](bugs/K12-a-store-that-is-atomic-only-within-a-gateway.md) missed a bad store |
 
 Two tests each failed once at a load of 240 to 300, and were not explained: that of `apiary resume`, and one of the swarm's cache.
 

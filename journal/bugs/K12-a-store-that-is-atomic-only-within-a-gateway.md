@@ -23,3 +23,6 @@ Real forks are then as rare, and the first that a node notices stops all writing
 
 **Review.** In an independent review on a busy machine, the one race of two nodes found the bad store in only 3 of 8 starts. A swarm now runs about 16 races a week whatever its size, or 8 if it has two nodes,
 ten minutes apart. If races miss independently, two nodes then miss 1 time in 40; that was not measured. Test: `two_nodes_race_eight_times_in_their_first_hours_and_then_rest`.
+
+At a load of 150 on 32 cores, the first races of four nodes once missed the bad store too, and `gateways_that_do_not_share_their_locks_stop_all_writing` failed. A starved process probably wakes too late for a race.
+Each pair now has its second race after 15 s. That makes a miss rarer, and cannot rule it out.

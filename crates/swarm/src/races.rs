@@ -21,6 +21,8 @@ const LOOK_AT_DATE_EVERY: Duration = Duration::from_secs(10);
 const MOST_PAIRS: u64 = 16;
 /// A smaller one has about as many races, and each pair waits this long between two of its own.
 const REPEAT_AFTER: Duration = Duration::from_secs(10 * 60);
+/// The second race comes sooner, because writes are taken for as long as a bad store goes unnoticed.
+const FIRST_REPEAT_AFTER: Duration = Duration::from_secs(15);
 
 /// Races this node's neighbours, for as long as it is polled.
 pub async fn keep_racing(member: &Member) {
@@ -37,7 +39,8 @@ pub async fn keep_racing(member: &Member) {
         let most_races = MOST_PAIRS.div_ceil(roster.alive().count().max(1) as u64);
         races.retain(|(id, _)| {
             let last = finished.get(id);
-            last.is_none_or(|&(count, at)| count < most_races && env.since(at) >= REPEAT_AFTER)
+            let pause = |count| if count == 1 { FIRST_REPEAT_AFTER } else { REPEAT_AFTER };
+            last.is_none_or(|&(count, at)| count < most_races && env.since(at) >= pause(count))
         });
         let earlier = &finished;
         let ended = join_all(races.into_iter().map(|(id, rival)| async move {
