@@ -141,6 +141,17 @@ paths:
           description: With the same key, the same body is applied once, and another body is refused.
           schema: {type: string, minLength: 1, maxLength: 1024}
         - $ref: "#/components/parameters/Encoding"
+        - {name: delimiter, in: query, description: "For CSV. One character, or `tab`.", schema: {type: string}}
+        - {name: decimal, in: query, description: "For CSV. `point` or `comma`.", schema: {type: string}}
+        - {name: zone, in: query, description: "For CSV. The zone of times that have no offset.", schema: {type: string}}
+        - {name: repeated-hour, in: query, description: "For CSV. `earlier` or `later`.", schema: {type: string}}
+        - {name: date-format, in: query, description: "For CSV. A pattern of strftime.", schema: {type: string}}
+        - {name: epoch, in: query, description: "For CSV. `s`, `ms`, `us` or `ns`.", schema: {type: string}}
+        - {name: encoding, in: query, description: "For CSV. Such as `windows-1252`.", schema: {type: string}}
+        - {name: skip, in: query, description: "For CSV. How many lines stand above the header.", schema: {type: string}}
+        - {name: missing, in: query, description: "For CSV. What stands for a missing value.", schema: {type: array, items: {type: string}}}
+        - {name: rename, in: query, description: "For CSV. `FROM=TO`.", schema: {type: array, items: {type: string}}}
+        - {name: ignore, in: query, description: "For CSV. A column to leave out.", schema: {type: array, items: {type: string}}}
       requestBody:
         required: true
         description: Up to 64 MiB. Columns match by name, and one bad value refuses the batch.
@@ -413,6 +424,27 @@ paths:
       security: []
       responses:
         "204": {description: It serves.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /health:
+    get:
+      operationId: getHealthAsInfluxDB
+      summary: The same, in the form of InfluxDB 2
+      security: []
+      responses:
+        "200":
+          description: It serves.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, status]
+                properties:
+                  name: {type: string}
+                  message: {type: string}
+                  status: {const: pass}
+                  checks: {type: array}
+                  version: {type: string}
         default: {$ref: "#/components/responses/Error"}
 
   /livez:

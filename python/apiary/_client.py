@@ -34,6 +34,19 @@ LONGEST_PAUSE_SECONDS = 8.0
 # A statement that begins with WITH may be an INSERT or an UPDATE. To take a query for a write is safe.
 ONLY_READS = re.compile(r"(?is)[\s(]*(select|with(?!.*\b(insert|update)\b)|values|explain|show|describe)\b")
 
+SQL_TYPES = {
+    "BOOLEAN": [pa.bool_()],
+    "TINYINT": [pa.int8()],
+    "SMALLINT": [pa.int16(), pa.uint8()],
+    "INT": [pa.int32(), pa.uint16()],
+    "BIGINT": [pa.int64(), pa.uint32(), pa.uint64()],
+    "REAL": [pa.float16(), pa.float32()],
+    "DOUBLE": [pa.float64()],
+    "VARCHAR": [pa.large_string(), pa.null()],
+    "BYTEA": [pa.large_binary()],
+    "DATE": [pa.date32(), pa.date64()],
+}
+
 T = TypeVar("T")
 
 
@@ -124,6 +137,25 @@ class Client:
 
         with listening(progress) as listener:
             return self._see_through(key, partial(send, listener), _answer, may_change=not ONLY_READS.match(statement))
+
+    def create_table(
+        self, table: str, rows: ArrowStream, *, series: Sequence[str] = (), primary_key: Sequence[str] = ()
+    ) -> str:
+        """Makes an empty table with the columns of `rows`, unless it exists, and returns the statement for that.
+
+        Its time column is the first that holds timestamps, or else dates. `series` names those that identify a sensor.
+        """
+        types = {field.name: _sql_type(field) for field in _to_arrow(rows).schema}
+        columns = [f"{_quoted(name)} {kind}" for name, kind in types.items()]
+        if primary_key:
+            columns.append(f"PRIMARY KEY ({', '.join(map(_quoted, primary_key))})")
+        times = [name for wanted in ("TIMESTAMP", "DATE") for name, kind in types.items() if kind.startswith(wanted)]
+        options = {"time_column": "".join(times[:1]), "series": ",".join(series)}
+        given = ", ".join(f"{name} = " + _quoted(value, "'") for name, value in options.items() if value)
+        statement = f"CREATE TABLE IF NOT EXISTS {_quoted(table)} ({', '.join(columns)})"
+        statement += f" WITH ({given})" if given else ""
+        self.sql(statement)
+        return statement
 
     def write(
         self, table: str, rows: ArrowStream, *, key: str | None = None, progress: Listener | bool | None = None
@@ -241,6 +273,22 @@ def _plain(kind: pa.DataType) -> pa.DataType:
     if kind in (pa.string(), pa.string_view()):
         return pa.large_string()
     return pa.large_binary() if kind in (pa.binary(), pa.binary_view()) else kind
+
+
+def _sql_type(field: pa.Field) -> str:
+    kind = field.type
+    if pa.types.is_timestamp(kind):
+        return "TIMESTAMPTZ" if kind.tz else "TIMESTAMP"
+    if pa.types.is_decimal(kind):
+        return f"DECIMAL({kind.precision}, {kind.scale})"
+    for name, kinds in SQL_TYPES.items():
+        if kind in kinds:
+            return name
+    raise TypeError(f"column {field.name!r} has the type {kind}, which no table can hold")
+
+
+def _quoted(text: str, mark: str = '"') -> str:
+    return mark + text.replace(mark, 2 * mark) + mark
 
 
 def _parts(rows: pa.Table) -> Iterator[pa.Table]:

@@ -45,6 +45,7 @@ fn install_tools() -> Result<()> {
     println!("{}", xtask::telegraf()?.display());
     println!("{}", xtask::influxd()?.display());
     println!("{}", xtask::postgres()?.display());
+    println!("{}", xtask::arrow_drivers()?.display());
     println!("{}", xtask::jdbc()?.display());
     println!("{}", xtask::chromium()?.display());
     Ok(())

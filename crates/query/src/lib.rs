@@ -24,6 +24,7 @@ mod views;
 pub mod worker;
 mod write;
 
+pub use apiary_dialect::functions::zone::{Showing, Zone};
 pub use apiary_dialect::session;
 pub use apiary_dialect::text::parse;
 pub use apiary_dialect::time_zone::TimeZone;
@@ -33,6 +34,7 @@ pub use apiary_exec::runtime::{
     Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User,
 };
 pub use apiary_exec::scan::{self, one_nan};
+pub use apiary_planner::catalog::sql_type;
 pub use apiary_planner::optimizer::summaries::partials::Keeping;
 pub use apiary_planner::resources::Load;
 pub use apiary_planner::sql::scope::Scope;

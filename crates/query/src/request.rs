@@ -22,6 +22,9 @@ pub struct Request {
     /// If given, the statement reads this transaction's writes, and a write is held in it instead of
     /// being committed. Such a request has no `query_id`: the transaction has one for its commit.
     pub transaction: Option<Transaction>,
+    /// The statements of a transaction that were joined into this one. They count as its text, so that the
+    /// transaction is the same when it is sent again, however they are joined then.
+    pub stands_for: Vec<String>,
     /// Read raw rows even where summaries would give the same answer.
     pub without_summaries: bool,
     /// Use no histograms of values, to see what they add.
@@ -37,9 +40,21 @@ pub struct Request {
 impl Request {
     /// What must be the same when its id is sent again. One text means another thing in another zone.
     pub(crate) fn identity(&self) -> Cow<'_, str> {
+        self.in_its_zone(&self.sql)
+    }
+
+    /// The identity of each statement that its sender sent.
+    pub(crate) fn identities(&self) -> Vec<Cow<'_, str>> {
+        match &self.stands_for[..] {
+            [] => vec![self.identity()],
+            statements => statements.iter().map(|sql| self.in_its_zone(sql)).collect(),
+        }
+    }
+
+    fn in_its_zone<'a>(&self, sql: &'a str) -> Cow<'a, str> {
         match self.time_zone.is_utc() {
-            true => Cow::Borrowed(&self.sql),
-            false => format!("SET TIME ZONE '{}'; {}", self.time_zone.name(), self.sql).into(),
+            true => Cow::Borrowed(sql),
+            false => format!("SET TIME ZONE '{}'; {sql}", self.time_zone.name()).into(),
         }
     }
 }

@@ -25,7 +25,7 @@ use serde_json::json;
 use tempfile::SpooledTempFile;
 
 use super::split::MustGoOn;
-use crate::formats::decode::{Encoding, Format};
+use crate::formats::decode::{CsvOptions, Encoding, Format};
 use crate::load_record::LoadRecord;
 use crate::media;
 use crate::token::Secret;
@@ -146,12 +146,19 @@ impl Answer {
 #[derive(Clone)]
 pub(super) struct Batch {
     format: Format,
+    options: Vec<(&'static str, String)>,
     body: Bytes,
 }
 
 impl Batch {
     pub(super) fn new(format: Format, rows: &[u8]) -> Result<Batch> {
-        Ok(Batch { format, body: zstd::bulk::compress(rows, 1)?.into() })
+        Ok(Batch { format, options: Vec::new(), body: zstd::bulk::compress(rows, 1)?.into() })
+    }
+
+    /// The rows are in UTF-8 by now, whatever encoding `csv` names.
+    pub(super) fn read_with(self, csv: CsvOptions) -> Batch {
+        let options = csv.into_pairs().into_iter().filter(|(name, _)| *name != "encoding");
+        Batch { options: options.collect(), ..self }
     }
 }
 
@@ -261,6 +268,7 @@ impl Client {
     pub(super) async fn write(&self, table: &str, key: &str, batch: &Batch) -> Result<Ack> {
         self.patiently(|node| async move {
             let request = (self.http.post(at(node, &["v1", "tables", table, "rows"])))
+                .query(&batch.options)
                 .header(CONTENT_TYPE, batch.format.content_type())
                 .header(CONTENT_ENCODING, "zstd")
                 .header("Idempotency-Key", key);

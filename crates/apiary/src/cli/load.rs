@@ -28,9 +28,10 @@ use tokio::sync::mpsc;
 
 use super::client::{Ack, Batch, Client, Nodes};
 use super::load_history::{History, chained};
-use super::split::{self, Part};
+use super::load_table::{self, NewTable};
+use super::split::{self, Input, Part};
 use super::{count, progress_bar};
-use crate::formats::decode::{self, Decoder, Flaw, Format, Limits, MAX_BODY_BYTES, Position};
+use crate::formats::decode::{self, CsvOptions, Flaw, Format, MAX_BODY_BYTES, Position};
 use crate::load_record::LoadRecord;
 use crate::size;
 
@@ -65,13 +66,18 @@ pub struct Options {
 
     #[command(flatten)]
     nodes: Nodes,
+
+    #[command(flatten)]
+    new_table: NewTable,
+
+    #[command(flatten)]
+    csv: CsvOptions,
 }
 
 #[derive(Clone)]
 struct Source {
-    path: PathBuf,
+    input: Input,
     table: TableName,
-    format: Format,
     bytes: u64,
 }
 
@@ -97,11 +103,22 @@ pub async fn run(options: Options) -> Result<()> {
         "--batch-size may be up to 32MiB"
     );
     ensure!(options.id.as_deref() != Some(""), "--id is empty");
+    options.csv.check()?;
     let sources = options.files.iter().map(|path| {
         Source::new(path, &options).with_context(|| format!("cannot load {}", path.display()))
     });
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let client = Client::new(options.nodes)?;
+    if options.new_table.is_wanted() {
+        let mut inputs = BTreeMap::<_, Vec<_>>::new();
+        sources.iter().for_each(|it| inputs.entry(&it.table).or_default().push(&it.input));
+        for (table, inputs) in inputs {
+            load_table::create(table, &inputs, &options.new_table, &client).await?;
+        }
+        if options.new_table.dry_run {
+            return Ok(());
+        }
+    }
     let schemas = schemas_of(&sources, &client).await?;
     let id = options.id.unwrap_or_else(|| client.fresh_id());
     let mut histories = BTreeMap::new();
@@ -119,7 +136,7 @@ pub async fn run(options: Options) -> Result<()> {
     let outcome = async {
         for (number, source) in sources.iter().enumerate() {
             let record = LoadRecord {
-                file: source.path.file_name().unwrap_or_default().to_string_lossy().into(),
+                file: source.input.path.file_name().unwrap_or_default().to_string_lossy().into(),
                 key_prefix: format!("load-{id}-{number}"),
                 batch_bytes,
                 ..LoadRecord::default()
@@ -158,10 +175,10 @@ impl Load<'_> {
         history: &mut History,
         fresh: LoadRecord,
     ) -> Result<()> {
-        let (path, name) = (source.path.clone(), source.path.display().to_string());
+        let (path, name) = (source.input.path.clone(), source.input.path.display().to_string());
         let hash = tokio::task::spawn_blocking(move || split::content_hash(&path)).await?;
         let hash = hash.with_context(|| format!("cannot read {name}"))?;
-        let (hash, file) = (hash.as_deref(), (source.path.clone(), source.format));
+        let (hash, file) = (hash.as_deref(), (source.input.clone(), schema.clone()));
         let mut record = match hash {
             Some(hash) if !self.again => {
                 history.record_of(hash, file, fresh).await.context(name.clone())?
@@ -219,7 +236,12 @@ impl Source {
         ensure!(!(is_stdin && format == Format::Parquet), "Parquet cannot be read from a pipe");
         let named = path.file_prefix().and_then(|name| name.to_str()).filter(|_| !is_stdin);
         let table = TableName::parse(options.table.as_deref().or(named).context("give --table")?)?;
-        Ok(Source { path: path.to_owned(), table, format, bytes })
+        let csv = options.csv.clone();
+        ensure!(
+            format == Format::Csv || csv == CsvOptions::default(),
+            "it is not CSV, which some of the options are for"
+        );
+        Ok(Source { input: Input { path: path.to_owned(), format, csv }, table, bytes })
     }
 }
 
@@ -227,9 +249,12 @@ async fn schemas_of(sources: &[Source], client: &Client) -> Result<BTreeMap<Tabl
     let mut schemas = BTreeMap::new();
     for Source { table, .. } in sources {
         if !schemas.contains_key(table) {
-            let no_rows = format!("SELECT * FROM \"{table}\" LIMIT 0");
-            let mut answer = client.sql(&no_rows, &client.fresh_id()).await?;
-            schemas.insert(table.clone(), answer.batches()?.schema());
+            let absent =
+                || format!("table {table} does not exist; --create makes it from the file");
+            schemas.insert(
+                table.clone(),
+                load_table::columns(table, client).await?.with_context(absent)?,
+            );
         }
     }
     Ok(schemas)
@@ -245,11 +270,12 @@ async fn record_plan(
     client: &Client,
 ) -> Result<()> {
     let mut plan = blake3::Hasher::new();
-    for (file_number, Source { path, format, .. }) in
+    for (file_number, Source { input: Input { path, format, .. }, .. }) in
         sources.iter().enumerate().filter(|(_, source)| source.table == *table)
     {
         // A file may be reached by another path next time, so that counts only if its name will not do.
-        let namesakes = sources.iter().filter(|other| other.path.file_name() == path.file_name());
+        let namesakes =
+            sources.iter().filter(|other| other.input.path.file_name() == path.file_name());
         let name = path.file_name().filter(|_| namesakes.count() == 1).unwrap_or(path.as_os_str());
         plan.update(format!("{part_bytes} {file_number} {} ", format.content_type()).as_bytes());
         plan.update(name.as_encoded_bytes()).update(&[0]);
@@ -270,9 +296,10 @@ fn cut(
     bar: &ProgressBar,
     sender: &mpsc::Sender<(Batch, String)>,
 ) -> Result<()> {
-    let (Source { path, format, .. }, part_bytes) = (source, record.batch_bytes);
+    let (Input { path, csv, .. }, part_bytes) = (&source.input, record.batch_bytes);
     let unreadable = || format!("cannot read {}", path.display());
-    let mut parts = split::parts(path, *format, part_bytes, bar).with_context(unreadable)?.fuse();
+    let mut parts =
+        split::parts(&source.input, schema, part_bytes, bar).with_context(unreadable)?.fuse();
     let (mut is_closed, mut hash) = (false, record.batches_hash.clone());
     for number in 0.. {
         let part = match parts.next() {
@@ -282,9 +309,11 @@ fn cut(
         };
         is_closed = part.body.len() < part_bytes;
         if number >= record.batches {
-            check(&part, schema).with_context(|| path.display().to_string())?;
+            check(&part, csv, schema).with_context(|| path.display().to_string())?;
             hash = chained(&hash, &part.body);
-            if sender.blocking_send((Batch::new(part.format, &part.body)?, hash.clone())).is_err() {
+            let csv = if part.format == Format::Csv { csv.clone() } else { CsvOptions::default() };
+            let batch = Batch::new(part.format, &part.body)?.read_with(csv);
+            if sender.blocking_send((batch, hash.clone())).is_err() {
                 break;
             }
         }
@@ -293,10 +322,8 @@ fn cut(
 }
 
 /// Decodes a part as a node will.
-fn check(part: &Part, table: &SchemaRef) -> Result<(), decode::Error> {
-    let unlimited = Limits { working_bytes: usize::MAX, total_bytes: usize::MAX };
-    let mut decoder = Decoder::new(part.format, part.body.clone(), table.clone(), unlimited)?;
-    decoder.try_for_each(|batch| batch.map(drop)).map_err(|mut error| {
+fn check(part: &Part, csv: &CsvOptions, table: &SchemaRef) -> Result<(), decode::Error> {
+    part.decoder(csv, table)?.try_for_each(|batch| batch.map(drop)).map_err(|mut error| {
         if let decode::Error::Invalid(Flaw { position: Some(position), .. }) = &mut error {
             let (Position::Line(number) | Position::Row(number)) = position;
             *number += part.skipped;

@@ -4,16 +4,15 @@
 //! file to stop at a bad row, and one whose version is the last at which a load found the table empty.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use arrow::datatypes::SchemaRef;
 use indicatif::ProgressBar;
 use reqwest::Method;
 
 use super::client::Client;
 use super::load::MOST_BATCH_BYTES;
-use super::split;
-use crate::formats::decode::Format;
+use super::split::{self, Input};
 use crate::load_record::LoadRecord;
 
 const EMPTIED: &str = "0000000000000000000000000000000000000000000000000000000000000000";
@@ -51,7 +50,7 @@ impl History {
     pub(super) async fn record_of(
         &mut self,
         hash: &str,
-        file: (PathBuf, Format),
+        file: (Input, SchemaRef),
         fresh: LoadRecord,
     ) -> Result<LoadRecord> {
         let is_repeat = !self.seen.insert(hash.to_owned());
@@ -70,7 +69,7 @@ impl History {
     /// `fresh`, less the batches of the file that last stopped, if `file` begins with them.
     async fn after_stop(
         &self,
-        (path, format): (PathBuf, Format),
+        (file, table): (Input, SchemaRef),
         fresh: &LoadRecord,
     ) -> Result<LoadRecord> {
         let LoadRecord { batch_bytes, batches, .. } = self.stopped;
@@ -81,7 +80,7 @@ impl History {
             return Ok(fresh.clone());
         }
         let hash = move || {
-            let parts = split::parts(&path, format, batch_bytes, &ProgressBar::hidden()).ok()?;
+            let parts = split::parts(&file, &table, batch_bytes, &ProgressBar::hidden()).ok()?;
             let mut parts = parts.take(usize::try_from(batches).ok()?);
             parts.try_fold(String::new(), |hash, part| Some(chained(&hash, &part.ok()?.body)))
         };

@@ -8,6 +8,7 @@ pub mod demo;
 pub mod gaps;
 pub mod load;
 mod load_history;
+mod load_table;
 mod output;
 pub mod repair;
 pub mod restore;

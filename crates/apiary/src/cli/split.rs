@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{RecordBatch, RecordBatchReader};
@@ -11,16 +11,43 @@ use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::{FileReader, StreamReader};
 use bytes::Bytes;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::ProgressBar;
 
 use crate::formats::decode::child::open_parquet;
-use crate::formats::decode::{Format, MAX_BODY_BYTES, csv_record_len};
+use crate::formats::decode::{
+    self, CsvOptions, Decoder, Flaw, Format, HEADER_SEARCH_BYTES, Header, Limits, MAX_BODY_BYTES,
+    Syntax,
+};
 use crate::formats::encode::{self, Encoder};
 
 /// Rows are added to an Arrow body this many at a time.
 const SLICE_ROWS: usize = 1024;
 /// Most records that straddle the end of a part end within this.
 const LOOKAHEAD_BYTES: usize = 4 << 10;
+/// Room for the names of the widest table.
+const MOST_HEADER_BYTES: usize = 1 << 20;
+
+/// A file, or standard input if its path is `-`, and how to read it.
+#[derive(Clone)]
+pub(super) struct Input {
+    pub(super) path: PathBuf,
+    pub(super) format: Format,
+    pub(super) csv: CsvOptions,
+}
+
+impl Input {
+    /// Its contents, decompressed and in UTF-8. `bar` is advanced by the bytes read.
+    pub(super) fn open(&self, bar: &ProgressBar) -> Result<Box<dyn Read>> {
+        let bytes = open(&self.path, bar)?;
+        Ok(match self.csv.encoding()? {
+            None => bytes,
+            encoding => Box::new(
+                DecodeReaderBytesBuilder::new().encoding(encoding).bom_override(true).build(bytes),
+            ),
+        })
+    }
+}
 
 /// Some rows of a file, as a body.
 pub(super) struct Part {
@@ -30,13 +57,25 @@ pub(super) struct Part {
     pub(super) skipped: u64,
 }
 
+impl Part {
+    /// Starts to decode it as a node will.
+    pub(super) fn decoder(
+        &self,
+        csv: &CsvOptions,
+        table: &SchemaRef,
+    ) -> Result<Decoder, decode::Error> {
+        let unlimited = Limits { working_bytes: usize::MAX, total_bytes: usize::MAX };
+        Decoder::with_options(self.format, csv, self.body.clone(), table.clone(), unlimited)
+    }
+}
+
 type Parts = Box<dyn Iterator<Item = Result<Part>>>;
 
 /// The format that a file's name suggests, looking past `.gz` and `.zst`.
 pub(super) fn format_of(path: &Path) -> Option<Format> {
     let name = path.file_name()?.to_str()?.to_ascii_lowercase();
     match name.trim_end_matches(".gz").trim_end_matches(".zst").rsplit_once('.')?.1 {
-        "csv" => Some(Format::Csv),
+        "csv" | "tsv" | "dat" => Some(Format::Csv),
         "ndjson" | "jsonl" | "json" => Some(Format::Ndjson),
         "parquet" => Some(Format::Parquet),
         "arrow" | "arrows" | "feather" | "ipc" => Some(Format::Arrow),
@@ -44,20 +83,20 @@ pub(super) fn format_of(path: &Path) -> Option<Format> {
     }
 }
 
-/// The parts of `path`, or of standard input if that is `-`, each of about `part_bytes`.
-/// `bar` is advanced by the bytes read.
+/// The parts of a `file` for `table`, each of about `part_bytes`. `bar` is advanced by the bytes read.
 pub(super) fn parts(
-    path: &Path,
-    format: Format,
+    file: &Input,
+    table: &SchemaRef,
     part_bytes: usize,
     bar: &ProgressBar,
 ) -> Result<Parts> {
+    let (path, format) = (&file.path, file.format);
     if format == Format::Parquet {
         return parquet_parts(File::open(path)?, part_bytes, bar.clone());
     }
-    let mut input = BufReader::new(open(path, bar)?);
+    let mut input = BufReader::new(file.open(bar)?);
     if format != Format::Arrow {
-        let mut text = Text { input, format, part_bytes, rest: Vec::new(), header: None, lines: 0 };
+        let mut text = Text::new(input, file, table, part_bytes)?;
         return Ok(Box::new(std::iter::from_fn(move || text.next_part().transpose())));
     }
     if input.fill_buf()?.starts_with(b"ARROW1") {
@@ -113,17 +152,34 @@ impl<R: Read> Read for MustGoOn<R> {
 /// Text is cut between records and sent as it is, so that the node alone says what it means.
 struct Text<R> {
     input: R,
-    format: Format,
+    /// `None` for NDJSON.
+    syntax: Option<Syntax>,
+    encoding: Option<&'static encoding_rs::Encoding>,
     part_bytes: usize,
     /// Read, but not yet in a part.
     rest: Vec<u8>,
     /// What every part after the first begins with.
-    header: Option<Vec<u8>>,
+    header: Vec<u8>,
+    is_first: bool,
     /// In the parts so far, not counting the header.
     lines: u64,
 }
 
 impl<R: Read> Text<R> {
+    fn new(mut input: R, file: &Input, table: &SchemaRef, part_bytes: usize) -> Result<Text<R>> {
+        let (mut rest, mut header, mut syntax) = (Vec::new(), Vec::new(), None);
+        if file.format == Format::Csv {
+            input
+                .by_ref()
+                .take((HEADER_SEARCH_BYTES + MOST_HEADER_BYTES) as u64)
+                .read_to_end(&mut rest)?;
+            let found = Header::find(&rest, table, &file.csv)?;
+            (header, syntax) = (rest[..found.end].to_vec(), Some(found.syntax));
+        }
+        let encoding = file.csv.encoding()?;
+        Ok(Text { input, syntax, encoding, part_bytes, rest, header, is_first: true, lines: 0 })
+    }
+
     fn next_part(&mut self) -> Result<Option<Part>> {
         let mut wanted_bytes = self.part_bytes + LOOKAHEAD_BYTES;
         let len = loop {
@@ -141,25 +197,30 @@ impl<R: Read> Text<R> {
             return Ok(None);
         }
 
-        let mut body = self.header.clone().unwrap_or_default();
+        let mut body =
+            if std::mem::take(&mut self.is_first) { Vec::new() } else { self.header.clone() };
         body.extend(self.rest.drain(..len));
-        let header = self.header.get_or_insert_with(|| match self.format {
-            Format::Csv => body[..csv_record_len(&body).unwrap_or(len)].to_vec(),
-            _ => Vec::new(),
-        });
-        let lines = memchr::memchr_iter(b'\n', &body[header.len()..]).count() as u64;
+        // The decoder puts this character for whatever it cannot read.
+        if let Some(encoding) = self.encoding {
+            ensure!(
+                memchr::memmem::find(&body, "\u{fffd}".as_bytes()).is_none(),
+                Flaw::not_in(encoding)
+            );
+        }
+        let (format, ending) =
+            self.syntax.map_or((Format::Ndjson, b'\n'), |it| (Format::Csv, it.ending));
         let skipped = self.lines;
-        self.lines += lines;
-        Ok(Some(Part { format: self.format, body: body.into(), skipped }))
+        self.lines += memchr::memchr_iter(ending, &body[self.header.len()..]).count() as u64;
+        Ok(Some(Part { format, body: body.into(), skipped }))
     }
 
     /// Up to the end of the record that fills a part, if that has been read.
     fn full_part_len(&self) -> Option<usize> {
-        let mut len = 0;
+        let mut len = if self.is_first { self.header.len() } else { 0 };
         while len < self.part_bytes {
-            len += match self.format {
-                Format::Csv => csv_record_len(&self.rest[len..])?,
-                _ => memchr::memchr(b'\n', &self.rest[len..])? + 1,
+            len += match self.syntax {
+                Some(syntax) => syntax.record_len(&self.rest[len..])?,
+                None => memchr::memchr(b'\n', &self.rest[len..])? + 1,
             };
         }
         Some(len)
@@ -215,13 +276,16 @@ fn arrow_parts(
 
 #[cfg(test)]
 mod tests {
+    use arrow::datatypes::{DataType, Field, Schema};
+
     use super::*;
 
     #[test]
     fn csv_is_cut_between_records_and_each_part_has_the_header() {
         let input = &b"a,b\n1,\"x\ny\"\n2,z\n3,a much longer value\n4,w"[..];
-        let (format, rest) = (Format::Csv, Vec::new());
-        let mut text = Text { input, format, part_bytes: 6, rest, header: None, lines: 0 };
+        let file = Input { path: "-".into(), format: Format::Csv, csv: CsvOptions::default() };
+        let columns = ["a", "b"].map(|name| Field::new(name, DataType::Utf8, true));
+        let mut text = Text::new(input, &file, &Schema::new(columns.to_vec()).into(), 6).unwrap();
         let parts: Vec<_> = std::iter::from_fn(|| text.next_part().unwrap())
             .map(|part| (String::from_utf8(part.body.into()).unwrap(), part.skipped))
             .collect();

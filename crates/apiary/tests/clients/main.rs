@@ -96,6 +96,27 @@ async fn postgres_drivers_read_and_write() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn copy_moves_rows_in_and_out_wholly_or_not_at_all() {
+    run(&start(1, Profile::DIRECT, &[]).await, "copying").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tools_for_postgres_do_their_everyday_jobs() {
+    let packages = [xtask::arrow_drivers().unwrap(), xtask::workspace_root().join("python")];
+    let programs = [
+        ("PYTHONPATH", std::env::join_paths(packages).unwrap().into()),
+        ("TELEGRAF", xtask::telegraf().unwrap()),
+        ("JDBC", xtask::jdbc().unwrap()),
+    ];
+    run_with(&start(1, Profile::DIRECT, &[]).await, "tools", &programs).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_are_loaded_as_people_save_them() {
+    run(&start(1, Profile::DIRECT, &[]).await, "files").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn postgres_sessions_have_time_zones_in_the_swarm_too() {
     // Compaction would soon leave the table one file, and one file is never spread.
     let rig = start(3, Profile::DIRECT, &["--spread", "always", "--no-upkeep"]).await;

@@ -62,7 +62,7 @@ pub enum Zone {
 
 /// When the clocks of a zone showed some time.
 #[derive(Clone, Copy)]
-pub(super) enum Showing {
+pub enum Showing {
     Once(i64),
     /// Before and after they were put back.
     Twice(i64, i64),
@@ -152,7 +152,7 @@ impl Zone {
     }
 
     /// No zone has changed its clocks twice within two days, or is a whole day from UTC.
-    pub(super) fn showing(self, wall: i64) -> Option<Showing> {
+    pub fn showing(self, wall: i64) -> Option<Showing> {
         let before = self.offset_at(wall.checked_sub(DAY_MICROS)?)?;
         let after = self.offset_at(wall.checked_add(DAY_MICROS)?)?;
         let shows = |offset: i64| self.offset_at(wall - offset) == Some(offset);

@@ -12,7 +12,7 @@ const SECOND_MICROS: i64 = 1_000_000;
 
 /// The microseconds since 1970 of an ISO 8601 time, which is in UTC unless it has an offset or names a
 /// zone. The seconds, the time of day and leading zeros may be left out.
-pub(crate) fn timestamp(text: &str) -> Option<i64> {
+pub fn timestamp(text: &str) -> Option<i64> {
     let strict = string_to_datetime(&Utc, text.trim()).ok().map(|it| it.timestamp_micros());
     // Arrow would take `CET` for a zone that has summer time.
     let ends_in_name =
@@ -21,7 +21,7 @@ pub(crate) fn timestamp(text: &str) -> Option<i64> {
 }
 
 /// As [`timestamp`], in a session that has this zone.
-pub(crate) fn timestamp_in(text: &str, session: Zone) -> Option<i64> {
+pub fn timestamp_in(text: &str, session: Zone) -> Option<i64> {
     let (digits, zone) = split_zone(text)?;
     let lenient = || {
         let (date, clock) = leading_date(digits)?;
@@ -74,7 +74,7 @@ pub(crate) fn is_away_from_utc(text: &str) -> bool {
 }
 
 /// The days since 1970 of the date as it is written, whatever time and offset follow it.
-pub(crate) fn date(text: &str) -> Option<i32> {
+pub fn date(text: &str) -> Option<i32> {
     let (date, rest) = leading_date(text.trim())?;
     (rest.is_empty() || timestamp(text).is_some()).then(|| date.to_epoch_days())
 }
@@ -89,7 +89,7 @@ fn leading_date(text: &str) -> Option<(NaiveDate, &str)> {
 }
 
 /// The microseconds of `6:30` or `-30:15:00.5`.
-fn clock(text: &str) -> Option<i64> {
+pub fn clock(text: &str) -> Option<i64> {
     let sign = if text.starts_with('-') { -1 } else { 1 };
     let mut parts = text.strip_prefix(['+', '-']).unwrap_or(text).splitn(3, ':');
     let hours = i64::from(parts.next()?.parse::<u32>().ok()?);

@@ -93,6 +93,13 @@ impl TimeZone {
         self.name.as_deref().unwrap_or("UTC")
     }
 
+    /// The rules of its clocks.
+    pub fn zone(&self) -> Zone {
+        self.argument
+            .as_ref()
+            .map_or(Zone::UTC, |it| Zone::parse(it).expect("it was made from a zone"))
+    }
+
     /// Whether its clocks always show UTC.
     pub fn is_utc(&self) -> bool {
         self.argument.is_none()

@@ -15,7 +15,8 @@
 //! a
 //! ```
 //!
-//! The offset of a frame may also be written as `'1 day'::interval`.
+//! The offset of a frame may also be written as `'1 day'::interval`. A new table may have a column called
+//! `index` or `key`, which the parser would take for one of MySQL's indexes.
 //!
 //! ```sql
 //! SELECT k FROM (SELECT 1 AS k) a LEFT JOIN (SELECT 2) b JOIN (SELECT 3) c ON false ON true
@@ -26,8 +27,9 @@
 //! The parser has a switch for such joins, but with it takes whatever follows a `NATURAL JOIN` to be nested too.
 
 use datafusion::sql::sqlparser::keywords::Keyword::{
-    AS, BOTH, CROSS, FOLLOWING, FROM, INTERVAL, JOIN, LEADING, MATERIALIZED, NATURAL, NOT,
-    NoKeyword, ON, PRECEDING, SELECT, TRAILING, TRIM, USING, VALUES, WITH,
+    AS, BOTH, CREATE, CROSS, FOLLOWING, FROM, FULLTEXT, INDEX, INTERVAL, JOIN, KEY, LEADING,
+    MATERIALIZED, NATURAL, NOT, NoKeyword, ON, PRECEDING, SELECT, SPATIAL, TRAILING, TRIM, USING,
+    VALUES, WITH,
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -59,6 +61,12 @@ pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
                     && is(at + 1, Token::DoubleColon) =>
             {
                 (3, vec![tokens[at + 2].clone(), first.clone()])
+            }
+            [_, INDEX | KEY | FULLTEXT | SPATIAL, ..]
+                if keyword(0) == CREATE && matches!(first.token, Token::LParen | Token::Comma) =>
+            {
+                let name = Token::make_word(&tokens[at + 1].to_string().to_lowercase(), Some('"'));
+                (2, vec![first.clone(), TokenWithSpan::new(name, tokens[at + 1].span)])
             }
             _ => {
                 respelled.push(first.clone());

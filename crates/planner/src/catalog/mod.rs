@@ -437,20 +437,9 @@ fn create_statement(snapshot: &Snapshot) -> String {
     }
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let column = |field: &Field| {
-        let sql_type = match field.data_type() {
-            DataType::Int8 => "TINYINT".into(),
-            DataType::Int16 => "SMALLINT".into(),
-            DataType::Int32 => "INT".into(),
-            DataType::Int64 => "BIGINT".into(),
-            DataType::Float32 => "REAL".into(),
-            DataType::Float64 => "DOUBLE".into(),
-            DataType::Decimal128(digits, scale) => format!("DECIMAL({digits}, {scale})"),
-            DataType::Utf8 => "VARCHAR".into(),
-            DataType::Binary => "BYTEA".into(),
-            DataType::Date32 => "DATE".into(),
-            _ if snapshot.definition().has_time_zone(field.name()) => "TIMESTAMPTZ".into(),
-            DataType::Timestamp(..) => "TIMESTAMP".into(),
-            other => other.to_string().to_uppercase(),
+        let sql_type = match snapshot.definition().has_time_zone(field.name()) {
+            true => "TIMESTAMPTZ".into(),
+            false => sql_type(field.data_type()),
         };
         let constraint = if field.is_nullable() { "" } else { " NOT NULL" };
         format!("{} {sql_type}{constraint}", quoted(field.name()))
@@ -474,4 +463,22 @@ fn create_statement(snapshot: &Snapshot) -> String {
         .collect();
     let name = quoted(snapshot.name().as_str());
     format!("CREATE TABLE {name} ({}) WITH ({})", columns.join(", "), options.join(", "))
+}
+
+/// How a column of a table is declared to have this type.
+pub fn sql_type(data_type: &DataType) -> String {
+    match data_type {
+        DataType::Int8 => "TINYINT".into(),
+        DataType::Int16 => "SMALLINT".into(),
+        DataType::Int32 => "INT".into(),
+        DataType::Int64 => "BIGINT".into(),
+        DataType::Float32 => "REAL".into(),
+        DataType::Float64 => "DOUBLE".into(),
+        DataType::Decimal128(digits, scale) => format!("DECIMAL({digits}, {scale})"),
+        DataType::Utf8 => "VARCHAR".into(),
+        DataType::Binary => "BYTEA".into(),
+        DataType::Date32 => "DATE".into(),
+        DataType::Timestamp(..) => "TIMESTAMP".into(),
+        other => other.to_string().to_uppercase(),
+    }
 }

@@ -8,6 +8,7 @@ mod alter;
 mod clauses;
 mod create;
 mod create_as;
+mod delete;
 mod limits;
 mod on_conflict;
 mod past;
@@ -223,6 +224,7 @@ pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
 
     let (mut tree, places) = read(sql, &tokens)?;
     move_with_into_insert(&mut tree);
+    delete::read_as_plain(&mut tree)?;
     let is_update = update::read_as_insert(&mut tree)?;
     past::check_folded(&tree, places)?;
     views::write_out(&mut tree, views)?;
@@ -358,6 +360,7 @@ pub fn verb_of_write(tokens: &[&Token]) -> Option<&'static str> {
         Keyword::INSERT => Some("insert"),
         Keyword::UPDATE => Some("update"),
         Keyword::DELETE => Some("delete"),
+        Keyword::TRUNCATE => Some("truncate"),
         Keyword::CREATE => Some("create"),
         Keyword::ALTER => Some("alter"),
         Keyword::DROP => Some("drop"),

@@ -68,7 +68,7 @@ impl Engine {
     }
 
     /// Pushes all `rows`. Once they need a file, they queue for its memory as other writes do.
-    pub(super) async fn fill(
+    pub async fn fill(
         &self,
         append: &mut Append,
         mut rows: BoxStream<'_, Result<RecordBatch>>,

@@ -72,6 +72,8 @@ pub(super) async fn hold(
         Err(error) if error.is_refusal() && transaction.excuse_if_committed(table).await? => None,
         outcome => outcome?,
     };
-    transaction.note_statement(table, &request.identity()).await?;
+    for identity in request.identities() {
+        transaction.note_statement(table, &identity).await?;
+    }
     Ok(ack)
 }

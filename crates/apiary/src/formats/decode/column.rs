@@ -24,9 +24,9 @@ pub(super) trait Column: Send {
 /// An empty column for a field of a table.
 pub(super) fn for_field(field: &Field) -> Box<dyn Column> {
     match *field.data_type() {
-        DataType::Boolean => Box::new(BooleanBuilder::new()),
-        DataType::Utf8 => Box::new(StringBuilder::with_capacity(0, 0)),
-        DataType::Binary => Box::new(BinaryBuilder::with_capacity(0, 0)),
+        DataType::Boolean => booleans(scalar::boolean),
+        DataType::Utf8 => Box::new((StringBuilder::with_capacity(0, 0), scalar::text)),
+        DataType::Binary => binaries(scalar::binary),
         DataType::Int8 => primitive::<Int8Type>(field, scalar::integer),
         DataType::Int16 => primitive::<Int16Type>(field, scalar::integer),
         DataType::Int32 => primitive::<Int32Type>(field, scalar::integer),
@@ -71,7 +71,7 @@ struct Primitive<T: ArrowPrimitiveType, P> {
     parse: P,
 }
 
-fn primitive<T: ArrowPrimitiveType>(
+pub(super) fn primitive<T: ArrowPrimitiveType>(
     field: &Field,
     parse: impl Fn(&str) -> Option<T::Native> + Send + 'static,
 ) -> Box<dyn Column> {
@@ -93,27 +93,35 @@ impl<T: ArrowPrimitiveType, P: Fn(&str) -> Option<T::Native> + Send> Column for 
     }
 }
 
+pub(super) fn booleans(parse: fn(&str) -> Option<bool>) -> Box<dyn Column> {
+    Box::new((BooleanBuilder::new(), parse))
+}
+
+pub(super) fn binaries(parse: fn(&str) -> Option<Vec<u8>>) -> Box<dyn Column> {
+    Box::new((BinaryBuilder::with_capacity(0, 0), parse))
+}
+
 macro_rules! impl_column {
-    ($builder:ty, $parse:expr) => {
-        impl Column for $builder {
+    ($builder:ty, $value:ty) => {
+        impl<P: Fn(&str) -> Option<$value> + Send> Column for ($builder, P) {
             fn push(&mut self, text: &str) -> Option<()> {
-                $parse(text).map(|value| self.append_value(value))
+                (self.1)(text).map(|value| self.0.append_value(value))
             }
 
             fn push_null(&mut self) {
-                self.append_null();
+                self.0.append_null();
             }
 
             fn finish(&mut self) -> ArrayRef {
-                Arc::new(<$builder>::finish(self))
+                Arc::new(self.0.finish())
             }
         }
     };
 }
 
-impl_column!(BooleanBuilder, scalar::boolean);
-impl_column!(StringBuilder, Some);
-impl_column!(BinaryBuilder, scalar::binary);
+impl_column!(BooleanBuilder, bool);
+impl_column!(StringBuilder, &str);
+impl_column!(BinaryBuilder, Vec<u8>);
 
 /// The rows of one batch so far. Values may come in any order within a row.
 pub(super) struct Rows {
@@ -127,7 +135,12 @@ pub(super) struct Rows {
 
 impl Rows {
     pub(super) fn new(table: SchemaRef) -> Rows {
-        let columns: Vec<_> = table.fields().iter().map(|field| for_field(field)).collect();
+        Rows::of_columns(table, for_field)
+    }
+
+    /// Rows whose values are read by the columns that `column` makes.
+    pub(super) fn of_columns(table: SchemaRef, column: impl Fn(&Field) -> Box<dyn Column>) -> Rows {
+        let columns: Vec<_> = table.fields().iter().map(|field| column(field)).collect();
         Rows { given: vec![false; columns.len()], columns, table, rows: 0, bytes: 0 }
     }
 

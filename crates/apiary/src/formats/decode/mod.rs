@@ -10,13 +10,14 @@
 //!   body declares or expands to, decoding stops at its [`Limits`].
 //! * **Contained.** A panic in a decoder is the body's fault, and is reported as such.
 //!
-//! The text formats are scanned by [`ndjson`], [`csv`] and [`lines`], and their values read by
+//! The text formats are scanned by [`ndjson`], [`csv`], [`copy`] and [`lines`], and their values read by
 //! [`column`]. Arrow is framed by [`ipc`] and fitted to the table by [`conform`]. Parquet is
 //! turned into Arrow by a [`child`] process first.
 
 pub mod child;
 mod column;
 mod conform;
+mod copy;
 mod csv;
 mod inflate;
 mod ipc;
@@ -29,13 +30,16 @@ mod tests;
 
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use apiary_table::{Definition, MAX_ROW_BYTES};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 
-pub use self::csv::csv_record_len;
+pub use self::copy::{BINARY_SIGNATURE, CopyDecoder, CopyFormat, CopyOptions, numeric_as_text};
+pub use self::csv::syntax::Syntax;
+pub use self::csv::{CsvOptions, HEADER_SEARCH_BYTES, Header, Inference, infer};
 pub use self::inflate::Encoding;
 use crate::media;
 
@@ -45,6 +49,8 @@ pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// A batch ends with the row that takes it past either of these.
 const BATCH_ROWS: usize = 8192;
 const BATCH_BYTES: usize = 1 << 20;
+
+const MISSING_VALUE: &str = "a value is required, because the column is NOT NULL";
 
 /// A way of writing rows down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -167,6 +173,27 @@ impl Flaw {
         Flaw { position: Some(position), ..self }
     }
 
+    fn advising(self, advice: Option<&str>) -> Flaw {
+        match advice {
+            Some(advice) => Flaw { problem: format!("{}; {advice}", self.problem), ..self },
+            None => self,
+        }
+    }
+
+    /// Whether it is that a `NOT NULL` column has no value.
+    pub fn is_missing_value(&self) -> bool {
+        self.problem == MISSING_VALUE
+    }
+
+    /// The text does not have the encoding that its sender gave.
+    pub fn not_in(encoding: &'static encoding_rs::Encoding) -> Flaw {
+        Flaw::new(format!("the text is not in {} (see the option encoding)", encoding.name()))
+    }
+
+    fn not_utf8() -> Flaw {
+        Flaw::new("the line is not UTF-8")
+    }
+
     fn unknown_column(name: &str, table: &Schema) -> Flaw {
         let known: Vec<&str> = table.fields().iter().map(|field| field.name().as_str()).collect();
         Flaw::new(format!("the table has no such column; it has {}", known.join(", ")))
@@ -182,7 +209,7 @@ impl Flaw {
     }
 
     fn missing_value(field: &Field) -> Flaw {
-        Flaw::new("a value is required, because the column is NOT NULL").in_column(field.name())
+        Flaw::new(MISSING_VALUE).in_column(field.name())
     }
 }
 
@@ -229,7 +256,7 @@ trait Reader: Send {
 #[derive(Clone, Debug)]
 pub enum Source {
     /// A whole body.
-    Body(Format, Bytes),
+    Body(Format, Arc<CsvOptions>, Bytes),
     /// One table's part of a body of line protocol.
     Points(lines::Points),
 }
@@ -238,7 +265,7 @@ impl Source {
     /// Its size.
     pub fn bytes(&self) -> usize {
         match self {
-            Source::Body(_, body) => body.len(),
+            Source::Body(.., body) => body.len(),
             Source::Points(points) => points.bytes(),
         }
     }
@@ -246,7 +273,9 @@ impl Source {
     /// Starts to decode it into batches for `table`.
     pub fn decoder(self, table: &Definition, limits: Limits) -> Result<Decoder, Error> {
         match self {
-            Source::Body(format, body) => Decoder::new(format, body, table.schema.clone(), limits),
+            Source::Body(format, csv, body) => {
+                Decoder::with_options(format, &csv, body, table.schema.clone(), limits)
+            }
             Source::Points(points) => {
                 let reader = Box::new(lines::Lines::new(points, table)?);
                 Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
@@ -257,7 +286,7 @@ impl Source {
     /// The memory to set aside for decoding it within `limits`, apart from the body itself.
     pub fn memory_needed(self, limits: Limits) -> usize {
         let batch_bytes = BATCH_BYTES + MAX_ROW_BYTES;
-        let Source::Body(format, body) = self else { return batch_bytes };
+        let Source::Body(format, _, body) = self else { return batch_bytes };
         match format {
             // The child has a copy of the file.
             Format::Parquet => batch_bytes + limits.working_bytes + body.len(),
@@ -282,9 +311,20 @@ impl Decoder {
         table: SchemaRef,
         limits: Limits,
     ) -> Result<Decoder, Error> {
+        Decoder::with_options(format, &CsvOptions::default(), body, table, limits)
+    }
+
+    /// As [`Decoder::new`]. A `body` of CSV is in UTF-8 by now, whatever encoding `csv` names.
+    pub fn with_options(
+        format: Format,
+        csv: &CsvOptions,
+        body: Bytes,
+        table: SchemaRef,
+        limits: Limits,
+    ) -> Result<Decoder, Error> {
         let reader: Box<dyn Reader> = match format {
             Format::Ndjson => Box::new(ndjson::Ndjson::new(without_bom(body), table)),
-            Format::Csv => Box::new(csv::Csv::new(without_bom(body), table)?),
+            Format::Csv => Box::new(csv::Csv::new(body, table, csv)?),
             Format::Arrow => Box::new(ipc::Ipc::new(body, table, limits)),
             Format::Parquet => {
                 Box::new(ipc::Ipc::new(child::Child::start(body, limits)?, table, limits))
@@ -321,7 +361,7 @@ fn row_text(row: &[u8]) -> Result<&str, Flaw> {
     if row.len() > MAX_ROW_BYTES {
         return Err(Flaw::long_row());
     }
-    str::from_utf8(row).map_err(|_| Flaw::new("the line is not UTF-8"))
+    str::from_utf8(row).map_err(|_| Flaw::not_utf8())
 }
 
 /// Spreadsheets begin their text files with a byte order mark.

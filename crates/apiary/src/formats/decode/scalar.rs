@@ -21,6 +21,17 @@ pub(super) fn boolean(text: &str) -> Option<bool> {
     }
 }
 
+/// As [`boolean`], with the other words that people type and Postgres takes.
+pub(super) fn typed_boolean(text: &str) -> Option<bool> {
+    let mut words = ["no", "yes", "n", "y", "off", "on"].iter();
+    let text = text.trim();
+    boolean(text).or_else(|| Some(words.position(|it| it.eq_ignore_ascii_case(text))? % 2 == 1))
+}
+
+pub(super) fn text(text: &str) -> Option<&str> {
+    Some(text)
+}
+
 /// Takes `7.0` and `1e3` too, since many programs write whole numbers that way.
 pub(super) fn integer<T: FromStr + TryFrom<i128>>(text: &str) -> Option<T> {
     text.parse().ok().or_else(|| T::try_from(decimal(text, DECIMAL128_MAX_PRECISION, 0)?).ok())
@@ -42,7 +53,7 @@ pub(super) fn timestamp(text: &str) -> Option<i64> {
     common_timestamp(text).or_else(|| unusual_timestamp(text))
 }
 
-fn common_timestamp(text: &str) -> Option<i64> {
+pub(super) fn common_timestamp(text: &str) -> Option<i64> {
     string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())
 }
 

@@ -14,7 +14,7 @@ use crate::formats::encode;
 
 const LIMITS: Limits = Limits { working_bytes: 4 << 20, total_bytes: 32 << 20 };
 
-fn readings() -> SchemaRef {
+pub(super) fn readings() -> SchemaRef {
     Arc::new(Schema::new(vec![
         Field::new("ts", DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())), false),
         Field::new("field", DataType::Int32, true),
@@ -33,7 +33,11 @@ fn batches(format: Format, body: &[u8], table: &SchemaRef) -> Result<Vec<RecordB
 
 /// The rows as CSV without its header, or else the error.
 fn decode(format: Format, body: impl AsRef<[u8]>, table: &SchemaRef) -> String {
-    match batches(format, body.as_ref(), table) {
+    as_text(batches(format, body.as_ref(), table))
+}
+
+pub(super) fn as_text(batches: Result<Vec<RecordBatch>, Error>) -> String {
+    match batches {
         Ok(batches) => {
             let mut encoder = encode::Encoder::new(encode::Format::Csv, &Schema::empty()).unwrap();
             let csv = batches.iter().flat_map(|batch| encoder.encode(batch).unwrap());

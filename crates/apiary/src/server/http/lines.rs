@@ -21,6 +21,17 @@ pub(super) const V1_PATH: &str = "/write";
 const REJECTED_HEADER: &str = "Apiary-Rejected-Lines";
 const MOST_BUCKET_BYTES: usize = 255;
 
+/// What InfluxDB answers to `GET /health`.
+pub(super) fn health() -> axum::Json<serde_json::Value> {
+    axum::Json(serde_json::json!({
+        "name": "apiary",
+        "message": "ready for queries and writes",
+        "status": "pass",
+        "checks": [],
+        "version": env!("CARGO_PKG_VERSION"),
+    }))
+}
+
 /// Clients also send an `org` or a `consistency`, which mean nothing here.
 #[derive(Deserialize)]
 pub(super) struct Parameters {

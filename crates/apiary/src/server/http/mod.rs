@@ -64,6 +64,7 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/healthz", get(|_: Healthy| async { "ok\n" }))
         .route("/livez", get(|| async { "ok\n" }))
         .route("/ping", get(|_: Healthy| async { StatusCode::NO_CONTENT }))
+        .route("/health", get(|_: Healthy| async { lines::health() }))
         .route("/metrics", get(metrics))
         .merge(console::routes())
         .fallback(|uri: Uri| async move {

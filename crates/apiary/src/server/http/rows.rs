@@ -4,15 +4,15 @@ use apiary_query::Scope;
 use apiary_table::TableName;
 use axum::Json;
 use axum::body::Body;
-use axum::extract::Path;
-use axum::extract::rejection::PathRejection;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use serde_json::{Value, json};
 
 use super::Writing;
 use super::error::{ApiError, Code};
 use super::upload::{header, receive};
-use crate::formats::decode::{Encoding, Format, MAX_BODY_BYTES};
+use crate::formats::decode::{CsvOptions, Encoding, Format, MAX_BODY_BYTES};
 use crate::media;
 use crate::server::ingest::Batch;
 
@@ -21,15 +21,31 @@ const LONGEST_KEY_BYTES: usize = 1024;
 pub(super) async fn append(
     Writing(node): Writing,
     name: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, ApiError> {
     let Path(name) = name.map_err(|problem| ApiError::new(Code::InvalidRequest, problem))?;
     let table = TableName::parse(&name)?;
     let (format, encoding, key) = (format(&headers)?, encoding(&headers)?, key(&headers)?);
+    let Query(parameters) = parameters.map_err(|it| ApiError::new(Code::InvalidRequest, it))?;
+    let csv = csv_options(format, parameters)?;
     let (body, reservation) = receive(&node, Scope::Write, body, MAX_BODY_BYTES).await?;
-    let ack = node.ingest.write(&table, Batch { format, encoding, key, body }, reservation).await?;
+    let ack =
+        node.ingest.write(&table, Batch { format, csv, encoding, key, body }, reservation).await?;
     Ok(Json(json!({ "version": ack.version, "rows": ack.rows })))
+}
+
+fn csv_options(format: Format, parameters: Vec<(String, String)>) -> Result<CsvOptions, ApiError> {
+    match CsvOptions::from_pairs(parameters) {
+        options if format == Format::Csv => {
+            options.map_err(|it| ApiError::new(Code::InvalidRequest, it))
+        }
+        Ok(options) if options != CsvOptions::default() => {
+            Err(ApiError::new(Code::InvalidRequest, "those options are only for text/csv"))
+        }
+        _ => Ok(CsvOptions::default()),
+    }
 }
 
 fn format(headers: &HeaderMap) -> Result<Format, ApiError> {

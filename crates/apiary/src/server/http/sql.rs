@@ -70,6 +70,7 @@ pub(super) async fn run(
     }
     let account = Account::of(User::named(peer.ip()));
     let request = Request {
+        stands_for: Vec::new(),
         sql,
         time_zone: Default::default(),
         query_id,

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage};
-use crate::formats::decode::{self, Encoding, Format, Limits, Source};
+use crate::formats::decode::{self, CsvOptions, Encoding, Flaw, Format, Limits, Source};
 
 /// A body up to this size is first tried in one go, within these limits.
 const ONE_GO_BYTES: usize = 1 << 20;
@@ -46,6 +46,7 @@ fn most_decoded_bytes(body_bytes: usize) -> usize {
 /// The body of a write, as it was sent.
 pub(super) struct Batch {
     pub(super) format: Format,
+    pub(super) csv: CsvOptions,
     pub(super) encoding: Option<Encoding>,
     pub(super) key: Option<String>,
     pub(super) body: Bytes,
@@ -122,7 +123,7 @@ impl Ingest {
         batch: Batch,
         mut reservation: Reservation,
     ) -> Result<Ack, Error> {
-        let Batch { format, encoding, key, mut body } = batch;
+        let Batch { format, csv, encoding, key, mut body } = batch;
         if let Some(encoding) = encoding {
             body = self.inflate(encoding, body, &mut reservation).await?;
         }
@@ -133,8 +134,22 @@ impl Ingest {
             }
             (None, _) => None,
         };
+        if let Some(charset) = csv.encoding()? {
+            // A byte becomes at most three.
+            let overhead_bytes = reservation.bytes() - body.len();
+            reservation.resize(reservation.bytes() + 3 * body.len())?;
+            let decode = move || match charset.decode(&body) {
+                (text, _, false) => {
+                    Ok(Bytes::from(text.into_owned().into_bytes().into_boxed_slice()))
+                }
+                _ => Err(decode::Error::from(Flaw::not_in(charset))),
+            };
+            body = self.run(decode).await?;
+            reservation.resize(overhead_bytes + body.len())?;
+        }
         let _turn = self.open(table, 0).await?;
-        let (source, reservation) = (Source::Body(format, body), Mutex::new(reservation));
+        let (source, reservation) =
+            (Source::Body(format, csv.into(), body), Mutex::new(reservation));
         let (ack, _) = self.append(table, &source, |_| {}, key, &reservation).await?;
         self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
         Ok(ack)
@@ -216,7 +231,7 @@ impl Ingest {
         Limits {
             working_bytes: self.memory.decoder_bytes(),
             total_bytes: match source {
-                Source::Body(_, body) => most_decoded_bytes(body.len()),
+                Source::Body(.., body) => most_decoded_bytes(body.len()),
                 // Their size was checked before any table was written.
                 Source::Points(_) => usize::MAX,
             },
@@ -282,7 +297,10 @@ impl Ingest {
 
     /// Runs `work` on a thread where it may block. Turns go round in order, so a small body waits
     /// for one batch of a large one, not for all of it.
-    async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let turn = self.turns.clone().acquire_owned().await.expect("the semaphore is never closed");
         let work = move || {
             let _turn = turn;

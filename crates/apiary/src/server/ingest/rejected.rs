@@ -44,7 +44,11 @@ impl Ingest {
             let lines = rejected.into_lines(&body);
             let name = json!([envelope.bucket.as_deref(), count, blake3::hash(&body).to_string()]);
             let key = IdempotencyKey::for_rows(&format!("rejected\n{name}"), &[]);
-            let rows = Source::Body(Format::Ndjson, as_ndjson(&lines, &envelope).into());
+            let rows = Source::Body(
+                Format::Ndjson,
+                Default::default(),
+                as_ndjson(&lines, &envelope).into(),
+            );
             (key, rows, lines.into_iter().next().expect("a line was rejected").1)
         };
         let (key, rows, first_flaw) = self.run(describe).await;

@@ -5,8 +5,9 @@ use apiary_table::TableName;
 use arrow::error::ArrowError;
 use pgwire::error::PgWireError;
 use pgwire::messages::PgWireBackendMessage;
-use pgwire::messages::response::ErrorResponse;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 
+use crate::formats::decode;
 use crate::server::gate::Denial;
 use crate::server::memory::Shortage;
 
@@ -25,6 +26,7 @@ impl State {
     pub(super) const DIVISION_BY_ZERO: State = State("22012");
     pub(super) const INVALID_PARAMETER_VALUE: State = State("22023");
     pub(super) const INVALID_TEXT_REPRESENTATION: State = State("22P02");
+    pub(super) const BAD_COPY_FILE_FORMAT: State = State("22P04");
     pub(super) const NOT_NULL_VIOLATION: State = State("23502");
     pub(super) const UNIQUE_VIOLATION: State = State("23505");
     pub(super) const READ_ONLY_TRANSACTION: State = State("25006");
@@ -174,6 +176,28 @@ impl Error {
         ];
         fields.extend(self.routine.map(|routine| (b'R', routine.to_owned())));
         PgWireBackendMessage::ErrorResponse(ErrorResponse::new(fields))
+    }
+}
+
+/// A remark that the client may show, and that fails nothing.
+pub(super) fn notice(message: &str) -> PgWireBackendMessage {
+    let fields = [(b'S', "NOTICE"), (b'V', "NOTICE"), (b'C', "00000"), (b'M', message)];
+    let fields = fields.map(|(kind, text)| (kind, text.to_owned()));
+    PgWireBackendMessage::NoticeResponse(NoticeResponse::new(fields.into()))
+}
+
+impl From<decode::Error> for Error {
+    fn from(error: decode::Error) -> Error {
+        let state = match &error {
+            decode::Error::Invalid(flaw) if flaw.is_missing_value() => State::NOT_NULL_VIOLATION,
+            decode::Error::Invalid(flaw) => match (flaw.position, &flaw.column) {
+                (Some(_), Some(_)) => State::INVALID_TEXT_REPRESENTATION,
+                (None, Some(_)) => State::UNDEFINED_COLUMN,
+                (_, None) => State::BAD_COPY_FILE_FORMAT,
+            },
+            _ => State::PROGRAM_LIMIT_EXCEEDED,
+        };
+        Error::new(state, error)
     }
 }
 

@@ -12,6 +12,7 @@ use pgwire::api::Type;
 use postgres_types::Kind;
 
 use super::error::{Error, Result, State};
+use crate::formats::decode::numeric_as_text;
 
 /// Postgres counts time from the year 2000.
 const EPOCH: NaiveDateTime = DateTime::from_timestamp(946_684_800, 0).unwrap().naive_utc();
@@ -185,31 +186,6 @@ fn binary_as_text(kind: &Type, mut sent: &[u8]) -> Option<String> {
         _ => return None,
     };
     sent.is_empty().then_some(text)
-}
-
-/// Its digits are in base 10,000, and its weight is the power of the first.
-fn numeric_as_text(sent: &mut &[u8]) -> Option<String> {
-    let mut next = || sent.try_get_i16().ok().map(i32::from);
-    let (count, weight, sign, scale) = (next()?, next()?, next()?, next()?);
-    let sign = match sign as u16 {
-        0 => "",
-        0x4000 => "-",
-        0xC000 => return Some("NaN".to_owned()),
-        0xD000 => return Some("Infinity".to_owned()),
-        0xF000 => return Some("-Infinity".to_owned()),
-        _ => return None,
-    };
-    let mut digits = "0".to_owned();
-    for _ in 0..count {
-        write!(digits, "{:04}", next().filter(|digit| (0..10_000).contains(digit))?).ok()?;
-    }
-    // The last group is padded with zeros, which are not part of the scale.
-    let mut exponent = if count == 0 { -scale } else { 4 * (weight + 1 - count) };
-    while exponent < -scale && digits.len() > 1 && digits.ends_with('0') {
-        digits.pop();
-        exponent += 1;
-    }
-    Some(format!("{sign}{digits}e{exponent}"))
 }
 
 fn array<'a>(

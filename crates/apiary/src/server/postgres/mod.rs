@@ -3,7 +3,7 @@
 //! This is a door and no more. A statement's parameters are written into its text as literals, and
 //! the text goes to the same engine as one that came by HTTP: so it is planned, summarised, queued
 //! and handed to the swarm alike, and can do nothing that one of those cannot. Only what concerns
-//! the connection itself (`SET`, `BEGIN`, cursors) is dealt with here, and questions about
+//! the connection itself (`SET`, `BEGIN`, cursors, `COPY`) is dealt with here, and questions about
 //! `pg_catalog` go to an [`Inspector`](apiary_query::Inspector).
 //!
 //! [`wire`] frames messages, [`startup`] lets a client in, and a [`session`] answers it from then on.

@@ -30,7 +30,7 @@ pub(super) fn split(socket: MaybeTls, unread: BytesMut) -> (Inbox, Outbox) {
     let (reader, writer) = tokio::io::split(socket);
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
     context.awaiting_frontend_ssl = false;
-    let inbox = Inbox { reader, buffer: unread, context, memory: None, held: None };
+    let inbox = Inbox { reader, buffer: unread, context, memory: None, held: None, copy_bytes: 0 };
     (inbox, Outbox { writer, buffer: BytesMut::new() })
 }
 
@@ -42,6 +42,8 @@ pub(super) struct Inbox {
     pub(super) memory: Option<(Arc<Memory>, Scope)>,
     /// For the last message, if it was large.
     held: Option<Reservation>,
+    /// What is still to come of a message of a `COPY`. One may be of any size, so it is never held whole.
+    copy_bytes: usize,
 }
 
 impl Inbox {
@@ -53,7 +55,17 @@ impl Inbox {
         }
         // The first message has no byte for its kind.
         let kind_bytes = usize::from(!self.context.awaiting_frontend_startup);
-        self.fill(kind_bytes + 4).await?;
+        // A client goes on sending the data of a `COPY` until it notices that this has failed.
+        loop {
+            while self.copy_bytes > 0 {
+                self.take_copy_bytes(usize::MAX).await?;
+            }
+            self.fill(kind_bytes + 4).await?;
+            if self.memory.is_none() || !b"dcf".contains(&self.buffer[0]) {
+                break;
+            }
+            self.begin_copy_message()?;
+        }
         let bytes = kind_bytes + (&self.buffer[kind_bytes..]).get_u32() as usize;
         if bytes > BUFFER_BYTES {
             let memory = self.memory.as_ref().filter(|_| bytes <= MAX_MESSAGE_BYTES);
@@ -78,6 +90,51 @@ impl Inbox {
         let message = catch_unwind(decode).ok().and_then(|decoded| decoded.ok()?);
         self.context.awaiting_frontend_startup = false;
         message.ok_or_else(|| violation("the message is malformed, or of an unknown kind"))
+    }
+
+    /// The next `bytes` of the data of a `COPY`, or fewer if it ends.
+    pub(super) async fn copy_data(&mut self, bytes: usize) -> Result<BytesMut> {
+        let mut data = BytesMut::new();
+        while data.len() < bytes {
+            if self.copy_bytes > 0 {
+                data.extend_from_slice(&self.take_copy_bytes(bytes - data.len()).await?);
+                continue;
+            }
+            self.fill(5).await?;
+            match (self.begin_copy_message()?, self.copy_bytes) {
+                // A driver may send `Flush` or `Sync` before it knows that its statement is a `COPY`.
+                (b'd', _) | (b'H' | b'S', 0) => {}
+                (b'c', 0) => break,
+                (b'f', _) => {
+                    return Err(Error::new(State::QUERY_CANCELED, "the client gave up the COPY"));
+                }
+                _ => {
+                    return Err(Error::fatal(
+                        State::PROTOCOL_VIOLATION,
+                        "expected the data of a COPY",
+                    ));
+                }
+            }
+        }
+        Ok(data)
+    }
+
+    /// Takes the kind and the length of a message, and returns the kind.
+    fn begin_copy_message(&mut self) -> Result<u8> {
+        let (kind, bytes) = (self.buffer.get_u8(), (self.buffer.get_u32() as usize).checked_sub(4));
+        self.copy_bytes = bytes
+            .ok_or_else(|| Error::fatal(State::PROTOCOL_VIOLATION, "the message is malformed"))?;
+        Ok(kind)
+    }
+
+    async fn take_copy_bytes(&mut self, most: usize) -> Result<BytesMut> {
+        if self.buffer.is_empty() {
+            self.buffer.reserve(4 * BUFFER_BYTES);
+            self.fill(1).await?;
+        }
+        let bytes = most.min(self.copy_bytes).min(self.buffer.len());
+        self.copy_bytes -= bytes;
+        Ok(self.buffer.split_to(bytes))
     }
 
     /// Waits for the next message to begin, and says whether it is a `Sync`.
@@ -123,6 +180,16 @@ impl Outbox {
 
     pub(super) fn push_encoded(&mut self, messages: BytesMut) {
         self.buffer.unsplit(messages);
+    }
+
+    /// How many bytes are waiting to be sent.
+    pub(super) fn len(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Takes back what has been pushed since it had this length. Nothing may have been sent meanwhile.
+    pub(super) fn truncate(&mut self, len: usize) {
+        self.buffer.truncate(len);
     }
 
     pub(super) async fn flush_if_full(&mut self) -> Result<()> {

@@ -125,7 +125,9 @@ impl Session {
         let most_rows = usize::try_from(execute.max_rows).ok().filter(|rows| *rows > 0);
         let mut portal = self.take_portal(&name)?;
         self.open(&mut portal).await?;
-        self.run(&mut portal, most_rows.unwrap_or(usize::MAX)).await?;
+        if !self.defer(&mut portal)? {
+            self.run(&mut portal, most_rows.unwrap_or(usize::MAX)).await?;
+        }
         self.portals.insert(name, portal);
         Ok(())
     }
@@ -148,7 +150,7 @@ impl Session {
                 let sql = statement.sql(|hole| Ok(specimen(&types[hole.parameter])))?;
                 self.admit().await?;
                 let inspection = self.inspection(&statement);
-                Some(self.inspector().columns(sql, inspection).await?)
+                Some(statement.names.apply(self.inspector().columns(sql, inspection).await?))
             }
             command => self.columns_of(command)?,
         };

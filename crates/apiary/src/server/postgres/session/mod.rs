@@ -5,6 +5,9 @@
 //! in one of those, messages are skipped until the next `Sync`. A cursor is a portal too.
 
 mod asyncpg;
+mod batch;
+mod copy_in;
+mod copy_out;
 mod extended;
 mod run;
 mod write;
@@ -16,11 +19,14 @@ use std::time::Duration;
 
 use apiary_bucket::Task;
 use apiary_query::{Inspector, Scope, User};
+use futures::channel::mpsc;
 use pgwire::messages::response::ReadyForQuery;
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Message};
 use tokio_util::sync::CancellationToken;
 
+use self::batch::Batch;
+use self::copy_in::Demand;
 use self::extended::Prepared;
 use self::run::Portal;
 use self::write::Committing;
@@ -65,6 +71,9 @@ pub(super) struct Session {
     portals: HashMap<String, Portal>,
     /// Whether the statement in hand is the last of its `Query`, or is followed by a `Sync`.
     is_last: bool,
+    batch: Option<Batch>,
+    /// How the statement in hand asks for the data of a `COPY`.
+    demands: mpsc::UnboundedSender<Demand>,
     committing: Option<Committing>,
     /// Locked while several tables are being committed. A client that hangs up does not interrupt that.
     uninterrupted: Arc<tokio::sync::Mutex<()>>,
@@ -88,6 +97,8 @@ impl Session {
             statements: HashMap::new(),
             portals: HashMap::new(),
             is_last: false,
+            batch: None,
+            demands: mpsc::unbounded().0,
             committing: None,
             uninterrupted: Arc::default(),
         }
@@ -95,6 +106,7 @@ impl Session {
 
     pub(super) async fn serve(mut self, mut inbox: Inbox, draining: &CancellationToken) {
         let ending = self.converse(&mut inbox, draining).await;
+        self.abandon_batch();
         let Session {
             login, standing, outbox, statements, portals, inspector, transaction, ..
         } = self;
@@ -137,7 +149,7 @@ impl Session {
             is_idle = matches!(message, Message::Sync(_) | Message::Query(_)) && !is_skipping;
             let outcome = match message {
                 Message::Terminate(_) => return Ok(Ending::ClientLeft),
-                Message::Flush(_) => self.outbox.flush().await,
+                Message::Flush(_) if self.batch.is_none() => self.outbox.flush().await,
                 _ if is_skipping => continue,
                 Message::Execute(_) => {
                     // No answer is due before the client's next message, so waiting for it costs nothing.
@@ -150,15 +162,23 @@ impl Session {
                 Ok(()) => {}
                 Err(error) if error.is_fatal => return Err(error),
                 Err(error) => {
+                    self.abandon_batch();
                     self.transaction.fail();
                     if !self.transaction.is_open() {
                         self.login.settings.end_implicit(false);
                     }
                     self.outbox.push(error.into_message());
                     is_skipping = !is_idle;
+                    if is_skipping {
+                        self.outbox.flush().await?;
+                    }
                 }
             }
-            if is_idle { self.ready().await? } else { self.outbox.flush_if_full().await? }
+            if is_idle {
+                self.ready().await?
+            } else if self.batch.is_none() {
+                self.outbox.flush_if_full().await?
+            }
         }
     }
 
@@ -200,7 +220,10 @@ impl Session {
         let (cancelled, env) = (self.login.seat.cancelled(), self.login.node.env().clone());
         let (began, limit) = (env.now(), self.login.settings.statement_timeout());
         let uninterrupted = self.uninterrupted.clone();
-        let hung_up = async { (inbox.hung_up().await, drop(uninterrupted.lock().await)).0 };
+        let demands;
+        (self.demands, demands) = mpsc::unbounded();
+        let hung_up =
+            async { (copy_in::supply(inbox, demands).await, drop(uninterrupted.lock().await)).0 };
         let stopped = |why| Err(Error::new(State::QUERY_CANCELED, why));
         let outcome = tokio::select! {
             biased;
@@ -250,7 +273,9 @@ impl Session {
         if !matches!(message, Message::Sync(_)) {
             self.admit().await?;
         }
+        self.run_batch_before(&message).await?;
         match message {
+            Message::Flush(_) => self.outbox.flush().await,
             Message::Query(query) => self.query(query.query).await,
             Message::Parse(parse) => self.parse(parse).await,
             Message::Bind(bind) => self.bind(bind).await,

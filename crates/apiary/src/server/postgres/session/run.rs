@@ -13,9 +13,9 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use super::{Login, Session};
 use crate::server::memory::Reservation;
 use crate::server::postgres::columns::{Columns, Formats};
-use crate::server::postgres::error::{Error, Result, State};
+use crate::server::postgres::error::{Error, Result, State, notice};
 use crate::server::postgres::settings::Term;
-use crate::server::postgres::statement::{Command, Statement};
+use crate::server::postgres::statement::{Command, Names, SET_CONFIG, Statement};
 
 /// Each may hold a query that is part read.
 const MOST_PORTALS: usize = 16;
@@ -28,6 +28,8 @@ pub(super) struct Portal {
     command: Command,
     sql: String,
     inspection: Option<Inspection>,
+    names: Arc<Names>,
+    row_offset: Option<usize>,
     pub(super) formats: Formats,
     /// The prepared statement that it was made from.
     pub(super) source: Weak<Statement>,
@@ -37,9 +39,21 @@ pub(super) struct Portal {
     held: Reservation,
 }
 
+impl Portal {
+    /// Its text and where the row begins in that, if it is an `INSERT` of one row that is yet to be run.
+    pub(super) fn one_row_insert(&self) -> Option<(&str, usize)> {
+        Some((&self.sql, self.row_offset.filter(|_| self.command != Command::Empty)?))
+    }
+
+    /// Takes its command, so that it is carried out only once.
+    pub(super) fn finish(&mut self) -> Command {
+        std::mem::replace(&mut self.command, Command::Empty)
+    }
+}
+
 /// The rows that are still to be sent.
-struct Cursor {
-    schema: SchemaRef,
+pub(super) struct Cursor {
+    pub(super) schema: SchemaRef,
     rest_of_batch: Option<RecordBatch>,
     batches: Rows,
     /// Counts it among the node's, while it has rows that nobody has asked for.
@@ -51,7 +65,11 @@ impl Cursor {
         Cursor { schema, rest_of_batch: None, batches: batches.fuse().boxed(), idle: None }
     }
 
-    async fn next(&mut self, most_rows: usize) -> Result<Option<RecordBatch>> {
+    fn of(rows: RecordBatch) -> Cursor {
+        Cursor::new(rows.schema(), stream::iter([Ok(rows)]).boxed())
+    }
+
+    pub(super) async fn next(&mut self, most_rows: usize) -> Result<Option<RecordBatch>> {
         let batch = match self.rest_of_batch.take() {
             None => self.batches.try_next().await?,
             rest => rest,
@@ -70,6 +88,8 @@ impl Session {
         Ok(Portal {
             command: statement.command.clone(),
             inspection: self.inspection(statement),
+            names: statement.names.clone(),
+            row_offset: statement.row_offset,
             formats: Formats::default(),
             source: Weak::new(),
             promised: None,
@@ -122,6 +142,7 @@ impl Session {
     pub(super) fn columns_of(&self, command: &Command) -> Result<Option<SchemaRef>> {
         Ok(match command {
             Command::Show(name) => Some(self.show(name)?.schema()),
+            Command::SetConfig(..) => Some(one_text(SET_CONFIG, "")?.schema()),
             Command::Fetch(name, _) => {
                 let cursor = self.portals.get(name).and_then(|portal| portal.cursor.as_ref());
                 Some(cursor.ok_or_else(|| no_cursor(name))?.schema.clone())
@@ -137,10 +158,12 @@ impl Session {
         }
         if portal.cursor.is_none() {
             portal.cursor = match &portal.command {
-                Command::Query => Some(self.ask(&portal.sql, portal.inspection.clone()).await?),
-                Command::Show(name) => {
-                    let row = self.show(name)?;
-                    Some(Cursor::new(row.schema(), stream::iter([Ok(row)]).boxed()))
+                Command::Query => Some(self.ask(portal).await?),
+                Command::Show(name) => Some(Cursor::of(self.show(name)?)),
+                Command::SetConfig(name, value, term) => {
+                    self.login.settings.begin_implicit();
+                    self.login.settings.set(name, Some(value), *term)?;
+                    Some(Cursor::of(one_text(SET_CONFIG, self.login.settings.get(name)?.1)?))
                 }
                 _ => None,
             };
@@ -189,8 +212,10 @@ impl Session {
 
     /// Returns the tag of the answer, unless there was nothing to do.
     async fn carry_out(&mut self, portal: &mut Portal) -> Result<Option<String>> {
-        let tag = match std::mem::replace(&mut portal.command, Command::Empty) {
-            Command::Empty | Command::Query | Command::Show(_) => return Ok(None),
+        let tag = match portal.finish() {
+            Command::Empty | Command::Query | Command::Show(_) | Command::SetConfig(..) => {
+                return Ok(None);
+            }
             Command::Write { tag, is_counted } => match self.write(&portal.sql).await? {
                 rows if is_counted => return Ok(Some(format!("{tag} {rows}"))),
                 _ => tag,
@@ -202,7 +227,21 @@ impl Session {
                 self.tidy_after_transaction();
                 tag
             }
+            Command::CopyIn(target, options) => {
+                return Ok(Some(format!(
+                    "COPY {}",
+                    Box::pin(self.copy_in(&target, &options)).await?
+                )));
+            }
+            Command::CopyOut(options) => {
+                let cursor = Cursor { idle: None, ..self.ask(portal).await? };
+                return Ok(Some(format!("COPY {}", self.copy_out(cursor, &options).await?)));
+            }
             Command::Needless(tag) => tag,
+            Command::Ignored { tag, why } => {
+                self.outbox.push(notice(why));
+                tag
+            }
             Command::Set(name, value, term) => {
                 self.login.settings.begin_implicit();
                 self.login.settings.set(&name, value.as_deref(), term).map(|()| "SET")?
@@ -247,7 +286,7 @@ impl Session {
     }
 
     /// What is not known to be a write gets no leave to be one, whatever the token.
-    async fn ask(&mut self, sql: &str, inspection: Option<Inspection>) -> Result<Cursor> {
+    async fn ask(&mut self, portal: &mut Portal) -> Result<Cursor> {
         self.admit().await?;
         self.settle().await?;
         let Login { node, idle_cursors, .. } = &self.login;
@@ -258,13 +297,16 @@ impl Session {
             return Err(Error::new(State::INSUFFICIENT_RESOURCES, why));
         }
         let idle = Some(Arc::downgrade(idle_cursors));
-        let answer = match inspection {
-            Some(inspection) => self.inspector().ask(sql.to_owned(), inspection).await?,
-            None => self.login.node.engine.execute(self.request(sql, Scope::Read)).await?,
+        let answer = match portal.inspection.clone() {
+            Some(inspection) => self.inspector().ask(portal.sql.clone(), inspection).await?,
+            None => self.login.node.engine.execute(self.request(&portal.sql, Scope::Read)).await?,
         };
         Ok(Cursor {
             idle,
-            ..Cursor::new(answer.schema, crate::formats::encode::in_pieces(answer.stream))
+            ..Cursor::new(
+                portal.names.apply(answer.schema),
+                crate::formats::encode::in_pieces(answer.stream),
+            )
         })
     }
 
@@ -272,15 +314,14 @@ impl Session {
         if !self.transaction.is_open() {
             return Err(Error::new(State::NO_ACTIVE_TRANSACTION, "cursors need a transaction"));
         }
-        let cursor = self.ask(&portal.sql, portal.inspection.clone()).await?;
+        let cursor = self.ask(portal).await?;
         let blank = self.portal(&Statement::empty(), String::new())?;
         self.keep(name, Portal { cursor: Some(cursor), ..blank })
     }
 
     fn show(&self, name: &str) -> Result<RecordBatch> {
         let (name, value) = self.login.settings.get(name)?;
-        let column: ArrayRef = Arc::new(StringArray::from(vec![value]));
-        Ok(RecordBatch::try_from_iter([(name, column)])?)
+        one_text(name, value)
     }
 
     /// Each batch is made when the last has been sent, so a slow client slows its query instead of
@@ -304,6 +345,11 @@ impl Session {
         cursor.idle = idle.filter(|_| rows == most);
         Ok(rows)
     }
+}
+
+fn one_text(name: &str, value: &str) -> Result<RecordBatch> {
+    let column: ArrayRef = Arc::new(StringArray::from(vec![value]));
+    Ok(RecordBatch::try_from_iter([(name, column)])?)
 }
 
 fn no_cursor(name: &str) -> Error {

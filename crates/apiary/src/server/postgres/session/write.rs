@@ -1,6 +1,6 @@
 //! Writes, and the commit of those that a transaction holds.
 
-use apiary_query::Request;
+use apiary_query::{Request, Scope};
 use apiary_table::TableName;
 use arrow::array::AsArray;
 use arrow::datatypes::UInt64Type;
@@ -21,22 +21,34 @@ pub(super) struct Committing {
 impl Session {
     /// Returns how many rows it inserted, updated or deleted.
     pub(super) async fn write(&mut self, sql: &str) -> Result<u64> {
+        self.write_for(sql, Vec::new()).await
+    }
+
+    /// What this client may do, unless it may not write just now.
+    pub(super) async fn admit_write(&mut self) -> Result<Scope> {
         self.transaction.check_may_write()?;
         if self.login.settings.is_read_only() {
             return Err(Error::new(State::READ_ONLY_TRANSACTION, "this connection is read-only"));
         }
         let scope = self.admit().await?;
-        self.settle().await?;
+        self.settle().await.map(|()| scope)
+    }
+
+    /// Whether the statement in hand is a whole transaction, which need not be held.
+    pub(super) fn is_alone(&self) -> bool {
+        self.is_last && !self.transaction.is_open() && self.transaction.held().is_none()
+    }
+
+    /// As [`Session::write`], for `sql` that [stands for](Request::stands_for) what the client sent.
+    pub(super) async fn write_for(&mut self, sql: &str, stands_for: Vec<String>) -> Result<u64> {
+        let scope = self.admit_write().await?;
         let query_id = self.login.settings.query_id().map(str::to_owned);
-        // A transaction of one statement need not be held.
-        let is_alone =
-            self.is_last && !self.transaction.is_open() && self.transaction.held().is_none();
-        let request = if is_alone {
+        let request = if self.is_alone() {
             self.begin_commit(Vec::new()).await?;
             Request { query_id, ..self.request(sql, scope) }
         } else {
             self.held_writes()?.set_id(query_id.as_deref());
-            self.request(sql, scope)
+            Request { stands_for, ..self.request(sql, scope) }
         };
         let count = self.login.node.engine.execute(request).await?.stream.try_next().await?;
         self.committing = None;
@@ -75,7 +87,7 @@ impl Session {
         Ok(())
     }
 
-    fn held_writes(&mut self) -> Result<apiary_table::Transaction> {
+    pub(super) fn held_writes(&mut self) -> Result<apiary_table::Transaction> {
         if let Some(held) = self.transaction.held() {
             return Ok(held.clone());
         }

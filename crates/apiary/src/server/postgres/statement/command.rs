@@ -1,9 +1,13 @@
 //! What kind of statement it is. Those about the connection are short, and are parsed whole here.
 
+use std::sync::Arc;
+
 use apiary_query::{header_of_create_as, verb_of_write};
 use apiary_table::TableKind;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::Target;
+use crate::formats::decode::CopyOptions;
 use crate::server::postgres::error::{Error, Result, State};
 use crate::server::postgres::settings::Term;
 use crate::server::postgres::transaction::Step;
@@ -11,6 +15,7 @@ use crate::server::postgres::transaction::Step;
 /// No command about the connection has more tokens, or a longer name in it.
 const MOST_TOKENS: usize = 24;
 const MAX_NAME_BYTES: usize = 256;
+pub(in crate::server::postgres) const SET_CONFIG: &str = "set_config";
 
 #[derive(Clone, Debug, PartialEq)]
 pub(in crate::server::postgres) enum Command {
@@ -22,9 +27,14 @@ pub(in crate::server::postgres) enum Command {
         tag: &'static str,
         is_counted: bool,
     },
+    CopyIn(Arc<Target>, CopyOptions),
+    /// Sends the rows of a query.
+    CopyOut(CopyOptions),
     Transaction(Step),
     /// A setting, and its value or else its default.
     Set(String, Option<String>, Term),
+    /// As `Set`, but it answers with the value.
+    SetConfig(String, String, Term),
     ResetAll,
     Show(String),
     /// Opens a cursor of this name on a query.
@@ -38,6 +48,11 @@ pub(in crate::server::postgres) enum Command {
     DiscardAll,
     /// It asks for what is so already, and is answered with this tag.
     Needless(&'static str),
+    /// Tools send it unasked, and it could change no answer. The client is told why nothing was done.
+    Ignored {
+        tag: &'static str,
+        why: &'static str,
+    },
 }
 
 impl Command {
@@ -47,6 +62,9 @@ impl Command {
         let texts: Vec<String> = tokens.iter().take(MOST_TOKENS).map(|it| text(it)).collect();
         let words: Vec<&str> = texts.iter().map(String::as_str).collect();
         let write = |tag, is_counted| Ok((Command::Write { tag, is_counted }, 0));
+        if let Some(command) = ignored(&words).or_else(|| set_config(tokens, &words)) {
+            return Ok((command, tokens.len()));
+        }
         match verb_of_write(tokens) {
             Some("insert") => return write("INSERT 0", true),
             Some("update") => return write("UPDATE", true),
@@ -61,6 +79,7 @@ impl Command {
             }
             Some("drop") if words.get(1) == Some(&"view") => return write("DROP VIEW", false),
             Some("drop") if words.get(1) == Some(&"alert") => return write("DROP ALERT", false),
+            Some("truncate") => return write("TRUNCATE TABLE", false),
             Some("alter") => return write("ALTER TABLE", false),
             Some(_) => return write("DROP TABLE", false),
             None => {}
@@ -86,8 +105,32 @@ impl Command {
 
     /// Whether its text is a query.
     pub(in crate::server::postgres) fn reads(&self) -> bool {
-        matches!(self, Command::Query | Command::Declare(_))
+        matches!(self, Command::Query | Command::Declare(_) | Command::CopyOut(_))
     }
+}
+
+fn ignored(words: &[&str]) -> Option<Command> {
+    let (tag, why) = match words {
+        ["create", "index", ..] => {
+            ("CREATE INDEX", "no index was made: a table is sorted by its series and its time")
+        }
+        ["comment", "on", ..] => ("COMMENT", "comments are not kept"),
+        _ => return None,
+    };
+    Some(Command::Ignored { tag, why })
+}
+
+/// `SELECT set_config('name', 'value', is_local)`, and nothing more.
+fn set_config(tokens: &[&Token], words: &[&str]) -> Option<Command> {
+    let call = words.strip_prefix(&["select"])?;
+    let call = call.strip_prefix(&["pg_catalog", "."]).unwrap_or(call);
+    let [SET_CONFIG, "(", name, ",", value, ",", is_local @ ("true" | "false"), ")"] = call else {
+        return None;
+    };
+    let term = if *is_local == "true" { Term::Transaction } else { Term::UntilReset };
+    let texts = tokens.iter().filter(|it| matches!(it, Token::SingleQuotedString(_)));
+    (texts.count() >= 2 && !tokens.iter().any(|it| matches!(it, Token::Placeholder(_))))
+        .then(|| Command::SetConfig(name.to_string(), value.to_string(), term))
 }
 
 fn about_connection(words: &[&str]) -> Result<Option<Command>> {
@@ -198,7 +241,7 @@ fn fetch(name: &str, how: &[&str]) -> Result<Command> {
     Ok(Command::Fetch(name.to_owned(), rows))
 }
 
-fn text(token: &Token) -> String {
+pub(super) fn text(token: &Token) -> String {
     match token {
         Token::Word(word) if word.quote_style.is_none() => word.value.to_lowercase(),
         Token::Word(word) => word.value.clone(),

@@ -4,14 +4,20 @@
 //! its parameters and for two spellings that mean something else to DataFusion.
 
 mod command;
+mod copy;
+mod names;
 
 use std::collections::hash_map::{Entry, HashMap};
+use std::sync::Arc;
 
 use apiary_query::{Inspector, tokenize};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
-pub(super) use self::command::Command;
+pub(super) use self::command::{Command, SET_CONFIG};
+use self::copy::Direction;
+pub(super) use self::copy::Target;
+pub(super) use self::names::Names;
 use super::error::{Error, Result, State};
 
 /// The engine takes no more, so there is no point in writing more out.
@@ -25,6 +31,9 @@ pub(super) struct Statement {
     /// What there is of it for the engine, without its parameters.
     text: String,
     pub(super) holes: Vec<Hole>,
+    pub(super) names: Arc<Names>,
+    /// If it is a plain `INSERT` of one row with parameters, where that row begins in its text.
+    pub(super) row_offset: Option<usize>,
     /// Of the text that made `command`, which may hold long names.
     command_bytes: usize,
 }
@@ -51,8 +60,16 @@ struct Word {
 
 impl Statement {
     pub(super) fn empty() -> Statement {
-        let (text, holes) = Default::default();
-        Statement { command: Command::Empty, is_inspection: false, text, holes, command_bytes: 0 }
+        let (text, holes, names, row_offset) = Default::default();
+        Statement {
+            command: Command::Empty,
+            is_inspection: false,
+            text,
+            holes,
+            names,
+            row_offset,
+            command_bytes: 0,
+        }
     }
 
     /// Each statement of `sql` that is not empty.
@@ -67,16 +84,37 @@ impl Statement {
 
     fn of(sql: &str, words: &[Word]) -> Result<Statement> {
         let tokens: Vec<_> = words.iter().map(|word| &word.token).collect();
-        let (command, for_engine) = Command::parse(&tokens)?;
-        let command_bytes = words[..for_engine].iter().map(|word| word.end - word.start).sum();
-        let (words, tokens) = (&words[for_engine..], &tokens[for_engine..]);
+        let (command, for_engine) = if keyword(tokens[0]) == Keyword::COPY {
+            match copy::parse(&tokens)? {
+                (Direction::In(target), options) => {
+                    (Command::CopyIn(Arc::new(target), options), tokens.len()..tokens.len())
+                }
+                (Direction::OutOfQuery(query), options) => (Command::CopyOut(options), query),
+                (Direction::OutOfTable(target), options) => {
+                    let (command, text) = (Command::CopyOut(options), target.query());
+                    return Ok(Statement { command, text, ..Statement::empty() });
+                }
+            }
+        } else {
+            Command::parse(&tokens).map(|(command, start)| (command, start..tokens.len()))?
+        };
+        let command_bytes = words[..for_engine.start]
+            .iter()
+            .map(|it| size_of::<String>() + it.end - it.start)
+            .sum();
+        let (words, tokens) = (&words[for_engine.clone()], &tokens[for_engine]);
         let is_inspection = command.reads() && Inspector::is_needed_by(tokens);
+        let names = Arc::new(if command.reads() { Names::of(tokens) } else { Names::default() });
         let mut statement =
-            Statement { command, is_inspection, command_bytes, ..Statement::empty() };
+            Statement { command, is_inspection, names, command_bytes, ..Statement::empty() };
         let Some((first, last)) = words.first().zip(words.last()) else { return Ok(statement) };
 
         let (mut copied, mut lists) = (first.start, SelectLists::default());
+        let row = only_row(tokens);
         for (index, word) in words.iter().enumerate() {
+            if row == Some(index) {
+                statement.row_offset = Some(statement.text.len() + word.start - copied);
+            }
             let (before, from_here) = tokens.split_at(index);
             lists.pass(&word.token);
             let parameter = parameter(&word.token)?;
@@ -106,7 +144,11 @@ impl Statement {
     }
 
     pub(super) fn size_bytes(&self) -> usize {
-        size_of::<Statement>() + self.command_bytes + self.text.len() + size_of_val(&self.holes[..])
+        size_of::<Statement>()
+            + self.names.size_bytes()
+            + self.command_bytes
+            + self.text.len()
+            + size_of_val(&self.holes[..])
     }
 
     /// Its text for the engine, with what `fill` gives for each parameter.
@@ -131,6 +173,30 @@ impl Statement {
         }
         Ok(sql + &self.text[copied..])
     }
+}
+
+/// Where the row begins, if `tokens` are `INSERT INTO t [(columns)] VALUES (row)`, with parameters and no subquery.
+fn only_row(tokens: &[&Token]) -> Option<usize> {
+    use Keyword::{FROM, INSERT, SELECT, TABLE, VALUES, WITH};
+    let is_query = |it: &&Token| matches!(keyword(it), VALUES | SELECT | WITH | FROM | TABLE);
+    let is_parameter = |it: &&Token| matches!(it, Token::Placeholder(_));
+    let (head, row) = tokens.split_at(tokens.iter().position(is_query)? + 1);
+    let is_plain = keyword(head[0]) == INSERT
+        && keyword(head.last()?) == VALUES
+        && closing_bracket(row)? + 1 == row.len()
+        && *row[0] == Token::LParen
+        && !head.iter().any(is_parameter)
+        && !row.iter().any(is_query);
+    (is_plain && row.iter().any(is_parameter)).then_some(head.len())
+}
+
+/// The place of the round bracket that closes the first in `tokens`.
+fn closing_bracket(tokens: &[&Token]) -> Option<usize> {
+    let mut depth = 0;
+    tokens.iter().position(|token| {
+        depth += i32::from(**token == Token::LParen) - i32::from(**token == Token::RParen);
+        depth == 0 && **token == Token::RParen
+    })
 }
 
 fn too_long() -> Error {

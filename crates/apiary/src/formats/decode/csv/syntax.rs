@@ -1,0 +1,113 @@
+//! Records and fields, as in RFC 4180 but with any delimiter.
+//!
+//! The usual readers forgive a quote that is never closed, and so take a cut-off body for a whole
+//! one, or a hundred rows for one long value. This one does not.
+
+use std::borrow::Cow;
+
+use crate::formats::decode::{Flaw, row_text};
+
+/// The two ASCII characters that give a file its shape.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Syntax {
+    /// What stands between fields.
+    pub delimiter: u8,
+    /// What ends a record: a line feed, or in the files of Excel for Macintosh a carriage return.
+    pub ending: u8,
+}
+
+/// A field without its quotes.
+pub(in crate::formats::decode) struct Cell<'a> {
+    pub(in crate::formats::decode) text: Cow<'a, str>,
+    pub(in crate::formats::decode) is_quoted: bool,
+}
+
+impl Syntax {
+    /// The length of the first record in `text` with its line ending, or `None` if it has no ending.
+    pub fn record_len(self, text: &[u8]) -> Option<usize> {
+        let mut in_quotes = false;
+        let mut last_closed = None;
+        for at in memchr::memchr2_iter(self.ending, b'"', text) {
+            match text[at] {
+                b'"' if in_quotes => (in_quotes, last_closed) = (false, Some(at)),
+                // A quote opens a field, or is the second of a pair. Any other is text, as in 6" pot.
+                b'"' => {
+                    in_quotes =
+                        at == 0 || text[at - 1] == self.delimiter || last_closed == Some(at - 1)
+                }
+                _ if in_quotes => {}
+                _ => return Some(at + 1),
+            }
+        }
+        None
+    }
+
+    /// How many lines end in `text`.
+    pub fn lines_in(self, text: &[u8]) -> u64 {
+        memchr::memchr_iter(self.ending, text).count() as u64
+    }
+
+    /// The records of `text`, each with its line ending.
+    pub(super) fn records(self, mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
+        std::iter::from_fn(move || {
+            let len = self.record_len(text).unwrap_or(text.len());
+            text.split_off(..len).filter(|record| !record.is_empty())
+        })
+    }
+
+    /// The fields of one record that has no line ending.
+    pub(in crate::formats::decode) fn fields(
+        self,
+        record: &str,
+    ) -> impl Iterator<Item = Result<Cell<'_>, Flaw>> {
+        let mut rest = Some(record);
+        std::iter::from_fn(move || {
+            let text = rest.take()?;
+            let Some(quoted) = text.strip_prefix('"') else {
+                let end = text.bytes().position(|byte| byte == self.delimiter);
+                rest = end.map(|end| &text[end + 1..]);
+                let text = Cow::Borrowed(&text[..end.unwrap_or(text.len())]);
+                return Some(Ok(Cell { text, is_quoted: false }));
+            };
+            Some(unquote(quoted).and_then(|(text, after)| {
+                rest = after.strip_prefix(char::from(self.delimiter));
+                match rest.is_some() || after.is_empty() {
+                    true => Ok(Cell { text, is_quoted: true }),
+                    false => Err(Flaw::new("a closing quote is followed by more than a delimiter")),
+                }
+            }))
+        })
+    }
+
+    /// The fields of `record` as far as they can be read, for a look ahead.
+    pub(in crate::formats::decode) fn readable_fields(
+        self,
+        record: &[u8],
+    ) -> impl Iterator<Item = Cow<'_, str>> {
+        let fields = record_text(record).into_iter().flat_map(move |text| self.fields(text));
+        fields.map_while(|cell| Some(cell.ok()?.text))
+    }
+}
+
+/// A record without its line ending.
+pub(in crate::formats::decode) fn record_text(record: &[u8]) -> Result<&str, Flaw> {
+    let record = record.strip_suffix(b"\n").unwrap_or(record);
+    row_text(record.strip_suffix(b"\r").unwrap_or(record))
+}
+
+/// Splits what follows an opening quote into the field, and what follows its closing quote.
+fn unquote(quoted: &str) -> Result<(Cow<'_, str>, &str), Flaw> {
+    let mut end = 0;
+    let mut has_pairs = false;
+    loop {
+        end += quoted[end..].find('"').ok_or_else(|| Flaw::new("a quote is never closed"))?;
+        if !quoted[end + 1..].starts_with('"') {
+            break;
+        }
+        end += 2;
+        has_pairs = true;
+    }
+    let field = &quoted[..end];
+    let field = if has_pairs { field.replace("\"\"", "\"").into() } else { field.into() };
+    Ok((field, &quoted[end + 1..]))
+}

@@ -1,0 +1,137 @@
+"""The everyday jobs of pandas, Polars, ADBC, SQLAlchemy, JDBC, psql and Telegraf, with their defaults."""
+
+import json
+import os
+import subprocess
+import unittest
+from pathlib import Path
+
+import adbc_driver_postgresql.dbapi as adbc
+import apiary
+import pandas as pd
+import polars as pl
+import sqlalchemy
+from cluster import CLUSTER, NODES, URLS, call, sql
+from influxdb_client import InfluxDBClient
+from postgres import NOON, PSQLS, address, connect, psql
+from psycopg import errors
+
+
+def setUpModule() -> None:
+    sql("CREATE TABLE keyed (ts TIMESTAMPTZ, sensor VARCHAR, rain DECIMAL(6, 2), PRIMARY KEY (sensor, ts))")
+
+
+class Frames(unittest.TestCase):
+    def test_pandas_writes_a_frame_with_its_index(self) -> None:
+        times = pd.date_range("2026-07-01", periods=300, freq="min", tz="UTC")
+        frame = pd.DataFrame({"ts": times, "key": "a", "v": [0.5, None, 2.0] * 100})
+        for driver in ("psycopg", "psycopg2"):
+            engine = sqlalchemy.create_engine(address().replace("://", f"+{driver}://"))
+            frame.to_sql(driver, engine)
+            found = pd.read_sql_table(driver, engine, index_col="index").sort_index()
+            pd.testing.assert_frame_equal(found, frame, check_names=False, check_dtype=False)
+            engine.dispose()
+
+    def test_polars_writes_by_adbc_and_reads_by_either_engine(self) -> None:
+        frame = pl.DataFrame({"n": [1, 2], "ts": [NOON, None], "s": ["", None], "v": [0.1, None], "ok": [True, None]})
+        self.assertEqual(frame.write_database("frame", address(), engine="adbc"), 2)
+        for engine in ("connectorx", "adbc"):
+            for rows in (0, 2):
+                found = pl.read_database_uri(f"SELECT * FROM frame ORDER BY n LIMIT {rows}", address(), engine=engine)
+                self.assertEqual(found.rows(), frame.rows()[:rows])
+        with adbc.connect(address()) as db:
+            self.assertEqual(db.adbc_get_table_schema("frame").names, frame.columns)
+
+    def test_the_python_client_makes_a_table_from_a_frame(self) -> None:
+        frame = pl.DataFrame({"ts": [NOON], "Sensor": ["a"], "day": [NOON.date()], "n": pl.Series([1], dtype=pl.UInt8)})
+        swarm = apiary.Client(URLS)
+        statement = swarm.create_table("made", frame, series=["Sensor"], primary_key=["Sensor", "ts"])
+        self.assertIn("WITH (time_column = 'ts', series = 'Sensor')", statement)
+        swarm.write("made", frame)
+        self.assertEqual(swarm.sql("SELECT * FROM made").to_polars().rows(), frame.rows())
+        with self.assertRaisesRegex(TypeError, "column 'x'"):
+            swarm.create_table("nested", pl.DataFrame({"x": [[1]]}))
+
+
+class Catalog(unittest.TestCase):
+    def setUp(self) -> None:
+        self.db = self.enterContext(connect())
+
+    def test_information_schema_has_postgres_types_and_keys(self) -> None:
+        columns = """SELECT ordinal_position, data_type, udt_name, numeric_scale FROM information_schema.columns
+            WHERE table_name = 'keyed' AND table_catalog = current_catalog ORDER BY 1"""
+        types = [("timestamp with time zone", "timestamptz", None), ("text", "text", None), ("numeric", "numeric", 2)]
+        self.assertEqual(self.db.execute(columns).fetchall(), [(at, *it) for at, it in enumerate(types, 1)])
+        key = """SELECT k.column_name FROM information_schema.table_constraints c
+            JOIN information_schema.key_column_usage k ON c.constraint_name = k.constraint_name
+            WHERE c.table_name = 'keyed' AND constraint_type = 'PRIMARY KEY' ORDER BY k.ordinal_position"""
+        self.assertEqual(self.db.execute(key).fetchall(), [("sensor",), ("ts",)])
+        both = "SELECT count(*) + (SELECT count(*) FROM keyed) FROM information_schema.columns WHERE table_name = %s"
+        self.assertEqual(self.db.execute(both, ["keyed"]).fetchall(), [(3,)])
+
+    def test_sqlalchemy_and_psql_see_the_primary_key(self) -> None:
+        engine = sqlalchemy.create_engine(address().replace("://", "+psycopg://"))
+        self.assertEqual(sqlalchemy.inspect(engine).get_pk_constraint("keyed")["constrained_columns"], ["sensor", "ts"])
+        table = sqlalchemy.Table("keyed", sqlalchemy.MetaData(), autoload_with=engine)
+        self.assertEqual((str(table.c.rain.type), table.indexes), ("NUMERIC(6, 2)", set()))
+        engine.dispose()
+        for program in PSQLS:
+            described = psql(program, r"\pset format aligned", r"\d keyed")
+            self.assertIn('    "keyed_pkey" PRIMARY KEY, btree (sensor, ts)', described)
+            self.assertIn("public|keyed_pkey|index|apiary|keyed", psql(program, r"\di"))
+            self.assertIn("public|keyed|table|||", psql(program, r"\dp"))
+            self.assertEqual(psql(program, r"\df")[-1], "(0 rows)")
+
+    def test_jdbc_describes_a_table_and_writes_a_batch(self) -> None:
+        url = f"jdbc:postgresql://{NODES[0]['postgres']}/apiary"
+        done = subprocess.run(["java", "-cp", os.environ["JDBC"], "Metadata.java", url], capture_output=True, text=True)
+        expected = [
+            "schemas pg_catalog public",
+            "tables keyed",
+            "columns timestamptz text numeric",
+            "key sensor ts",
+            "index sensor ts",
+            "foreign keys",
+            "functions",
+            "types true",
+            "batch 300",
+        ]
+        self.assertEqual(done.stdout.splitlines(), expected, done.stderr)
+
+    def test_columns_without_a_name_get_that_of_postgres(self) -> None:
+        for query, names in [
+            ("SELECT count(*), avg(rain), avg(rain) + 1, max(ts)::date, 1, min(ts) first FROM keyed", "count avg ? max ? first"),
+            ("SELECT DISTINCT upper(sensor), *, CAST(k.rain AS INT), '1'::int FROM keyed k", "upper ts sensor rain rain int4"),
+            ("WITH a AS (SELECT 1 x) SELECT CASE WHEN x > 1 THEN 2 END, (SELECT max(x) FROM a), -x \"X\" FROM a", "case max X"),
+            ("SELECT extract(hour FROM ts), ts AT TIME ZONE 'UTC', rank() OVER (ORDER BY ts) FROM keyed", "extract timezone rank"),
+        ]:
+            found = [column.name for column in self.db.execute(query).description]
+            self.assertEqual(found, names.replace("?", "?column?").split())
+
+    def test_no_lock_is_pretended(self) -> None:
+        with self.assertRaises(errors.FeatureNotSupported):
+            self.db.execute("SELECT pg_advisory_xact_lock(1)")
+
+
+class Agents(unittest.TestCase):
+    def test_telegrafs_postgres_output_makes_a_table_and_adds_a_column(self) -> None:
+        lines, config = Path(CLUSTER["dir"]) / "lines", Path(CLUSTER["dir"]) / "telegraf.conf"
+        config.write_text(f"""
+            agent = {{ omit_hostname = true }}
+            [[inputs.file]]
+            files = ["{lines}"]
+            data_format = "influx"
+            [[outputs.postgresql]]
+            connection = "{address()}"
+        """)
+        for line in ("soil,probe=a moisture=0.25 1782907200000000000", "soil,probe=b moisture=0.5,ok=true 1782907200000000000"):
+            lines.write_text(line + "\n")
+            done = subprocess.run([os.environ["TELEGRAF"], "--once", "--config", config], capture_output=True, text=True)
+            self.assertNotIn(" E! ", done.stderr)
+        rows = [("2026-07-01T12:00:00Z", "a", 0.25, None), ("2026-07-01T12:00:00Z", "b", 0.5, True)]
+        self.assertEqual(sql("SELECT time, probe, moisture, ok FROM soil ORDER BY probe"), rows)
+
+    def test_influxdbs_client_finds_the_node_healthy(self) -> None:
+        self.assertEqual(json.loads(call(f"{URLS[0]}/health")[1])["status"], "pass")
+        with InfluxDBClient(URLS[0]) as client, self.assertWarns(DeprecationWarning):
+            self.assertEqual(client.health().status, "pass")
