@@ -314,6 +314,7 @@ impl From<DataFusionError> for Error {
             _ => ErrorKind::Invalid,
         };
         let message = root.message();
+        let message = crate::wording::plainly(&message).map_or(message, Into::into);
         // DataFusion asks for internal errors to be reported to it; that is for us to do.
         let message = message.split("\nThis issue was likely caused").next().unwrap_or_default();
         let message = message.trim_end().trim_end_matches('.').replace('\n', " ");

@@ -8,3 +8,4 @@ pub mod error;
 pub mod runtime;
 pub mod scan;
 pub mod wire;
+mod wording;

@@ -25,8 +25,6 @@ use crate::formats::encode::{self, Encoder};
 const SLICE_ROWS: usize = 1024;
 /// Most records that straddle the end of a part end within this.
 const LOOKAHEAD_BYTES: usize = 4 << 10;
-/// Room for the names of the widest table.
-const MOST_HEADER_BYTES: usize = 1 << 20;
 
 /// A file, or standard input if its path is `-`, and how to read it.
 #[derive(Clone)]
@@ -169,10 +167,7 @@ impl<R: Read> Text<R> {
     fn new(mut input: R, file: &Input, table: &SchemaRef, part_bytes: usize) -> Result<Text<R>> {
         let (mut rest, mut header, mut syntax) = (Vec::new(), Vec::new(), None);
         if file.format == Format::Csv {
-            input
-                .by_ref()
-                .take((HEADER_SEARCH_BYTES + MOST_HEADER_BYTES) as u64)
-                .read_to_end(&mut rest)?;
+            input.by_ref().take(HEADER_SEARCH_BYTES as u64).read_to_end(&mut rest)?;
             let found = Header::find(&rest, table, &file.csv)?;
             (header, syntax) = (rest[..found.end].to_vec(), Some(found.syntax));
         }

@@ -1,4 +1,4 @@
-//! `SIMILAR TO`, and the replacement text of `regexp_replace`.
+//! `SIMILAR TO`, `regexp_split_to_array`, and the replacement text of `regexp_replace`.
 //!
 //! ```sql
 //! SELECT 'hops' SIMILAR TO 'op', 'hops' SIMILAR TO 'h%(s|t)'
@@ -22,18 +22,50 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::array::{ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
 use arrow::datatypes::DataType::{self, Utf8};
 use arrow::datatypes::Int64Type;
 use datafusion::common::{Result, ScalarValue};
-use datafusion::functions::regex::regexp_instr;
+use datafusion::functions::regex::{compile_regex, regexp_instr};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs};
 
-use super::own::{Call, Own, Types, is_text};
+use super::own::{Call, Last, Own, Types, is_text};
 
 /// `text SIMILAR TO pattern` is planned as `text ~ similar_to_escape(pattern)`, as in Postgres.
 pub(super) const SIMILAR_TO_ESCAPE: Own =
     Own::new("similar_to_escape", "a pattern", types, similar_to_escape);
+
+pub(super) const REGEXP_SPLIT_TO_ARRAY: Own = Own::new(
+    "regexp_split_to_array",
+    "a text and a pattern; for flags, begin the pattern with (?i) or the like",
+    |given| {
+        let fits = given.len() == 2 && given.iter().all(is_text);
+        fits.then(|| (vec![Utf8; 2], DataType::new_list(Utf8, true)))
+    },
+    split,
+);
+
+fn split(call: &Call) -> Result<ArrayRef> {
+    let (texts, patterns) = (call.array(0)?, call.array(1)?);
+    let (mut lists, mut last) = (ListBuilder::new(StringBuilder::new()), Last::new());
+    for (text, pattern) in texts.as_string::<i32>().iter().zip(patterns.as_string::<i32>()) {
+        let Some((text, pattern)) = text.zip(pattern) else {
+            lists.append_null();
+            continue;
+        };
+        let mut start = 0;
+        for found in last.get(pattern, |it| Ok(compile_regex(it, None)?))?.find_iter(text) {
+            // As in Postgres, an empty match cuts nothing off either end.
+            if !found.is_empty() || (start + 1..text.len()).contains(&found.start()) {
+                lists.values().append_value(&text[start..found.start()]);
+                start = found.end();
+            }
+        }
+        lists.values().append_value(&text[start..]);
+        lists.append(true);
+    }
+    Ok(Arc::new(lists.finish()))
+}
 
 /// Makes a `regexp_instr` that asks for a group of the nth match ask for the first from where that begins.
 pub(super) fn start_at_the_match(call: &mut ScalarFunctionArgs) -> Result<()> {

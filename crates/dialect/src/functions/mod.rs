@@ -15,6 +15,7 @@ pub(crate) mod calendar;
 mod elapsed;
 pub(crate) mod grouping_sets;
 pub mod instants;
+mod json;
 mod letters;
 mod matching;
 mod math;
@@ -65,7 +66,7 @@ pub fn named(name: &str) -> Arc<ScalarUDF> {
     Arc::clone(ALL.iter().find(|it| it.name() == name).expect("there is such a function"))
 }
 
-const OWN: [Own; 16] = [
+const OWN: [Own; 21] = [
     elapsed::DATE_DIFF,
     elapsed::EPOCH_MS,
     elapsed::EPOCH_US,
@@ -80,6 +81,11 @@ const OWN: [Own; 16] = [
     instants::ROUND_TIME,
     instants::SERIES_BOUND,
     matching::SIMILAR_TO_ESCAPE,
+    matching::REGEXP_SPLIT_TO_ARRAY,
+    json::EXTRACT_PATH,
+    json::EXTRACT_PATH_TEXT,
+    json::TYPEOF,
+    json::ARRAY_LENGTH,
     arrays::COMPARE_ANY,
     CAST_LIKE,
 ];

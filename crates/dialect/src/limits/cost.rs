@@ -91,6 +91,16 @@ impl Model {
                 let copies = if row.bytes.len() > 3 { row.size(2) } else { row.size(2) / 2.0 };
                 Cost { bytes: row.pattern.bytes + row.size(0) * copies, ..matching(row) }
             }),
+            "regexp_split_to_array" => {
+                regex(|row| Cost { bytes: row.pattern.bytes + 8.0 * row.size(0), ..matching(row) })
+            }
+            "json_extract_path"
+            | "json_extract_path_text"
+            | "json_typeof"
+            | "json_array_length" => plain(|row| Cost {
+                bytes: 2.0 * row.all(),
+                steps: row.size(0) * row.bytes.len() as f64,
+            }),
             "replace" => plain(|row| memory(row.size(0) * row.size(2) / row.size(1).max(1.0))),
             "to_char" => plain(|row| memory(32.0 * row.size(1))),
             "string_to_array" => plain(|row| memory(8.0 * row.size(0))),

@@ -46,6 +46,7 @@ impl Searches {
         let (start, replacement) = match (call.name(), call.args.len()) {
             ("regexp_count", _) | ("regexp_instr", 4..) => (Some(2), None),
             ("regexp_replace", 4..) => (None, Some(2)),
+            ("regexp_split_to_array", _) => (None, None),
             _ => return None,
         };
         Some(Searches { start, flags: position_of_flags(expr), replacement })

@@ -10,7 +10,7 @@ mod gap_fill;
 pub mod known;
 mod selectors;
 mod spellings;
-mod synonyms;
+pub mod synonyms;
 mod two_step;
 
 use std::sync::Arc;

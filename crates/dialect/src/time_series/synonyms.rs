@@ -142,7 +142,7 @@ fn on_wall_clock(width: &Expr, time: &Expr, origin: &[&Expr]) -> Result<Option<E
 }
 
 /// The check of clauses has refused `FILTER`, `OVER` and the like with all but aggregates and windows.
-fn plain_call(expr: &Expr) -> Option<(String, Vec<&Expr>)> {
+pub fn plain_call(expr: &Expr) -> Option<(String, Vec<&Expr>)> {
     let Expr::Function(call) = expr else { return None };
     let list = match &call.args {
         FunctionArguments::None => return Some((call.name.to_string().to_lowercase(), Vec::new())),
@@ -160,7 +160,8 @@ fn text(text: &str) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_owned()))
 }
 
-fn written_out(meaning: &str, arguments: &[&Expr]) -> Result<Expr> {
+/// The expression `meaning`, with the `arguments` in the places of its `$n`.
+pub fn written_out(meaning: &str, arguments: &[&Expr]) -> Result<Expr> {
     let mut expr = Parser::new(&GenericDialect).try_with_sql(meaning)?.parse_expr()?;
     _ = visit_expressions_mut(&mut expr, |part| {
         if let Expr::Value(value) = part

@@ -18,6 +18,7 @@ mod conversions;
 mod dependencies;
 mod draws;
 mod filtered_totals;
+mod frame_exclusion;
 mod frame_offsets;
 mod guards;
 mod identities;

@@ -30,6 +30,7 @@ use datafusion::sql::sqlparser::keywords::Keyword::{DISTINCT, FROM, IN, IS, NOT}
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::frame_exclusion::{excluded_by, without_current};
 use crate::limits::parsing;
 
 #[derive(Debug)]
@@ -96,6 +97,9 @@ impl Dialect for Grammar {
         if null_test(parser).is_some() {
             return Some(Ok(self.prec_value(Precedence::Is)));
         }
+        if excluded_by(&parser.peek_token_ref().token).is_some() {
+            return Some(Ok(u8::MAX));
+        }
         let is_unranked = matches!(
             parser.peek_token_ref().token,
             StringConcat
@@ -145,6 +149,10 @@ impl Dialect for Grammar {
         if let Some(test) = null_test(parser) {
             parser.advance_token();
             return Some(Ok(test(Box::new(left.clone()))));
+        }
+        if let Some(units) = excluded_by(&parser.peek_token_ref().token) {
+            parser.advance_token();
+            return Some(without_current(left, units));
         }
         if let Some(negated) = in_before_brackets(parser) {
             return Some(parse_members(parser, Box::new(left.clone()), negated));

@@ -125,6 +125,24 @@ impl Respell {
                 let fails = any(left, &opposite(&compare_op)?, *right);
                 Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(fails) }
             }
+            Expr::BinaryOp { left, op: BinaryOperator::Arrow, right } => {
+                call("json_extract_path", vec![*left, *right])
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::LongArrow, right } => {
+                call("json_extract_path_text", vec![*left, *right])
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::HashArrow, right } => {
+                call("json_extract_path", with_path(*left, *right)?)
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::HashLongArrow, right } => {
+                call("json_extract_path_text", with_path(*left, *right)?)
+            }
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type: DataType::JSON | DataType::JSONB,
+                ..
+            } => call("json_extract_path", vec![*expr]),
             Expr::Interval(interval) => Expr::Interval(in_plain_words(interval)?),
             Expr::Cast { ref data_type, .. }
             | Expr::TypedString(TypedString { ref data_type, .. }) => {
@@ -156,6 +174,21 @@ impl Respell {
             other => other,
         })
     }
+}
+
+/// `document`, and each step of a path into it that is written as `'{a,0}'` or `ARRAY['a', '0']`.
+fn with_path(document: Expr, path: Expr) -> Result<Vec<Expr>> {
+    let step = |it: Option<String>| it.map_or(Expr::value(Value::Null), text);
+    let steps = match path {
+        Expr::Array(array) => Some(array.elem),
+        Expr::Value(it) => {
+            it.into_string().and_then(|it| Some(parse::list(&it)?.into_iter().map(step).collect()))
+        }
+        _ => None,
+    };
+    let unwritten =
+        || Error::unsupported("#> and #>> take a path that is written out, such as '{rx,0}'");
+    Ok([document].into_iter().chain(steps.ok_or_else(unwritten)?).collect())
 }
 
 /// What a literal means can depend on how it was written, which its value no longer shows.

@@ -27,11 +27,13 @@
 //! The parser has a switch for such joins, but with it takes whatever follows a `NATURAL JOIN` to be nested too.
 
 use datafusion::sql::sqlparser::keywords::Keyword::{
-    AS, BOTH, CREATE, CROSS, FOLLOWING, FROM, FULLTEXT, INDEX, INTERVAL, JOIN, KEY, LEADING,
-    MATERIALIZED, NATURAL, NOT, NoKeyword, ON, PRECEDING, SELECT, SPATIAL, TRAILING, TRIM, USING,
-    VALUES, WITH,
+    AS, BOTH, CREATE, CROSS, EXCLUDE, FOLLOWING, FROM, FULLTEXT, INDEX, INTERVAL, JOIN, KEY,
+    LEADING, MATERIALIZED, NATURAL, NOT, NoKeyword, ON, PRECEDING, ROW, SELECT, SPATIAL, TRAILING,
+    TRIM, USING, VALUES, WITH,
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::frame_exclusion::{CURRENT_ROW, GROUP};
 
 /// `tokens`, which have no white space, respelled. `None` if there was no need.
 pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
@@ -61,6 +63,20 @@ pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
                     && is(at + 1, Token::DoubleColon) =>
             {
                 (3, vec![tokens[at + 2].clone(), first.clone()])
+            }
+            [PRECEDING | FOLLOWING | ROW, EXCLUDE, ..]
+                if let Some(end) = (at + 3..at + 5).find(|it| is(*it, Token::RParen)) =>
+            {
+                let words = tokens[at + 1..end].iter().map(|it| it.to_string().to_uppercase());
+                let frame = [first.clone(), tokens[end].clone()];
+                let written = match &*Vec::from_iter(words).join(" ") {
+                    "EXCLUDE NO OTHERS" => frame.to_vec(),
+                    clause @ (CURRENT_ROW | GROUP) => {
+                        [&frame[..], &[made(Token::make_word(clause, None))]].concat()
+                    }
+                    _ => tokens[at..=end].to_vec(),
+                };
+                (end + 1 - at, written)
             }
             [_, INDEX | KEY | FULLTEXT | SPATIAL, ..]
                 if keyword(0) == CREATE && matches!(first.token, Token::LParen | Token::Comma) =>

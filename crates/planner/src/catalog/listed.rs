@@ -19,6 +19,7 @@ use super::create_statement;
 pub struct Listed {
     pub name: TableName,
     pub columns: Columns,
+    pub primary_key: Vec<String>,
     pub create_statement: Box<str>,
     /// Its query, if it is a view.
     pub view: Option<Box<str>>,
@@ -30,6 +31,7 @@ impl Listed {
             name: snapshot.name().clone(),
             columns: Columns(snapshot.definition().visible_schema()),
             view: snapshot.definition().view().map(|view| view.query.as_str().into()),
+            primary_key: snapshot.definition().options.primary_key.clone(),
             create_statement: create_statement(&snapshot).into(),
         }
     }

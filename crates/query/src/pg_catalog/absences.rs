@@ -1,7 +1,7 @@
 //! Cuts out of a question what it asks about things that Apiary does not have.
 //!
 //! Clients describe a table with SQL that DataFusion cannot plan, but the hard parts are about
-//! indexes, constraints, defaults, comments and the like. There are none, so the answer is known.
+//! foreign keys, privileges, defaults, comments and the like. There are none, so the answer is known.
 
 use std::convert::Infallible;
 use std::ops::ControlFlow;
@@ -9,13 +9,10 @@ use std::ops::ControlFlow;
 use apiary_dialect::session::SCHEMA;
 use apiary_dialect::walk::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Ident, JoinOperator, ObjectName, Query, Select, SelectItem, SetExpr,
-    Statement, TableFactor, Value, VisitorMut,
+    Expr, Ident, ObjectName, Select, SelectItem, Statement, Value, VisitorMut,
 };
 
-/// These have no row about any of our tables.
-const EMPTY_TABLES: [&str; 2] = ["pg_constraint", "pg_index"];
-const NULL_COLUMNS: [&str; 1] = ["reloptions"];
+const NULL_COLUMNS: [&str; 3] = ["attacl", "polname", "reloptions"];
 const NULL_FUNCTIONS: [&str; 5] = [
     "col_description",
     "obj_description",
@@ -30,9 +27,6 @@ pub(super) fn cut_out(statement: &mut Statement, sql: &str) {
         statement,
         &mut Cutter { reads_search_path: sql.contains("'search_path'") },
     );
-    if let Statement::Query(query) = statement {
-        empty_if_barren(query);
-    }
 }
 
 struct Cutter {
@@ -80,51 +74,6 @@ impl VisitorMut for Cutter {
     }
 }
 
-/// Makes a query that can have no rows one that reads nothing, with the same columns.
-fn empty_if_barren(query: &mut Query) {
-    if is_barren(query)
-        && let SetExpr::Select(select) = &mut *query.body
-        && select.projection.iter().all(|item| {
-            matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
-        })
-    {
-        select.projection = select.projection.iter().map(null_in_place_of).collect();
-        select.selection = Some(Expr::value(Value::Boolean(false)));
-        select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
-        (select.from, select.having, query.order_by) = (Vec::new(), None, None);
-    }
-}
-
-fn is_barren(query: &Query) -> bool {
-    let SetExpr::Select(select) = &*query.body else { return false };
-    let [from] = &select.from[..] else { return false };
-    let mut required = vec![&from.relation];
-    for join in &from.joins {
-        match join.join_operator {
-            JoinOperator::Join(_) | JoinOperator::Inner(_) => required.push(&join.relation),
-            JoinOperator::Left(_) | JoinOperator::LeftOuter(_) => {}
-            _ => return false,
-        }
-    }
-    let is_empty = |table: &TableFactor| match table {
-        TableFactor::Table { name, .. } => EMPTY_TABLES.contains(&last_part(name)),
-        TableFactor::Derived { subquery, .. } => is_barren(subquery),
-        _ => false,
-    };
-    required.into_iter().any(is_empty) && !makes_a_row_of_none(select)
-}
-
-/// Whether it has an aggregate and no groups.
-fn makes_a_row_of_none(select: &Select) -> bool {
-    let aggregates = apiary_dialect::functions::aggregate::all();
-    let is_aggregate = |expr: &Expr| {
-        let Expr::Function(call) = expr else { return false };
-        aggregates.iter().any(|it| it.name().eq_ignore_ascii_case(last_part(&call.name)))
-    };
-    let is_grouped = matches!(&select.group_by, GroupByExpr::Expressions(by, _) if !by.is_empty());
-    !is_grouped && has_part(&select.projection, is_aggregate)
-}
-
 fn mentions_absent_thing(expr: &Expr) -> bool {
     let is_absent = |expr: &Expr| match expr {
         Expr::Function(call) => NULL_FUNCTIONS.contains(&last_part(&call.name)),
@@ -151,7 +100,7 @@ fn null_in_place_of(item: &SelectItem) -> SelectItem {
     SelectItem::ExprWithAlias { expr: Expr::value(Value::Null), alias }
 }
 
-fn column_name(expr: &Expr) -> Option<&Ident> {
+pub(super) fn column_name(expr: &Expr) -> Option<&Ident> {
     match expr {
         Expr::Identifier(name) => Some(name),
         Expr::CompoundIdentifier(parts) => parts.last(),

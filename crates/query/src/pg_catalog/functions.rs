@@ -2,30 +2,38 @@
 
 use std::sync::Arc;
 
-use apiary_dialect::session::CATALOG;
-use arrow::array::{AsArray, StringArray};
-use arrow::datatypes::DataType::{Int32, Utf8};
-use datafusion::common::{Result, exec_err};
-use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
+use apiary_dialect::session::{CATALOG, SCHEMA};
+use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
+use arrow::compute::cast;
+use arrow::datatypes::DataType::{Int32, Int64, Utf8};
+use arrow::datatypes::{Int32Type, Int64Type};
+use datafusion::common::{Result, TableReference, exec_err, not_impl_err};
+use datafusion::logical_expr::{
+    ColumnarValue, ScalarUDF, Signature, SimpleScalarUDF, Volatility, create_udf,
+};
 use datafusion::prelude::SessionContext;
 use datafusion::sql::sqlparser::keywords::RESERVED_FOR_COLUMN_ALIAS;
 
-use super::Inspection;
+use super::tables::{Database, Relation};
 
 /// Twice the longest name. Each call doubles the quotes in a name, and calls can be nested.
 const MAX_QUOTED_BYTES: usize = 512;
+/// Telegraf takes this lock to make a table or a column. Without it, one of two that race fails and tries again.
+const LOCK_OF_TELEGRAF: i64 = 5_705_450_890_675_909_945;
 
 /// Whether `name` is that of a function which only an inspection has.
 pub(super) fn is_only_here(name: &str, is_call: bool) -> bool {
     match name {
-        "current_schema" | "current_user" | "session_user" => true,
+        "current_catalog" | "current_schema" | "current_user" | "session_user" => true,
         "current_database" | "current_schemas" | "current_setting" | "format_type"
-        | "parse_ident" | "quote_ident" | "to_regtype" | "version" => is_call,
+        | "parse_ident" | "quote_ident" | "to_regclass" | "to_regtype" | "version" => is_call,
         _ => is_call && name.starts_with("pg_"),
     }
 }
 
-pub(super) fn register(context: &SessionContext, Inspection { settings }: Inspection) {
+pub(super) fn register(context: &SessionContext, database: Arc<Database>) {
+    register_definitions(context, &database);
+    let settings = database.settings.clone();
     let version = format!(
         "PostgreSQL {} (Apiary {})",
         settings.get("server_version").map_or("", String::as_str),
@@ -47,17 +55,113 @@ pub(super) fn register(context: &SessionContext, Inspection { settings }: Inspec
     // Drivers look for the types of extensions with this, and there are none.
     context.register_udf(of_text("to_regtype", |_| Ok(None)));
     context.register_udf(of_text("quote_ident", quote_ident));
+    let no_schema = |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(0.into()));
+    context.register_udf(create_udf(
+        "pg_my_temp_schema",
+        vec![],
+        Int32,
+        Volatility::Stable,
+        Arc::new(no_schema),
+    ));
+    // Clients ask this of users' functions, and there are none.
+    for name in ["pg_get_function_arguments", "pg_get_function_result"] {
+        context.register_udf(constant(name, vec![Int32], String::new()));
+    }
+    let lock = |keys: &[ColumnarValue]| match keys[0]
+        .to_array(1)?
+        .as_primitive::<Int64Type>()
+        .values()[..]
+    {
+        [LOCK_OF_TELEGRAF] => Ok(ColumnarValue::Scalar("".into())),
+        _ => not_impl_err!("advisory locks are not supported"),
+    };
+    context.register_udf(create_udf(
+        "pg_advisory_xact_lock",
+        vec![Int64],
+        Utf8,
+        Volatility::Volatile,
+        Arc::new(lock),
+    ));
+}
+
+/// The functions that look a table or its key up.
+fn register_definitions(context: &SessionContext, database: &Arc<Database>) {
+    let known = Arc::clone(database);
+    let to_regclass = move |arguments: &[ColumnarValue]| {
+        let oid = |name: &str| {
+            let table = TableReference::from(name).resolve(CATALOG, SCHEMA);
+            let is_it = |it: &&Relation| *table.schema == *SCHEMA && *it.name() == *table.table;
+            name.parse().ok().or_else(|| Some(known.relations.iter().find(is_it)?.oid))
+        };
+        let names = arguments[0].to_array(1)?;
+        let oids = Int32Array::from_iter(names.as_string::<i32>().iter().map(|it| oid(it?)));
+        Ok(ColumnarValue::Array(Arc::new(oids)))
+    };
+    context.register_udf(create_udf(
+        "to_regclass",
+        vec![Utf8],
+        Int32,
+        Volatility::Stable,
+        Arc::new(to_regclass),
+    ));
+    context.register_udf(of_key("pg_get_constraintdef", database, |table, _| {
+        Some(format!("PRIMARY KEY ({})", table.key_columns().join(", ")))
+    }));
+    context.register_udf(of_key("pg_get_indexdef", database, |table, column| {
+        let (name, columns) = (table.name(), table.key_columns());
+        match usize::try_from(column).ok()?.checked_sub(1) {
+            Some(at) => columns.get(at).cloned(),
+            None => Some(format!(
+                "CREATE UNIQUE INDEX {name}_pkey ON {SCHEMA}.{name} USING btree ({})",
+                columns.join(", ")
+            )),
+        }
+    }));
+}
+
+/// A function of a key's oid, and of a number that is 0 unless it is given.
+fn of_key(
+    name: &str,
+    database: &Arc<Database>,
+    describe: fn(&Relation, i32) -> Option<String>,
+) -> ScalarUDF {
+    let database = Arc::clone(database);
+    let for_each = move |arguments: &[ColumnarValue]| {
+        let arguments = ColumnarValue::values_to_arrays(arguments)?;
+        let numbers =
+            |it: &ArrayRef| cast(it, &Int32).map(|it| it.as_primitive::<Int32Type>().clone());
+        let (oids, second) = (numbers(&arguments[0])?, arguments.get(1).map(numbers).transpose()?);
+        let of_row = |(row, oid): (usize, Option<i32>)| {
+            let has_it = |it: &&Relation| it.key.as_ref().is_some_and(|key| Some(key.oid) == oid);
+            describe(
+                database.relations.iter().find(has_it)?,
+                second.as_ref().map_or(0, |it| it.value(row)),
+            )
+        };
+        Ok(ColumnarValue::Array(Arc::new(StringArray::from_iter(
+            oids.iter().enumerate().map(of_row),
+        ))))
+    };
+    let signature = Signature::variadic_any(Volatility::Stable);
+    SimpleScalarUDF::new_with_signature(name, signature, Utf8, Arc::new(for_each)).into()
 }
 
 fn quote_ident(name: &str) -> Result<Option<String>> {
+    match name.len() {
+        MAX_QUOTED_BYTES.. => exec_err!("quote_ident takes only names"),
+        _ => Ok(Some(quoted(name))),
+    }
+}
+
+/// `name`, in quotes if it needs them.
+pub(super) fn quoted(name: &str) -> String {
     let is_plain = name.starts_with(|c: char| c.is_ascii_lowercase() || c == '_')
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'));
     let is_reserved =
         RESERVED_FOR_COLUMN_ALIAS.iter().any(|it| it.to_string().eq_ignore_ascii_case(name));
-    match name.len() {
-        MAX_QUOTED_BYTES.. => exec_err!("quote_ident takes only names"),
-        _ if is_plain && !is_reserved => Ok(Some(name.to_owned())),
-        _ => Ok(Some(format!("\"{}\"", name.replace('"', "\"\"")))),
+    match is_plain && !is_reserved {
+        true => name.to_owned(),
+        false => format!("\"{}\"", name.replace('"', "\"\"")),
     }
 }
 

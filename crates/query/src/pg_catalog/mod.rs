@@ -8,13 +8,14 @@
 
 mod absences;
 mod functions;
-mod oids;
 mod parameters;
+mod spellings;
+mod tables;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::Arc;
 
-use apiary_dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
+use apiary_dialect::session::{CATALOG, PG_CATALOG};
 use apiary_dialect::time_zone::TimeZone;
 use apiary_dialect::workarounds::{Microseconds, statement_to_plan};
 use apiary_exec::error::{Error, Result};
@@ -25,39 +26,30 @@ use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Source, Statement, Write};
 use apiary_table::{Tables, Transaction};
 use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
-use datafusion::catalog::{
-    CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
-    MemorySchemaProvider, SchemaProvider,
-};
 use datafusion::common::TableReference;
-use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::DataType as SqlType;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
-use datafusion_pg_catalog::pg_catalog::{
-    PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables,
-};
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::parameters::Types;
+use self::tables::{Database, PgCatalog};
 use crate::engine::Engine;
 use crate::query::Query;
 use crate::request::Answer;
 use crate::worker::{Call, Client, Context, Permit, Piece, Session};
 use crate::write::transaction::views;
-
-/// About a megabyte, which a node that is never asked does not pay.
-static BUILT_IN: LazyLock<Arc<PgCatalogStaticTables>> =
-    LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are in the program")));
 
 /// Marks a statement as being about Postgres itself.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -66,34 +58,19 @@ pub struct Inspection {
     pub settings: BTreeMap<String, String>,
 }
 
-/// Answers one connection, to which a schema keeps its oid from one statement to the next.
+/// Answers one connection.
 #[derive(Debug)]
 pub struct Inspector {
     engine: Engine,
     tables: Tables,
     user: User,
     transaction: Option<Transaction>,
-    in_worker: Mutex<Option<Held<Connection>>>,
-}
-
-/// What the worker keeps for one connection.
-#[derive(Debug)]
-pub(crate) struct Connection {
-    /// What `pg_catalog` describes.
-    described: Arc<dyn CatalogProviderList>,
-    pg_catalog: OnceLock<Arc<dyn SchemaProvider>>,
 }
 
 impl Inspector {
     /// It costs nothing until it is asked.
     pub fn new(engine: Engine, tables: Tables) -> Inspector {
-        Inspector {
-            engine,
-            tables,
-            user: User::default(),
-            transaction: None,
-            in_worker: Mutex::default(),
-        }
+        Inspector { engine, tables, user: User::default(), transaction: None }
     }
 
     /// This inspector, with its questions taking their turns as `user`'s.
@@ -122,10 +99,19 @@ impl Inspector {
             let Token::Word(word) = token else { return false };
             let name = word.value.to_lowercase();
             let is_call = matches!(tokens.get(index + 1), Some(Token::LParen));
+            let is_view = matches!(tokens[index..], [_, Token::Period, Token::Word(table), ..]
+                if spellings::is_standard_view(&name, &table.value));
             name == PG_CATALOG
+                || is_view
                 || PG_CATALOG_TABLES.contains(&&*name)
                 || (word.quote_style.is_none() && functions::is_only_here(&name, is_call))
         })
+    }
+
+    /// Whether `sql`, which has been refused as an inspection with `error`, is for the engine after all. That has
+    /// an `information_schema` of its own, which can be read beside a table.
+    pub fn leaves_to_engine(sql: &str, error: &Error) -> bool {
+        *error == reads_a_table() && sql.to_lowercase().contains("information_schema")
     }
 
     /// Runs a query about Postgres itself.
@@ -172,7 +158,12 @@ impl Inspector {
         let attempt = |permit: Permit| {
             let about = about.clone();
             async move {
-                let (question, _pins) = self.prepare(sql, about, aspect, &permit).await?;
+                let (question, _pins) = match self.prepare(sql, about, aspect, &permit).await {
+                    Err(error) if Inspector::leaves_to_engine(sql, &error) => {
+                        self.prepare(sql, None, aspect, &permit).await?
+                    }
+                    prepared => prepared?,
+                };
                 Ok(permit.call(Describe { question, aspect }).await?.0)
             }
         };
@@ -197,18 +188,7 @@ impl Inspector {
         permit: &Permit,
     ) -> Result<(Question, Catalog)> {
         let (source, about) = match inspection {
-            Some(inspection) => {
-                let mut connection = self.in_worker.lock().clone();
-                if let Some(held) = &connection
-                    && !permit.client().can_use(held).await
-                {
-                    connection = None;
-                }
-                let (source, connection) =
-                    permit.call(ParseInspection { sql: sql.into(), connection }).await?;
-                *self.in_worker.lock() = Some(connection.clone());
-                (source, Some((inspection, connection)))
-            }
+            Some(inspection) => (permit.call(ParseInspection(sql.into())).await?, Some(inspection)),
             None => match permit.parse(sql).await? {
                 Statement::Write(Write::Insert {
                     on_conflict: Some(sql::OnConflict { update: Some(source), .. }),
@@ -228,7 +208,7 @@ impl Inspector {
         let catalog =
             Catalog::pin(&self.tables, &source.needs, &ReadSnapshot::default(), None).await?;
         permit.write_out_views(sql, &source, &catalog).await?;
-        let zone = about.as_ref().and_then(|(it, _)| TimeZone::parse(it.settings.get("TimeZone")?));
+        let zone = about.as_ref().and_then(|it| TimeZone::parse(it.settings.get("TimeZone")?));
         let session = Session::with(&catalog, zone.unwrap_or_default(), permit.client()).await?;
         Ok((Question { session, tree: source.tree, about }, catalog))
     }
@@ -249,27 +229,24 @@ impl Call for CheckSyntax {
     }
 }
 
-/// Parses a query about Postgres itself. The connection is made if the worker does not have it.
+/// Parses a query about Postgres itself.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ParseInspection {
-    sql: String,
-    connection: Option<Held<Connection>>,
-}
+pub(crate) struct ParseInspection(String);
 
 impl Call for ParseInspection {
-    type Reply = (Source, Held<Connection>);
+    type Reply = Source;
 
-    async fn run(self, cx: Context) -> Result<Self::Reply> {
-        let source = cx.run(async move { parse_inspection(&self.sql) }).await?;
+    async fn run(self, cx: Context) -> Result<Source> {
+        let source = cx.run(async move { parse_inspection(&self.0) }).await?;
         if !source.needs.tables.is_empty() || !source.needs.past.is_empty() {
-            return Err(Error::unsupported(
-                "a query cannot both read a table and use pg_catalog or its functions",
-            ));
+            return Err(reads_a_table());
         }
-        let described = Arc::new(MemoryCatalogProviderList::new());
-        let new = || Held::new(Connection { described, pg_catalog: OnceLock::new() });
-        Ok((source, self.connection.unwrap_or_else(new)))
+        Ok(source)
     }
+}
+
+fn reads_a_table() -> Error {
+    Error::unsupported("a query cannot both read a table and use pg_catalog or its functions")
 }
 
 /// A statement that has been parsed, and what it is to be planned with.
@@ -278,22 +255,23 @@ struct Question {
     session: Session,
     tree: Held<Tree>,
     /// Set if it is about Postgres itself.
-    about: Option<(Inspection, Held<Connection>)>,
+    about: Option<Inspection>,
 }
 
 impl Question {
     async fn open(mut self, cx: &Context) -> Result<(SessionState, Tree)> {
         let tree = self.tree.take()?;
-        let Some((inspection, connection)) = self.about else {
+        let Some(inspection) = self.about else {
             return Ok((self.session.open(cx)?, tree));
         };
         let (listed, state) = (self.session.tables.take_listed()?, self.session.open(cx)?);
         let public = state.schema_for_ref(TableReference::bare(""))?;
-        for (name, columns) in listed {
-            public.register_table(name.to_string(), Arc::new(EmptyTable::new(columns)))?;
-        }
         let open = async move {
-            with_pg_catalog(state, connection.get()?.pg_catalog_of(public)?, inspection)
+            let database = Database::new(listed, inspection.settings);
+            for relation in &database.relations {
+                public.register_table(relation.name().to_owned(), relation.table.clone())?;
+            }
+            with_pg_catalog(state, Arc::new(database))
         };
         Ok((cx.run(open).await?, tree))
     }
@@ -358,39 +336,20 @@ impl Call for Describe {
     }
 }
 
-impl Connection {
-    /// `pg_catalog`, from now on describing `public`.
-    fn pg_catalog_of(&self, public: Arc<dyn SchemaProvider>) -> Result<Arc<dyn SchemaProvider>> {
-        // Not the session's own catalog, which would hold `pg_catalog` as that holds it, for ever.
-        let described = MemoryCatalogProvider::new();
-        described.register_schema(SCHEMA, public)?;
-        described.register_schema(PG_CATALOG, Arc::new(MemorySchemaProvider::new()))?;
-        self.described.register_catalog(CATALOG.to_owned(), Arc::new(described));
-        if let Some(pg_catalog) = self.pg_catalog.get() {
-            return Ok(Arc::clone(pg_catalog));
-        }
-        let (described, built_in) = (Arc::clone(&self.described), Arc::clone(&BUILT_IN));
-        let new = PgCatalogSchemaProvider::try_new(described, built_in, EmptyContextProvider)?;
-        Ok(Arc::clone(self.pg_catalog.get_or_init(|| Arc::new(oids::OidsByName(Arc::new(new))))))
-    }
-}
-
-fn with_pg_catalog(
-    state: SessionState,
-    pg_catalog: Arc<dyn SchemaProvider>,
-    inspection: Inspection,
-) -> Result<SessionState> {
+fn with_pg_catalog(state: SessionState, database: Arc<Database>) -> Result<SessionState> {
     let start = state.execution_props().clone();
     let context = SessionContext::new_with_state(state);
-    // This is the only way to the library's functions. The tables that come with them are replaced.
+    // This is the only way to the library's functions and tables.
     setup_pg_catalog(&context, CATALOG, EmptyContextProvider).map_err(|error| *error)?;
     let catalog = context.catalog(CATALOG).expect("every session has it");
-    catalog.register_schema(PG_CATALOG, pg_catalog)?;
+    let library = catalog.schema(PG_CATALOG).expect("it has just been made");
+    catalog
+        .register_schema(PG_CATALOG, Arc::new(PgCatalog { database: database.clone(), library }))?;
     // The library has put its own planner of types in the place of ours.
     let state = SessionStateBuilder::new_from_existing(context.state());
     let context =
         SessionContext::new_with_state(state.with_type_planner(Arc::new(BothTypes)).build());
-    functions::register(&context, inspection);
+    functions::register(&context, database);
     let mut state = context.state();
     *state.execution_props_mut() = start;
     Ok(state)
@@ -411,7 +370,16 @@ impl TypePlanner for BothTypes {
 
 fn parse_inspection(sql: &str) -> Result<Source> {
     sql::parse_postgres_query(sql, |sql| {
-        let mut statements = PostgresCompatibilityParser::new().parse(sql)?;
+        let library = PostgresCompatibilityParser::new();
+        let mut statements = library.parse(sql)?;
+        // Our spellings come before the library's rules, unless it knows the text and has replaced it.
+        if let Ok([mut written]) =
+            <[_; 1]>::try_from(Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap_or_default())
+            && statements == [library.rewrite(written.clone())]
+        {
+            spellings::respell(&mut written);
+            statements = vec![library.rewrite(written)];
+        }
         statements.iter_mut().for_each(|statement| absences::cut_out(statement, sql));
         Ok(statements)
     })

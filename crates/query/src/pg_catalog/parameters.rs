@@ -82,7 +82,7 @@ fn argument_type(function: &str, position: usize, arguments: usize) -> Option<Da
         }
         ("date_bin" | "date_bin_gapfill", 2) | ("time_bucket_gapfill", 3..) => instant(),
         ("time_bucket_gapfill", 2) if arguments == 4 => instant(),
-        ("ntile" | "chr", 0)
+        ("ntile" | "chr" | "pg_advisory_xact_lock", 0)
         | ("round" | "trunc" | "lag" | "lead" | "nth_value", 1)
         | ("left" | "right" | "repeat" | "lpad" | "rpad", 1)
         | ("split_part", 2)

@@ -11,7 +11,6 @@ use apiary_planner::catalog::history::History;
 use apiary_planner::catalog::system::{self, SystemTable};
 use apiary_planner::catalog::{Catalog, Listed, PinnedTable};
 use apiary_table::{Snapshot, TableName, Version};
-use arrow::datatypes::SchemaRef;
 use datafusion::catalog::{MemTable, MemorySchemaProvider, SchemaProvider};
 use datafusion::common::TableReference;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
@@ -58,11 +57,11 @@ impl Pinned {
         self.named.values().map(Held::get).collect()
     }
 
-    /// The name and the stored columns of every table, if the statement reads `information_schema`.
-    pub(crate) fn take_listed(&mut self) -> Result<Vec<(TableName, SchemaRef)>> {
+    /// Every table, if the statement reads `information_schema`.
+    pub(crate) fn take_listed(&mut self) -> Result<Vec<Listed>> {
         let groups: Vec<_> =
             self.listed.drain(..).map(|group| group.take()).collect::<Result<_>>()?;
-        Ok(groups.into_iter().flatten().map(|table| (table.name, table.columns.0)).collect())
+        Ok(groups.into_iter().flatten().collect())
     }
 
     pub(crate) fn register(&self, state: &SessionState, bucket: &Bucket) -> Result<()> {

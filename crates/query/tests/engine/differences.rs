@@ -82,10 +82,7 @@ refused! {
         "cannot be larger than end bound", ["0"];
     a_time_may_be_asked_whether_it_is_finite:
         "SELECT isfinite(TIMESTAMP '2026-03-01')",
-        "expects Numeric", ["true"];
-    a_text_may_be_split_by_a_pattern:
-        "SELECT regexp_split_to_array('a b', ' ')",
-        "Invalid function", ["[a, b]"];
+        "cannot be called with", ["true"];
     a_text_with_an_exponent_may_be_cast_to_a_decimal:
         "SELECT '1e2'::numeric(8, 1)",
         "Cannot cast string", ["100.0"];
@@ -94,7 +91,7 @@ refused! {
         "No field named", ["-1", "-2"];
     a_case_may_have_a_quoted_number_beside_a_formula:
         "SELECT sum(CASE WHEN k = 1 THEN '1' ELSE k + 1 END) FROM (VALUES (1)) t(k)",
-        "failed to match any signature", ["1"];
+        "cannot be called with", ["1"];
     a_limit_may_be_a_quotient:
         "SELECT k FROM (VALUES (1)) t(k) LIMIT (SELECT count(*) / 10.0 FROM generate_series(1, 10))",
         "Expected LIMIT to be an integer", ["1"];
@@ -116,7 +113,7 @@ refused! {
     a_window_over_a_whole_partition_may_stand_beside_a_finer_one:
         "SELECT sum(h) OVER (PARTITION BY k ORDER BY i ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING),
         sum(h) OVER (PARTITION BY k, i) FROM (VALUES (1, 2, 3)) t(k, i, h)",
-        "does not support logical expression", ["3 3"];
+        "OVER cannot be used here", ["3 3"];
     a_union_may_widen_one_of_two_columns_of_one_name:
         "SELECT a.k, b.k FROM (VALUES (1::int)) a(k), (VALUES (1::int)) b(k) UNION SELECT 1::bigint, 1::int",
         "would be ambiguous", ["1 1"];
@@ -132,7 +129,7 @@ refused! {
         "Unnest should be rewritten", ["1 2"];
     a_substring_may_start_at_a_smallint:
         "SELECT substr('abc', n, 2) FROM (VALUES (2::smallint)) t(n)",
-        "failed to match any signature", ["bc"];
+        "cannot be called with", ["bc"];
     a_lateral_query_may_name_a_column_that_two_outer_queries_have:
         "SELECT (SELECT count(*) FROM (VALUES (2)) b(k), LATERAL (SELECT k AS u) c) FROM (VALUES (1)) a(k)",
         "No field named k", ["1"];
@@ -166,13 +163,13 @@ refused! {
         "bitwise operation", ["2"];
     a_boolean_may_meet_quoted_text_in_nullif:
         "SELECT nullif(ok, 't') FROM (VALUES (false)) t(ok)",
-        "is not comparable", ["false"];
+        "cannot be called with", ["false"];
     a_time_difference_may_meet_quoted_text_in_greatest:
         "SELECT greatest(ts - ts, '1 hour') = INTERVAL '1 hour' FROM (VALUES (TIMESTAMP '2026-03-01')) t(ts)",
         "Cannot find a common type", ["true"];
     quoted_text_may_be_sought_among_dates:
         "SELECT array_position(ARRAY[DATE '2026-03-01'], '2026-03-01')",
-        "coercion failed", ["1"];
+        "cannot be called with", ["1"];
     a_boolean_may_be_quoted_below_another:
         "SELECT count(*) FROM (VALUES (true), ('t')) t(ok)",
         "Inconsistent data type", ["2"];

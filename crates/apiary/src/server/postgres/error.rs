@@ -67,7 +67,7 @@ impl State {
 
 /// The engine has one kind for all that is the statement's fault. Only its words tell more, and if
 /// those change, the state is merely less exact.
-const BY_WORDS: [(&str, State); 13] = [
+const BY_WORDS: [(&str, State); 14] = [
     // These come first, since they quote users' values.
     ("duplicate key value violates", State::UNIQUE_VIOLATION),
     ("cannot affect a row a second time", State::CARDINALITY_VIOLATION),
@@ -77,6 +77,7 @@ const BY_WORDS: [(&str, State); 13] = [
     ("syntax error", State::SYNTAX_ERROR),
     ("No field named", State::UNDEFINED_COLUMN),
     ("Invalid function", State::UNDEFINED_FUNCTION),
+    ("cannot be called with", State::UNDEFINED_FUNCTION),
     ("Divide by zero", State::DIVISION_BY_ZERO),
     ("Cast error", State::INVALID_TEXT_REPRESENTATION),
     ("cannot hold", State::INVALID_TEXT_REPRESENTATION),

@@ -64,6 +64,7 @@ const SETTINGS: &[Setting] = {
         setting("jit", "off", Free),
         setting("lock_timeout", "0", Free),
         setting("max_identifier_length", "63", Fixed(&[])),
+        setting("max_index_keys", "32", Fixed(&[])),
         setting("search_path", "public", Fixed(&["$user, public", "public, pg_catalog"])),
         setting("server_version_num", "160000", Fixed(&[])),
         setting("statement_timeout", "0", Timeout),

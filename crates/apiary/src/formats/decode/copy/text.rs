@@ -40,7 +40,7 @@ impl Text {
     }
 
     fn syntax(&self) -> Syntax {
-        Syntax { delimiter: self.options.delimiter, ending: b'\n' }
+        Syntax { delimiter: self.options.delimiter, ending: b'\n', has_spaces: false }
     }
 
     fn read_record(&mut self, record: &[u8]) -> Result<(), Flaw> {

@@ -14,8 +14,8 @@ use super::CsvOptions;
 use super::syntax::{Syntax, record_text};
 use crate::formats::decode::{BOM, Error, Flaw, Position, match_columns};
 
-/// A header begins within so many bytes and lines of the top, unless the sender says where it is.
-pub const HEADER_SEARCH_BYTES: usize = 64 << 10;
+/// A header ends within so many bytes of the top.
+pub const HEADER_SEARCH_BYTES: usize = 1 << 20;
 const MOST_TITLE_LINES: usize = 32;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// More than any table has columns.
@@ -46,10 +46,22 @@ pub(super) enum Target {
 impl Header {
     /// The header of `body`, which has rows for `table`.
     pub fn find(body: &[u8], table: &Schema, options: &CsvOptions) -> Result<Header, Error> {
+        let header =
+            Header::find_in_top(&body[..body.len().min(HEADER_SEARCH_BYTES)], table, options)?;
+        if header.end == HEADER_SEARCH_BYTES {
+            let problem = "the header is longer than 1 MiB, or a quote is never closed";
+            return Err(Flaw::new(problem).at(header.position(body)).into());
+        }
+        Ok(header)
+    }
+
+    fn find_in_top(body: &[u8], table: &Schema, options: &CsvOptions) -> Result<Header, Error> {
         let mut candidates = candidates(body, options)?.peekable();
         let first = *candidates.peek().expect("even an empty body has one");
-        let is_exact = |name: Cow<str>| table.column_with_name(&name).is_some();
-        if first.fields(body).all(is_exact) && first.fields(body).next().is_some() {
+        if first
+            .names(body)
+            .is_ok_and(|names| match_columns(names.iter().map(Cow::as_ref), table).is_ok())
+        {
             return Ok(first);
         }
         let columns = by_plain_name(table);
@@ -164,17 +176,27 @@ fn candidates(body: &[u8], options: &CsvOptions) -> Result<impl Iterator<Item = 
     let mut starts = [top].into_iter().chain(memchr::memchr_iter(ending, body).map(|at| at + 1));
     let first = starts.nth(skip.unwrap_or(0)).unwrap_or(body.len());
     let later = starts.take(if skip.is_some() { 0 } else { MOST_TITLE_LINES });
-    let starts = [first].into_iter().chain(later.take_while(|at| *at < HEADER_SEARCH_BYTES));
+    let starts = [first].into_iter().chain(later);
     let mut delimiters = given.map_or(DELIMITERS.to_vec(), |it| vec![it]);
     // The first is that of a file with one column.
     if options.decimal()? == Some(super::numbers::Mark::Comma) {
         delimiters.rotate_left(1);
     }
-    Ok(starts.flat_map(move |start| {
-        delimiters.clone().into_iter().map(move |delimiter| {
-            let syntax = Syntax { delimiter, ending };
-            let records = syntax.records(&body[start..]).take(if is_toa5 { 3 } else { 1 });
-            Header { syntax, start, end: start + records.map(<[u8]>::len).sum::<usize>(), is_toa5 }
-        })
+    let header = move |start: usize, delimiter| {
+        let mut syntax = Syntax { delimiter, ending, has_spaces: false };
+        let names = syntax.records(&body[start..]).next().unwrap_or_default();
+        let mut gaps = memchr::memchr_iter(delimiter, names).peekable();
+        syntax.has_spaces =
+            gaps.peek().is_some() && gaps.all(|at| names.get(at + 1) == Some(&b' '));
+        let records = syntax.records(&body[start..]).take(if is_toa5 { 3 } else { 1 });
+        Header { syntax, start, end: start + records.map(<[u8]>::len).sum::<usize>(), is_toa5 }
+    };
+    let all = starts
+        .flat_map(move |start| delimiters.clone().into_iter().map(move |it| header(start, it)));
+    // Quotes can make each of them as long as the whole.
+    let mut bytes = 0;
+    Ok(all.take_while(move |it| {
+        bytes += it.end - it.start;
+        bytes <= 2 * DELIMITERS.len() * HEADER_SEARCH_BYTES
     }))
 }

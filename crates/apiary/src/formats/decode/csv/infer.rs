@@ -96,7 +96,7 @@ pub fn infer(top: &[u8], is_whole: bool, options: &CsvOptions) -> Result<Inferen
         }
     }
 
-    let mut awaits_epoch = notation.times.epoch_digits.is_some();
+    let mut awaits_epoch = notation.times.epoch.is_some();
     let column = |(written, (kind, has_gaps)): (&str, _)| {
         let name = plain_name(options.name_for(written)?);
         let is_of_time =

@@ -34,7 +34,8 @@ use super::{Error, Flaw, Position, Reader};
 const SAMPLE_ROWS: usize = 1000;
 const SAMPLE_BYTES: usize = 4 << 20;
 /// What other programs write for a missing value.
-const USUAL_GAPS: [&str; 10] = ["na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-", "--", "?"];
+const USUAL_GAPS: [&str; 12] =
+    ["na", "n/a", "#n/a", "#div/0!", "#value!", "nan", "null", "none", "\\n", "-", "--", "?"];
 
 pub(super) struct Csv {
     body: Bytes,
@@ -129,12 +130,12 @@ impl Shape {
         let is_filler = |byte| {
             byte == b' ' || self.skips_empty_rows && (byte == self.syntax.delimiter || byte == b'"')
         };
-        let is_blank =
-            |cell: Result<syntax::Cell, _>| cell.is_ok_and(|it| it.text.trim().is_empty());
+        let is_blank = |cell: Result<syntax::Cell, _>| cell.is_ok_and(|it| it.text.is_empty());
         // Where there is only one column, a blank line is how a NULL is written.
         self.targets.len() > 1
             && record.bytes().all(is_filler)
-            && self.syntax.fields(record).all(is_blank)
+            && (record.trim().is_empty() && !record.contains(char::from(self.syntax.delimiter))
+                || self.syntax.fields(record).all(is_blank))
     }
 
     fn read_row(&self, record: &str, rows: &mut Rows) -> Result<(), Flaw> {

@@ -6,7 +6,7 @@ use chrono::format::{Item, StrftimeItems};
 use encoding_rs::Encoding;
 
 use super::numbers::Mark;
-use super::times::Times;
+use super::times::{Epoch, Times};
 use crate::formats::decode::{Error, Flaw, excerpt};
 
 /// Each list is searched for every name or value.
@@ -36,7 +36,7 @@ pub struct CsvOptions {
     #[arg(long, value_name = "FORMAT")]
     date_format: Option<String>,
 
-    /// The unit of times that are counted from 1970: s, ms, us or ns.
+    /// The unit of times that are counted from 1970: s, ms, us or ns. Or excel, for a spreadsheet's days.
     #[arg(long, value_name = "UNIT")]
     epoch: Option<String>,
 
@@ -162,8 +162,9 @@ impl CsvOptions {
         let format = |it: &str| -> Option<Vec<Item<'static>>> {
             StrftimeItems::new(it).parse_to_owned().ok().filter(|_| it.contains('%'))
         };
-        let digits = |it: &str| {
-            ["ns", "us", "ms", "s"].iter().position(|unit| *unit == it).map(|at| 3 * at as i8)
+        let epoch = |it: &str| {
+            let unit = ["ns", "us", "ms", "s"].iter().position(|unit| *unit == it);
+            unit.map(|at| Epoch::Unix(3 * at as i8)).or((it == "excel").then_some(Epoch::Excel))
         };
         let zones = "a name such as Europe/Madrid, or an offset such as +01:00 (%2B01:00 in a URL)";
         Ok(Times {
@@ -180,7 +181,7 @@ impl CsvOptions {
                 "a pattern such as %d/%m/%Y",
                 format,
             )?,
-            epoch_digits: read("epoch", self.epoch.as_ref(), "s, ms, us or ns", digits)?,
+            epoch: read("epoch", self.epoch.as_ref(), "s, ms, us, ns or excel", epoch)?,
             order: None,
         })
     }

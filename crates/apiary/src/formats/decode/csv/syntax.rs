@@ -7,13 +7,15 @@ use std::borrow::Cow;
 
 use crate::formats::decode::{Flaw, row_text};
 
-/// The two ASCII characters that give a file its shape.
+/// What gives a file its shape.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Syntax {
     /// What stands between fields.
     pub delimiter: u8,
     /// What ends a record: a line feed, or in the files of Excel for Macintosh a carriage return.
     pub ending: u8,
+    /// Whether a space after a delimiter belongs to it.
+    pub has_spaces: bool,
 }
 
 /// A field without its quotes.
@@ -32,8 +34,10 @@ impl Syntax {
                 b'"' if in_quotes => (in_quotes, last_closed) = (false, Some(at)),
                 // A quote opens a field, or is the second of a pair. Any other is text, as in 6" pot.
                 b'"' => {
-                    in_quotes =
-                        at == 0 || text[at - 1] == self.delimiter || last_closed == Some(at - 1)
+                    in_quotes = at == 0
+                        || text[at - 1] == self.delimiter
+                        || last_closed == Some(at - 1)
+                        || self.has_spaces && text[..at].ends_with(&[self.delimiter, b' '])
                 }
                 _ if in_quotes => {}
                 _ => return Some(at + 1),
@@ -63,6 +67,7 @@ impl Syntax {
         let mut rest = Some(record);
         std::iter::from_fn(move || {
             let text = rest.take()?;
+            let text = text.strip_prefix(' ').filter(|_| self.has_spaces).unwrap_or(text);
             let Some(quoted) = text.strip_prefix('"') else {
                 let end = text.bytes().position(|byte| byte == self.delimiter);
                 rest = end.map(|end| &text[end + 1..]);

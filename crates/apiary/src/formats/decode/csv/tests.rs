@@ -22,6 +22,7 @@ fn a_file_as_people_save_it_gives_the_rows_of_a_clean_one() {
         "ts\tfield\tsensor\tmoisture\t\n7/1/2026 12:00 PM\t7\ta\t0.25\t\n\n7/14/2026 12:00 AM\t8\tb\t1,200.5\t\n",
         "\u{feff}Shed 7, July\n,,,\nts,field,sensor,moisture\n1 Jul 2026 12:00,7,a,\"0,25\"\n\"July 14, 2026\",8,b,\"1 200,5\"\n,,,",
         "sep=|\rts|field|sensor|moisture\r2026/7/1 14:00+02|7|\"a\"|.25\r14/07/2026|8|b|1200.5\r",
+        "ts, field, sensor, moisture\n2026-07-01 12:00, 7, a, 0.25\n, , , \n2026-07-14, 8, \"b\", 1200.5",
         "Sensor\nts;field;sensor;moisture\n01/07/2026 12:00;7;a;0.250\n14/07/2026;8;b;1200.500",
     ] {
         assert_eq!(read(body, ""), CLEAN, "{body}");
@@ -36,6 +37,7 @@ fn what_is_ambiguous_names_the_option_that_settles_it() {
         ("ts,field\n2026-07-01,\"1,000\"", "", "decimal=point", "2026-07-01T00:00:00Z,1000,,"),
         ("ts\n01/07/2026 9:05", "", "date-format=%d/%m/%Y", "2026-07-01T09:05:00Z,,,"),
         ("ts\n01/07/26", "", "date-format=%m/%d/%y %H:%M", "2026-01-07T00:00:00Z,,,"),
+        ("ts\n46204.5", "", "epoch=excel", "2026-07-01T12:00:00Z,,,"),
         ("ts\n1782907200500", "", "epoch=ms", "2026-07-01T12:00:00.500Z,,,"),
         ("ts,field\n2026-07-01,NA", "", "missing=NA", "2026-07-01T00:00:00Z,,,"),
         ("when,field\n2026-07-01,1", "", "rename=When=ts", "2026-07-01T00:00:00Z,1,,"),

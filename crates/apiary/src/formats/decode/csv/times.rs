@@ -43,9 +43,38 @@ pub(super) struct Times {
     /// Which is meant by a time that the clocks showed twice.
     pub(super) takes_later: Option<bool>,
     pub(super) format: Option<Vec<Item<'static>>>,
-    /// How many digits a count from 1970 lacks to be one of nanoseconds.
-    pub(super) epoch_digits: Option<i8>,
+    pub(super) epoch: Option<Epoch>,
     pub(super) order: Option<Order>,
+}
+
+/// What a time that is written as a number counts.
+#[derive(Clone, Copy)]
+pub(super) enum Epoch {
+    /// From 1970, in a unit that lacks so many digits to be nanoseconds.
+    Unix(i8),
+    /// A spreadsheet's days on the wall clock, which are good to a millisecond.
+    Excel,
+}
+
+impl Epoch {
+    fn time(self, text: &str) -> Option<Written> {
+        const DAYS_TO_1970: f64 = 25_569.0;
+        /// From March 1900, after the leap day that only Excel has, to the year 9999.
+        const DAYS: std::ops::Range<f64> = 61.0..2_958_466.0;
+        match self {
+            Epoch::Unix(digits) => {
+                let nanos = parse::decimal(text, DECIMAL128_MAX_PRECISION, digits, Excess::Round)?;
+                nanos.div_euclid(1000).try_into().ok().map(Written::Instant)
+            }
+            Epoch::Excel => {
+                let days =
+                    text.replace(',', ".").parse().ok().filter(|it: &f64| DAYS.contains(it))?;
+                Some(Written::WallClock(
+                    ((days - DAYS_TO_1970) * 86_400_000.0).round() as i64 * 1000,
+                ))
+            }
+        }
+    }
 }
 
 /// A time as it is written, in microseconds since 1970.
@@ -101,7 +130,7 @@ impl Times {
                 "either the day or the month could be first, so set the option date-format, such as to %d/%m/%Y or %m/%d/%Y"
             }
             None if text.trim().parse::<f64>().is_ok() => {
-                "if it counts from 1970, set the option epoch to s, ms, us or ns, and otherwise set date-format"
+                "set the option epoch to s, ms, us or ns if it counts from 1970, or to excel for a spreadsheet's days"
             }
             None => "for another form, set the option date-format, such as to %d/%m/%y",
         })
@@ -115,9 +144,8 @@ impl Times {
             return Some(Written::Instant(time));
         }
         let text = text.trim();
-        let nanos = |digits| parse::decimal(text, DECIMAL128_MAX_PRECISION, digits, Excess::Round);
-        if let Some(nanos) = self.epoch_digits.and_then(nanos) {
-            return nanos.div_euclid(1000).try_into().ok().map(Written::Instant);
+        if let Some(time) = self.epoch.and_then(|it| it.time(text)) {
+            return Some(time);
         }
         let by_itself = || on_date(leading_date(text, self.order)?);
         match &self.format {

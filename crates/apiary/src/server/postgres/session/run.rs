@@ -297,9 +297,16 @@ impl Session {
             return Err(Error::new(State::INSUFFICIENT_RESOURCES, why));
         }
         let idle = Some(Arc::downgrade(idle_cursors));
-        let answer = match portal.inspection.clone() {
-            Some(inspection) => self.inspector().ask(portal.sql.clone(), inspection).await?,
-            None => self.login.node.engine.execute(self.request(&portal.sql, Scope::Read)).await?,
+        let inspected = match portal.inspection.clone() {
+            Some(inspection) => Some(self.inspector().ask(portal.sql.clone(), inspection).await),
+            None => None,
+        };
+        let answer = match inspected {
+            Some(Ok(answer)) => answer,
+            Some(Err(error)) if !Inspector::leaves_to_engine(&portal.sql, &error) => {
+                return Err(error.into());
+            }
+            _ => self.login.node.engine.execute(self.request(&portal.sql, Scope::Read)).await?,
         };
         Ok(Cursor {
             idle,

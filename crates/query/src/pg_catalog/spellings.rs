@@ -1,0 +1,139 @@
+//! Respells the parts of clients' catalog queries that neither DataFusion nor the library reads rightly.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use apiary_dialect::session::PG_CATALOG;
+use apiary_dialect::time_series::synonyms::{plain_call, written_out};
+use apiary_dialect::walk::VisitMut;
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, BinaryOperator, Expr, Ident, ObjectName, Statement, Subscript, TableAlias,
+    TableFactor, Value, VisitorMut,
+};
+
+use super::absences::column_name;
+use super::tables::STANDARD_VIEWS;
+
+/// In Postgres these hold a function's oid and show its name. The library has only the name, or `-` for none.
+const FUNCTION_COLUMNS: [&str; 4] = ["typinput", "typoutput", "typreceive", "typsend"];
+/// Postgres counts the items of these from 0.
+const VECTORS: [&str; 4] = ["indkey", "indoption", "indclass", "indcollation"];
+
+pub(super) fn respell(statement: &mut Statement) {
+    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut Respell);
+}
+
+/// Whether `schema.table` is one of the [`STANDARD_VIEWS`].
+pub(super) fn is_standard_view(schema: &str, table: &str) -> bool {
+    schema.eq_ignore_ascii_case("information_schema")
+        && STANDARD_VIEWS.iter().any(|it| it.eq_ignore_ascii_case(table))
+}
+
+struct Respell;
+
+impl VisitorMut for Respell {
+    type Break = Infallible;
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let TableFactor::Table { name, alias, .. } = factor
+            && let [.., schema, table] = &name.0[..]
+            && let Some((schema, table)) = schema.as_ident().zip(table.as_ident().cloned())
+            && is_standard_view(&schema.value, &table.value)
+        {
+            *name = ObjectName::from(vec![Ident::new(PG_CATALOG), table.clone()]);
+            alias.get_or_insert(TableAlias {
+                explicit: true,
+                name: table,
+                columns: Vec::new(),
+                at: None,
+            });
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && matches!(&parts[..], [schema, table, _] if is_standard_view(&schema.value, &table.value))
+        {
+            parts.remove(0);
+        } else if let Some(meaning) = meaning(expr) {
+            *expr = meaning;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Expr::CompoundFieldAccess { root, access_chain } = expr
+            && let [path @ .., AccessExpr::Subscript(Subscript::Index { index })] =
+                &mut access_chain[..]
+            && let Some(name) =
+                column_name(if let [.., AccessExpr::Dot(it)] = path { it } else { root })
+            && VECTORS.iter().any(|it| name.value.to_lowercase().ends_with(it))
+            && let Ok(from_one) = written_out("(($1) + 1)", &[index])
+        {
+            *index = from_one;
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn meaning(expr: &Expr) -> Option<Expr> {
+    let (meaning, argument) = match expr {
+        Expr::Cast { expr, data_type, .. } => {
+            match unqualified(&data_type.to_string().to_lowercase()) {
+                "regclass" => ("to_regclass(CAST($1 AS VARCHAR))", &**expr),
+                "regproc" if matches!(**expr, Expr::Value(_)) => {
+                    ("replace($1, 'pg_catalog.', '')", &**expr)
+                }
+                _ => return None,
+            }
+        }
+        Expr::BinaryOp { left, op, right }
+            if FUNCTION_COLUMNS.contains(&&*column_name(left)?.value)
+                && matches!(&**right, Expr::Value(it) if matches!(&it.value, Value::Number(n, _) if n == "0")) =>
+        {
+            match op {
+                BinaryOperator::Eq => ("$1 = '-'", &**left),
+                BinaryOperator::NotEq => ("$1 <> '-'", &**left),
+                _ => return None,
+            }
+        }
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let (Expr::Nested(root), [AccessExpr::Dot(part)]) = (&**root, &access_chain[..]) else {
+                return None;
+            };
+            match (&*column_name(part)?.value, column_under("_pg_expandarray", root)) {
+                ("n", Some(list)) => (SUBSCRIPTS, list),
+                ("x", Some(list)) => ("unnest($1)", list),
+                ("n", None) => ("get_field($1, 'n')", &**root),
+                ("x", None) => ("get_field($1, 'x')", &**root),
+                _ => return None,
+            }
+        }
+        _ if let Some(list) = column_under("generate_subscripts", expr) => (SUBSCRIPTS, list),
+        _ => {
+            let list = column_under("_pg_expandarray", expr)?;
+            return written_out(
+                &format!("named_struct('x', unnest($1), 'n', {SUBSCRIPTS})"),
+                &[list],
+            )
+            .ok();
+        }
+    };
+    written_out(meaning, &[argument]).ok()
+}
+
+const SUBSCRIPTS: &str = "unnest(generate_series(1, CAST(cardinality($1) AS BIGINT)))";
+
+/// The first argument of `expr`, if that calls `function` on a column.
+fn column_under<'a>(function: &str, expr: &'a Expr) -> Option<&'a Expr> {
+    let (name, arguments) = plain_call(expr)?;
+    arguments
+        .first()
+        .copied()
+        .filter(|it| unqualified(&name) == function && column_name(it).is_some())
+}
+
+fn unqualified(name: &str) -> &str {
+    name.rsplit('.').next().unwrap_or(name)
+}
