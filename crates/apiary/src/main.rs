@@ -31,7 +31,7 @@ enum Command {
     /// Run SQL, or open a shell.
     Sql(sql::Options),
     /// Append files to a table.
-    Load(load::Options),
+    Load(Box<load::Options>),
     /// Show the boards and the tables.
     Status(status::Options),
     /// Check a node's settings, store, clock and disk, and say what to do about them.
@@ -76,7 +76,7 @@ pub(crate) fn run(build: Build) -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(options) => server::run(options, build),
         Command::Sql(options) => cli::block_on(sql::run(options)),
-        Command::Load(options) => cli::block_on(load::run(options)),
+        Command::Load(options) => cli::block_on(load::run(*options)),
         Command::Status(options) => cli::block_on(status::run(options)),
         Command::Doctor(options) => cli::block_on(server::doctor::run(options)),
         Command::Token(options) => cli::block_on(token::run(options)),

@@ -10,9 +10,10 @@ from pathlib import Path
 import asyncpg
 import psycopg
 import psycopg2
+from psycopg import errors
+
 from cluster import CLUSTER, sql
 from postgres import EVERY_TYPE, EXTREMES, NOON, PSQLS, address, connect, psql
-from psycopg import errors
 
 AWKWARD = ["", None, "\\N", "\\.", 'a,"b"', "tab\tline\nreturn\r", " 🐝 ", "back\\slash"]
 

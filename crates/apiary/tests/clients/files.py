@@ -7,6 +7,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import polars as pl
+
 from cluster import CLUSTER, URLS, call, sql
 
 FOLDER = Path(CLUSTER["dir"])

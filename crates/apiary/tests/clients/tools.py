@@ -11,10 +11,11 @@ import apiary
 import pandas as pd
 import polars as pl
 import sqlalchemy
-from cluster import CLUSTER, NODES, URLS, call, sql
 from influxdb_client import InfluxDBClient
-from postgres import NOON, PSQLS, address, connect, psql
 from psycopg import errors
+
+from cluster import CLUSTER, NODES, URLS, call, sql
+from postgres import NOON, PSQLS, address, connect, psql
 
 
 def setUpModule() -> None:
@@ -84,7 +85,7 @@ class Catalog(unittest.TestCase):
 
     def test_jdbc_describes_a_table_and_writes_a_batch(self) -> None:
         url = f"jdbc:postgresql://{NODES[0]['postgres']}/apiary"
-        done = subprocess.run(["java", "-cp", os.environ["JDBC"], "Metadata.java", url], capture_output=True, text=True)
+        done = subprocess.run(["java", "-cp", os.environ["JDBC"], "Metadata.java", url], capture_output=True, text=True, check=False)
         expected = [
             "schemas pg_catalog public",
             "tables keyed",
@@ -126,7 +127,7 @@ class Agents(unittest.TestCase):
         """)
         for line in ("soil,probe=a moisture=0.25 1782907200000000000", "soil,probe=b moisture=0.5,ok=true 1782907200000000000"):
             lines.write_text(line + "\n")
-            done = subprocess.run([os.environ["TELEGRAF"], "--once", "--config", config], capture_output=True, text=True)
+            done = subprocess.run([os.environ["TELEGRAF"], "--once", "--config", config], capture_output=True, text=True, check=False)
             self.assertNotIn(" E! ", done.stderr)
         rows = [("2026-07-01T12:00:00Z", "a", 0.25, None), ("2026-07-01T12:00:00Z", "b", 0.5, True)]
         self.assertEqual(sql("SELECT time, probe, moisture, ok FROM soil ORDER BY probe"), rows)

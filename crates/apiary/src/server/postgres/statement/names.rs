@@ -36,7 +36,9 @@ impl Names {
             if (0..tokens.len()).take_while(|at| *tokens[*at] != Token::LParen).any(is_wildcard) {
                 return Item::Wildcard;
             }
-            let last_word = tokens.last().filter(|it| matches!(it, Token::Word(_)) || is_name(tokens, tokens.len() - 1));
+            let last_word = tokens
+                .last()
+                .filter(|it| matches!(it, Token::Word(_)) || is_name(tokens, tokens.len() - 1));
             let otherwise = name_of(tokens, MOST_DEPTH).unwrap_or_else(|| UNNAMED.to_owned());
             Item::Column { last_word: last_word.map(|it| text(it)), otherwise }
         };
