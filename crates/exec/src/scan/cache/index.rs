@@ -177,7 +177,9 @@ impl Index {
             total -= self.weight(file);
             evicted.push(file);
         }
-        evicted.iter().for_each(|&file| self.remove(file));
+        for &file in &evicted {
+            self.remove(file);
+        }
         Some(evicted)
     }
 
@@ -185,13 +187,14 @@ impl Index {
         self.place(extent, Standing::OnTrial { until: now + TRIAL });
     }
 
-    pub(super) fn remove(&mut self, extent: Extent) {
-        if let Some(Entry { standing, turn }) = self.entries.remove(&extent) {
-            let weight = self.weight(extent);
-            let queue = self.queue(standing);
-            queue.by_turn.remove(&turn);
-            queue.bytes -= weight;
-        }
+    /// Whether it was here.
+    pub(super) fn remove(&mut self, extent: Extent) -> bool {
+        let Some(Entry { standing, turn }) = self.entries.remove(&extent) else { return false };
+        let weight = self.weight(extent);
+        let queue = self.queue(standing);
+        queue.by_turn.remove(&turn);
+        queue.bytes -= weight;
+        true
     }
 
     /// Puts `extent` in the share if it belongs there, and else at the back of the queue for `standing`.

@@ -65,7 +65,7 @@ pub struct DiskCounts {
     pub writes_skipped: u64,
     /// Reads that were given up, or not begun, because the disk was slow.
     pub reads_given_up: u64,
-    /// Ranges that came back damaged or not at all, and writes that failed.
+    /// Files that came back damaged or not at all, and writes that failed.
     pub faults: u64,
 }
 
@@ -319,8 +319,9 @@ impl Files {
             let file = File::open(self.path(extent));
             if file.and_then(|file| extent.read(&file, wanted, &mut bytes, note_call)).is_err() {
                 self.delete(extent);
-                self.index.lock().remove(extent);
-                self.counts.lock().faults += 1;
+                // The file may have been evicted meanwhile, or found damaged by another read.
+                let is_news = self.index.lock().remove(extent);
+                self.counts.lock().faults += u64::from(is_news);
                 return None;
             }
         }
