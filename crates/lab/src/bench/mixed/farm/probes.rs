@@ -63,7 +63,7 @@ const AROUND_A_LOSS: [Probe; 3] = [
     probe("scan-after-losing-a-shed", "correlation", "20 s more"),
 ];
 /// The shed is killed this far into the scan, as a part of the time that the one before took.
-const LOSS_AT: f64 = 0.4;
+const LOSS_AT: f64 = 0.2;
 const BESIDE_A_SCAN: [Probe; 2] = [
     probe("look-up-beside-cold-scan", "latest-reading", "p99 1.25 s"),
     probe("routine-beside-cold-scan", "fields-week-by-day", "p99 2.5 s"),
