@@ -14,7 +14,7 @@ from .client import Call, Client
 from .record import STORY_TABLES, Op
 from .stage import Role, Stage
 from .swarm import Node
-from .view_stories import VIEW_STORIES
+from .view_stories import NOTE_VERSION, VIEW_STORIES
 
 STORIES = stories.STORIES | VIEW_STORIES
 HEAD_START = 0.5  # How long a client waits for a first attempt before it tries another node.
@@ -48,6 +48,7 @@ class Script:
     def __init__(self, stage: Stage, story: str, manner: str, stem: str) -> None:
         self._stage, self._story = stage, STORIES[story]
         self._tables = {name: f"{stem}_{name}" for name in "ab"}
+        self._version = 0
         trial = stage.trial("story", f"{story}, {manner}")
         self._client = stage.client(f"story {stage.number()}", trial)
 
@@ -78,10 +79,12 @@ class Script:
 
     def _begin(self, node: Node | None = None) -> None:
         for sql in ["DROP TABLE IF EXISTS {a}", "DROP TABLE IF EXISTS {b}", *self._story.before]:
-            self._run(sql, at=node)
+            op = self._run(sql, at=node)
+            if sql == NOTE_VERSION and op.ack:
+                self._version = op.ack.body[0]["version"]
 
     def _op(self, sql: str, how: str = "", key: str | None = None) -> Op:
-        return Op("statement", "", how, key or self._stage.key(), sql.format(**self._tables))
+        return Op("statement", "", how, key or self._stage.key(), sql.format(version=self._version, **self._tables))
 
     def _run(self, sql: str, key: str | None = None, at: Node | None = None, but: Node | None = None) -> Op:
         op = self._op(sql, key=key)

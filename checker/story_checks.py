@@ -13,6 +13,8 @@ from .record import Attempt, Op, Record, Trial
 
 _SET_HISTORY = re.compile(r"ALTER TABLE (IF EXISTS )?(\w+) SET \(history = '(\d+) hours'\)")
 _ALERT = re.compile(r"ALERT (IF (?:NOT )?EXISTS )?(\w+)(?: WITH \(.*?\))?")
+_NOTE_VERSION = re.compile(r'SELECT max\(version\) AS version FROM "(\w+)\$history"')
+_RESTORE = re.compile(r"RESTORE TABLE (\w+) TO VERSION \d+")
 _HISTORY = re.compile(r"history = '(\d+) hours'")
 _COLUMN = re.compile(r"(\w+)\"? (?:VARCHAR|INT)")
 
@@ -24,7 +26,7 @@ class _Outcome(NamedTuple):
 
 
 class Reference:
-    """A table's `history` is kept as its comment, and an alert is a view."""
+    """A table's `history` is kept as its comment, an alert is a view, and the noted version is a copy."""
 
     def __init__(self, database: duckdb.DuckDBPyConnection) -> None:
         self._database = database
@@ -35,6 +37,8 @@ class Reference:
 
     def run(self, sql: str) -> _Outcome:
         words = _ALERT.sub(r"VIEW \1apiary_alert_\2", sql)
+        words = _NOTE_VERSION.sub(r"CREATE OR REPLACE TABLE noted AS FROM \1", words)
+        words = _RESTORE.sub(r"CREATE OR REPLACE TABLE \1 AS FROM noted", words)
         if option := _SET_HISTORY.fullmatch(sql):
             if option[1] and self.definition(option[2]) is None:
                 return _Outcome(sql, True)

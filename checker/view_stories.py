@@ -1,4 +1,4 @@
-"""Stories of the statements that give a query a name: CREATE TABLE, VIEW and ALERT ... AS, and their drops.
+"""Stories of the statements that give a query a name: CREATE TABLE, VIEW and ALERT ... AS; and of RESTORE.
 
 Only the tables `{a}` and `{b}` are looked at in the end, so a story copies its view or alert into `{b}`.
 """
@@ -36,7 +36,14 @@ def _saved(kind: str, name: str, options: str, read_as: str, condition: str) -> 
 # These alerts never have rows, and nothing can listen on port 0.
 _NEVER_POSTED = "WITH (every = '1 minute', webhook = 'http://127.0.0.1:0/')"
 
+# Its answer is the `{version}` of the statements that follow.
+NOTE_VERSION = 'SELECT max(version) AS version FROM "{a}$history"'
+_RESTORE, _DROP = "RESTORE TABLE {a} TO VERSION {version}", "DROP TABLE {a}"
+
 VIEW_STORIES = {
+    "restore": Story([*_A, NOTE_VERSION, "DELETE FROM {a} WHERE v = '1'", _MORE], _RESTORE, [_WET]),
+    "restore after a drop": Story([*_A, NOTE_VERSION, _DROP], _RESTORE, [_MORE]),
+    "restore between drops": Story([*_A, NOTE_VERSION, _DROP], _RESTORE, [_DROP]),
     "table of a query": Story(_A, _COPY, ["DROP TABLE {b}"]),
     "table of a dropped table": Story(_A, _COPY, ["DROP TABLE {a}"]),
     "replaced table": Story([*_A, _COPY, _MORE], _REPLACE, [_MORE, "INSERT INTO {b} VALUES ('9')"]),

@@ -60,6 +60,30 @@ paths:
             application/vnd.apache.arrow.stream: {}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/queries:
+    get:
+      operationId: listQueries
+      summary: List the statements with ids that this node is answering over HTTP. Needs an admin token.
+      responses:
+        "200":
+          description: The oldest comes first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries]
+                properties:
+                  queries:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, sql, seconds]
+                      properties:
+                        id: {type: string}
+                        sql: {type: string, description: "Its first 1,000 characters."}
+                        seconds: {type: number}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/queries/{id}:
     parameters:
       - {name: id, in: path, required: true, description: Its `query_id`., schema: {type: string}, example: q1}

@@ -71,6 +71,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [A view is a table without rows](views.md)
 - [Alerts that nobody owns](alerts.md)
 - [Names for boards, outside the roster](named-boards.md), and packages
+- [Restoring by copying files](restore.md), and a design for figures that outlive their rows
 
 **Backups and repairs**
 - [Backing up a bucket that is in use](backups.md)

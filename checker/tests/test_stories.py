@@ -112,5 +112,5 @@ class Stories(Case):
             for name, story in STORIES.items():
                 reference = Reference(database)
                 script = [*story.before, story.statement, *story.between]
-                refused = [sql for sql in script if not reference.run(sql.format(a="a", b="b")).applied]
+                refused = [sql for sql in script if not reference.run(sql.format(a="a", b="b", version=1)).applied]
                 self.assertEqual(refused, [story.statement] if name.startswith("refused") else [], name)

@@ -43,33 +43,52 @@ async function call(path, options = {}) {
 
 export const get = async (path) => (await call(path)).json();
 
-export const cancel = async (id, signal) => (await call(`queries/${id}`, { method: "DELETE", signal })).json();
+const queryPath = (id) => `queries/${encodeURIComponent(id)}`;
+
+export const progress = (id) => get(queryPath(id));
+
+export const cancel = async (id, signal) => (await call(queryPath(id), { method: "DELETE", signal })).json();
 
 /** Whether the node was busy or away, so that a statement's outcome is unknown. */
 export const mayPass = (error) => !(error instanceof Refusal) || [429, 503].includes(error.status);
 
-/**
- * The whole answer to a statement, as CSV. While the outcome is unknown the statement is sent again
- * under its id, so that it is never applied twice.
- */
-export async function sql(text, { id = freshId(), signal, onRetry } = {}) {
-  const body = JSON.stringify({ sql: text, query_id: id });
-  const request = { method: "POST", headers: { Accept: "text/csv" }, body, signal };
+/** Sends a request that is safe to repeat, again and again for as long as its outcome is unknown. */
+async function patiently(path, request, onRetry) {
   let giveUpAt;
   for (;;) {
-    let response;
     try {
-      response = await call("sql", request);
-      return { csv: await response.blob(), versions: response.headers.get("Apiary-Versions") };
+      return await call(path, request);
     } catch (error) {
-      if (signal?.aborted) throw error;
-      if (response) throw new Error("The answer broke off midway, so none of it is shown.");
       giveUpAt ??= performance.now() + PATIENCE_MS;
-      if (!mayPass(error) || performance.now() > giveUpAt) throw error;
+      if (request.signal?.aborted || !mayPass(error) || performance.now() > giveUpAt) throw error;
       onRetry?.(explain(error));
       await sleep(RETRY_PAUSE_MS);
     }
   }
+}
+
+export const insist = async (path, request) => (await patiently(path, request)).json();
+
+/**
+ * The whole answer to a statement, as CSV. It is sent under an id, so that it is never applied twice.
+ * `onPart` is given all that has arrived, each time that more has.
+ */
+export async function sql(text, { id = freshId(), signal, onRetry, onPart } = {}) {
+  const body = JSON.stringify({ sql: text, query_id: id });
+  const response = await patiently("sql", { method: "POST", headers: { Accept: "text/csv" }, body, signal }, onRetry);
+  const [reader, parts] = [response.body.getReader(), []];
+  try {
+    for (let part; !(part = await reader.read()).done; ) {
+      parts.push(new Blob([part.value])); // A browser can keep a blob on its disk.
+      await onPart?.(parts);
+    }
+  } catch (error) {
+    if (signal?.aborted) throw error;
+    const { state, failure } = await progress(id).catch(() => ({}));
+    if (state === "cancelled") throw new Refusal(409, "it was cancelled", state);
+    throw new Error(`The answer broke off midway, so none of it is shown${failure ? `: ${failure}` : "."}`);
+  }
+  return { csv: new Blob(parts, { type: "text/csv" }), versions: response.headers.get("Apiary-Versions") };
 }
 
 /** A browser says little of a connection that failed. */

@@ -3,11 +3,19 @@
 import { read } from "./answer.js";
 import * as api from "./api.js";
 import { clearChart, drawChart, keepChartFitted } from "./chart.js";
-import { byId, count, element, heading, number, show, size, table } from "./dom.js";
+import { byId, count, element, heading, show, size, table } from "./dom.js";
 import { examples } from "./examples.js";
+import * as past from "./past.js";
+import * as running from "./running.js";
+import { load, save } from "./stored.js";
 
 const DRAFT = "apiary-draft";
-const ROWS_SHOWN = 1000;
+/** The first rows of an answer are shown once it has been arriving for this long. */
+const PREVIEW_MS = 300;
+const PREVIEW_BYTES = 64 << 10;
+/** What a statement does to rows, if it begins so once its comments and quotations are left out. */
+const WRITE = /^\s*(?:with\b[^]*?)?\b(insert|update|delete|truncate|create|restore)\b/i;
+const DONE_TO_ROWS = { update: "updated", delete: "deleted", truncate: "deleted", restore: "restored" };
 /** Each look at a query reads all its tasks from the store. */
 const PROGRESS_PAUSE_MS = 700;
 /** A query that takes longer is explained without being asked. */
@@ -27,6 +35,7 @@ let tables = [];
 let abandon = () => {};
 /** The statement that was started last: `{ sql, id, started, isInDoubt }`. */
 let last = {};
+let followedLink;
 
 export function setUp() {
   editor.oninput = () => edit(editor.value);
@@ -40,10 +49,19 @@ export function setUp() {
   };
   byId("example-table").onchange = offerExamples;
   keepChartFitted(byId("chart"));
-  edit(sessionStorage.getItem(DRAFT) ?? "");
+  past.setUp(replaceText);
+  // Each tab has its own draft, and a new one begins with the latest of any.
+  edit(sessionStorage.getItem(DRAFT) ?? load(DRAFT, ""));
 }
 
-export async function refresh() {
+/** A link only fills the editor. Whoever sent it must not be able to run a statement with this user's token. */
+export async function refresh(linked, scope) {
+  if (linked && linked !== followedLink) replaceText(new URLSearchParams(linked).get("sql") ?? "");
+  followedLink = linked;
+  await Promise.all([listTables(), running.refresh(scope === "admin")]);
+}
+
+async function listTables() {
   ({ tables } = await api.get("tables"));
   const choice = byId("example-table");
   const [largest] = [...tables].sort((a, b) => b.rows - a.rows);
@@ -57,7 +75,7 @@ function offerExamples() {
   if (!chosen) return show(byId("examples"), element("p.quiet", "There are no tables yet."));
   const offer = ({ title, note, sql }) => {
     const onclick = (event) => {
-      edit(sql);
+      replaceText(sql);
       run(event);
     };
     return element("button", { onclick }, title, element("span.quiet", note));
@@ -65,9 +83,16 @@ function offerExamples() {
   show(byId("examples"), ...examples(chosen).map(offer));
 }
 
+function replaceText(text) {
+  if (editor.value !== text) past.remember(editor.value);
+  edit(text);
+}
+
 function edit(text) {
   if (editor.value !== text) editor.value = text;
   sessionStorage.setItem(DRAFT, text);
+  save(DRAFT, text);
+  byId("link").href = `#ask/${new URLSearchParams({ sql: text })}`;
   const kind = (word) => (word.startsWith("--") ? "comment" : /^['\d]/.test(word) ? "literal" : "keyword");
   const colour = (part, index) => (index % 2 ? element(`span.${kind(part)}`, part) : part);
   byId("coloured").replaceChildren(...text.split(WORDS).map(colour), "\n");
@@ -91,21 +116,26 @@ async function run(event) {
   byId("cancel").onclick = () => cancel(query, controller);
   clearAnswer();
   setState("Running…", true);
+  past.remember(sql);
+  running.began(id, sql);
   follow(query);
   setTimeout(() => query.isRunning && explain(sql, signal).catch(() => {}), SLOW_MS);
   try {
     const onRetry = (reason) => setState(`Trying again: ${reason}`, true);
-    const { csv, versions } = await api.sql(sql, { id, signal, onRetry });
+    const { csv, versions } = await api.sql(sql, { id, signal, onRetry, onPart: preview(signal) });
+    running.ended(id);
     const [took, answer] = [seconds(), await read(csv)];
     if (signal.aborted) return;
     show(byId("error"));
     showAnswer(answer, csv);
-    const amount = !csv.size ? "Done" : answer.isWhole ? count(answer.rows.length, "row") : size(csv.size);
+    const changed = rowsChanged(sql, answer);
+    const amount = !csv.size ? "Done" : (changed ?? (answer.isWhole ? count(answer.rows.length, "row") : size(csv.size)));
     const at = versions ? `, at ${versions.replaceAll("=", " version ").replaceAll(",", ", ")}` : "";
     setState(`${amount} in ${took} s${at}`);
-    if (!csv.size) refresh().catch(() => {}); // The tables have changed.
+    if (!csv.size || changed) listTables().catch(() => {}); // The tables have changed.
   } catch (error) {
     if (signal.aborted) return;
+    show(byId("rows"));
     if (error.code === "cancelled") return showCancelled();
     query.isInDoubt = api.mayPass(error);
     show(byId("error"), api.explain(error));
@@ -113,6 +143,29 @@ async function run(event) {
   } finally {
     query.isRunning = false;
   }
+}
+
+/** Such as "3 rows deleted", if `answer` is a write's. */
+function rowsChanged(sql, { columns, rows }) {
+  if (rows.length !== 1 || columns.length !== 1 || columns[0].name !== "count") return null;
+  const verb = sql.replace(/--.*|\/\*[^]*?\*\/|'[^']*'|"[^"]*"/g, " ").match(WRITE)?.[1].toLowerCase();
+  return verb && `${count(+rows[0][0], "row")} ${DONE_TO_ROWS[verb] ?? "written"}`;
+}
+
+/** What shows the first rows of a long answer, and how much of it has come. */
+function preview(signal) {
+  let [due, isShown] = [undefined, false];
+  return async (parts) => {
+    due ??= performance.now() + PREVIEW_MS;
+    if (performance.now() < due) return;
+    due = performance.now() + PREVIEW_MS;
+    const soFar = new Blob(parts);
+    setState(`Receiving… ${size(soFar.size)}`, true);
+    if (isShown) return;
+    const { columns, rows } = await read(soFar.slice(0, PREVIEW_BYTES));
+    isShown = rows.length > 0;
+    if (!signal.aborted) show(byId("rows"), heading("Rows", "Only the first so far."), table(columns, rows));
+  };
 }
 
 /** Says "Cancelled" only if the swarm does. Until then the statement's own answer is awaited. */
@@ -133,7 +186,7 @@ async function cancel(query, controller) {
 
 function showCancelled() {
   setState("Cancelled.");
-  for (const id of ["error", "progress"]) show(byId(id));
+  for (const id of ["error", "progress", "rows"]) show(byId(id));
 }
 
 /** Shows how much a query reads, from what, and why it is slow if it is. */
@@ -162,12 +215,8 @@ function showAnswer(answer, csv) {
   const { columns, rows } = answer;
   if (!columns.length) return;
   Object.assign(byId("download"), { href: URL.createObjectURL(csv), hidden: false });
-  const notes = [
-    rows.length > ROWS_SHOWN && `The first ${number(ROWS_SHOWN)}; the download has them all.`,
-    !rows.length && "None match.",
-  ];
-  const title = heading("Rows", notes.filter(Boolean).join(" "));
-  show(byId("rows"), title, table(columns, rows.slice(0, ROWS_SHOWN)));
+  const note = !answer.isWhole ? "Only the first; the download has them all." : rows.length ? "" : "None match.";
+  show(byId("rows"), heading("Rows", note), table(columns, rows));
   drawChart(byId("chart"), answer, new Set(tables.flatMap(({ series }) => series)));
 }
 
@@ -176,7 +225,7 @@ async function follow(query) {
   await api.sleep(PROGRESS_PAUSE_MS / 2);
   for (let isShown = false; query.isRunning || isShown; await api.sleep(PROGRESS_PAUSE_MS)) {
     const isLastLook = !query.isRunning;
-    const progress = await api.get(`queries/${query.id}`).catch(() => null);
+    const progress = await api.progress(query.id).catch(() => null);
     if (query.signal.aborted) return;
     if (progress && !progress.local) {
       show(byId("progress"), ...progress.stages.flatMap(stage));

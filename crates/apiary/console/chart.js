@@ -21,10 +21,10 @@ export function drawChart(place, answer, seriesNames) {
   const names = measures.map((index) => answer.columns[index].name);
   const choice = element("select", { ariaLabel: "Column to draw", hidden: names.length === 1 });
   choice.append(...names.map((name, index) => new Option(name, measures[index])));
-  const hint = lines.size > COLOURS.length ? "; click a name to show or hide its line" : "";
+  const hint = lines.size > COLOURS.length ? "; click a name to hide its line, or with Ctrl to see it alone" : "";
   const title = names.length === 1 ? names[0] : "Over time";
   const canvas = element("div");
-  show(place, heading(title, `Drag to zoom, double-click to go back${hint}`, choice), canvas);
+  show(place, heading(title, `Drag or pinch to zoom, double-click to go back${hint}`, choice), canvas);
 
   choice.onchange = () => {
     // To uPlot, null is a gap in a line and undefined is a time that only other lines have.
@@ -33,6 +33,7 @@ export function drawChart(place, answer, seriesNames) {
     const labels = [...lines.keys()].map((label) => label || choice.selectedOptions[0].text);
     plot?.destroy();
     plot = new uPlot(options(clock, labels, width(place)), [times, ...values], canvas);
+    followFingers(plot);
   };
   choice.onchange();
 }
@@ -46,6 +47,28 @@ export function clearChart(place) {
 export function keepChartFitted(place) {
   const fit = () => place.clientWidth && plot?.setSize({ width: width(place), height: HEIGHT });
   new ResizeObserver(() => requestAnimationFrame(fit)).observe(place);
+}
+
+/** One finger reads values, two zoom, and a double tap goes back. uPlot itself knows only the mouse. */
+function followFingers(plot) {
+  const places = ({ targetTouches }) => {
+    const { left, top } = plot.over.getBoundingClientRect();
+    return [...targetTouches].map(({ clientX, clientY }) => ({ left: clientX - left, top: clientY - top }));
+  };
+  let held = [];
+  const move = (event) => {
+    const [one, other] = places(event);
+    if (!other) return plot.setCursor(one);
+    const perPixel = (held[1] - held[0]) / (other.left - one.left);
+    const min = held[0] - one.left * perPixel;
+    if (perPixel > 0 && perPixel < Infinity) plot.setScale("x", { min, max: min + plot.over.clientWidth * perPixel });
+  };
+  const start = (event) => {
+    held = places(event).map(({ left }) => plot.posToVal(left, "x"));
+    move(event);
+  };
+  plot.over.addEventListener("touchstart", start, { passive: true });
+  plot.over.addEventListener("touchmove", move, { passive: true });
 }
 
 const width = (place) => place.clientWidth - 16;
@@ -92,8 +115,8 @@ function options(clock, labels, width) {
   const axis = { stroke: colour("--quiet"), grid: rule, ticks: rule, font: "12px system-ui, sans-serif" };
   const line = (label, index) => ({
     label,
-    show: index < COLOURS.length,
-    stroke: COLOURS[index % COLOURS.length],
+    // Steps of the golden angle keep the hues of neighbours far apart.
+    stroke: COLOURS[index] ?? `hsl(${index * 137.5} 55% ${index % 2 ? 42 : 58}%)`,
     width: 1.5,
     value: (_, value) => value ?? "",
   });
@@ -105,7 +128,7 @@ function options(clock, labels, width) {
     series: [{ label: clock, value: when }, ...labels.map(line)],
     axes: [{ ...axis, space: 110, size: 32, values: tickLabels }, { ...axis, size: 64 }],
     legend: { markers: { width: 0, fill: (plot, index) => plot.series[index].stroke(plot, index) } },
-    cursor: { y: false },
+    cursor: { y: false, focus: { prox: 16 } },
   };
 }
 

@@ -1,5 +1,8 @@
 // Builds the page. Whatever comes from the swarm goes in as text, never as markup.
 
+/** A table gains this many rows whenever it is scrolled to its end. */
+const ROWS_AT_ONCE = 500;
+
 export const byId = (id) => document.getElementById(id);
 
 /** `element("p.quiet", { title: "..." }, ...children)`. The properties may be left out. */
@@ -42,7 +45,13 @@ export function table(columns, rows) {
       ? element(`td.null${align(index)}`, "null")
       : element(`td${align(index)}`, readable(text, index));
   const head = columns.map(({ name }, index) => element(`th${align(index)}`, name));
-  const body = element("tbody", ...rows.map((row) => element("tr", ...row.map(cell))));
+  const body = element("tbody");
+  const addRows = () => {
+    const next = rows.slice(body.rows.length, body.rows.length + ROWS_AT_ONCE);
+    body.append(...next.map((row) => element("tr", ...row.map(cell))));
+  };
+  addRows();
+  const onscroll = ({ target }) => target.scrollHeight - target.scrollTop < 3 * target.clientHeight && addRows();
   const whole = element("table.rows", element("thead", element("tr", ...head)), body);
-  return element("div.scroll", { tabIndex: 0 }, whole);
+  return element("div.scroll", { tabIndex: 0, onscroll }, whole);
 }

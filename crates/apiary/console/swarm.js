@@ -1,17 +1,21 @@
-// The page of the swarm: its nodes by site, and what the store charges for them.
+// The page of the swarm: its nodes by site, its boards by name, and what the store charges for them.
 
 import * as api from "./api.js";
 import { byId, count, element, figure, heading, number, show, size, table } from "./dom.js";
 
-/** Working out the bill reads every node's heartbeat. */
+/** The bill and the list of boards each read every node's heartbeat. */
 const BILL_PAUSE_MS = 60_000;
 
 export const refreshEveryMs = 5000;
 let billedAt = -Infinity;
+let listedNodes;
 
 export async function refresh() {
-  if (performance.now() - billedAt > BILL_PAUSE_MS) showBill();
+  const isDue = performance.now() - billedAt > BILL_PAUSE_MS;
+  if (isDue) showBill();
   const { nodes } = await api.get("nodes");
+  if (isDue || listedNodes !== JSON.stringify(nodes)) showBoards();
+  listedNodes = JSON.stringify(nodes);
   const sites = new Map(nodes.map(({ site }) => [site, []]));
   for (const node of nodes) sites.get(node.site).push(node);
   const byName = ([a], [b]) => a.localeCompare(b, "en", { numeric: true });
@@ -26,12 +30,13 @@ export async function refresh() {
   );
 }
 
+const STATES = { alive: "alive", expired: "lost", left: "shut down" };
+
 const tally = (nodes, wanted) => nodes.filter(({ state }) => state === wanted).length;
 
 function site([name, nodes]) {
   const cell = ({ id, state }) => element(`span.cell.${state}`, { title: `node ${id}: ${state}` });
-  const states = [["alive", "alive"], ["expired", "lost"], ["left", "shut down"]];
-  const summary = states
+  const summary = Object.entries(STATES)
     .filter(([state]) => tally(nodes, state))
     .map(([state, word]) => `${tally(nodes, state)} ${word}`);
   return element(
@@ -40,6 +45,24 @@ function site([name, nodes]) {
     element("span.quiet", summary.join(", ")),
     element("div.cells", ...nodes.map(cell)),
   );
+}
+
+async function showBoards() {
+  try {
+    const { boards } = await api.get("boards");
+    boards.sort((a, b) => (a.state === "alive") - (b.state === "alive"));
+    const names = ["board", "site", "state", "last heard", "address", "disk", "build"];
+    const columns = names.map((name) => ({ name, kind: name === "last heard" ? "time" : "text" }));
+    const row = ({ name, site, state, last_heard, address, disk_bytes, disk_free_bytes, build }) => {
+      const disk = disk_bytes === null ? "" : `${size(disk_free_bytes)} free of ${size(disk_bytes)}`;
+      return [name, site, STATES[state], last_heard?.replace(/\.\d+/, "") ?? "", address ?? "", disk, build];
+    };
+    const note = `As of ${new Date().toLocaleTimeString()}. Those that are down come first.`;
+    show(byId("boards"), heading("Boards", note), table(columns, boards.map(row)));
+  } catch (error) {
+    listedNodes = undefined;
+    show(byId("boards"), heading("Boards", api.explain(error)));
+  }
 }
 
 async function showBill() {

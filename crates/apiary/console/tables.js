@@ -4,6 +4,7 @@ import { read } from "./answer.js";
 import * as api from "./api.js";
 import { byId, count, element, figure, heading, number, show, size, table } from "./dom.js";
 import { quote } from "./examples.js";
+import { uploader } from "./upload.js";
 
 /** Each costs a request to the store. */
 const VERSIONS_SHOWN = 25;
@@ -17,18 +18,27 @@ const TYPES = [
   [/Binary/, "bytes"],
 ];
 
-export async function refresh(wanted) {
+/** `news` is shown above the table. */
+export async function refresh(wanted, scope, news) {
   const { tables } = await api.get("tables");
   const chosen = tables.find(({ name }) => name === wanted) ?? tables[0];
-  const link = ({ name, rows }) => {
+  const link = ({ name, kind, rows }) => {
     const properties = { href: `#tables/${name}`, ariaCurrent: name === chosen.name };
-    return element("a", properties, name, element("span.quiet", count(rows, "row")));
+    return element("a", properties, name, element("span.quiet", kind === "table" ? count(rows, "row") : kind));
   };
   show(byId("table-names"), ...tables.map(link));
   if (!chosen) return show(byId("table"), element("p.quiet", "There are no tables yet."));
 
   const history = element("section.card", heading("History", "Reading…"));
-  show(byId("table"), figures(chosen), columns(chosen), history);
+  const isTable = chosen.kind === "table";
+  const parts = [
+    news && element("p.card.bar", news),
+    isTable && figures(chosen),
+    columns(chosen),
+    isTable && scope !== "read" && uploader(chosen.name, (news) => refresh(chosen.name, scope, news)),
+    history,
+  ];
+  show(byId("table"), ...parts.filter(Boolean));
   const { csv } = await api.sql(
     `SELECT version, date_trunc('second', committed_at) AS "committed (UTC)",
             lower(operation) AS operation, rows_written AS "rows written",

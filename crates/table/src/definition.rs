@@ -152,6 +152,11 @@ pub(crate) struct InheritedRetention {
     pub(crate) kept_for: Duration,
 }
 
+fn new_id(env: &Env) -> Uuid {
+    let random = u128::from(env.random_u64()) << 64 | u128::from(env.random_u64());
+    uuid::Builder::from_random_bytes(random.to_be_bytes()).into_uuid()
+}
+
 fn no_such_option(name: &str) -> Error {
     let known = OPTIONS.join(", ");
     Error::InvalidDefinition(format!("{name}: no such option; the options are {known}"))
@@ -278,16 +283,20 @@ impl Definition {
         let schema = &Schema::new(Vec::from_iter(schema.fields().iter().map(|field| {
             Field::clone(field).with_nullable(field.is_nullable() && !key.contains(field.name()))
         })));
-        let random = u128::from(env.random_u64()) << 64 | u128::from(env.random_u64());
         let property =
             |(name, value): (&String, &String)| (format!("{PROPERTY_PREFIX}{name}"), value.clone());
         Definition::try_from(Metadata {
-            id: uuid::Builder::from_random_bytes(random.to_be_bytes()).into_uuid(),
+            id: new_id(env),
             format: Format::parquet(),
             schema_string: schema::to_delta(schema)?,
             partition_columns: Vec::new(),
             configuration: options.iter().map(property).collect(),
         })
+    }
+
+    /// Another table that is defined alike.
+    pub(crate) fn anew(&self, env: &Env) -> Result<Definition> {
+        Definition::try_from(Metadata { id: new_id(env), ..self.metadata() })
     }
 
     /// The same table, with a series that later rows may add to, and whose columns are its tags.

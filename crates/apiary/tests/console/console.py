@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import unittest
@@ -56,7 +57,7 @@ class Console(unittest.TestCase):
         cls.browser = playwright.chromium.launch(executable_path=chromium, args=[names])
 
     def setUp(self):
-        context = self.browser.new_context(timezone_id="Europe/London")
+        context = self.browser.new_context(timezone_id="Europe/London", has_touch=True)
         self.addCleanup(context.close)
         context.set_default_timeout(PATIENCE_MS)
         self.page = context.new_page()
@@ -123,7 +124,7 @@ class Asking(Console):
         self.ask("SELECT depth FROM readings")
         expect(self.page.locator("#error")).to_contain_text("depth")
         self.ask("SELECT 1 / (3000000 - value) FROM range(4000000)")
-        expect(self.page.locator("#error")).to_contain_text("broke off midway")
+        expect(self.page.locator("#error")).to_contain_text("broke off midway, so none of it is shown: Divide by zero")
         expect(self.page.locator("#rows")).to_be_hidden()
 
     def test_explain_says_what_a_question_reads_and_why(self):
@@ -138,7 +139,7 @@ class Asking(Console):
         self.page.route("**/v1/sql", lambda route: (route.fetch(), route.abort()), times=1)
         self.ask("INSERT INTO notes VALUES (1)")
         self.expect_status("^Trying again")
-        self.expect_status("^1 row in")
+        self.expect_status("^1 row written in")
         self.assertEqual(apiary("sql", "--format", "csv", "SELECT n FROM notes"), "n\n1\n")
 
     def test_a_double_click_on_run_makes_a_change_once(self):
@@ -148,7 +149,7 @@ class Asking(Console):
         for count in (1, 2):
             self.page.mouse.down(click_count=count)
             self.page.mouse.up(click_count=count)
-            self.expect_status("^1 row in")
+            self.expect_status("^1 row written in")
         self.page.wait_for_timeout(1000)
         self.assertEqual(apiary("sql", "--format", "csv", "SELECT n FROM clicks"), "n\n1\n")
 
@@ -181,6 +182,98 @@ class Asking(Console):
         self.assertIn(["write", "1392"], [[row[2], row[3]] for row in self.cells("#table") if len(row) > 3])
 
 
+class Returning(Console):
+    def test_questions_outlast_the_tab_and_an_example_destroys_no_typing(self):
+        self.ask("SELECT 41 + 1")
+        self.expect_status("^1 row in")
+        self.page.get_by_label("SQL").fill("SELECT half typed")
+        self.click("A few rows")
+        self.expect_status("^100 rows in")
+        self.page = self.page.context.new_page()
+        self.page.goto(URL)
+        expect(self.page.get_by_label("SQL")).to_have_value(re.compile("LIMIT 100"))
+        for sql in ("SELECT half typed", "SELECT 41 + 1"):
+            self.click(sql)
+            expect(self.page.get_by_label("SQL")).to_have_value(sql)
+
+    def test_a_link_shows_its_question_and_does_not_run_it(self):
+        sql = "DROP TABLE readings /* 50% & #1 + ü */"
+        self.page.get_by_label("SQL").fill(sql)
+        link = self.page.locator("#link").evaluate("link => link.href")
+        friend = self.browser.new_page()
+        self.addCleanup(friend.close)
+        friend.on("request", lambda it: it.method == "GET" or self.faults.append(it.url))
+        friend.goto(link)
+        expect(friend.get_by_label("SQL")).to_have_value(sql)
+        expect(friend.locator("#examples")).to_contain_text("A few rows")
+
+    def test_running_queries_are_listed_after_a_reload_and_can_be_stopped(self):
+        endless = "SELECT sum(value % 7) FROM generate_series(1, 1000000000000000)"
+        self.ask(endless)
+        other = subprocess.Popen([os.environ["APIARY"], "sql", "--url", URL, endless], stderr=subprocess.PIPE, text=True)
+        self.addCleanup(other.kill)
+        while len(self.page.request.get(f"{URL}/v1/queries").json()["queries"]) < 2:
+            self.page.wait_for_timeout(100)
+        first, self.page = self.page, self.page.context.new_page()
+        self.page.goto(URL)
+        stops = self.page.get_by_role("button", name="Stop")
+        expect(stops).to_have_count(2)
+        expect(self.page.locator("#running")).not_to_contain_text(re.compile("for [012] s"))
+        for left in (1, 0):
+            stops.first.click()
+            expect(stops).to_have_count(left)
+        expect(first.get_by_role("status")).to_have_text("Cancelled.")
+        self.assertIn("cancelled", other.communicate()[1])
+
+    def test_a_file_is_added_whole_and_once_and_a_write_says_what_it_changed(self):
+        apiary("sql", "CREATE TABLE gauges (n INT)")
+        self.page.goto(f"{URL}/#tables/gauges")
+        for text, outcome in [
+            (b"n\n1\nwet\n", "Nothing was added: line 3"),
+            (b"n\n1\n2\n", "Added 2 rows from rain.csv"),
+            (b"n\n1\n2\n", "has had rain.csv before"),
+        ]:
+            self.page.get_by_label("CSV file").set_input_files({"name": "rain.csv", "mimeType": "text/csv", "buffer": text})
+            expect(self.page.locator("#table > p" if outcome.startswith("Added") else "#upload")).to_contain_text(outcome)
+        self.click("Add its rows again")
+        expect(self.page.locator("#table .figures")).to_contain_text("4rows")
+        self.page.locator("nav").get_by_text("Ask").click()
+        self.ask("-- The first of each.\nDELETE FROM gauges WHERE n = 1")
+        self.expect_status("^2 rows deleted in")
+
+    def test_a_frozen_node_leaves_its_page_marked_as_stale(self):
+        self.click("Swarm")
+        expect(self.page.locator("#totals")).to_contain_text("3nodes alive")
+        held = []
+        self.page.route("**/v1/access", lambda route: held.append(route), times=1)
+        expect(self.page.locator("#trouble")).to_contain_text("This node is not answering. This page is as of")
+        held[0].continue_()
+        expect(self.page.locator("#trouble")).to_be_hidden()
+
+    def test_every_line_is_drawn_every_row_can_be_reached_and_a_finger_reads_the_chart(self):
+        self.click("Hourly moisture by field")
+        self.expect_status("^2,832 rows")
+        expect(self.page.locator(".u-legend .u-series:not(.u-off)")).to_have_count(13)
+        self.page.locator(".u-over").evaluate("""chart => {
+            const { x, y } = chart.getBoundingClientRect();
+            const finger = new Touch({ identifier: 1, target: chart, clientX: x + 99, clientY: y + 50 });
+            chart.dispatchEvent(new TouchEvent("touchmove", { targetTouches: [finger] }));
+        }""")
+        expect(self.page.locator(".u-legend .u-series").nth(11)).to_have_text("field 110.11")
+        rows = self.page.locator("#rows tbody tr")
+        while (shown := rows.count()) < 2832:
+            rows.last.scroll_into_view_if_needed()
+            expect(rows).not_to_have_count(shown)
+
+    def test_the_first_rows_of_a_long_answer_are_shown_while_it_arrives(self):
+        self.ask("SELECT value FROM generate_series(1, 1000000000000000) WHERE value % 1000 = 7")
+        self.expect_status("^Receiving")
+        expect(self.page.locator("#rows td").first).to_have_text(re.compile("7$"))
+        self.page.locator("#cancel").click()
+        self.expect_status("^Cancelled")
+        expect(self.page.locator("#rows")).to_be_hidden()
+
+
 class Watching(Console):
     def test_a_querys_tasks_are_shown_as_it_runs_and_it_can_be_cancelled(self):
         with self.page.expect_request("**/v1/sql") as sent:
@@ -201,6 +294,7 @@ class Watching(Console):
         expect(self.page.locator("#bill tbody tr").first).to_contain_text(re.compile(r"the whole swarm\$\d"))
         os.kill(NODES[2]["pid"], signal.SIGKILL)
         expect(sites.last).to_have_text("shed-21 lost")
+        expect(self.page.locator("#boards tbody tr").first).to_contain_text(f"{socket.gethostname()}shed-2lost20")
 
 
 class Access(Console):

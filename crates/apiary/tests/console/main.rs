@@ -38,3 +38,8 @@ async fn the_swarm_and_its_work_can_be_watched() -> anyhow::Result<()> {
 async fn strangers_and_other_sites_are_kept_out() -> anyhow::Result<()> {
     run("console.Access", "auto").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn questions_files_and_running_queries_outlast_the_page() -> anyhow::Result<()> {
+    run("console.Returning", "auto").await
+}

@@ -1,10 +1,10 @@
-//! Views and `CREATE TABLE AS` in a swarm, and through Postgres clients. `query`'s stories have their meaning.
+//! Views, `CREATE TABLE AS` and `RESTORE` in a swarm, and through Postgres clients. `query`'s stories have their meaning.
 
 use anyhow::{Context, Result, ensure};
 use apiary_lab::{Batch, Client, NodeConfig, Rig};
 use tokio::process::Command;
 
-use crate::{PATIENCE, ask, node, output, start};
+use crate::{PATIENCE, apiary, ask, node, output, start};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const READINGS: &str = "CREATE TABLE readings WITH (time_column = 'ts', series = 'field') AS \
@@ -79,6 +79,49 @@ async fn racing_replacements_all_succeed_and_readers_see_each_whole() -> Result<
         anyhow::Ok(())
     };
     futures::future::try_join_all((0..3).map(replace)).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dropped_table_is_restored_with_its_summaries_and_another_beside_writers() -> Result<()> {
+    let rig = start(2, node()).await?;
+    let client = rig.client();
+    ask(&client, READINGS).await?;
+    ask(&client, "INSERT INTO readings SELECT * FROM readings").await?;
+    let tidy = client.until_tidy("readings", PATIENCE).await.context("the table stays untidy")?;
+    ask(&client, "DROP TABLE readings").await?;
+    let restored = client
+        .at(1)
+        .sql_patiently(&format!("RESTORE TABLE readings TO VERSION {}", tidy.version))
+        .await?;
+    let plan = ask(&client, &format!("EXPLAIN {HOURLY}")).await?;
+    ensure!(plan.contains(": rollup") && !plan.contains(": raw"), "{plan}");
+
+    let write = async {
+        let mut sent = 0;
+        loop {
+            sent += 1;
+            client
+                .write_patiently("readings", &Batch::csv("moisture\n1\n").key(sent.to_string()))
+                .await?;
+        }
+    };
+    let undo = async {
+        ask(&client, "DELETE FROM readings WHERE field = 1").await?;
+        let sql = format!("RESTORE TABLE readings TO VERSION {}", restored.versions["readings"]);
+        anyhow::Ok(client.at(1).sql_patiently(&sql).await?.versions["readings"])
+    };
+    let version = tokio::select! { version = undo => version, failure = write => failure }?;
+    let census = format!("SELECT count(*), sum(moisture) FROM readings VERSION AS OF {version}");
+    assert_eq!(ask(&client, &census).await?, "144000,648000.0");
+    let by_delta_rs = "import sys, deltalake; print(deltalake.DeltaTable(sys.argv[1], int(sys.argv[2])).to_pyarrow_dataset().count_rows())";
+    let mut python = rig.python()?;
+    python
+        .args(["-c", by_delta_rs])
+        .arg(rig.bucket_dir().join("tables/readings"))
+        .arg(version.to_string());
+    assert_eq!(output(&mut python).await?, "144000\n");
+    output(&mut apiary(&rig, &["check"])).await?;
+    output(&mut apiary(&rig, &["backup", "--to", "backups"])).await.map(drop)
 }
 
 async fn with_postgres() -> Result<(Rig, [(&'static str, String); 2])> {

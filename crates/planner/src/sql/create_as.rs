@@ -85,7 +85,7 @@ fn kind_named(token: &Token) -> Option<TableKind> {
     kinds.into_iter().find(|(word, _)| is_word(token, word)).map(|(_, kind)| kind)
 }
 
-fn is_word(token: &Token, word: &str) -> bool {
+pub(super) fn is_word(token: &Token, word: &str) -> bool {
     matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word))
 }
 

@@ -13,6 +13,7 @@ mod limits;
 mod on_conflict;
 mod past;
 mod primary_key;
+mod restore;
 pub mod scope;
 mod survey;
 mod trial_parse;
@@ -21,7 +22,7 @@ mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use apiary_table::{IfAbsent, Snapshot, TableKind, TableName, Transaction};
+use apiary_table::{AsOf, IfAbsent, Snapshot, TableKind, TableName, Transaction};
 use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
 use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
@@ -79,6 +80,10 @@ pub enum Write {
     CreateTable(CreateTable),
     CreateAs(CreateAs),
     AlterTable(AlterTable),
+    Restore {
+        table: TableName,
+        as_of: AsOf,
+    },
     /// Of a view or an alert.
     DropView {
         table: TableName,
@@ -125,6 +130,7 @@ impl Write {
             | Write::CreateTable(CreateTable { table, .. })
             | Write::AlterTable(AlterTable { table, .. })
             | Write::CreateAs(CreateAs { table, .. })
+            | Write::Restore { table, .. }
             | Write::DropView { table, .. }
             | Write::DropTable { table, .. } => table,
         }
@@ -218,7 +224,7 @@ pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
         return parse(&query);
     }
 
-    if let Some(write) = create_as::parse(sql, &tokens, views)? {
+    if let Some(write) = create_as::parse(sql, &tokens, views)?.or(restore::parse(&tokens)?) {
         return Ok(Statement::Write(write));
     }
 
@@ -364,6 +370,7 @@ pub fn verb_of_write(tokens: &[&Token]) -> Option<&'static str> {
         Keyword::CREATE => Some("create"),
         Keyword::ALTER => Some("alter"),
         Keyword::DROP => Some("drop"),
+        _ if create_as::is_word(token, "restore") => Some("restore"),
         _ => None,
     };
     if keyword(tokens.first()?) != Keyword::WITH {

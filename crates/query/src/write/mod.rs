@@ -57,6 +57,7 @@ impl Engine {
             Write::Insert { .. }
                 | Write::Delete { .. }
                 | Write::Update { .. }
+                | Write::Restore { .. }
                 | Write::CreateAs(CreateAs { what: Created::Table { .. }, .. })
         );
         let transaction = request.transaction.as_ref();
@@ -110,6 +111,19 @@ impl Engine {
                     let ack =
                         Box::pin(self.create_as(request, rewrites, create, key, permit, read));
                     ack.await.map_err(|error| rewrites.withhold_refusal(error))
+                }
+                Write::Restore { .. } if transaction.is_some() => Err(Error::unsupported(
+                    "RESTORE cannot run inside a transaction; turn on autocommit",
+                )),
+                Write::Restore { table, as_of } => {
+                    drop(permit);
+                    let restore = Box::pin(async {
+                        Ok(Some(self.tables.restore(&table, as_of, key).await?))
+                    });
+                    match &self.swarm {
+                        Some(swarm) => swarm.follow_work(request, restore).await,
+                        None => restore.await,
+                    }
                 }
                 Write::DropView { table, kind, if_exists } => {
                     drop(permit);

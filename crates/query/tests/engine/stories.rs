@@ -28,6 +28,7 @@ stories![
     tables_made_of_queries,
     views,
     looking_back,
+    undoing_mistakes,
     buckets_follow_the_wall_clock,
     a_statement_sent_twice,
     rows_are_deleted_and_columns_added,

@@ -20,6 +20,9 @@ pub(crate) struct Transact {
     /// Whether those must also be all the files that the table has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) removes_all: bool,
+    /// If given, each of these must still be live, and all other files are removed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) keep_only: Option<BTreeSet<String>>,
     pub(crate) add: Vec<Add>,
     /// Whether some of the added files are more than copies of removed ones with fewer rows.
     pub(crate) has_new_rows: bool,
@@ -62,7 +65,10 @@ impl Transact {
         let is_live = |path: &String| state.files.contains_key(path.as_str());
         if !self.table.is_nil() && state.table_id() != self.table {
             Outcome::TableGone
-        } else if state.table_id() == self.table && is_as_seen && self.remove.iter().all(is_live) {
+        } else if state.table_id() == self.table
+            && is_as_seen
+            && self.remove.iter().chain(self.keep_only.iter().flatten()).all(is_live)
+        {
             Outcome::Applied
         } else {
             Outcome::Conflicted
@@ -73,6 +79,10 @@ impl Transact {
     pub(super) fn changes(&self, state: &State, floor: Version, at_ms: i64) -> Vec<Change> {
         let remove = |path: String| Change::RemoveFile { path, at_ms, data_change: true };
         let mut changes = Vec::from_iter(self.remove.iter().cloned().map(remove));
+        if let Some(kept) = &self.keep_only {
+            let others = state.files.keys().filter(|path| !kept.contains(*path));
+            changes = others.map(|path| remove(path.to_string())).collect();
+        }
         match &self.redefinition {
             Redefinition::Keep => {}
             Redefinition::Alter { after, .. } => {
@@ -97,6 +107,7 @@ impl Transact {
 
     pub(super) fn operation_name(&self) -> OperationName {
         match self.redefinition {
+            _ if self.keep_only.is_some() => OperationName::Restore,
             Redefinition::Keep if self.has_new_rows => OperationName::Update,
             Redefinition::Keep => OperationName::Delete,
             Redefinition::Alter { .. } => OperationName::Alter,

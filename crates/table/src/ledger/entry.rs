@@ -31,6 +31,7 @@ pub(crate) enum OperationName {
     Expire,
     Delete,
     Update,
+    Restore,
     #[serde(rename = "ALTER TABLE")]
     Alter,
     #[serde(rename = "CREATE TABLE")]

@@ -11,6 +11,7 @@
 
 mod compaction;
 mod delete;
+mod restore;
 mod retention;
 mod tally;
 mod turns;

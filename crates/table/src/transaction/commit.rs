@@ -213,6 +213,7 @@ impl Held {
                 None => self.replaced.keys().cloned().collect(),
             },
             removes_all: all_read.is_some(),
+            keep_only: None,
             add: files,
             has_new_rows: !self.added.is_empty(),
             rows,

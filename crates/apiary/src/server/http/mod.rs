@@ -7,6 +7,7 @@ mod lines;
 mod loads;
 mod queries;
 mod rows;
+mod running;
 mod sql;
 mod upload;
 
@@ -40,14 +41,22 @@ struct Front {
     readiness: Arc<Readiness>,
     exposure: Exposure,
     metrics: Metrics,
+    running: running::Running,
     env: Env,
 }
 
 pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) -> Router {
-    let front = Arc::new(Front { readiness, exposure, metrics: Metrics::new(), env });
+    let front = Arc::new(Front {
+        readiness,
+        exposure,
+        metrics: Metrics::new(),
+        running: Default::default(),
+        env,
+    });
     Router::new()
         .route("/v1/access", get(access::scope))
         .route("/v1/sql", post(sql::run))
+        .route("/v1/queries", get(running::list))
         .route("/v1/queries/{id}", get(queries::progress).delete(queries::cancel))
         .route("/v1/tables", get(tables))
         .route("/v1/tables/{name}", get(table))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use apiary_bucket::Task;
 use apiary_query::{Account, Answer, Compute, Engine, Request, Scope, User};
@@ -9,7 +10,7 @@ use arrow::error::ArrowError;
 use async_stream::try_stream;
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::ConnectInfo;
+use axum::extract::{ConnectInfo, State};
 use axum::http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_ENCODING};
 use axum::http::{HeaderMap, HeaderName};
 use axum::response::{IntoResponse, Response};
@@ -19,10 +20,10 @@ use futures::stream::FuturesOrdered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
-use super::Serving;
 use super::error::{ApiError, Code};
 use super::rows::key;
 use super::upload::receive;
+use super::{Front, Serving};
 use crate::formats::decode::Encoding;
 use crate::formats::encode::compress::{self, Compressed, Joiner};
 use crate::formats::encode::{Encoder, Format, Part, bytes_to_write, in_pieces, is_one_long_row};
@@ -44,6 +45,7 @@ struct Statement {
 }
 
 pub(super) async fn run(
+    State(front): State<Arc<Front>>,
     Serving(node): Serving,
     Extension(scope): Extension<Scope>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
@@ -68,6 +70,7 @@ pub(super) async fn run(
         let message = format!("a query_id must have at least 1 and at most {MAX_ID_BYTES} bytes");
         return Err(ApiError::new(Code::InvalidRequest, message));
     }
+    let listed = query_id.as_ref().map(|id| front.running.enter(id, &sql, front.env.now()));
     let account = Account::of(User::named(peer.ip()));
     let request = Request {
         stands_for: Vec::new(),
@@ -88,7 +91,10 @@ pub(super) async fn run(
         Box::pin(encode(answer, format, encoding, node.compute.clone(), node.engine.clone()));
     // Up to here a failure can still have a status. Later, it breaks the connection.
     let first = parts.try_next().await?;
-    let rest = parts.inspect_err(|error| tracing::warn!("an answer failed midway: {error}"));
+    let rest = parts.inspect_err(move |error| {
+        let _until_the_answer_ends = &listed;
+        tracing::warn!("an answer failed midway: {error}");
+    });
     let body = Body::from_stream(stream::iter(first.map(Ok)).chain(rest));
     let headers = [
         ("content-type", format.content_type()),

@@ -80,6 +80,7 @@ impl Command {
             Some("drop") if words.get(1) == Some(&"view") => return write("DROP VIEW", false),
             Some("drop") if words.get(1) == Some(&"alert") => return write("DROP ALERT", false),
             Some("truncate") => return write("TRUNCATE TABLE", false),
+            Some("restore") => return write("RESTORE", true),
             Some("alter") => return write("ALTER TABLE", false),
             Some(_) => return write("DROP TABLE", false),
             None => {}
