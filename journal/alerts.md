@@ -24,4 +24,16 @@ any ledger, so a swarm without alerts makes no request for them.
 
 ## What it costs
 
+Four lone nodes ran side by side on a busy machine, each on a folder with one table of one row. These are their own counts of requests, from the fourth minute to the fourteenth.
+A ledger is still polled that soon after a write, so a node that has long been idle costs less.
+
+| | GETs | LISTs and PUTs | a month at that rate |
+| --- | --- | --- | --- |
+| before views, alerts and named boards | 447 | 30 | $1.42 |
+| after | 441 | 30 | $1.41 |
+| with a new view | 546 | 30 | $1.59 |
+| with an alert every minute | 728 | 39 | $2.10 |
+
+An evaluation reads the alert's ledger twice, once for its state and once as a view. That could be once.
+
 The query's own work is done up to three times. A notice is two commits. Rows that it quotes, and the webhook's address, are in the bucket in the clear.
