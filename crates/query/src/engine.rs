@@ -116,6 +116,7 @@ impl Engine {
     ) -> (Engine, Jobs) {
         let swarm = Swarm::join(
             self.worker.clone(),
+            self.tables.clone(),
             self.buffers.clone(),
             member,
             spreading,

@@ -70,7 +70,8 @@ type Plan = Arc<dyn ExecutionPlan>;
 /// The winning descriptors of complete stages: by stage, then by task.
 pub type Outputs = BTreeMap<usize, Vec<Bytes>>;
 
-/// A query cut into stages. It holds all that a node needs to run any task, or to answer.
+/// A query cut into stages. With the snapshots of its tables, it is all that a node needs to run any
+/// task, or to answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StagedPlan {
     /// Tells this query's outputs from any other's, and salts its checksums.

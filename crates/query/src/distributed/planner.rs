@@ -8,6 +8,7 @@ use apiary_exec::scan::{Forecast, ScanExec, expected_rows};
 use apiary_planner::optimizer::series_order::UseSeriesOrder;
 use apiary_planner::optimizer::{Planning, fusion, low_memory};
 use apiary_planner::sql;
+use apiary_upkeep::packs::is_pack_key;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
 use datafusion::DATAFUSION_VERSION;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -30,7 +31,7 @@ use datafusion::physical_plan::union::UnionExec;
 use datafusion::sql::parser::Statement;
 use futures::future::try_join_all;
 
-use super::cut::{Cutter, can_broadcast, is_shared, stage_inputs};
+use super::cut::{Cutter, can_broadcast, files_of, is_shared, stage_inputs};
 use super::exchange::hash_keys;
 use super::mark::Mark;
 use super::proof::hash;
@@ -138,6 +139,12 @@ fn only_filters_a_scan(plan: &Plan) -> bool {
         || plan.is::<ForgetExec>()
         || plan.is::<GuardExec>();
     plan.is::<ScanExec>() || passes_rows && only_filters_a_scan(plan.children()[0])
+}
+
+/// Whether any scan of `plan` reads a pack of summaries.
+pub(super) fn reads_packs(plan: &Plan) -> bool {
+    files_of(plan).iter().any(|file| is_pack_key(&file.key))
+        || plan.children().into_iter().any(reads_packs)
 }
 
 /// This node cannot take part in a query, but others may.

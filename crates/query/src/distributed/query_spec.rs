@@ -2,20 +2,21 @@
 //!
 //! That is its text, its settings, its time zone, its start time, the snapshot of each of its tables, and the
 //! [facts](apiary_planner::optimizer::facts) that planning has learnt. A task then runs the same optimiser on
-//! the same input, so every rewrite works in the swarm without knowing of it.
+//! the same input, so every rewrite works in the swarm without knowing of it. The snapshots are large,
+//! and nodes have most of them already, so they travel apart from the rest.
 //!
 //! We do not send the plan itself, because `datafusion-proto` drops what it has not heard
 //! of in silence (`IGNORE NULLS`, for one), and the plan that arrives gives another answer. A plan
 //! that is made again is at worst a different right plan, and that is easy to notice.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use apiary_bucket::Env;
 use apiary_dialect::session;
 use apiary_dialect::time_zone::TimeZone;
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
-use apiary_planner::catalog::{PinnedTable, ReadSnapshot};
+use apiary_planner::catalog::PinnedTable;
 use apiary_planner::optimizer::Planning;
 use apiary_planner::optimizer::facts::{Facts, Notes};
 use apiary_planner::sql::views_among;
@@ -31,60 +32,63 @@ use super::Plan;
 use super::planner::{parse, plan_for_tasks};
 use super::sizes::Sizes;
 
+/// The tables of a query, by the names that it uses.
+pub(super) type Snapshots = BTreeMap<String, Snapshot>;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct QuerySpec {
     sql: String,
     /// Those that are not DataFusion's defaults.
     settings: Vec<(String, String)>,
     /// What `now()` returns. Other builds read the fields up to this one, so their order must not change.
-    start_time: Option<DateTime<Utc>>,
+    pub(super) start_time: Option<DateTime<Utc>>,
     time_zone: TimeZone,
-    /// [`Tables`] as compressed JSON. A node holds the query specs of all the jobs that it follows, and
-    /// unpacks one only to run a task.
-    tables: Vec<u8>,
+    /// An `Option<Indexes>` as compressed JSON. A node holds the query specs of all the jobs that it
+    /// follows, and unpacks one only to run a task.
+    packs: Vec<u8>,
     notes: Notes,
     ruled_out: Vec<Rewrite>,
+    #[serde(skip)]
+    snapshots: OnceLock<Snapshots>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Tables {
-    /// By the names that the query uses.
-    snapshots: BTreeMap<String, Snapshot>,
-    packs: Option<Indexes>,
+/// The tables of `sql` as `state` has them.
+pub(super) async fn snapshots_in(state: &SessionState, sql: &str) -> Result<Snapshots> {
+    let mut snapshots = Snapshots::new();
+    let public = state.schema_for_ref(TableReference::bare(""))?;
+    for name in public.table_names() {
+        if let Some(table) = public.table(&name).await?
+            && let Some(PinnedTable { snapshot, .. }) = table.downcast_ref()
+            && snapshot.definition().view().is_some()
+        {
+            snapshots.insert(name, snapshot.clone());
+        }
+    }
+    let statement = parse(sql, &views_among(snapshots.values()))?;
+    for reference in state.resolve_table_references(&statement)? {
+        if reference.schema().is_some_and(|schema| schema != session::SCHEMA) {
+            return not_impl_err!("other nodes cannot read {reference}");
+        }
+        let name = reference.table().to_owned();
+        // There is none for a table function, such as `generate_series`.
+        if let Some(table) = state.schema_for_ref(reference)?.table(&name).await? {
+            let Some(PinnedTable { snapshot, .. }) = table.downcast_ref() else {
+                return not_impl_err!("other nodes cannot read {name}");
+            };
+            snapshots.insert(name, snapshot.clone());
+        }
+    }
+    Ok(snapshots)
+}
+
+fn compress(packs: Option<&Indexes>) -> Result<Vec<u8>> {
+    Ok(zstd::bulk::compress(&serde_json::to_vec(&packs).expect("packs are plain data"), 1)?)
 }
 
 impl QuerySpec {
     /// Writes down all that `sql` was planned with.
     pub(super) async fn record(planning: &Planning, sql: &str) -> Result<Self> {
         let Planning { state, packs, facts, .. } = planning;
-        let (mut snapshots, rewrites) = (BTreeMap::new(), Rewrites::of(state.config_options()));
-        // Most of what the ledger says of a file is about its summaries. A long scan has no use for that.
-        let has_summaries = packs.is_some() && rewrites.has_used(Rewrite::Summaries);
-        let public = state.schema_for_ref(TableReference::bare(""))?;
-        for name in public.table_names() {
-            if let Some(table) = public.table(&name).await?
-                && let Some(PinnedTable { snapshot, .. }) = table.downcast_ref()
-                && snapshot.definition().view().is_some()
-            {
-                snapshots.insert(name, snapshot.clone());
-            }
-        }
-        let statement = parse(sql, &views_among(snapshots.values()))?;
-        for reference in state.resolve_table_references(&statement)? {
-            if reference.schema().is_some_and(|schema| schema != session::SCHEMA) {
-                return not_impl_err!("other nodes cannot read {reference}");
-            }
-            let name = reference.table().to_owned();
-            // There is none for a table function, such as `generate_series`.
-            if let Some(table) = state.schema_for_ref(reference)?.table(&name).await? {
-                let Some(PinnedTable { snapshot, .. }) = table.downcast_ref() else {
-                    return not_impl_err!("other nodes cannot read {name}");
-                };
-                let sent = has_summaries.then(|| snapshot.clone());
-                snapshots.insert(name, sent.unwrap_or_else(|| snapshot.without_summaries()));
-            }
-        }
-        let tables = serde_json::to_vec(&Tables { snapshots, packs: packs.clone() });
         let defaults = ConfigOptions::default().entries();
         let settings = state.config_options().entries().into_iter();
         let settings = settings.filter(|setting| !defaults.contains(setting));
@@ -93,10 +97,20 @@ impl QuerySpec {
             settings: settings.filter_map(|setting| Some((setting.key, setting.value?))).collect(),
             time_zone: TimeZone::of(state.config_options()),
             start_time: state.execution_props().query_execution_start_time,
-            tables: zstd::bulk::compress(&tables.expect("snapshots are plain data"), 1)?,
+            packs: compress(packs.as_ref())?,
             notes: facts.notes(),
-            ruled_out: rewrites.ruled_out(),
+            ruled_out: Rewrites::of(state.config_options()).ruled_out(),
+            snapshots: snapshots_in(state, sql).await?.into(),
         })
+    }
+
+    pub(super) fn sql(&self) -> &str {
+        &self.sql
+    }
+
+    /// Gives a query spec that has travelled the snapshots that it was recorded with.
+    pub(super) fn set_snapshots(&self, snapshots: Snapshots) {
+        self.snapshots.get_or_init(|| snapshots);
     }
 
     /// A fresh plan, and the context to run it in. The node that records goes this way too, so
@@ -107,16 +121,17 @@ impl QuerySpec {
         sizes: &Sizes,
     ) -> Result<(Plan, Arc<TaskContext>)> {
         let state = self.session(node)?;
-        let Tables { snapshots, packs } = self.tables()?;
-        let statement = parse(&self.sql, &views_among(snapshots.values()))?;
+        let snapshots = (self.snapshots.get())
+            .ok_or_else(|| internal_datafusion_err!("a staged plan has come without its tables"))?;
         for (name, snapshot) in snapshots {
             let schema = state.schema_for_ref(TableReference::bare(name.as_str()))?;
-            schema.register_table(name, Arc::new(PinnedTable::new(snapshot)))?;
+            schema.register_table(name.clone(), Arc::new(PinnedTable::new(snapshot.clone())))?;
         }
         let context = state.task_ctx();
         // Only the steps that are not run again would look at the clock.
         let (env, facts) = (Env::system(), Arc::new(Facts::Recalling(self.notes.clone())));
-        let planning = Planning { state, env, packs, facts, keeper: None };
+        let planning = Planning { state, env, packs: self.packs()?, facts, keeper: None };
+        let statement = parse(&self.sql, &views_among(snapshots.values()))?;
         Ok((plan_for_tasks(planning, statement, sizes).await?, context))
     }
 
@@ -140,15 +155,11 @@ impl QuerySpec {
         Ok(state)
     }
 
-    pub(super) fn read_snapshot(&self) -> Result<ReadSnapshot> {
-        Ok(ReadSnapshot { snapshots: self.tables()?.snapshots, start_time: self.start_time })
-    }
-
-    fn tables(&self) -> Result<Tables> {
+    fn packs(&self) -> Result<Option<Indexes>> {
         let unreadable = |error: &dyn std::fmt::Display| {
-            internal_datafusion_err!("the tables of a staged plan cannot be read: {error}")
+            internal_datafusion_err!("the packs of a staged plan cannot be read: {error}")
         };
-        let json = zstd::decode_all(self.tables.as_slice()).map_err(|it| unreadable(&it))?;
+        let json = zstd::decode_all(self.packs.as_slice()).map_err(|it| unreadable(&it))?;
         serde_json::from_slice(&json).map_err(|it| unreadable(&it))
     }
 }

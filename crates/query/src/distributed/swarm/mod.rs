@@ -11,6 +11,7 @@ mod kept;
 mod last_step;
 mod quarantine;
 mod staging;
+mod tables;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ pub(crate) use self::answered::ShortAnswer;
 pub use self::quarantine::{Quarantine, run_quarantined};
 use self::staging::Candidate;
 pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};
+use self::tables::{PlanWithTables, References};
 use self::tasks::TaskRunner;
 pub(crate) use self::tasks::{OpenJob, ReadActivity, RunTask};
 use apiary_exec::buffers::Buffers;
@@ -62,6 +64,7 @@ pub enum Spreading {
 #[derive(Debug)]
 pub(crate) struct Swarm {
     worker: Worker,
+    tables: Tables,
     buffers: Buffers,
     admission_class: SwarmAdmissionClass,
     member: Member,
@@ -76,6 +79,7 @@ struct Order {
     /// The columns of the answer, as an Arrow stream without batches.
     schema: Vec<u8>,
     staged: StagedPlan,
+    references: References,
     /// The `--memory` of the node that took the query.
     takers_memory_bytes: usize,
 }
@@ -116,18 +120,19 @@ impl Order {
 impl Swarm {
     pub(crate) fn join(
         worker: Worker,
+        tables: Tables,
         buffers: Buffers,
         member: Member,
         spreading: Spreading,
         quarantine: Arc<dyn Quarantine>,
         upkeep: Option<Arc<dyn Runner>>,
     ) -> Swarm {
-        let tasks = TaskRunner { worker: worker.clone(), quarantine };
+        let tasks = TaskRunner { worker: worker.clone(), tables: tables.clone(), quarantine };
         let mut runners = BTreeMap::from([(Kind::Query, Arc::new(tasks) as Arc<dyn Runner>)]);
         runners.extend(upkeep.map(|upkeep| (Kind::Upkeep, upkeep)));
         let jobs = Jobs::start(member.clone(), TASK_BUDGETS, runners);
         let admission_class = SwarmAdmissionClass::new(member.bucket().env().clone());
-        Swarm { worker, buffers, admission_class, member, jobs, spreading }
+        Swarm { worker, tables, buffers, admission_class, member, jobs, spreading }
     }
 
     /// How many queries wait for leave to become jobs.
@@ -145,7 +150,9 @@ impl Swarm {
     /// What that job read.
     pub(crate) async fn read_snapshot(&self, request: &Request) -> Result<ReadSnapshot> {
         let Some(job) = self.earlier(request).await? else { return Ok(ReadSnapshot::default()) };
-        Ok(Order::decode(&job.plan())?.staged.query_spec.read_snapshot()?)
+        let Order { staged, references, .. } = Order::decode(&job.plan())?;
+        let snapshots = references.resolve(&self.tables).await?;
+        Ok(ReadSnapshot { snapshots, start_time: staged.query_spec.start_time })
     }
 
     /// What the job read that another build made of `request`, as far as that is still in the history.
@@ -206,12 +213,14 @@ impl Swarm {
                     return Ok(Answer { versions, schema, stream });
                 }
                 drop((query, permit));
-                catalog.doubts.settle().await?;
+                let references = References::to(catalog, &self.tables);
+                let (settled, references) = tokio::join!(catalog.doubts.settle(), references);
+                let references = settled.and(references)?;
                 rewrites.make_final();
                 let _turn = self.admission_class.enter(&request.account).await?;
                 let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
                 let takers_memory_bytes = self.worker.node_bytes();
-                let spec = Order { versions, schema, staged, takers_memory_bytes }
+                let spec = Order { versions, schema, staged, references, takers_memory_bytes }
                     .into_spec(&request.identity(), catalog.pin_names());
                 let submit = async {
                     before_posting.await?;
@@ -310,15 +319,16 @@ impl Swarm {
         rewrites: &Rewrites,
     ) -> Result<Answer> {
         let (mut step, account) = (job.last_step(), client.account());
+        let Order { versions, schema, staged, references, .. } = Order::decode(&job.plan())?;
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
-        let outputs = Arc::new(outputs.await?);
+        let (outputs, snapshots) = tokio::join!(outputs, references.resolve(&self.tables));
+        let outputs = Arc::new(outputs?);
         rewrites.note_last_step();
         let pins = job.keep_for_reading();
-        let Order { versions, schema, staged, .. } = Order::decode(&job.plan())?;
         let schema: SchemaRef = StreamReader::try_new(schema.as_slice(), None)?.schema();
-        let last_step =
-            RunLastStep { staged: Arc::new(staged), outputs, columns: Columns(schema.clone()) };
         let start = async {
+            let plan = PlanWithTables::send(Arc::new(staged), &snapshots?, client).await?;
+            let last_step = RunLastStep { plan, outputs, columns: Columns(schema.clone()) };
             let permit = client.admit(Class::Light).await?;
             let (confirmed, first) = tokio::join!(job.confirm(), permit.call(last_step));
             Ok(confirmed.map(|()| first)??.into_rows(client.clone()))

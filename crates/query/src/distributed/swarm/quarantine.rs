@@ -15,6 +15,7 @@ use bytes::Bytes;
 
 use super::tasks::{Effort, run_task};
 use crate::distributed::StagedPlan;
+use crate::distributed::query_spec::Snapshots;
 
 /// One task reads each file once, so a cache has only to hold what is being read.
 const CACHE_BYTES: u64 = 16 << 20;
@@ -31,10 +32,12 @@ pub trait Quarantine: Send + Sync + 'static {
 pub(super) async fn send(
     quarantine: &dyn Quarantine,
     staged: &StagedPlan,
+    snapshots: &Snapshots,
     assignment: &Assignment,
 ) -> Result<Bytes, Fault> {
-    let worker_request =
-        postcard::to_stdvec(&(staged, assignment)).expect("a worker request is plain data");
+    let snapshots = serde_json::to_vec(snapshots).expect("snapshots are plain data");
+    let worker_request = postcard::to_stdvec(&(staged, snapshots, assignment))
+        .expect("a worker request is plain data");
     let report = quarantine.run(worker_request).await?;
     postcard::from_bytes(&report).map_err(|error| Fault::Node(format!("not a report: {error}")))?
 }
@@ -47,10 +50,13 @@ pub async fn run_quarantined(
     compute: Compute,
     config: Config,
 ) -> Result<Vec<u8>, Error> {
-    let (staged, assignment): (StagedPlan, Assignment) = postcard::from_bytes(worker_request)
-        .map_err(|error| {
-            Error::new(ErrorKind::Internal, format!("not a worker request: {error}"))
-        })?;
+    let unreadable = |error: &dyn std::fmt::Display| {
+        Error::new(ErrorKind::Internal, format!("not a worker request: {error}"))
+    };
+    let (staged, snapshots, assignment): (StagedPlan, &[u8], Assignment) =
+        postcard::from_bytes(worker_request).map_err(|it| unreadable(&it))?;
+    let snapshots = serde_json::from_slice(snapshots).map_err(|it| unreadable(&it))?;
+    staged.query_spec.set_snapshots(snapshots);
     let runner = Arc::new(Runner::new(bucket.env().clone(), compute, config)?);
     let reader = Arc::new(Reader::new(bucket.object_store(), CACHE_BYTES));
     let resources = Resources::new(bucket, reader, runner);

@@ -14,7 +14,9 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early};
+use super::tables::PlanWithTables;
+use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early, reads_packs};
+use crate::distributed::query_spec::snapshots_in;
 use crate::distributed::{Home, Joins, Spread, StagedPlan, is_worth_spreading};
 use crate::query::Query;
 use crate::worker::{Call, Context, Piece};
@@ -85,10 +87,14 @@ impl Call for Stage {
     async fn run(self, cx: Context) -> Result<Option<StagedPlan>> {
         let Stage { candidate, sql, homes, id } = self;
         let (query, spread) = (candidate.query.get()?, candidate.over(homes.len(), &cx));
+        let mut planning = query.planning.clone();
+        // The index of a table's packs names every file, and a long scan has no use for it.
+        if query.divisible_plan(&*cx.permit()?).await?.is_some_and(|plan| !reads_packs(&plan)) {
+            planning.packs = planning.packs.map(|_| Default::default());
+        }
         let staged = cx.run(async move {
-            let Query { planning, logical, .. } = &*query;
-            let is_low_memory = low_memory::is_called_for(&planning.state, logical).await?;
-            Ok(StagedPlan::new(planning, &sql, &spread, homes, is_low_memory, id).await?)
+            let is_low_memory = low_memory::is_called_for(&planning.state, &query.logical).await?;
+            Ok(StagedPlan::new(&planning, &sql, &spread, homes, is_low_memory, id).await?)
         });
         cx.rewrites().apply_async(Rewrite::Stages, staged).await
     }
@@ -129,7 +135,9 @@ impl Call for Explain {
 
     async fn run(self, cx: Context) -> Result<Piece> {
         let query = self.query.get()?;
-        let context = query.planning.state.task_ctx();
+        let (state, query_spec) = (&query.planning.state, &self.staged.query_spec);
+        query_spec.set_snapshots(snapshots_in(state, query_spec.sql()).await?);
+        let context = state.task_ctx();
         let stages = cx.run(async move { Ok(self.staged.explain(&context).await?) }).await?;
         let column = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
         let row =
@@ -142,7 +150,7 @@ impl Call for Explain {
 /// Makes the answer of a job from the outputs of its tasks.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RunLastStep {
-    pub(super) staged: Arc<StagedPlan>,
+    pub(super) plan: PlanWithTables,
     pub(super) outputs: Arc<Results>,
     pub(super) columns: Columns,
 }
@@ -151,9 +159,9 @@ impl Call for RunLastStep {
     type Reply = Piece;
 
     async fn run(self, cx: Context) -> Result<Piece> {
-        let resources = cx.resources();
+        let (resources, staged) = (cx.resources(), self.plan.receive()?);
         let rows = |permit: &Permit| {
-            let (staged, outputs) = (Arc::clone(&self.staged), Arc::clone(&self.outputs));
+            let (staged, outputs) = (Arc::clone(&staged), Arc::clone(&self.outputs));
             let (bucket, session) = (resources.bucket.giving_way(), resources.session(permit));
             let joins = if permit.class() == Class::Alone { Joins::Merged } else { Joins::Hashed };
             let schema = Arc::clone(&self.columns.0);

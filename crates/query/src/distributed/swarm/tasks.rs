@@ -8,6 +8,7 @@ use apiary_exec::runtime::{Account, Class, Permit};
 use apiary_exec::wire::Held;
 use apiary_planner::resources::Resources;
 use apiary_swarm::jobs::{self, Assignment, Fault, Plan, Results, TaskId};
+use apiary_table::Tables;
 use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::error::DataFusionError;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Order;
 use super::quarantine::{self, Quarantine};
+use super::tables::{PlanWithTables, References};
 use crate::distributed::{Joins, PlannedDifferently, StagedPlan, Task};
 use crate::worker::{Call, Client, Context, MOST_RERUNS, Worker};
 
@@ -111,13 +113,13 @@ fn blame(error: Error) -> Fault {
 
 /// Gives the worker the plan of a job, for all its tasks to share.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct OpenJob(Arc<StagedPlan>);
+pub(crate) struct OpenJob(PlanWithTables);
 
 impl Call for OpenJob {
     type Reply = Held<Arc<StagedPlan>>;
 
     async fn run(self, _: Context) -> Result<Self::Reply, Error> {
-        Ok(Held::new(self.0))
+        Ok(Held::new(self.0.receive()?))
     }
 }
 
@@ -158,6 +160,7 @@ impl Call for ReadActivity {
 #[derive(Clone)]
 pub(crate) struct TaskRunner {
     pub(crate) worker: Worker,
+    pub(crate) tables: Tables,
     pub(crate) quarantine: Arc<dyn Quarantine>,
 }
 
@@ -167,6 +170,7 @@ impl jobs::Runner for TaskRunner {
         Ok(Arc::new(OpenPlan {
             node: self.clone(),
             staged: Arc::new(order.staged),
+            references: order.references,
             is_small: self.worker.node_bytes() < order.takers_memory_bytes,
             client: Client::new(self.worker.clone(), Account::default()),
             in_worker: Default::default(),
@@ -178,6 +182,7 @@ impl jobs::Runner for TaskRunner {
 struct OpenPlan {
     node: TaskRunner,
     staged: Arc<StagedPlan>,
+    references: References,
     /// Whether this node has less memory than the one that took the query.
     is_small: bool,
     /// One for all the job's tasks, so that each does not come in as a new and small query.
@@ -221,7 +226,9 @@ impl OpenPlan {
         let staged = match in_worker.clone() {
             Some(staged) if self.client.can_use(&staged).await => staged,
             _ => {
-                in_worker.insert(self.client.call(OpenJob(Arc::clone(&self.staged))).await?).clone()
+                let snapshots = self.references.resolve(&self.node.tables).await?;
+                let plan = PlanWithTables::send(self.staged.clone(), &snapshots, &self.client);
+                in_worker.insert(self.client.call(OpenJob(plan.await?)).await?).clone()
             }
         };
         drop(in_worker);
@@ -260,7 +267,9 @@ impl Plan for OpenPlan {
             .admit(Class::Alone)
             .await
             .map_err(blame)?;
-        let outcome = quarantine::send(&*self.node.quarantine, &self.staged, &assignment).await;
+        let snapshots = self.references.resolve(&self.node.tables).await.map_err(blame)?;
+        let outcome =
+            quarantine::send(&*self.node.quarantine, &self.staged, &snapshots, &assignment).await;
         outcome.map_err(|fault| self.for_this_node(fault))
     }
 

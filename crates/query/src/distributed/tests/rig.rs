@@ -25,6 +25,7 @@ use parquet::file::properties::WriterProperties;
 use serde_json::json;
 
 use crate::distributed::planner::{parse, plan_for_tasks};
+use crate::distributed::query_spec::snapshots_in;
 use crate::distributed::sizes::Sizes;
 use crate::distributed::{Joins, Outputs, Plan, Spread, StagedPlan, Task};
 
@@ -137,7 +138,15 @@ impl Rig {
 
     pub(super) async fn plan(&self, sql: &str, sizes: Sizes) -> Result<StagedPlan> {
         let (planning, id) = (self.planning(), self.store.env().random_u64());
-        StagedPlan::decode(&StagedPlan::with_sizes(&planning, sql, sizes, id).await?.encode())
+        let sent = StagedPlan::with_sizes(&planning, sql, sizes, id).await?.encode();
+        self.with_tables(StagedPlan::decode(&sent)?).await
+    }
+
+    /// `plan`, which has travelled, with the snapshots that travel apart from it.
+    pub(super) async fn with_tables(&self, plan: StagedPlan) -> Result<StagedPlan> {
+        let snapshots = snapshots_in(&self.session().state(), plan.query_spec.sql()).await?;
+        plan.query_spec.set_snapshots(snapshots);
+        Ok(plan)
     }
 
     /// One attempt, given nothing but the outputs that its stage names.

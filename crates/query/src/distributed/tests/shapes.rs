@@ -219,6 +219,7 @@ async fn a_node_that_plans_differently_refuses_its_task() {
     let bytes = rig.plan("SELECT min(k) FROM a", forced()).await.unwrap().encode();
     let at = bytes.windows(3).position(|window| window == b"min").unwrap();
     let plan = StagedPlan::decode(&[&bytes[..at], b"max", &bytes[at + 3..]].concat()).unwrap();
+    let plan = rig.with_tables(plan).await.unwrap();
     let error = rig.run(&plan).await.unwrap_err();
     assert!(matches!(error, DataFusionError::External(it) if it.is::<PlannedDifferently>()));
 }
