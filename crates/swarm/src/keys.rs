@@ -46,8 +46,14 @@ pub fn is_statement_key(key: &str) -> bool {
 /// A notice is all in its key, so that one listing reads a thousand.
 pub(crate) fn notice(node: &Node) -> String {
     let disk = node.disk.map(|disk| disk.to_string()).unwrap_or_default();
-    let build = node.build;
-    format!("{NOTICES}/{}-{}-{}-{disk}-{build}", node.id, node.state, hex::encode(&node.site))
+    let (build, slowness) =
+        (node.build, node.slowness.map(|it| format!("-{it}")).unwrap_or_default());
+    format!(
+        "{NOTICES}/{}-{}-{}-{disk}-{build}{slowness}",
+        node.id,
+        node.state,
+        hex::encode(&node.site)
+    )
 }
 
 pub(crate) fn parse_notice(key: &str) -> Option<Node> {
@@ -57,6 +63,7 @@ pub(crate) fn parse_notice(key: &str) -> Option<Node> {
     let site = String::from_utf8(hex::decode(parts.next()?).ok()?).ok()?;
     let disk = parts.next().and_then(|disk| disk.parse().ok());
     let build = parts.next()?.parse().ok()?;
-    let node = Node { id, site, state, disk, build };
+    let slowness = parts.next().and_then(|slowness| slowness.parse().ok());
+    let node = Node { id, site, state, disk, slowness, build };
     (notice(&node) == key).then_some(node)
 }

@@ -70,7 +70,7 @@ impl Stretches {
 
     /// Says of each time whether it is one of these. Most times lie in the same stretch, or the same
     /// gap, as the one before, and need no search.
-    pub(crate) fn tester(&self) -> impl FnMut(i64) -> bool {
+    pub fn tester(&self) -> impl FnMut(i64) -> bool {
         let (mut around, mut is_in) = (0..0, false);
         move |time| {
             if !around.contains(&time) {

@@ -1,8 +1,9 @@
 //! Sharing a scan in series order among tasks by time.
 //!
-//! Tasks that share it by series must each read every file, since a row group holds all series. By
-//! time, each reads what it would in any other scan, and finds that in its cache. That suits operators
-//! that look only at rows of one instant, and a window that reaches only a few rows. Its tasks put
+//! Tasks that have whole series must download them. Tasks that have [tiles](super::tiles) each
+//! read what they would in any other scan, and find that on their cards. That suits operators
+//! that look only at rows of one instant or one bucket of time. A window with a frame of time is given the
+//! rows of a margin too, and those are then left out. If a window reaches only a few rows, its tasks put
 //! aside the [`Boundaries`] of their stretches, and one more stage runs the same operators on those:
 //!
 //! ```text
@@ -15,16 +16,19 @@
 //!             ScanExec                                  Boundaries of stage 0
 //! ```
 
-use std::cmp::Reverse;
-use std::num::Wrapping;
 use std::sync::Arc;
 
-use apiary_exec::scan::{Piece, ScanExec, Stretches};
+use apiary_exec::scan::Stretches;
 use apiary_planner::optimizer::series_order::{Boundaries, boundaries_of};
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::datatypes::{DataType, TimestampMicrosecondType};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ExecutionPlanProperties, replace_children_if_necessary as with_children,
@@ -37,57 +41,31 @@ use tokio_util::sync::CancellationToken;
 use super::Plan;
 use super::input::InputExec;
 use super::mark::{Mark, Sharing, stage_operators};
-use super::proof::{self, Checksum};
-
-/// A piece begins a stretch if it has at least one row for this many of the largest piece's.
-const LARGE_ONE_IN: u64 = 4;
-
-/// All of time, cut where the large pieces of a scan begin. A stretch goes to the task that has its
-/// piece. Small files, such as those of late rows, are read in part by each task whose time they touch.
-pub(super) struct Timeline {
-    /// In order. The first is the earliest instant that there is.
-    starts: Vec<i64>,
-    pieces: Vec<Piece>,
-}
-
-impl Timeline {
-    pub(super) fn new(scan: &ScanExec, pieces: &[Piece]) -> Timeline {
-        let mut in_order = Vec::from_iter(pieces.iter().map(|it| (scan.start_of(it), it)));
-        in_order.sort_by_key(|&(start, piece)| (start, Reverse(piece.effort_rows())));
-        let largest = pieces.iter().map(Piece::effort_rows).max().unwrap_or(0);
-        let (mut timeline, mut rows) = (Timeline { starts: Vec::new(), pieces: Vec::new() }, 0);
-        for (start, piece) in in_order {
-            let is_large = piece.effort_rows() * LARGE_ONE_IN >= largest;
-            let begins = |last: &i64| start > *last && (is_large || rows >= 2 * largest);
-            if timeline.starts.last().is_none_or(begins) {
-                timeline.starts.push(if timeline.starts.is_empty() { i64::MIN } else { start });
-                timeline.pieces.push(piece.clone());
-                rows = 0;
-            }
-            rows += piece.effort_rows();
-        }
-        timeline
-    }
-
-    /// The times of the task that has the pieces `own`, and its [share](proof::share) of the scan.
-    pub(super) fn part(&self, own: &[Piece]) -> (Stretches, Checksum) {
-        let (mut times, mut share, all) = (Vec::new(), Wrapping(0), self.starts.len());
-        for number in (0..all).filter(|&number| own.contains(&self.pieces[number])) {
-            times.push(self.starts[number]..*self.starts.get(number + 1).unwrap_or(&i64::MAX));
-            share += proof::share(number..number + 1, all);
-        }
-        (times.into_iter().collect(), share)
-    }
-
-    pub(super) fn into_starts(self) -> Vec<i64> {
-        self.starts
-    }
-}
 
 /// Whether the rows of `operator`, which is marked, come from a scan that is shared by time.
 pub(super) fn is_shared_by_time(operator: &Plan) -> bool {
     let mut marks = stage_operators(operator).into_iter().filter_map(Mark::of);
-    marks.any(|(mark, _)| matches!(mark, Mark::Scan { sharing: Sharing::ByTime, .. }))
+    marks.any(|(mark, _)| matches!(mark, Mark::Scan { sharing: Sharing::ByTime { .. }, .. }))
+}
+
+/// Those of `rows` whose column `time` is among `times`.
+pub(super) fn only_at(times: Stretches, time: usize, rows: Plan) -> Result<Plan> {
+    let is_among = move |arguments: &[ColumnarValue]| {
+        let (instants, mut contains) =
+            (&ColumnarValue::values_to_arrays(arguments)?[0], times.tester());
+        let verdicts = BooleanArray::from_unary(
+            instants.as_primitive::<TimestampMicrosecondType>(),
+            &mut contains,
+        );
+        Ok(ColumnarValue::Array(Arc::new(verdicts)))
+    };
+    let (schema, immutable) = (rows.schema(), Volatility::Immutable);
+    let types = vec![schema.field(time).data_type().clone()];
+    let function =
+        create_udf("is_own_time", types, DataType::Boolean, immutable, Arc::new(is_among));
+    let arguments = vec![Arc::new(Column::new(schema.field(time).name(), time)) as _];
+    let test = ScalarFunctionExpr::try_new(function.into(), arguments, &schema, Arc::default())?;
+    Ok(Arc::new(FilterExec::try_new(Arc::new(test), rows)?))
 }
 
 /// The operators of `stage`, which end at `top`, run on its boundaries. `None` if it has none.

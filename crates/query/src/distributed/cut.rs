@@ -9,172 +9,41 @@
 //!
 //! A large scan is sliced. An operator stays sliced only if [`need`] knows that it treats each
 //! partition on its own. Any other is given its input whole, so that not knowing an operator costs
-//! time and never a row.
+//! time and never a row. A shuffle is left out where the scans below can be [shared by its
+//! keys](super::colocation).
 
 use std::sync::Arc;
 
-use apiary_dialect::limits::{GuardExec, PartitionWindowAggExec};
 use apiary_dialect::subqueries::MaterializeExec;
-use apiary_dialect::time_series::{AsOfJoinExec, GapFillExec};
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{ScanExec, ScanFile, effort_rows};
 use apiary_planner::optimizer::merge_joins::{mergeable, repartition_like, sort_like};
-use apiary_planner::optimizer::series_order::{
-    SeriesWindowExec, SortedWindowExec, boundaries_of, relies_on_series_order,
-};
+use apiary_planner::optimizer::series_order::{boundaries_of, margins_by, relies_on_series_order};
 use datafusion::catalog::memory::MemorySourceConfig;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result, internal_datafusion_err, not_impl_err};
+use datafusion::common::{Result, internal_datafusion_err, not_impl_err};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::{
-    CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode, SortMergeJoinExec,
-};
-use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
-use datafusion::physical_plan::union::{InterleaveExec, UnionExec};
-use datafusion::physical_plan::unnest::UnnestExec;
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{
     ExecutionPlanProperties, Partitioning, replace_children_if_necessary as with_children,
 };
 
+use super::colocation::Slicing;
 use super::mark::{Mark, Route, Sharing, stage_operators};
+use super::need::{Above, Need, need};
 use super::proof::{self, Coverage};
 use super::relay::{self, Relay};
+use super::shared_scans::SharedScans;
 use super::sizes::Sizes;
-use super::{Plan, Stage, by_time, homes};
-
-/// What an operator needs of its inputs in order to run in several tasks.
-enum Need {
-    /// Nothing: it never looks beyond the partition at hand.
-    AnySlice,
-    /// Nothing, but each input's rows must come out once.
-    Branches,
-    /// Equal keys of all inputs in the same task.
-    SameKeys,
-    /// All of the input that it holds in memory, as a rule the left, in every task.
-    AllOfLeft,
-    /// It brings equal keys together.
-    Shuffle,
-    /// It brings all partitions together.
-    Merge(Route),
-    /// It cannot, as far as we know.
-    OneTask,
-}
-
-fn need(operator: &Plan) -> Need {
-    let safe_if = |safe, need| if safe { need } else { Need::OneTask };
-    if let Some(repartition) = operator.downcast_ref::<RepartitionExec>() {
-        return match repartition.partitioning() {
-            Partitioning::RoundRobinBatch(_) => Need::AnySlice,
-            Partitioning::Hash(..) => Need::Shuffle,
-            _ => Need::OneTask,
-        };
-    }
-    if let Some(aggregate) = operator.downcast_ref::<AggregateExec>() {
-        use AggregateMode::{FinalPartitioned, Partial, SinglePartitioned};
-        let by_partition =
-            matches!(aggregate.mode(), Partial | FinalPartitioned | SinglePartitioned);
-        return safe_if(by_partition, Need::AnySlice);
-    }
-    if let Some(join) = operator.downcast_ref::<HashJoinExec>() {
-        return match join.partition_mode() {
-            // One NULL in any slice of a `NOT IN` subquery decides for all rows.
-            _ if join.null_aware => Need::OneTask,
-            PartitionMode::Partitioned => Need::SameKeys,
-            PartitionMode::CollectLeft => {
-                safe_if(can_broadcast(*join.join_type()), Need::AllOfLeft)
-            }
-            PartitionMode::Auto => Need::OneTask,
-        };
-    }
-    if let Some(join) = operator.downcast_ref::<NestedLoopJoinExec>() {
-        return safe_if(can_broadcast(*join.join_type()), Need::AllOfLeft);
-    }
-    if let Some(join) = operator.downcast_ref::<AsOfJoinExec>() {
-        return match join.broadcasts() {
-            true => Need::AllOfLeft,
-            false => safe_if(join.has_keys(), Need::SameKeys),
-        };
-    }
-    if let Some(gap_fill) = operator.downcast_ref::<GapFillExec>() {
-        return safe_if(gap_fill.has_keys(), Need::AnySlice);
-    }
-    if let Some(sort) = operator.downcast_ref::<SortExec>() {
-        return safe_if(sort.preserve_partitioning(), Need::AnySlice);
-    }
-    if let Some(window) = operator.downcast_ref::<SortedWindowExec>() {
-        return need(&window.original);
-    }
-    if let Some(window) = operator.downcast_ref::<PartitionWindowAggExec>() {
-        return need(&window.original);
-    }
-    if let Some(window) = operator.downcast_ref::<BoundedWindowAggExec>() {
-        return safe_if(!window.partition_keys().is_empty(), Need::AnySlice);
-    }
-    if let Some(window) = operator.downcast_ref::<WindowAggExec>() {
-        return safe_if(!window.partition_keys().is_empty(), Need::AnySlice);
-    }
-    match operator {
-        it if it.is::<FilterExec>() || it.is::<ProjectionExec>() => Need::AnySlice,
-        it if it.is::<LocalLimitExec>() || it.is::<UnnestExec>() => Need::AnySlice,
-        it if it.is::<CooperativeExec>() || it.is::<ForgetExec>() => Need::AnySlice,
-        it if it.is::<GuardExec>() || relies_on_series_order(it) => Need::AnySlice,
-        it if it.is::<UnionExec>() => Need::Branches,
-        it if it.is::<InterleaveExec>() || it.is::<SortMergeJoinExec>() => Need::SameKeys,
-        it if it.is::<CrossJoinExec>() => Need::AllOfLeft,
-        it if it.is::<CoalescePartitionsExec>() => Need::Merge(Route::Gather),
-        it if it.is::<SortPreservingMergeExec>() => Need::Merge(Route::Runs),
-        _ => Need::OneTask,
-    }
-}
-
-/// Whether a join is right with a copy of its left side in every task. The others yield left rows
-/// by whether *any* right row matched, which no single task knows.
-pub(super) fn can_broadcast(join: JoinType) -> bool {
-    use JoinType::{Inner, Right, RightAnti, RightMark, RightSemi};
-    matches!(join, Inner | Right | RightSemi | RightAnti | RightMark)
-}
-
-/// What the operators above some operator in its stage allow of a scan in series order below it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Above {
-    /// None relies on the order, and all could be run again on the boundaries of a window.
-    Anything,
-    /// None relies on the order. But one has other rows too, or would rather stop early.
-    NoBoundaries,
-    /// The order is needed only within each stretch of time.
-    Stretches,
-    WholeSeries,
-}
-
-impl Above {
-    /// The same for the inputs of `operator`.
-    fn and(self, operator: &Plan, need: &Need) -> Above {
-        let is_limit = operator.fetch().is_some() && operator.output_ordering().is_none();
-        let above = match (need, self) {
-            _ if self == Above::Anything && boundaries_of(operator).is_some() => Above::Stretches,
-            _ if operator.is::<SeriesWindowExec>() => Above::WholeSeries,
-            (_, Above::Anything | Above::NoBoundaries) if relies_on_series_order(operator) => {
-                Above::Stretches
-            }
-            (Need::AnySlice | Need::AllOfLeft, _) => self,
-            (Need::Branches | Need::SameKeys, _) => Above::NoBoundaries,
-            (Need::Shuffle | Need::Merge(_) | Need::OneTask, _) => Above::Anything,
-        };
-        if is_limit && above == Above::Anything { Above::NoBoundaries } else { above }
-    }
-}
+use super::{Plan, Stage, by_time, tiles};
 
 /// A marked plan.
 struct Marked {
@@ -207,19 +76,24 @@ impl<'a> Cutter<'a> {
 
     /// `plan` with marks, such that one node can run what is above the topmost exchanges.
     pub(super) fn cut(&mut self, plan: &Plan) -> Result<Plan> {
-        let top = self.mark(plan, Above::Anything)?;
+        let top = self.mark(plan, Above::Anything, Slicing::Any)?;
         if top.sliced { self.exchange(top, Route::Gather) } else { Ok(top.plan) }
     }
 
-    fn mark(&mut self, operator: &Plan, above: Above) -> Result<Marked> {
+    fn mark(&mut self, operator: &Plan, above: Above, slicing: Slicing) -> Result<Marked> {
         if let Some(scan) = operator.downcast_ref::<ScanExec>() {
             let (number, shared) = (self.tables.len(), is_shared(operator, self.sizes));
             self.tables.push(scan.table().to_owned());
-            let sharing = match (shared, scan.is_in_series_order()) {
-                (false, _) => Sharing::None,
-                (true, false) => Sharing::ByFiles,
-                (true, true) if above == Above::Stretches => Sharing::ByTime,
-                (true, true) => Sharing::BySeries,
+            let sharing = match slicing {
+                _ if !shared => Sharing::None,
+                Slicing::ByKeys(keys) => keys.sharing(),
+                _ if !scan.is_in_series_order() => Sharing::ByFiles,
+                _ if let Above::Stretches(reach) = above
+                    && tiles::are_enough(scan, reach, self.sizes) =>
+                {
+                    Sharing::ByTime { column: tiles::stored_column(scan), reach }
+                }
+                _ => Sharing::BySeries { column: tiles::stored_column(scan) },
             };
             let plan = Mark::Scan { number, sharing }.on(Arc::clone(operator));
             return Ok(Marked { plan, sliced: shared });
@@ -228,17 +102,25 @@ impl<'a> Cutter<'a> {
             return not_impl_err!("other nodes cannot share the rows that a query reads twice");
         }
         if operator.is::<ScalarSubqueryExec>() {
-            return self.mark_subqueries(operator, above);
+            return self.mark_subqueries(operator, above, slicing);
         }
         if let Some(recursion) = operator.downcast_ref::<RecursiveQueryExec>() {
             // The recursive term runs again and again on rows that only this task has.
-            let start = self.mark(recursion.static_term(), Above::Anything)?;
+            let start = self.mark(recursion.static_term(), Above::Anything, Slicing::Any)?;
             let terms = vec![self.gather(start)?, Arc::clone(recursion.recursive_term())];
             return Ok(whole(with_children(Arc::clone(operator), terms)?));
         }
         let need = need(operator);
         let above = above.and(operator, &need);
-        let inputs = operator.children().into_iter().map(|input| self.mark(input, above));
+        let slicings = slicing.of_inputs(operator, &need, self.sizes);
+        let is_local_join =
+            matches!((&need, &slicings[..]), (Need::SameKeys, [Slicing::ByKeys(_), ..]));
+        let need = match (need, &slicings[..]) {
+            (Need::Shuffle, [Slicing::ByKeys(_)]) => Need::AnySlice,
+            (need, _) => need,
+        };
+        let inputs = operator.children().into_iter().zip(slicings);
+        let inputs = inputs.map(|(input, slicing)| self.mark(input, above, slicing));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let rebuild = |inputs| with_children(Arc::clone(operator), inputs);
         if !inputs.iter().any(|input| input.sliced) {
@@ -262,21 +144,30 @@ impl<'a> Cutter<'a> {
         }
         let sliced = !matches!(need, Need::Merge(_) | Need::OneTask);
         let plan = rebuild(fitted)?;
-        let has_boundaries = operator.is::<SeriesWindowExec>() && by_time::is_shared_by_time(&plan);
-        Ok(Marked {
-            plan: if has_boundaries { Mark::AllButBoundaries.on(plan) } else { plan },
-            sliced,
+        let mark = match margins_by(operator) {
+            _ if boundaries_of(operator).is_some() => Some(Mark::AllButBoundaries),
+            Some(time) => Some(Mark::AllButMargins { time }),
+            None => (is_local_join && plan.output_ordering().is_none()).then_some(Mark::InTurn),
+        };
+        Ok(match mark.filter(|_| by_time::is_shared_by_time(&plan)) {
+            Some(mark) => Marked { plan: mark.on(plan), sliced },
+            None => Marked { plan, sliced },
         })
     }
 
     /// A subquery is a stage of its own, so that every task sees the same value, and all stages
     /// that could refer to it wait for it.
-    fn mark_subqueries(&mut self, operator: &Plan, above: Above) -> Result<Marked> {
+    fn mark_subqueries(
+        &mut self,
+        operator: &Plan,
+        above: Above,
+        slicing: Slicing,
+    ) -> Result<Marked> {
         let children = operator.children();
         let has_stages = children[0].exists(|it| Ok(is_shared(it, self.sizes)))?;
         let mut subqueries = Vec::new();
         for subquery in &children[1..] {
-            let subquery = self.mark(subquery, Above::Anything)?;
+            let subquery = self.mark(subquery, Above::Anything, Slicing::Any)?;
             subqueries.push(match has_stages {
                 true => self.exchange(subquery, Route::Gather)?,
                 false => self.gather(subquery)?,
@@ -284,7 +175,7 @@ impl<'a> Cutter<'a> {
         }
         let outer = self.subqueries.len();
         self.subqueries.extend(subqueries.iter().flat_map(stage_inputs));
-        let input = self.mark(children[0], above)?;
+        let input = self.mark(children[0], above, slicing)?;
         self.subqueries.truncate(outer);
         let everywhere = |it| if input.sliced { Mark::Everywhere.on(it) } else { it };
         let children = [input.plan].into_iter().chain(subqueries.into_iter().map(everywhere));
@@ -366,21 +257,9 @@ impl<'a> Cutter<'a> {
 
     /// The stage that ends at `top`.
     fn stage(&self, top: &Marked) -> Result<Stage> {
-        let (mut shared_files, mut scan_bytes, mut shuffled) = (Vec::new(), 0, false);
-        let mut most_tasks = usize::MAX;
-        for (mark, input) in stage_operators(&top.plan).into_iter().filter_map(Mark::of) {
-            match mark {
-                Mark::Scan { sharing, .. } if sharing != Sharing::None => {
-                    shared_files.push(files_of(input));
-                    scan_bytes += input.downcast_ref().map_or(0, ScanExec::expected_bytes);
-                    if sharing == Sharing::BySeries {
-                        most_tasks = self.sizes.tasks_for_series();
-                    }
-                }
-                Mark::Exchange { route: Route::Shuffle, .. } => shuffled = true,
-                _ => {}
-            }
-        }
+        let mut marks = stage_operators(&top.plan).into_iter().filter_map(Mark::of);
+        let shuffled =
+            marks.any(|(mark, _)| matches!(mark, Mark::Exchange { route: Route::Shuffle, .. }));
         let (mut covers, mut rows_below) = (Coverage::default(), 0);
         top.plan.apply(|operator| {
             if let Some((Mark::Scan { number, .. }, scan)) = Mark::of(operator) {
@@ -390,10 +269,9 @@ impl<'a> Cutter<'a> {
             Ok(TreeNodeRecursion::Continue)
         })?;
 
-        let rows = shared_files.iter().map(|files| effort_rows(files)).sum();
-        let largest = shared_files.into_iter().max_by_key(|files| effort_rows(files));
-        let largest = homes::pieces(largest.unwrap_or_default(), self.sizes.piece_rows);
-        let scan_tasks = self.sizes.tasks_for_rows(rows).min(largest.len()).min(most_tasks);
+        let scans = SharedScans::of(&top.plan);
+        let homes = scans.homes(self.sizes);
+        let scan_tasks = homes.len();
         // At worst every row below is shuffled. `tasks_needed` goes by what really is.
         let shuffle_tasks = match shuffled {
             true => self.sizes.tasks_for_bytes(rows_below.saturating_mul(32)),
@@ -407,8 +285,8 @@ impl<'a> Cutter<'a> {
                 .into_iter()
                 .any(|it| mergeable(it).is_some() || relies_on_series_order(it)),
             scan_tasks,
-            homes: homes::of_tasks(&self.sizes.homes, &largest, scan_tasks),
-            scan_bytes,
+            homes,
+            scan_bytes: scans.expected_bytes(),
             covers,
         })
     }

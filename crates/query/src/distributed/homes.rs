@@ -7,10 +7,14 @@
 //! then dealt among the tasks that are sent to it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use apiary_exec::scan::{Piece, ScanFile};
+use apiary_swarm::{Node, Roster};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
+
+use super::scanning_nodes;
 
 /// How much of a fair share a node may be given. With more, fewer pieces have to go to their second
 /// choice, and every scan waits longer for its fullest node.
@@ -26,16 +30,88 @@ pub struct Home {
     pub cache: u64,
     /// The node that has the cache now.
     pub node: u64,
+    /// A hash of the name of its site.
+    pub site: u32,
+    /// Its share of the tiles is one in this many of a full one.
+    pub slowness: u8,
 }
 
+/// A link that a whole site shares is about this many times slower than a card.
+pub(super) const SLOWNESS_WITHOUT_A_DISK: u8 = 16;
+
 impl Home {
-    fn appeal(self, piece_name: u64) -> u64 {
-        XxHash64::oneshot(self.cache, &piece_name.to_le_bytes())
+    /// Of several homes, the one with the least distance from `name` is preferred. Every node must
+    /// agree on that, so no floats are used.
+    pub(super) fn distance(self, name: u64) -> u64 {
+        (XxHash64::oneshot(self.cache, &name.to_le_bytes()) >> 8) * u64::from(self.slowness)
+    }
+
+    #[cfg(test)]
+    pub(super) fn numbered(number: u64) -> Home {
+        Home { cache: number, node: number, site: 0, slowness: 1 }
     }
 }
 
-fn name(piece: &Piece) -> u64 {
-    XxHash64::oneshot(piece.part as u64, piece.file.key.as_bytes())
+impl From<&Node> for Home {
+    fn from(node: &Node) -> Home {
+        Home {
+            cache: node.disk.map_or(node.id.as_u64(), u64::from),
+            node: node.id.as_u64(),
+            site: XxHash64::oneshot(0, node.site.as_bytes()) as u32,
+            slowness: node
+                .disk
+                .map_or(SLOWNESS_WITHOUT_A_DISK, |_| node.slowness.unwrap_or(1).max(1)),
+        }
+    }
+}
+
+/// The nodes that share the scans of a table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Homes {
+    /// Those that can be given tasks.
+    pub present: Vec<Home>,
+    /// Those that are resting, or have lately gone and may come back with their disks.
+    pub away: Vec<Home>,
+}
+
+impl Homes {
+    /// For a table of so many rows. If not all nodes are needed, it is always the same ones that scan.
+    pub(super) fn new(workers: &[Node], roster: &Roster, table_rows: u64) -> Homes {
+        let disks = roster.nodes().iter().filter(|node| node.disk.is_some());
+        let mut by_cache = BTreeMap::<_, Homes>::new();
+        for home in workers.iter().map(Home::from) {
+            by_cache.entry(home.cache).or_default().present.push(home);
+        }
+        for home in disks.map(Home::from) {
+            by_cache.entry(home.cache).or_insert(Homes { present: Vec::new(), away: vec![home] });
+        }
+        let mut homes = Homes::default();
+        for Homes { present, away } in by_cache.into_values() {
+            if homes.present.len() < scanning_nodes(table_rows) {
+                homes.present.extend(present);
+                homes.away.extend(away);
+            }
+        }
+        homes
+    }
+}
+
+/// A part of a scan that goes to one task.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Unit {
+    /// The same in every scan that has this part.
+    pub name: u64,
+    /// The work of scanning it.
+    pub rows: u64,
+    /// Whether it is put on [cards](super::placement) before anyone asks.
+    pub is_placed: bool,
+}
+
+impl Unit {
+    pub(super) fn of(piece: &Piece) -> Unit {
+        let name = XxHash64::oneshot(piece.part as u64, piece.file.key.as_bytes());
+        Unit { name, rows: piece.effort_rows(), is_placed: false }
+    }
 }
 
 /// `files` in pieces of at least `piece_rows`. How a file is cut depends on that file alone.
@@ -44,13 +120,13 @@ pub(super) fn pieces(files: &[ScanFile], piece_rows: u64) -> Vec<Piece> {
     files.iter().flat_map(|file| Piece::parts_of(file, 1 << parts(file).ilog2())).collect()
 }
 
-/// The home of each of `tasks`. If they do not go round, those that most of `pieces` prefer.
-pub(super) fn of_tasks(homes: &[Home], pieces: &[Piece], tasks: usize) -> Vec<Home> {
+/// The home of each of `tasks`. If they do not go round, those that most of `units` prefer.
+pub(super) fn of_tasks(homes: &[Home], units: &[Unit], tasks: usize) -> Vec<Home> {
     let mut wanted: Vec<(u64, Home)> = homes.iter().map(|&home| (0, home)).collect();
-    for piece in pieces.iter().filter(|_| tasks < homes.len()) {
-        let name = name(piece);
-        if let Some((rows, _)) = wanted.iter_mut().max_by_key(|(_, home)| home.appeal(name)) {
-            *rows += piece.effort_rows();
+    for unit in units.iter().filter(|_| (1..homes.len()).contains(&tasks)) {
+        if let Some((rows, _)) = wanted.iter_mut().min_by_key(|(_, home)| home.distance(unit.name))
+        {
+            *rows += unit.rows;
         }
     }
     wanted.sort_by_key(|&it| Reverse(it));
@@ -58,51 +134,54 @@ pub(super) fn of_tasks(homes: &[Home], pieces: &[Piece], tasks: usize) -> Vec<Ho
     (0..tasks).map(|_| in_turn.next().unwrap_or_default()).collect()
 }
 
-/// The pieces of task `index`, given the home of every task. Each piece is in exactly one task's.
-pub(super) fn pieces_of_task(
-    pieces: Vec<Piece>,
-    tasks: &[Home],
-    index: usize,
+/// Which of `units` fall to task `index`, given the home of every task, and the node that
+/// [reads](super::placement::readers) each unit that is on a card. Each unit falls to exactly one task.
+pub(super) fn units_of_task(
+    units: &[Unit],
+    readers: &[Option<Home>],
+    (tasks, index): (&[Home], usize),
     slack_rows: u64,
-) -> Vec<Piece> {
-    let Some(&home) = tasks.get(index) else { return Vec::new() };
+) -> Vec<bool> {
+    let Some(&home) = tasks.get(index) else { return vec![false; units.len()] };
     let mut homes = tasks.to_vec();
     homes.sort_unstable();
     homes.dedup();
-    let settled = settle(&pieces, &homes, slack_rows);
-    let own = pieces.into_iter().zip(settled).filter(|(_, at)| *at == home).map(|(piece, _)| piece);
+    let readers = readers.iter().map(|it| it.filter(|it| homes.binary_search(it).is_ok()));
+    let units = units.iter().zip(readers);
+    let unheld = units.clone().filter(|(_, reader)| reader.is_none()).map(|(unit, _)| *unit);
+    let mut settled = settle(&Vec::from_iter(unheld), &homes, slack_rows).into_iter();
     // In turn rather than in runs, so that a filter which rules out a season leaves the tasks even.
     let count = |tasks: &[Home]| tasks.iter().filter(|&&other| other == home).count();
     let (turn, mut loads) = (count(&tasks[..index]), vec![0; count(tasks)]);
-    let is_ours = |piece: &Piece| {
+    let mut is_ours = |unit: &Unit| {
         let least = (0..loads.len()).min_by_key(|&task| loads[task]).expect("this task is one");
-        loads[least] += piece.effort_rows();
+        loads[least] += unit.rows;
         least == turn
     };
-    own.filter(is_ours).collect()
+    units.map(|(unit, at)| at.or_else(|| settled.next()) == Some(home) && is_ours(unit)).collect()
 }
 
 /// The home of each of `pieces`. A small share may be exceeded by up to `slack_rows`, or with few
 /// pieces to a node every range of time would send many of them somewhere new.
-fn settle(pieces: &[Piece], homes: &[Home], slack_rows: u64) -> Vec<Home> {
+fn settle(pieces: &[Unit], homes: &[Home], slack_rows: u64) -> Vec<Home> {
     // Pieces choose in classes of size, as if there were no smaller ones: those come and go with
     // ingest, and only fill the gaps. Within a class it is always the same ones that come late, so
     // that only they are cached twice.
     let mut order: Vec<_> = (pieces.iter().enumerate())
-        .map(|(number, piece)| (Reverse(piece.effort_rows().ilog(4)), name(piece), number))
+        .map(|(number, piece)| (Reverse(piece.rows.ilog(4)), piece.name, number))
         .collect();
     order.sort_unstable();
     let (mut loads, mut settled) = (vec![0; homes.len()], vec![Home::default(); pieces.len()]);
     let mut all_rows = 0;
     for class in order.chunk_by(|a, b| a.0 == b.0) {
-        all_rows += class.iter().map(|&(.., number)| pieces[number].effort_rows()).sum::<u64>();
+        all_rows += class.iter().map(|&(.., number)| pieces[number].rows).sum::<u64>();
         let share = all_rows / homes.len() as u64;
         let full = (share * FULL_PERCENT / 100).max(share + slack_rows.min(share));
         for &(_, name, number) in class {
-            let rows = pieces[number].effort_rows();
+            let rows = pieces[number].rows;
             let excess = |load: u64| (load + rows / 2).saturating_sub(full);
             let (home, load) = (homes.iter().zip(&mut loads))
-                .min_by_key(|(home, load)| (excess(**load), Reverse(home.appeal(name))))
+                .min_by_key(|(home, load)| (excess(**load), home.distance(name)))
                 .expect("the task that asks has a home");
             *load += rows;
             settled[number] = *home;
@@ -134,7 +213,7 @@ mod tests {
     }
 
     fn homes(caches: Range<u64>, boot: u64) -> Vec<Home> {
-        caches.map(|cache| Home { cache, node: cache + 1_000 * boot }).collect()
+        caches.map(|cache| Home { node: cache + 1_000 * boot, ..Home::numbered(cache) }).collect()
     }
 
     fn scan(files: &[ScanFile], homes: &[Home], tasks: usize) -> Reads {
@@ -143,9 +222,12 @@ mod tests {
 
     fn scan_with_slack(files: &[ScanFile], homes: &[Home], tasks: usize, slack_rows: u64) -> Reads {
         let pieces = pieces(files, 1 << 20);
-        let (tasks, mut read) = (of_tasks(homes, &pieces, tasks), Reads::new());
+        let (units, readers) =
+            (Vec::from_iter(pieces.iter().map(Unit::of)), vec![None; pieces.len()]);
+        let (tasks, mut read) = (of_tasks(homes, &units, tasks), Reads::new());
         for index in 0..tasks.len() + 2 {
-            for piece in pieces_of_task(pieces.clone(), &tasks, index, slack_rows) {
+            let own = units_of_task(&units, &readers, (&tasks, index), slack_rows);
+            for (piece, _) in pieces.iter().cloned().zip(own).filter(|(_, is_own)| *is_own) {
                 let how = (tasks[index].cache, piece.effort_rows());
                 assert_eq!(read.insert((piece.file, piece.part), how), None, "read twice");
             }

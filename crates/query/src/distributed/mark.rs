@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use apiary_planner::optimizer::series_order::Reach;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -19,6 +20,11 @@ pub(super) enum Mark {
     Scan { number: usize, sharing: Sharing },
     /// Above a window whose scan is shared [by time](super::by_time).
     AllButBoundaries,
+    /// Above a window that is run on each group of tiles with the rows of a margin of time around it. The
+    /// column `time` tells which rows are only those of the margin.
+    AllButMargins { time: usize },
+    /// Above a join that is run on a few tiles at a time, so that it has few rows to hold.
+    InTurn,
     /// Stands for the rows that the tasks of `stage` put aside there. They arrive as by a shuffle.
     Boundaries { stage: usize },
     /// What lies below is the stage `stage`, and arrives through the bucket.
@@ -34,9 +40,15 @@ pub(super) enum Mark {
 pub(super) enum Sharing {
     None,
     ByFiles,
-    /// Each reads all files. This and the next keep the series order.
-    BySeries,
-    ByTime,
+    /// Each has whole series, by the hash of this column, or else of the keys of the series order.
+    BySeries {
+        column: Option<usize>,
+    },
+    /// Each has some [tiles](super::tiles). If there is a column, they may be cut by its hash too.
+    ByTime {
+        column: Option<usize>,
+        reach: Reach,
+    },
 }
 
 impl fmt::Display for Sharing {
@@ -44,8 +56,9 @@ impl fmt::Display for Sharing {
         f.write_str(match self {
             Sharing::None => "All files",
             Sharing::ByFiles => "Some files to each task",
-            Sharing::BySeries => "Some series to each task",
-            Sharing::ByTime => "Some stretches of time to each task",
+            Sharing::BySeries { .. } => "Some series to each task",
+            Sharing::ByTime { column: None, .. } => "Some stretches of time to each task",
+            Sharing::ByTime { column: Some(_), .. } => "Some days of some series to each task",
         })
     }
 }
@@ -109,6 +122,8 @@ impl DisplayAs for MarkExec {
         f.write_str(&match self.mark {
             Mark::Scan { sharing, .. } => sharing.to_string(),
             Mark::AllButBoundaries => "All but the seams".to_owned(),
+            Mark::AllButMargins { .. } => "All but the margins".to_owned(),
+            Mark::InTurn => "A few stretches at a time".to_owned(),
             Mark::Boundaries { stage } => format!("Seams of stage {stage}"),
             Mark::Exchange { stage, route: Route::Shuffle } => format!("Shuffle of stage {stage}"),
             Mark::Exchange { stage, route: Route::Gather } => format!("All of stage {stage}"),

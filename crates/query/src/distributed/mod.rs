@@ -15,31 +15,40 @@
 //! 4. Every descriptor carries a checksum of the rows that were read to make it. No task, and no
 //!    answer, begins until its inputs add up to exactly the snapshot's files ([`proof`]).
 //!
-//! Files are dealt so that each task suits one node's cache ([`homes`]). Which node does run it,
-//! and which attempt wins, is not decided here.
+//! Scans are cut into [`tiles`] of series and time, which go to the nodes whose cards hold them ([`placement`]).
+//! Other files go where they are likeliest to be cached ([`homes`]). Which node does run a task, and which
+//! attempt wins, is not decided here.
 //!
-//! Windows by series are shared [`by_time`] where their frames allow it.
+//! An operator whose keys follow the tiles needs no shuffle ([`colocation`]). Windows by series are shared
+//! [`by_time`] where their frames allow it.
 //!
 //! Every consumer reads every producer, so a scan of very many tasks is read through [`relay`]s.
 //!
 //! Left out for now: whether a join is broadcast is settled by estimates, before any task runs.
 
 mod by_time;
+mod colocation;
 mod cut;
 mod exchange;
 mod explain;
 mod homes;
+mod in_turn;
 mod input;
 mod mark;
+mod need;
 mod output;
+mod own_scans;
+mod placement;
 mod planner;
 mod proof;
 mod query_spec;
 mod relay;
+mod shared_scans;
 mod sizes;
 mod spares;
 pub(crate) mod swarm;
 mod task;
+mod tiles;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,7 +60,7 @@ use serde::{Deserialize, Serialize};
 
 pub use apiary_planner::optimizer::merge_joins::Joins;
 pub use exchange::is_intact_output;
-pub use homes::Home;
+pub use homes::{Home, Homes};
 pub use planner::{PlannedDifferently, is_worth_spreading};
 pub use relay::Relay;
 pub use sizes::{Spread, scanning_nodes};

@@ -31,13 +31,14 @@ use datafusion::physical_plan::union::UnionExec;
 use datafusion::sql::parser::Statement;
 use futures::future::try_join_all;
 
-use super::cut::{Cutter, can_broadcast, files_of, is_shared, stage_inputs};
+use super::cut::{Cutter, files_of, is_shared, stage_inputs};
 use super::exchange::hash_keys;
 use super::mark::Mark;
+use super::need::can_broadcast;
 use super::proof::hash;
 use super::query_spec::QuerySpec;
 use super::sizes::{Sizes, Spread};
-use super::{Home, Plan, Stage, StagedPlan};
+use super::{Homes, Plan, Stage, StagedPlan};
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
 /// takes.
@@ -162,7 +163,7 @@ impl StagedPlan {
         planning: &Planning,
         sql: &str,
         spread: &Spread,
-        homes: Vec<Home>,
+        homes: Homes,
         is_low_memory: bool,
         id: u64,
     ) -> Result<Option<Self>> {

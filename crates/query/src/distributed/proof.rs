@@ -55,6 +55,16 @@ pub(super) fn share(taken: Range<usize>, of: usize) -> Checksum {
     up_to(taken.end) - up_to(taken.start)
 }
 
+/// The share of whoever takes these `times` out of all time.
+pub(super) fn share_of_time(times: &Range<i64>) -> Checksum {
+    let up_to = |time: i64| match time {
+        i64::MIN => Wrapping(0),
+        i64::MAX => Wrapping(1),
+        _ => Wrapping(hash(0, &time.to_le_bytes())),
+    };
+    up_to(times.end) - up_to(times.start)
+}
+
 /// A checksum for each scan of a plan, by its number. One that is absent is zero.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Coverage(BTreeMap<usize, Checksum>);

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use apiary_exec::scan::Share;
 use serde::{Deserialize, Serialize};
 
-use super::Home;
+use super::tiles::LEAST_SHARE_ROWS;
+use super::{Home, Homes};
 
 /// The most tasks in a scan.
 pub(super) const MAX_TASKS: usize = 1024;
@@ -29,8 +31,11 @@ const INLINE_BYTES_OF_A_STAGE: usize = 3 << 20;
 /// A node runs two tasks at once, so that one computes while the other waits for the store.
 const TASKS_PER_NODE: usize = 2;
 
-/// Beyond this many, the reading that all must do is most of each task's work.
-const MAX_TASKS_BY_SERIES: usize = 4;
+/// Beyond this many tasks that each read all of every file, that reading is most of their work.
+const MAX_TASKS_OF_ALL_FILES: usize = 4;
+
+/// This many keep every site's link busy. More would each fetch the index of every copy as well.
+const MAX_TASKS_BY_SERIES: usize = 64;
 
 /// A long scan is cut into up to this many rounds of tasks, of at least so many rows for each thread.
 /// A slow node then shows itself in the first round, and its share can go to several others.
@@ -61,12 +66,16 @@ pub(super) struct Sizes {
     pub direct_tasks: usize,
     /// The nodes among which files are dealt.
     pub homes: Vec<Home>,
+    /// Those that hold tiles but can run no task just now.
+    pub away: Vec<Home>,
     /// The hash buckets of a shuffle, of which each consumer takes a range.
     pub buckets: usize,
     /// The rows that a task scans. A scan with no more than the least is not shared out.
     pub task_rows: Range<u64>,
     /// A file is not shared among tasks in pieces smaller than this.
     pub piece_rows: u64,
+    /// Nor is its copy by series cut into shares smaller than this.
+    pub share_rows: u64,
     /// A node scans this many rows over its share sooner than another would fetch them.
     pub slack_rows: u64,
     /// The shuffled bytes, uncompressed, that a task takes in.
@@ -100,9 +109,11 @@ impl Sizes {
             slots,
             direct_tasks: MAX_DIRECT_TASKS,
             homes: Vec::new(),
+            away: Vec::new(),
             buckets: MAX_DIRECT_TASKS,
             task_rows: 1_000_000..20_000_000 * partitions as u64,
             piece_rows: 1 << 20,
+            share_rows: LEAST_SHARE_ROWS,
             slack_rows: 1_500_000 * spread.threads as u64,
             task_bytes: 16 << 20..96 << 20,
             low_memory_group_rows: None,
@@ -128,8 +139,8 @@ impl Sizes {
         }
     }
 
-    pub(super) fn among(self, homes: Vec<Home>) -> Self {
-        Self { homes, ..self }
+    pub(super) fn among(self, Homes { present, away }: Homes) -> Self {
+        Self { homes: present, away, ..self }
     }
 
     pub(super) fn tasks_for_rows(&self, rows: u64) -> usize {
@@ -144,9 +155,15 @@ impl Sizes {
         }
     }
 
-    /// Tasks that share a scan by series each read all of it, so no node is given two.
-    pub(super) fn tasks_for_series(&self) -> usize {
-        (self.slots / TASKS_PER_NODE).clamp(1, MAX_TASKS_BY_SERIES)
+    /// The tasks that share whole series. Unless the rows are stored by series, each task reads all of
+    /// them, so no node is given two.
+    pub(super) fn tasks_for_series(&self, rows: u64, is_stored_so: bool) -> usize {
+        match self.tasks_for_rows(rows).min(MAX_TASKS_BY_SERIES) {
+            _ if !is_stored_so => (self.slots / TASKS_PER_NODE).clamp(1, MAX_TASKS_OF_ALL_FILES),
+            // Shares that are the same from one scan to the next are found in caches.
+            tasks if tasks >= Share::STORED => 1 << tasks.ilog2(),
+            tasks => tasks,
+        }
     }
 
     pub(super) fn tasks_for_bytes(&self, bytes: u64) -> usize {

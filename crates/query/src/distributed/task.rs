@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_dialect::limits::weighing_wide_rows;
-use apiary_exec::scan::{self, Piece, ScanExec};
+use apiary_exec::scan::{self, ScanExec, Stretches};
 use apiary_planner::optimizer::fusion;
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
@@ -18,18 +18,20 @@ use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use datafusion::physical_plan::stream::{EmptyRecordBatchStream, RecordBatchStreamAdapter};
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{
-    ExecutionPlan, ExecutionPlanProperties, Partitioning, execute_stream,
+    ExecutionPlanProperties, Partitioning, execute_stream,
     replace_children_if_necessary as with_children,
 };
 use futures::{TryStreamExt, stream};
 
-use super::by_time::{Fork, Timeline};
+use super::by_time::{self, Fork};
 use super::exchange::{Reader, Writer};
-use super::homes::{self, Home};
+use super::in_turn::in_turn;
 use super::input::InputExec;
 use super::mark::{Mark, Route, Sharing};
 use super::output::Output;
-use super::proof::{self, Checksum, Coverage, Proven, Witness};
+use super::own_scans::OwnScans;
+use super::proof::{self, Checksum, Coverage, Proven};
+use super::shared_scans::SharedScans;
 use super::sizes::TaskBudget;
 use super::{Joins, Outputs, Plan, Relay, Stage, StagedPlan};
 
@@ -66,8 +68,13 @@ impl StagedPlan {
             None => self.prove(input, outputs),
         };
         let inputs = inputs.iter().map(|&input| Ok((input, prove(input)?)));
+        let (route, top) = match Mark::of(path[0]) {
+            Some((Mark::Exchange { route, .. }, top)) => (route, top),
+            _ => unreachable!("the path starts at an exchange"),
+        };
+        let scans = OwnScans::new(self, (homes, index), SharedScans::of(top).tiling(&self.sizes));
         let mut binder =
-            Binder { homes, ..Binder::new(self, inputs.collect::<Result<_>>()?, bucket) };
+            Binder { scans, ..Binder::new(self, inputs.collect::<Result<_>>()?, bucket) };
         let mut output = Output {
             plan: self.id,
             stage,
@@ -85,10 +92,6 @@ impl StagedPlan {
             return Ok(output.encode());
         }
 
-        let (route, top) = match Mark::of(path[0]) {
-            Some((Mark::Exchange { route, .. }, top)) => (route, top),
-            _ => unreachable!("the path starts at an exchange"),
-        };
         let mut plan = binder.bind(top, output.task_budget, Wrapping(1))?;
         // The stage may refer to the scalar subqueries of any operator that it feeds. Their rows
         // are not in this output, so it takes no share of their checksums.
@@ -185,12 +188,8 @@ struct Binder<'a> {
     /// A stage that is not among these runs in this task too.
     inputs: BTreeMap<usize, Proven>,
     bucket: &'a Bucket,
-    /// Of the tasks that share this stage's scans.
-    homes: &'a [Home],
     taken_over: Coverage,
-    scans: Vec<(usize, Arc<Witness>, Checksum)>,
-    /// That of the last scan that was shared by time.
-    timeline: Option<Timeline>,
+    scans: OwnScans<'a>,
     /// The window that has boundaries, if there is one.
     fork: Option<Fork>,
 }
@@ -201,10 +200,8 @@ impl<'a> Binder<'a> {
             plan,
             inputs,
             bucket,
-            homes: &[],
             taken_over: Coverage::default(),
-            scans: Vec::new(),
-            timeline: None,
+            scans: OwnScans::new(plan, (&[], 0), None),
             fork: None,
         }
     }
@@ -218,6 +215,10 @@ impl<'a> Binder<'a> {
         };
         let partitions = operator.output_partitioning().partition_count();
         match mark {
+            // These rows are read again for each group of tiles, and count once.
+            Mark::Everywhere if self.scans.group.as_ref().is_some_and(|it| !it.is_first) => {
+                self.bind(input, TaskBudget::ONLY, Wrapping(0))
+            }
             Mark::Everywhere => {
                 let own = proof::share(task_budget.index..task_budget.index + 1, task_budget.of);
                 self.bind(input, TaskBudget::ONLY, share * own)
@@ -233,16 +234,26 @@ impl<'a> Binder<'a> {
                 let scan = (input.downcast_ref::<ScanExec>())
                     .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
                 let sharing = if task_budget == TaskBudget::ONLY { Sharing::None } else { sharing };
-                Ok(self.bind_scan((number, scan), sharing, task_budget, share))
+                self.scans.part((number, scan), sharing, task_budget, share)
             }
-            Mark::AllButBoundaries if task_budget == TaskBudget::ONLY => {
+            Mark::AllButBoundaries | Mark::AllButMargins { .. } | Mark::InTurn
+                if task_budget == TaskBudget::ONLY =>
+            {
                 self.bind(input, task_budget, share)
+            }
+            Mark::AllButMargins { time } => {
+                let groups = self.bind_by_groups(input, u64::MAX, task_budget, share)?.into_iter();
+                let groups = groups.map(|(times, rows)| by_time::only_at(times, time, rows));
+                Ok(in_turn(groups.collect::<Result<_>>()?))
+            }
+            Mark::InTurn => {
+                let groups =
+                    self.bind_by_groups(input, self.plan.sizes.piece_rows / 2, task_budget, share)?;
+                Ok(in_turn(groups.into_iter().map(|(_, rows)| rows).collect()))
             }
             Mark::AllButBoundaries => {
                 let rows = self.bind(input.children()[0], task_budget, share)?;
-                let timeline = (self.timeline.take())
-                    .ok_or_else(|| internal_datafusion_err!("a window has lost its stretches"))?;
-                let (fork, finished) = Fork::new(input, rows, timeline.into_starts())?;
+                let (fork, finished) = Fork::new(input, rows, self.scans.starts()?)?;
                 match self.fork.replace(fork) {
                     None => Ok(finished),
                     Some(_) => Err(internal_datafusion_err!("a stage has two sets of seams")),
@@ -283,45 +294,22 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The part of `scan` that falls to `task_budget`, as the `sharing` has it.
-    fn bind_scan(
+    /// `operator` for each group of this task's tiles, with the times of that group.
+    fn bind_by_groups(
         &mut self,
-        (number, scan): (usize, &ScanExec),
-        sharing: Sharing,
+        operator: &Plan,
+        most_rows: u64,
         task_budget: TaskBudget,
-        mut share: Checksum,
-    ) -> Plan {
-        let (id, sizes, homes) = (self.plan.id, &self.plan.sizes, self.homes);
-        let all = || homes::pieces(scan.files(), sizes.piece_rows);
-        // A row costs a window more than it costs to fetch, so there even shares go before the cache.
-        let slack_rows = if sharing == Sharing::ByTime { 0 } else { sizes.slack_rows };
-        let own = || homes::pieces_of_task(all(), homes, task_budget.index, slack_rows);
-        let narrowed = match sharing {
-            Sharing::None | Sharing::ByFiles => None,
-            Sharing::BySeries => {
-                share *= proof::share(task_budget.index..task_budget.index + 1, task_budget.of);
-                Some(scan.for_share_of_series(task_budget.index, task_budget.of))
-            }
-            Sharing::ByTime => {
-                let (times, of_time) =
-                    self.timeline.insert(Timeline::new(scan, &all())).part(&own());
-                let narrowed = scan.within(&times);
-                share *= of_time;
-                let ruled_out =
-                    proof::of_files(id, scan.files()) - proof::of_files(id, narrowed.files());
-                self.taken_over.add(number, ruled_out * share);
-                Some(narrowed)
-            }
-        };
-        let scan = narrowed.as_ref().unwrap_or(scan);
-        let pieces = match sharing {
-            Sharing::ByFiles => own(),
-            _ => scan.files().iter().map(Piece::whole).collect(),
-        };
-        let partitions = scan.properties().partitioning.partition_count();
-        let witness = Witness::new(id, pieces.clone(), partitions);
-        self.scans.push((number, Arc::clone(&witness), share));
-        Arc::new(scan.with_pieces(pieces, partitions).audited_by(witness))
+        share: Checksum,
+    ) -> Result<Vec<(Stretches, Plan)>> {
+        let (groups, outer, mut plans) =
+            (self.scans.groups(most_rows)?, self.scans.group.take(), Vec::new());
+        for group in groups {
+            let times = self.scans.group.insert(group).times.clone();
+            plans.push((times, self.bind(operator, task_budget, share)?));
+        }
+        self.scans.group = outer;
+        Ok(plans)
     }
 
     /// The buckets of `task_budget`, the same for all of its shuffles. Dealing them by size keeps a busy
@@ -351,9 +339,7 @@ impl<'a> Binder<'a> {
 
     /// What the task has covered, now that it has run.
     async fn coverage(mut self, context: &TaskContext) -> Result<Coverage> {
-        for (number, witness, share) in &self.scans {
-            self.taken_over.add(*number, witness.checksum(context).await? * share);
-        }
+        self.taken_over.add_share(&self.scans.coverage(context).await?, Wrapping(1));
         Ok(self.taken_over)
     }
 }

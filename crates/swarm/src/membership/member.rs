@@ -280,6 +280,12 @@ impl Member {
         self.shared.fencer.watch(node, &()).await
     }
 
+    /// Tells the roster that this node's disk can serve only one in `slowness` of a full share of the data.
+    pub async fn announce_slowness(&self, slowness: u8) {
+        let line = self.shared.line(self.lease().node(), NodeState::Alive);
+        self.shared.roster.announce(&Node { slowness: Some(slowness), ..line }).await;
+    }
+
     /// Closes everything that this node holds, ends its lease and tells the roster. Waits for as
     /// long as the store is away; a caller that gives up leaves the node to be fenced instead.
     pub async fn leave(&self) {
@@ -321,7 +327,14 @@ impl Shared {
     }
 
     fn line(&self, id: NodeId, state: NodeState) -> Node {
-        Node { id, site: self.config.site.clone(), state, disk: self.disk, build: self.build }
+        Node {
+            id,
+            site: self.config.site.clone(),
+            state,
+            disk: self.disk,
+            slowness: None,
+            build: self.build,
+        }
     }
 
     /// Keeps one lease after another, until the node leaves.

@@ -126,7 +126,7 @@ impl SeriesAggregateExec {
     }
 
     /// The column of the input that the output's `column` has the values of.
-    pub(super) fn source_of(&self, column: usize) -> Option<usize> {
+    pub fn source_of(&self, column: usize) -> Option<usize> {
         copied_column(self.grouping.keys.get(column)?, &self.input)
     }
 }

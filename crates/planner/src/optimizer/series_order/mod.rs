@@ -41,8 +41,10 @@ use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 pub use self::aggregate::SeriesAggregateExec;
 use self::outer_join::KeepOrderExec;
 use self::requirement::Scans;
+pub use self::requirement::copied_column;
 pub use self::window::{
-    Boundaries, EvaluateSortedWindows, FilterWindowArguments, SeriesWindowExec, SortedWindowExec,
+    Boundaries, EvaluateSortedWindows, FilterWindowArguments, Reach, SeriesWindowExec,
+    SortedWindowExec,
 };
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -65,6 +67,17 @@ pub fn relies_on_series_order(operator: &Plan) -> bool {
     operator.is::<KeepOrderExec>()
         || operator.is::<SeriesWindowExec>()
         || operator.is::<SeriesAggregateExec>()
+}
+
+/// How far in time `operator` looks by way of series order. `None` if there is no limit to that.
+pub fn reach_of(operator: &Plan) -> Option<Reach> {
+    operator.downcast_ref().map_or(Some(Reach::INSTANT), SeriesWindowExec::reach)
+}
+
+/// The time column of `operator`, if it is a window whose [`Reach`] has margins.
+pub fn margins_by(operator: &Plan) -> Option<usize> {
+    let window = operator.downcast_ref::<SeriesWindowExec>()?;
+    (window.reach()?.margin_micros() > 0).then(|| window.time())
 }
 
 /// How `operator` can be run on stretches of time, if it is a window in series order that can.

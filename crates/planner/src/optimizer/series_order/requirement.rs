@@ -154,7 +154,7 @@ pub(super) fn properties(schema: &SchemaRef, input: &Plan) -> Arc<PlanProperties
 }
 
 /// The column of `input` whose values `expr` has, if only as another type of string.
-pub(super) fn copied_column(expr: &Arc<dyn PhysicalExpr>, input: &Plan) -> Option<usize> {
+pub fn copied_column(expr: &Arc<dyn PhysicalExpr>, input: &Plan) -> Option<usize> {
     let Some(cast) = expr.downcast_ref::<CastExpr>() else {
         return expr.downcast_ref().map(Column::index);
     };

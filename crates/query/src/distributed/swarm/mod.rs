@@ -42,7 +42,7 @@ use apiary_exec::runtime::{Class, Rows, SwarmAdmissionClass};
 use apiary_exec::wire::Columns;
 use apiary_planner::catalog::{Catalog, ReadSnapshot};
 
-use crate::distributed::{Home, StagedPlan, scanning_nodes};
+use crate::distributed::{Homes, StagedPlan};
 use crate::plan::Planned;
 use crate::request::{Answer, Request};
 use crate::worker::{Client, Permit, Worker};
@@ -274,11 +274,7 @@ impl Swarm {
         permit: &Permit,
     ) -> Result<Option<StagedPlan>> {
         let homes_of = |worker_set: Vec<Node>| {
-            // If not all are needed, it is always the same ones that scan.
-            let mut homes: Vec<_> = worker_set.iter().map(home).collect();
-            homes.sort_unstable();
-            homes.truncate(scanning_nodes(catalog.rows_of_largest()));
-            homes
+            Homes::new(&worker_set, &self.member.roster(), catalog.rows_of_largest())
         };
         let is_alone = self.member.roster().alive().count() < 2;
         if !permit.call(IsWorthSpreading { candidate: candidate.clone(), is_alone }).await? {
@@ -299,12 +295,12 @@ impl Swarm {
 
     async fn stage_among(
         &self,
-        homes: Vec<Home>,
+        homes: Homes,
         sql: &str,
         candidate: &Candidate,
         permit: &Permit,
     ) -> Result<Option<StagedPlan>> {
-        if homes.len() < 2 && !candidate.force {
+        if homes.present.len() < 2 && !candidate.force {
             return Ok(None);
         }
         let id = self.member.bucket().env().random_u64();
@@ -350,10 +346,6 @@ fn read_by(stage: &crate::distributed::Stage, input: usize) -> Input {
         Some(relay) => Input::Grouped { stage: input, size: relay.fan_in },
         None => Input::Whole(input),
     }
-}
-
-fn home(node: &Node) -> Home {
-    Home { cache: node.disk.map_or(node.id.as_u64(), u64::from), node: node.id.as_u64() }
 }
 
 /// Does a part of the work of `job`, unless that is cancelled first.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::tables::PlanWithTables;
 use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early, reads_packs};
 use crate::distributed::query_spec::snapshots_in;
-use crate::distributed::{Home, Joins, Spread, StagedPlan, is_worth_spreading};
+use crate::distributed::{Homes, Joins, Spread, StagedPlan, is_worth_spreading};
 use crate::query::Query;
 use crate::worker::{Call, Context, Piece};
 
@@ -77,7 +77,7 @@ impl Call for IsWorthSpreading {
 pub(crate) struct Stage {
     pub(super) candidate: Candidate,
     pub(super) sql: String,
-    pub(super) homes: Vec<Home>,
+    pub(super) homes: Homes,
     pub(super) id: u64,
 }
 
@@ -86,7 +86,7 @@ impl Call for Stage {
 
     async fn run(self, cx: Context) -> Result<Option<StagedPlan>> {
         let Stage { candidate, sql, homes, id } = self;
-        let (query, spread) = (candidate.query.get()?, candidate.over(homes.len(), &cx));
+        let (query, spread) = (candidate.query.get()?, candidate.over(homes.present.len(), &cx));
         let mut planning = query.planning.clone();
         // The index of a table's packs names every file, and a long scan has no use for it.
         if query.divisible_plan(&*cx.permit()?).await?.is_some_and(|plan| !reads_packs(&plan)) {

@@ -15,8 +15,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::rig::{Rig, Rows, forced, rows};
-use crate::distributed::Joins;
 use crate::distributed::sizes::Sizes;
+use crate::distributed::{Home, Joins};
 
 /// The random tables, in a rig and in a session of DataFusion's own. Of our code that has only the
 /// changes of rules without which it is wrong itself.
@@ -47,9 +47,9 @@ pub(super) fn random_sizes(seed: u64) -> Sizes {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let mut pick = |choices: &[u64]| *choices.choose(&mut rng).unwrap();
     Sizes {
-        homes: (0..seed % 5)
-            .map(|node| crate::distributed::Home { cache: node / 2, node })
-            .collect(),
+        away: Vec::new(),
+        share_rows: 1,
+        homes: (0..seed % 5).map(|node| Home { cache: node / 2, ..Home::numbered(node) }).collect(),
         task_rows: pick(&[1, 1, 5_000])..u64::MAX,
         piece_rows: pick(&[1, 300, u64::MAX]),
         direct_tasks: pick(&[2, 3, 64, 64]) as usize,

@@ -1,4 +1,5 @@
 mod agreement;
+mod copies;
 mod proof;
 mod rig;
 mod series;

@@ -11,9 +11,9 @@ use apiary_lab::Answer;
 use apiary_planner::catalog::PinnedTable;
 use apiary_planner::optimizer::Planning;
 use apiary_swarm::{Member, MemberConfig};
-use apiary_table::{Snapshot, TableName, Tables};
+use apiary_table::{Snapshot, SortedFile, TableName, Tables};
 use arrow::array::RecordBatch;
-use arrow::compute::cast;
+use arrow::compute::{SortColumn, cast, lexsort_to_indices, take_record_batch};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
@@ -27,7 +27,7 @@ use serde_json::json;
 use crate::distributed::planner::{parse, plan_for_tasks};
 use crate::distributed::query_spec::snapshots_in;
 use crate::distributed::sizes::Sizes;
-use crate::distributed::{Joins, Outputs, Plan, Spread, StagedPlan, Task};
+use crate::distributed::{Home, Homes, Joins, Outputs, Plan, Spread, StagedPlan, Task};
 
 pub(super) struct Rig {
     pub store: SimStore,
@@ -41,7 +41,7 @@ pub(super) struct Rig {
 }
 
 pub(super) fn forced() -> Sizes {
-    let homes = (1..=3).map(|node| crate::distributed::Home { cache: node, node }).collect();
+    let homes = Homes { present: (1..=3).map(Home::numbered).collect(), away: Vec::new() };
     Sizes::of(&Spread { nodes: 3, threads: 2, force: true }).among(homes)
 }
 
@@ -94,6 +94,49 @@ impl Rig {
         }
         self.tables.insert(name.to_owned(), empty);
         self.edit_files(name, |none| *none = files);
+    }
+
+    /// Makes a table as a node does, with a file that has a copy by series for each of `sorted`, and one without
+    /// for each of `fresh`. The first three columns must be the series columns and the time.
+    pub(super) async fn add_with_copies(
+        &mut self,
+        name: &str,
+        sorted: &[RecordBatch],
+        fresh: &[RecordBatch],
+    ) {
+        let member = MemberConfig { site: "test".into(), heartbeat: None };
+        let tables = Tables::new(Member::join(self.store.connect().0, member));
+        let table = TableName::parse(name).unwrap();
+        tables.create(&table, &sorted[0].schema(), &self.options, None).await.unwrap();
+        for (number, batch) in sorted.iter().chain(fresh).enumerate() {
+            let mut append = tables.append(&tables.snapshot(&table).await.unwrap()).await.unwrap();
+            let definition = Arc::clone(append.definition());
+            let batch =
+                RecordBatch::try_new(definition.schema.clone(), batch.columns().to_vec()).unwrap();
+            append.push(batch.clone()).await.unwrap();
+            append.commit(None).await.unwrap();
+            if number >= sorted.len() {
+                continue;
+            }
+            let snapshot = tables.snapshot(&table).await.unwrap();
+            let inputs = snapshot.files().filter(|it| it.sorted_layout(&definition).is_none());
+            let (mut compaction, _) =
+                tables.compact(&snapshot, inputs.cloned().collect()).await.unwrap();
+            let keys = [0, 1, 2]
+                .map(|key| SortColumn { values: batch.column(key).clone(), options: None });
+            let mut file = SortedFile::new(&definition, None, None, 0).unwrap();
+            file.write(
+                &take_record_batch(&batch, &lexsort_to_indices(&keys, None).unwrap()).unwrap(),
+            )
+            .unwrap();
+            compaction.add(file).await.unwrap();
+            compaction.commit().await.unwrap();
+        }
+        self.tables.insert(name.to_owned(), tables.snapshot(&table).await.unwrap());
+    }
+
+    pub(super) fn snapshot(&self, name: &str) -> &Snapshot {
+        &self.tables[name]
     }
 
     /// Changes the `add` actions of a table's snapshot.

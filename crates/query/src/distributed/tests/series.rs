@@ -68,6 +68,12 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
     let framed = |frame| format!("SELECT id, sum(id) OVER ({order} ROWS BETWEEN {frame}) FROM t");
     let lags = format!("(SELECT sensor, ts, id, lag(id) {w} AS before FROM t)");
     let small = "(SELECT sensor, min(id) AS least FROM small GROUP BY 1)";
+    let around = |order: &str, before: u32, after: u32| {
+        format!("OVER (PARTITION BY sensor ORDER BY {order}
+             RANGE BETWEEN INTERVAL '{before} seconds' PRECEDING AND INTERVAL '{after} seconds' FOLLOWING)")
+    };
+    let minutes = "OVER (PARTITION BY sensor, date_trunc('minute', ts) ORDER BY ts, id)";
+    let sums = format!("(SELECT sensor, ts, id, sum(id) {minutes} AS so_far FROM t)");
     for (sql, sharing) in [
         (format!("SELECT id, lag(id) {w} FROM t"), BY_TIME),
         (format!("SELECT id, lead(id, 3, -1) {w} FROM t"), BY_TIME),
@@ -104,6 +110,14 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
             BY_TIME,
         ),
         ("SELECT sum(id), sensor, ts FROM t GROUP BY 2, 3".into(), BY_TIME),
+        (format!("SELECT id, sum(id) {} FROM t", around("ts", 20, 7)), BY_TIME),
+        (format!("SELECT id, max(id) {} FROM t", around("ts DESC", 31, 2)), BY_TIME),
+        (format!("SELECT id, sum(least) {} FROM t JOIN {small} s USING (sensor)", around("ts", 9, 0)), BY_TIME),
+        (format!("SELECT id, sum(id) {minutes}, lag(id) {minutes} FROM t"), BY_TIME),
+        (format!("SELECT id, lag(so_far) {w} FROM {sums} t"), BY_TIME),
+        ("SELECT id, count(*) OVER (PARTITION BY sensor, time_bucket(INTERVAL '20 seconds', ts) ORDER BY ts) FROM t".into(), BY_TIME),
+        (format!("SELECT id, sum(so_far) {} FROM {sums}", around("ts", 20, 7)), BY_SERIES),
+        (format!("SELECT id, sum(id) {} FROM t", around("ts", 900, 0)), BY_SERIES),
         (format!("SELECT id, lag(id) {w}, sum(id) {w} FROM t"), BY_SERIES),
         (format!("SELECT id, row_number() {w} FROM t ORDER BY id"), BY_SERIES),
         (format!("SELECT id, lag(before) {w} FROM {lags} t"), BY_SERIES),
@@ -111,26 +125,77 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
         (format!("SELECT id, sum(id) {w} FROM t WHERE sensor = 2 ORDER BY id"), BY_FILES),
         ("SELECT id, lag(id) OVER (ORDER BY ts, id) FROM t".into(), BY_FILES),
     ] {
-        let mut expected = ask(&rig.session(), &sql).await.unwrap();
-        let is_ordered = sql.ends_with("ORDER BY id");
-        if !is_ordered {
-            expected.sort();
-        }
-        for (sizes, joins) in all_sizes()
-            .into_iter()
-            .flat_map(|sizes| [Joins::Hashed, Joins::Merged].map(|joins| (sizes.clone(), joins)))
-        {
-            rig.joins = joins;
-            let plan = rig.plan(&sql, sizes).await.unwrap();
-            let (marked, _) = plan.marked(&rig.context()).await.unwrap();
-            let text = displayable(&*marked).indent(true).to_string();
+        for text in plans_that_agree(&mut rig, &sql, &all_sizes()).await {
             assert!(text.contains(sharing), "{sql}\n{text}");
+        }
+    }
+}
+
+/// The marked plans of `sql` for each of `sizes`, which must give one node's rows however tasks join.
+pub(super) async fn plans_that_agree(rig: &mut Rig, sql: &str, sizes: &[Sizes]) -> Vec<String> {
+    let mut expected = ask(&rig.session(), sql).await.unwrap();
+    let (is_ordered, mut texts) = (sql.ends_with("ORDER BY id"), Vec::new());
+    if !is_ordered {
+        expected.sort();
+    }
+    for sizes in sizes {
+        let plan = rig.plan(sql, sizes.clone()).await.unwrap();
+        let (marked, _) = plan.marked(&rig.context()).await.unwrap();
+        let text = displayable(&*marked).indent(true).to_string();
+        for joins in [Joins::Hashed, Joins::Merged] {
+            rig.joins = joins;
             let mut rows = rig.answer(&plan, &rig.run(&plan).await.unwrap()).await.unwrap();
             if !is_ordered {
                 rows.sort();
             }
             assert!(rows == expected, "{sql}, {joins:?}\n{text}");
         }
+        texts.push(text);
+    }
+    texts
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keys_that_the_scans_are_shared_by_need_no_shuffle() {
+    let mut rig = rig().await;
+    let w = "OVER (PARTITION BY sensor ORDER BY ts, id)";
+    let runs = format!(
+        "(SELECT sensor, id, sum(CASE WHEN id % 7 = 0 THEN 1 ELSE 0 END) {w} AS run FROM t)"
+    );
+    let islands = format!("(SELECT sensor, run, count(*) AS n FROM {runs} GROUP BY 1, 2)");
+    let odd = "(SELECT * FROM t WHERE id % 7 < 2)";
+    let join =
+        |kind: &str| format!("t a {kind} JOIN {odd} b ON a.ts = b.ts AND a.sensor = b.sensor");
+    let totals = |from: String| format!("SELECT count(*), sum(a.id), sum(b.id) FROM {from}");
+    let lags = format!("(SELECT ts, lag(id) {w} AS id FROM t)");
+    for (sql, shuffles) in [
+        (format!("SELECT sensor, max(n) FROM {islands} GROUP BY 1"), 0),
+        (format!("SELECT n, count(*) FROM {islands} GROUP BY 1"), 1),
+        (totals(format!("{runs} a JOIN {runs} b USING (sensor, run)")), 0),
+        (totals(format!("{runs} a JOIN t b USING (sensor, id)")), 2),
+        (
+            format!(
+                "SELECT sum(n * id) FROM {islands} a JOIN t ON a.sensor = t.sensor AND run = id"
+            ),
+            3,
+        ),
+        (totals(join("")), 0),
+        (totals(join("LEFT")), 0),
+        (totals(join("FULL")), 0),
+        (format!("SELECT a.ts, count(b.id) FROM {} GROUP BY 1", join("LEFT")), 0),
+        // Every task has rows in which these are NULL.
+        (format!("SELECT b.ts, count(*) FROM {} GROUP BY 1", join("LEFT")), 1),
+        (format!("SELECT b.ts, count(*) FROM {} GROUP BY 1", join("FULL")), 1),
+        (format!("SELECT id FROM t WHERE NOT EXISTS (FROM {odd} b WHERE b.ts = t.ts)"), 0),
+        (totals("t a JOIN t b ON a.ts = b.ts + INTERVAL '1 second'".into()), 2),
+        (format!("SELECT ts, sum(id) FROM {lags} GROUP BY 1"), 2),
+        ("SELECT id, row_number() OVER (PARTITION BY sensor, ts ORDER BY id) FROM t".into(), 0),
+        ("SELECT id, ntile(3) OVER (PARTITION BY ts ORDER BY id) FROM t".into(), 0),
+        ("SELECT ts, sensor, count(*) FROM t GROUP BY ROLLUP (1, 2)".into(), 1),
+    ] {
+        let sizes = all_sizes().map(|it| Sizes { broadcast_bytes: 0, ..it });
+        let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];
+        assert_eq!(text.matches("Shuffle of").count(), shuffles, "{sql}\n{text}");
     }
 }
 
@@ -157,7 +222,7 @@ async fn a_task_that_shares_by_time_reads_only_the_files_of_its_stretches() {
     let sql = "SELECT sum(step) FROM
         (SELECT id - lag(id) OVER (PARTITION BY sensor ORDER BY ts, id) AS step FROM t)";
     let plan = rig.plan(sql, Sizes { slots: 7, ..forced() }).await.unwrap();
-    assert_eq!(plan.stages()[0].tasks, 7);
+    assert_eq!(plan.stages()[0].tasks, 7, "{}", plan.explain(&rig.context()).await.unwrap());
     let mut bytes_read = 0;
     for index in 0..7 {
         let output = rig.attempt(&plan, (0, index), &Default::default()).await.unwrap();

@@ -206,8 +206,9 @@ async fn a_scalar_subquery_of_several_rows_is_an_error_as_it_is_on_one_node() {
 async fn what_only_this_node_can_read_stays_here() {
     let (rig, _) = tables().await;
     let (planning, spread) = (rig.planning(), Spread { nodes: 3, threads: 2, force: true });
-    let plan =
-        async |sql| StagedPlan::new(&planning, sql, &spread, vec![], false, 0).await.unwrap();
+    let plan = async |sql| {
+        StagedPlan::new(&planning, sql, &spread, Default::default(), false, 0).await.unwrap()
+    };
     assert!(plan("SELECT count(k) FROM a, generate_series(1, 3)").await.is_some());
     assert!(plan("SELECT count(k) FROM a, information_schema.tables").await.is_none());
     assert!(plan("SELECT count(k) FROM one").await.is_none());

@@ -120,8 +120,9 @@ impl Roster {
             numbers.iter().for_each(|number| bytes.extend(number.to_le_bytes()));
             bytes.extend(text.as_bytes());
         };
-        for Node { id, site, state, disk, build } in &self.nodes {
-            let shape = (site.len() as u64) << 8 | *state as u64;
+        for Node { id, site, state, disk, slowness, build } in &self.nodes {
+            let shape =
+                u64::from(slowness.unwrap_or(0)) << 56 | (site.len() as u64) << 8 | *state as u64;
             let (disk, build) = (disk.map_or(u64::MAX, u64::from), build.0);
             add(&[id.as_u64(), shape, disk, build], site);
         }
@@ -175,6 +176,7 @@ mod tests {
             site: "shed".into(),
             state: NodeState::Alive,
             disk: Some(7),
+            slowness: None,
             build: Build(1),
         };
         let at = |step: i64| DateTime::UNIX_EPOCH + TimeDelta::minutes(step * 25);
@@ -183,7 +185,10 @@ mod tests {
         for step in 1..=6 {
             let leaver = Node { state: NodeState::Left, ..crowd[step].clone() };
             let on_call = (step == 4).then_some(OnCall { nodes: 200, until: at(9) });
-            let next = history[step - 1].followed_by(&[joiner(), leaver], on_call, at(step as i64));
+            let slow = Node { slowness: Some(2), ..crowd[50 + step].clone() };
+            let news = [joiner(), leaver, slow.clone(), crowd[50 + step].clone()];
+            let next = history[step - 1].followed_by(&news, on_call, at(step as i64));
+            assert_eq!(next.node(slow.id), Some(&slow));
             history.push(next);
         }
         history

@@ -50,6 +50,10 @@ pub struct Node {
     /// Names its cache on disk, which outlives its id. Only a hint of where data may be found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk: Option<u32>,
+    /// If its disk is small or slow, it asks for only one in this many of a full share of the data. That
+    /// only ever rises, so that news of it can come in any order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slowness: Option<u8>,
     /// The program that it runs. Only a hint of which jobs it will work on.
     #[serde(default)]
     pub build: Build,
@@ -112,7 +116,10 @@ impl Roster {
 
     fn knows(&self, news: &Node) -> bool {
         let known = self.node(news.id);
-        known.is_some_and(|known| news.state == NodeState::Alive || known.state != NodeState::Alive)
+        known.is_some_and(|known| {
+            known.state != NodeState::Alive
+                || news.state == NodeState::Alive && news.slowness <= known.slowness
+        })
     }
 
     fn is_short(&self) -> bool {
@@ -142,6 +149,7 @@ impl Roster {
                     joiners.entry(node.id).or_insert_with(joiner)
                 }
             };
+            line.slowness = line.slowness.max(node.slowness);
             if line.state == NodeState::Alive && node.state != NodeState::Alive {
                 line.state = node.state;
                 self.departed_at.insert(node.id, now);

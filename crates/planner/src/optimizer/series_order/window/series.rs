@@ -60,6 +60,15 @@ impl SeriesWindowExec {
         Boundaries::of(&self.window)
     }
 
+    pub(in crate::optimizer::series_order) fn reach(&self) -> Option<super::Reach> {
+        super::Reach::of(&self.window)
+    }
+
+    /// The number of the time column, in its input and in its output.
+    pub(in crate::optimizer::series_order) fn time(&self) -> usize {
+        self.window.time
+    }
+
     /// Its rows stay in order only within each of its own series.
     pub(in crate::optimizer::series_order) fn meets(&self, requirement: &Requirement) -> bool {
         let Window { series, time, direction, .. } = &*self.window;

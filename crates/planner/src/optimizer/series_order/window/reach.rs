@@ -1,0 +1,82 @@
+//! How far in time a window looks from each row.
+
+use datafusion::common::ScalarValue;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::{Column, Literal};
+
+use super::call::Function;
+use super::frame::Bound;
+use super::{Direction, Expr, Window};
+
+const SECOND_MICROS: i64 = 1_000_000;
+const DAY_MICROS: i64 = 86_400 * SECOND_MICROS;
+
+/// A window gives the rows of a stretch of time their right answers if the stretch is of whole buckets, and
+/// it also has the rows of a margin on each side.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Reach {
+    /// The width of the buckets, which begin at the epoch. It divides a day.
+    pub bucket_micros: i64,
+    pub before_micros: i64,
+    pub after_micros: i64,
+}
+
+impl Reach {
+    /// That of an operator which relates only the rows of one instant.
+    pub const INSTANT: Reach = Reach { bucket_micros: 1, before_micros: 0, after_micros: 0 };
+
+    pub fn margin_micros(self) -> i64 {
+        self.before_micros.saturating_add(self.after_micros)
+    }
+
+    /// `None` if no span of time is sure to hold a row's frames.
+    pub(super) fn of(window: &Window) -> Option<Reach> {
+        if let Some(bucket_micros) = window.periods.iter().filter_map(width_micros).min() {
+            return Some(Reach { bucket_micros, ..Reach::INSTANT });
+        }
+        let (mut behind, mut ahead) = (0, 0);
+        for call in &window.calls {
+            for bound in [call.frame.start, call.frame.end] {
+                match bound {
+                    _ if matches!(call.function, Function::Number(_)) => return None,
+                    Bound::Unbounded | Bound::Rows(_) => return None,
+                    Bound::Peers => {}
+                    Bound::Micros(offset) => {
+                        (behind, ahead) = (behind.max(offset.saturating_neg()), ahead.max(offset));
+                    }
+                }
+            }
+        }
+        let (before_micros, after_micros) = match window.direction {
+            Direction::Forwards => (behind, ahead),
+            Direction::Backwards => (ahead, behind),
+        };
+        Some(Reach { before_micros, after_micros, ..Reach::INSTANT })
+    }
+}
+
+/// The width of the buckets that `period` names, if one begins at every midnight.
+fn width_micros(period: &Expr) -> Option<i64> {
+    let Some(call) = period.downcast_ref::<ScalarFunctionExpr>() else {
+        return period.is::<Column>().then_some(1);
+    };
+    call.args().last()?.is::<Column>().then_some(())?;
+    let width = call.args()[0].downcast_ref().map(Literal::value);
+    let micros = match (call.name(), width) {
+        ("date_of", _) => DAY_MICROS,
+        ("date_trunc", Some(unit)) => match unit.try_as_str()?? {
+            "second" => SECOND_MICROS,
+            "minute" => 60 * SECOND_MICROS,
+            "hour" => 3_600 * SECOND_MICROS,
+            "day" => DAY_MICROS,
+            _ => return None,
+        },
+        ("date_bin" | "time_bucket", Some(ScalarValue::IntervalMonthDayNano(Some(span))))
+            if span.months == 0 && span.nanoseconds % 1_000 == 0 =>
+        {
+            i64::from(span.days).checked_mul(DAY_MICROS)?.checked_add(span.nanoseconds / 1_000)?
+        }
+        _ => return None,
+    };
+    (micros > 0 && DAY_MICROS % micros == 0).then_some(micros)
+}

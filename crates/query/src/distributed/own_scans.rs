@@ -1,0 +1,158 @@
+//! One task's part of each scan, and the account of what it has read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_exec::scan::{Piece, ScanExec, Share, Stretches};
+use apiary_planner::optimizer::series_order::Reach;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::ExecutionPlan;
+
+use super::homes::{self, Home, Unit};
+use super::in_turn::in_turn;
+use super::mark::Sharing;
+use super::proof::{self, Checksum, Coverage, Witness};
+use super::sizes::TaskBudget;
+use super::tiles::{Files, Group, Tiling};
+use super::{Plan, StagedPlan, placement};
+
+pub(super) struct OwnScans<'a> {
+    plan: &'a StagedPlan,
+    /// The homes of the tasks that share the stage's scans, and which of those tasks this is.
+    place: (&'a [Home], usize),
+    /// That of the scans that are shared by time, and which of its tiles are this task's.
+    tiling: Option<(Tiling, Vec<bool>)>,
+    /// If those scans are to be kept to one group of tiles just now.
+    pub group: Option<Group>,
+    /// Each of those scans with only the files that this task may need, and the checksum of all its files.
+    narrowed: BTreeMap<usize, (ScanExec, Checksum)>,
+    witnesses: Vec<(usize, Arc<Witness>, Checksum)>,
+    ruled_out: Coverage,
+}
+
+impl<'a> OwnScans<'a> {
+    pub(super) fn new(
+        plan: &'a StagedPlan,
+        place: (&'a [Home], usize),
+        tiling: Option<Tiling>,
+    ) -> Self {
+        let (group, narrowed, witnesses, ruled_out) = Default::default();
+        let mut scans =
+            OwnScans { plan, place, tiling: None, group, narrowed, witnesses, ruled_out };
+        // A row costs a window more than it costs to fetch, so even shares go before the cache.
+        let own = tiling.as_ref().map(|tiling| scans.own(&tiling.units, 0));
+        scans.tiling = tiling.zip(own);
+        scans
+    }
+
+    fn own(&self, units: &[Unit], slack_rows: u64) -> Vec<bool> {
+        let readers = placement::readers(units, &self.plan.sizes.homes, &self.plan.sizes.away);
+        homes::units_of_task(units, &readers, self.place, slack_rows)
+    }
+
+    fn tiling(&self) -> Result<&(Tiling, Vec<bool>)> {
+        self.tiling.as_ref().ok_or_else(|| internal_datafusion_err!("a stage has lost its tiles"))
+    }
+
+    /// Where each stretch of time begins, be it this task's or another's.
+    pub(super) fn starts(&self) -> Result<Vec<i64>> {
+        Ok(self.tiling()?.0.starts())
+    }
+
+    /// This task's tiles, in groups that have not much over `most_rows` if the files allow.
+    pub(super) fn groups(&self, most_rows: u64) -> Result<Vec<Group>> {
+        let (tiling, own) = self.tiling()?;
+        Ok(self.group.clone().map_or_else(|| tiling.groups(own, most_rows), |group| vec![group]))
+    }
+
+    /// The part of `scan` that falls to `task_budget`, as the `sharing` has it. It counts `share` times.
+    pub(super) fn part(
+        &mut self,
+        (number, scan): (usize, &ScanExec),
+        sharing: Sharing,
+        TaskBudget { index, of }: TaskBudget,
+        share: Checksum,
+    ) -> Result<Plan> {
+        let (id, sizes) = (self.plan.id, &self.plan.sizes);
+        let name = |column: usize| scan.columns().field(column).name();
+        Ok(match sharing {
+            Sharing::None => self.audited((number, scan), None, share),
+            Sharing::ByFiles => {
+                let files = Files::new(scan, sizes);
+                let own = self.own(&files.units, sizes.slack_rows);
+                self.audited((number, scan), Some(files.part(&own)), share)
+            }
+            Sharing::BySeries { column } => {
+                let own = match column {
+                    Some(column) => scan.for_share(name(column), Share::nth(index, of)),
+                    None => scan.for_share_of_series(index, of),
+                };
+                self.audited((number, &own), None, share * proof::share(index..index + 1, of))
+            }
+            Sharing::ByTime { column, reach } => {
+                let mut scans = Vec::new();
+                for group in self.groups(u64::MAX)? {
+                    let (narrowed, all_files) = self.narrowed((number, scan), reach)?;
+                    let mut own = narrowed.within(&with_margins(&group.times, reach));
+                    if let Some(column) = column.filter(|_| group.series != Share::ALL) {
+                        own = own.for_share(name(column), group.series);
+                    }
+                    let ruled_out = all_files - proof::of_files(id, own.files());
+                    self.ruled_out.add(number, ruled_out * share * group.part);
+                    scans.push(self.audited((number, &own), None, share * group.part));
+                }
+                if scan.goes_backwards() {
+                    scans.reverse();
+                }
+                in_turn(scans)
+            }
+        })
+    }
+
+    fn narrowed(
+        &mut self,
+        (number, scan): (usize, &ScanExec),
+        reach: Reach,
+    ) -> Result<&(ScanExec, Checksum)> {
+        if !self.narrowed.contains_key(&number) {
+            let (tiling, own) = self.tiling()?;
+            let groups = tiling.groups(own, u64::MAX);
+            let times = groups.iter().flat_map(|group| group.times.ranges()).cloned().collect();
+            let narrowed = scan.within(&with_margins(&times, reach));
+            self.narrowed.insert(number, (narrowed, proof::of_files(self.plan.id, scan.files())));
+        }
+        Ok(&self.narrowed[&number])
+    }
+
+    /// These `pieces` of `scan`, or else all of it. What it reads counts `share` times.
+    fn audited(
+        &mut self,
+        (number, scan): (usize, &ScanExec),
+        pieces: Option<Vec<Piece>>,
+        share: Checksum,
+    ) -> Plan {
+        let pieces = pieces.unwrap_or_else(|| scan.files().iter().map(Piece::whole).collect());
+        let partitions = scan.properties().partitioning.partition_count();
+        let witness = Witness::new(self.plan.id, pieces.clone(), partitions);
+        self.witnesses.push((number, Arc::clone(&witness), share));
+        Arc::new(scan.with_pieces(pieces, partitions).audited_by(witness))
+    }
+
+    /// What the task's scans have covered, now that it has run.
+    pub(super) async fn coverage(self, context: &TaskContext) -> Result<Coverage> {
+        let mut coverage = self.ruled_out;
+        for (number, witness, share) in &self.witnesses {
+            coverage.add(*number, witness.checksum(context).await? * share);
+        }
+        Ok(coverage)
+    }
+}
+
+fn with_margins(times: &Stretches, reach: Reach) -> Stretches {
+    let Reach { before_micros, after_micros, .. } = reach;
+    let ranges = times.ranges().iter();
+    ranges
+        .map(|it| it.start.saturating_sub(before_micros)..it.end.saturating_add(after_micros))
+        .collect()
+}

@@ -1,0 +1,142 @@
+//! Scans of copies by series, which tasks share by tiles.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use apiary_exec::scan::{Share, skipping};
+use apiary_table::series_copy::SeriesCopy;
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
+
+use super::rig::{Rig, forced};
+use super::series::plans_that_agree;
+use crate::distributed::sizes::Sizes;
+use crate::distributed::tiles::Placed;
+use crate::distributed::{Home, Homes, Output, placement};
+
+const FILE_ROWS: i64 = 1 << 18;
+const HOUR_MICROS: i64 = 3_600_000_000;
+const BY_TILES: &str = "Some days of some series to each task";
+const BY_TIME: &str = "Some stretches of time to each task";
+const BY_SERIES: &str = "Some series to each task";
+const BY_FILES: &str = "Some files to each task";
+
+/// So many `rows` of 257 sensors over some `hours`. One sensor has no name, and a few rows have one time.
+fn readings(number: i64, hours: std::ops::Range<i64>, rows: i64) -> RecordBatch {
+    let step = (hours.end - hours.start) * HOUR_MICROS / rows;
+    let twinned = || (0..rows).map(|row| row - i64::from(row % 1_000 == 1));
+    let times = twinned().map(|row| hours.start * HOUR_MICROS + row * step + number);
+    let sensors = || twinned().map(|row| Some(row % 257).filter(|&it| it != 1));
+    let noise = (0..rows).map(|row| (row + number) * row % 1_000_003 % 997);
+    let columns: [(_, ArrayRef, _); 5] = [
+        ("field", Arc::new(Int64Array::from_iter(sensors().map(|it| Some(it? % 9)))), true),
+        ("sensor", Arc::new(Int64Array::from_iter(sensors())), true),
+        ("ts", Arc::new(TimestampMicrosecondArray::from_iter_values(times)), false),
+        (
+            "id",
+            Arc::new(Int64Array::from_iter_values((0..rows).map(|row| number * FILE_ROWS + row))),
+            false,
+        ),
+        ("x", Arc::new(Int64Array::from_iter_values(noise)), false),
+    ];
+    RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+}
+
+/// Three files with copies, of which one runs past midnight, then late rows of both days, and fresh rows.
+async fn rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.options = [("time_column", "ts"), ("series", "field,sensor")]
+        .map(|(k, v)| (k.into(), v.into()))
+        .into();
+    let sorted = [
+        readings(0, 3..12, FILE_ROWS),
+        readings(1, 12..26, FILE_ROWS),
+        readings(2, 25..40, FILE_ROWS),
+    ];
+    rig.add_with_copies("t", &sorted, &[readings(3, 1..30, 3_000), readings(4, 41..43, 3_000)])
+        .await;
+    rig
+}
+
+/// Six nodes in three sites, of which the first `away` are.
+fn sizes(away: usize) -> Sizes {
+    let home = |number| Home { site: number as u32 / 2, ..Home::numbered(number) };
+    let mut away_homes = Vec::from_iter((0..6).map(home));
+    let homes = Homes { present: away_homes.split_off(away), away: away_homes };
+    Sizes { share_rows: 1 << 15, piece_rows: 1 << 16, ..forced() }.among(homes)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn windows_and_joins_by_series_send_only_totals() {
+    let mut rig = rig().await;
+    let window = |call: &str, keys: &str, order: &str| {
+        format!(
+            "SELECT count(*), sum(id % 101 * it) FROM
+                 (SELECT id, {call} OVER (PARTITION BY {keys} ORDER BY {order}) AS it FROM t)"
+        )
+    };
+    let join = |how: &str| format!("SELECT count(*), sum(a.x * b.x) FROM t a {how}");
+    let islands = "SELECT sensor, max(n) FROM (SELECT sensor, count(*) AS n FROM (
+                     SELECT sensor, sum(CASE WHEN x > before + 900 THEN 1 END) OVER (PARTITION BY sensor ORDER BY ts, id) AS run
+                     FROM (SELECT *, lag(x) OVER (PARTITION BY sensor ORDER BY ts, id) AS before FROM t))
+                   GROUP BY sensor, run) GROUP BY 1";
+    for (number, (sql, sharing, shuffles)) in [
+        ("SELECT sensor, sum(x) FROM t GROUP BY 1".to_owned(), BY_FILES, 1),
+        ("SELECT sensor, ts FROM t GROUP BY 1, 2 HAVING count(*) > 1".into(), BY_TILES, 0),
+        (window("lag(x)", "sensor", "ts, id"), BY_TILES, 0),
+        (window("lead(x, 2)", "field, sensor", "ts DESC, id"), BY_TILES, 0),
+        (window("row_number()", "sensor, ts", "id"), BY_TILES, 0),
+        (window("sum(x)", "sensor", "ts RANGE INTERVAL '10 minutes' PRECEDING"), BY_TILES, 0),
+        (window("sum(x)", "sensor, ts::date", "ts DESC"), BY_TILES, 0),
+        (window("lag(x)", "field", "ts, id"), BY_TIME, 0),
+        (window("sum(x)", "sensor", "ts"), BY_SERIES, 0),
+        (window("ntile(7)", "sensor", "x, id"), BY_SERIES, 0),
+        (islands.into(), BY_SERIES, 0),
+        (join("JOIN t b USING (sensor, ts)"), BY_TILES, 0),
+        (
+            join("ASOF JOIN (FROM t WHERE id % 2 <> 1) b ON a.sensor = b.sensor AND a.ts > b.ts"),
+            BY_SERIES,
+            0,
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let text = &plans_that_agree(&mut rig, &sql, &[sizes(number % 4)]).await[0];
+        assert!(text.contains(sharing) && text.contains("series_copies=3"), "{sql}\n{text}");
+        assert_eq!(text.matches("Shuffle of").count(), shuffles, "{sql}\n{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn tasks_go_to_the_cards_that_hold_their_tiles_and_read_each_byte_about_once() {
+    let rig = rig().await;
+    let (snapshot, sizes) = (rig.snapshot("t"), Sizes { slots: Share::STORED, ..sizes(2) });
+    let (homes, mut holders) = ([&sizes.homes[..], &sizes.away].concat(), BTreeSet::new());
+    for file in snapshot.files().filter(|file| SeriesCopy::of(file).is_some()) {
+        let start = skipping::span(snapshot.definition(), file).unwrap().start;
+        let tile = Placed::new(start, file.rows, u64::MAX).tile(0);
+        holders.extend(placement::holders(tile, &homes).map(|at| Some(homes[at].node)));
+    }
+    let plan = rig
+        .plan("SELECT sum(x) FROM t", Sizes { share_rows: u64::MAX, ..sizes.clone() })
+        .await
+        .unwrap();
+    assert!(plan.affinities(0).iter().all(|node| holders.contains(node) && *node >= Some(2)));
+
+    let bytes_read = async |sql: &str| {
+        let plan = rig.plan(sql, sizes.clone()).await.unwrap();
+        let outputs = rig.run(&plan).await.unwrap();
+        let outputs = Vec::from_iter(outputs[&0].iter().map(|it| Output::decode(it).unwrap()));
+        (outputs.len(), outputs.iter().map(|it| it.fetched_bytes).sum::<u64>())
+    };
+    let (_, plain) = bytes_read("SELECT max(ts), sum(x * sensor) FROM t").await;
+    let (tasks, by_series) = bytes_read(
+        "SELECT sum(x * it) FROM (SELECT x, ntile(4) OVER (PARTITION BY sensor ORDER BY x, ts) AS it FROM t)",
+    ).await;
+    let small = snapshot.files().filter(|it| SeriesCopy::of(it).is_none()).map(|it| it.size_bytes);
+    assert_eq!(tasks, Share::STORED);
+    assert!(
+        by_series < plain * 3 / 2 + tasks as u64 * small.sum::<u64>(),
+        "{by_series} and {plain} bytes"
+    );
+}

@@ -1,0 +1,270 @@
+//! Cutting scans by series and by time.
+//!
+//! A *tile* is one share of the series for one stretch of time. Files that have a copy by series are cut
+//! into tiles of a day, which are [placed](super::placement) on cards before anyone asks. A file without
+//! one can be cut only by time, so its stretches have all series, and only one task downloads each.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use apiary_exec::scan::{Direction, Piece, ScanExec, ScanFile, Share, Stretches, effort_rows};
+use apiary_planner::optimizer::series_order::Reach;
+
+use super::homes::{self, Unit};
+use super::proof::{self, Checksum};
+use super::sizes::Sizes;
+
+const DAY_MICROS: i64 = 86_400_000_000;
+/// A day that is doubled this often is longer than any table.
+const MOST_DOUBLINGS: u32 = 16;
+
+/// A piece begins a stretch if it has at least one row for this many of the largest piece's.
+const LARGE_ONE_IN: u64 = 4;
+
+/// A smaller share of a file would take longer to find on a card than to read.
+pub(super) const LEAST_SHARE_ROWS: u64 = 48 * 1024;
+
+/// How a file that has a copy is placed. That depends on the file alone.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Placed {
+    day: i64,
+    pub shares: usize,
+}
+
+impl Placed {
+    /// For a file of so many `rows`, whose times begin at `start`.
+    pub(super) fn new(start: i64, rows: u64, share_rows: u64) -> Placed {
+        let shares = (rows / share_rows).clamp(1, Share::STORED as u64);
+        Placed { day: start.div_euclid(DAY_MICROS), shares: 1 << shares.ilog2() }
+    }
+
+    fn of(scan: &ScanExec, file: &ScanFile, sizes: &Sizes) -> Option<Placed> {
+        file.copy.as_ref()?;
+        Some(Placed::new(*scan.span_of(file).start(), file.rows, sizes.share_rows))
+    }
+
+    /// The name of the tile that has this `share`. It is the same in every table, so that the rows which a join
+    /// on series and time brings together are on one card.
+    pub(super) fn tile(self, share: usize) -> u64 {
+        (self.day * Share::STORED as i64 + (share * Share::STORED / self.shares) as i64) as u64
+    }
+
+    fn units(self, rows: u64) -> impl Iterator<Item = Unit> {
+        let rows = rows.div_ceil(self.shares as u64);
+        (0..self.shares).map(move |share| Unit { name: self.tile(share), rows, is_placed: true })
+    }
+}
+
+/// The column of `scan` by which its copies are ordered, if sharing by it keeps any series order whole.
+pub(super) fn stored_column(scan: &ScanExec) -> Option<usize> {
+    let column = scan.columns().index_of(scan.shared_by()?).ok()?;
+    scan.series_order_keys().is_none_or(|keys| keys.contains(&column)).then_some(column)
+}
+
+/// Whether `column` is the time of `scan`, and its files follow one another well enough to keep tasks busy.
+pub(super) fn can_be_cut_by_time(scan: &ScanExec, column: usize, sizes: &Sizes) -> bool {
+    scan.in_series_order(&[], column, Direction::Forwards, 1).is_some() && {
+        let (tiling, rows) = (Tiling::new(scan, true, &[], sizes), effort_rows(scan.files()));
+        let most_rows = (rows / sizes.tasks_for_rows(rows) as u64).max(sizes.piece_rows);
+        tiling.units.iter().all(|unit| unit.rows <= LARGE_ONE_IN * most_rows)
+    }
+}
+
+/// Whether stretches that suit a window's `reach` would keep as many tasks busy as whole series would.
+pub(super) fn are_enough(scan: &ScanExec, reach: Reach, sizes: &Sizes) -> bool {
+    let (rows, by_series) = (effort_rows(scan.files()), stored_column(scan).is_some());
+    reach == Reach::INSTANT
+        || Tiling::new(scan, by_series, &[reach], sizes).units.len()
+            >= sizes.tasks_for_series(rows, by_series).min(Share::STORED)
+}
+
+/// What the start of every stretch must be a multiple of, to hold whole buckets and to be long beside its margins.
+fn granularity_micros(reaches: &[Reach]) -> i64 {
+    let minutes = [1, 5, 20, 60, 240].map(|minutes| minutes * 60_000_000);
+    let days = (0..=MOST_DOUBLINGS).map(|doublings| DAY_MICROS << doublings);
+    let suits = |micros: &i64| {
+        reaches.iter().all(|it| micros % it.bucket_micros == 0 && *micros >= it.margin_micros())
+    };
+    [1].into_iter().chain(minutes).chain(days).find(suits).unwrap_or(DAY_MICROS << MOST_DOUBLINGS)
+}
+
+/// The files of a scan whose tasks may have any rows, in units that each go to one task.
+pub(super) struct Files {
+    pub units: Vec<Unit>,
+    /// Those that have copies, which make up the first units.
+    placed: BTreeMap<Placed, Vec<ScanFile>>,
+    /// One for each of the other units.
+    pieces: Vec<Piece>,
+}
+
+impl Files {
+    pub(super) fn new(scan: &ScanExec, sizes: &Sizes) -> Files {
+        let (mut placed, mut others) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for file in scan.files() {
+            let place = Placed::of(scan, file, sizes);
+            place.map_or(&mut others, |it| placed.entry(it).or_default()).push(file.clone());
+        }
+        let pieces = homes::pieces(&others, sizes.piece_rows);
+        let tiles = placed.iter().flat_map(|(place, files)| place.units(effort_rows(files)));
+        Files { units: tiles.chain(pieces.iter().map(Unit::of)).collect(), placed, pieces }
+    }
+
+    /// The pieces of those units that are a task's `own`.
+    pub(super) fn part(self, own: &[bool]) -> Vec<Piece> {
+        let (mut own, mut pieces) = (own.iter(), Vec::new());
+        for (place, files) in &self.placed {
+            for share in (0..place.shares).filter(|_| own.next() == Some(&true)) {
+                let piece = |file| Piece::parts_of(file, place.shares).nth(share);
+                pieces.extend(files.iter().filter_map(piece));
+            }
+        }
+        // The shares of one file are read together, while it is open.
+        pieces.sort_by(|a, b| a.file.key.cmp(&b.file.key));
+        pieces.extend(self.pieces.into_iter().filter(|_| own.next() == Some(&true)));
+        pieces
+    }
+}
+
+/// All series and all of time, cut into tiles that suit the files of one scan. Small files, such as those of
+/// late rows, are read in part by each task whose time they touch.
+pub(super) struct Tiling {
+    /// One for each tile: those of the first stretch by share, then those of the second, and so on.
+    pub units: Vec<Unit>,
+    /// In order. The first begins at the earliest instant that there is.
+    stretches: Vec<Stretch>,
+}
+
+struct Stretch {
+    /// The times of the files that it was made for. It lasts until the next begins.
+    times: Range<i64>,
+    /// `None` if it has all series.
+    place: Option<Placed>,
+    unit: Unit,
+    /// Where each of its pieces begins, in order, and the rows of that piece.
+    pieces: Vec<(i64, u64)>,
+}
+
+/// Tiles of one task that have the same series, or parts of such tiles.
+#[derive(Clone)]
+pub(super) struct Group {
+    pub series: Share,
+    pub times: Stretches,
+    /// Its [share](proof::share) of all series and all time.
+    pub part: Checksum,
+    /// Whether it is its task's first.
+    pub is_first: bool,
+}
+
+impl Stretch {
+    fn shares(&self) -> usize {
+        self.place.map_or(1, |it| it.shares)
+    }
+}
+
+impl Tiling {
+    /// Unless it may be cut `by_series`, each tile has all of them.
+    pub(super) fn new(
+        scan: &ScanExec,
+        by_series: bool,
+        reaches: &[Reach],
+        sizes: &Sizes,
+    ) -> Tiling {
+        let (mut pieces, granularity) = (Vec::new(), granularity_micros(reaches));
+        for file in scan.files() {
+            let place = Placed::of(scan, file, sizes).filter(|_| by_series);
+            let piece_rows = if file.copy.is_some() { u64::MAX } else { sizes.piece_rows };
+            for piece in homes::pieces(std::slice::from_ref(file), piece_rows) {
+                let (start, unit) = (scan.start_of(&piece), Unit::of(&piece));
+                let start = start.saturating_sub(start.rem_euclid(granularity));
+                let times = start..*scan.span_of(file).end();
+                pieces.push(Stretch { times, place, unit, pieces: vec![(start, unit.rows)] });
+            }
+        }
+        pieces.sort_by_key(|it| (it.times.start, it.place.is_none(), Reverse(it.unit.rows)));
+        let unplaced = pieces.iter().filter(|it| it.place.is_none());
+        let largest = unplaced.map(|it| it.unit.rows).max().unwrap_or(0);
+        let has_copies = pieces.iter().any(|it| it.place.is_some());
+        let largest = if has_copies { largest.max(sizes.piece_rows) } else { largest };
+
+        let mut stretches: Vec<Stretch> = Vec::new();
+        for piece in pieces {
+            let is_large = piece.unit.rows * LARGE_ONE_IN >= largest;
+            let goes_on = |last: &&mut Stretch| match (last.place, piece.place) {
+                _ if piece.times.start == last.times.start => true,
+                (last, Some(place)) => last.is_some_and(|it| it.day == place.day),
+                (Some(_), None) => !is_large && piece.times.start < last.times.end,
+                (None, None) => !is_large && last.unit.rows < 2 * largest,
+            };
+            let Some(last) = stretches.last_mut().filter(goes_on) else {
+                stretches.push(piece);
+                continue;
+            };
+            last.unit.rows += piece.unit.rows;
+            last.pieces.extend(piece.pieces);
+            if piece.place.is_some() {
+                last.place = last.place.max(piece.place);
+                last.times.end = last.times.end.max(piece.times.end);
+            }
+        }
+        stretches.iter_mut().take(1).for_each(|first| first.times.start = i64::MIN);
+        let units = stretches.iter().flat_map(|stretch| match stretch.place {
+            Some(place) => place.units(stretch.unit.rows).collect(),
+            None => vec![stretch.unit],
+        });
+        Tiling { units: units.collect(), stretches }
+    }
+
+    /// The tiles that are a task's `own`, in at least one group. A group that has `most_rows` ends where the
+    /// next piece begins. If the groups are read in turn, every series comes in order of time.
+    pub(super) fn groups(&self, own: &[bool], most_rows: u64) -> Vec<Group> {
+        let (mut by_share, mut own) = (BTreeMap::<_, Vec<_>>::new(), own.iter());
+        // Shares of different widths overlap, so only neighbouring stretches that are cut alike are grouped.
+        let (mut run, mut last_shares) = (0, 0);
+        for (number, stretch) in self.stretches.iter().enumerate() {
+            let shares = stretch.shares();
+            for share in (0..shares).filter(|_| own.next() == Some(&true)) {
+                run += usize::from(std::mem::replace(&mut last_shares, shares) != shares);
+                by_share.entry((run, share, shares)).or_default().extend(self.slices(number));
+            }
+        }
+        let mut groups = Vec::new();
+        for ((_, share, shares), slices) in by_share {
+            let mut rows = 0;
+            let is_last = |(_, more): &(_, u64)| {
+                rows = if rows >= most_rows { *more } else { rows + more };
+                rows >= most_rows
+            };
+            for slices in slices.split_inclusive(is_last) {
+                let times = Stretches::from_iter(slices.iter().map(|(times, _)| times.clone()));
+                let of_time: Checksum = times.ranges().iter().map(proof::share_of_time).sum();
+                let part = of_time * proof::share(share..share + 1, shares);
+                groups.push(Group {
+                    series: Share::nth(share, shares),
+                    times,
+                    part,
+                    is_first: groups.is_empty(),
+                });
+            }
+        }
+        if groups.is_empty() {
+            let (times, part) = Default::default();
+            groups.push(Group { series: Share::ALL, times, part, is_first: true });
+        }
+        groups
+    }
+
+    /// All the time of the stretch `number`, cut where its pieces begin, with about so many rows in each part.
+    fn slices(&self, number: usize) -> impl Iterator<Item = (Range<i64>, u64)> {
+        let stretch = &self.stretches[number];
+        let end = self.stretches.get(number + 1).map_or(i64::MAX, |next| next.times.start);
+        let cuts = || stretch.pieces[1..].iter().map(|&(start, _)| start);
+        let times = [stretch.times.start].into_iter().chain(cuts()).zip(cuts().chain([end]));
+        let rows = stretch.pieces.iter().map(|(_, rows)| rows / stretch.shares() as u64);
+        times.map(|(start, end)| start..end).zip(rows)
+    }
+
+    pub(super) fn starts(&self) -> Vec<i64> {
+        self.stretches.iter().map(|stretch| stretch.times.start).collect()
+    }
+}
