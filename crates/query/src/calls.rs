@@ -32,6 +32,7 @@ fn handlers() -> Vec<Handler> {
         handler::<swarm::RunLastStep>(),
         handler::<swarm::RunTask>(),
         handler::<swarm::ReadActivity>(),
+        handler::<swarm::StockCard>(),
         handler::<swarm::Stage>(),
         handler::<swarm::TryHere>(),
         handler::<views::WriteOutViews>(),

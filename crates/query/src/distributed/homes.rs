@@ -94,6 +94,10 @@ impl Homes {
         }
         homes
     }
+
+    pub(super) fn all(&self) -> Vec<Home> {
+        [&self.present[..], &self.away].concat()
+    }
 }
 
 /// A part of a scan that goes to one task.

@@ -50,6 +50,11 @@ impl Placed {
         (self.day * Share::STORED as i64 + (share * Share::STORED / self.shares) as i64) as u64
     }
 
+    /// All tiles of its day, and all of the next.
+    pub(super) fn and_the_next_day(self) -> [Placed; 2] {
+        [self.day, self.day + 1].map(|day| Placed { day, shares: Share::STORED })
+    }
+
     fn units(self, rows: u64) -> impl Iterator<Item = Unit> {
         let rows = rows.div_ceil(self.shares as u64);
         (0..self.shares).map(move |share| Unit { name: self.tile(share), rows, is_placed: true })

@@ -9,14 +9,17 @@
 mod answered;
 mod kept;
 mod last_step;
+mod prefetch;
 mod quarantine;
 mod staging;
+mod stock;
 mod tables;
 mod tasks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use apiary_bucket::Task;
 use apiary_swarm::jobs::{self, Handle, Input, Jobs, Kind, LastStep, LocalJob, Runner, Spec};
 use apiary_swarm::{Member, Node};
 use apiary_table::{AsOf, TableName, Tables, Version};
@@ -32,6 +35,7 @@ pub(crate) use self::answered::ShortAnswer;
 pub use self::quarantine::{Quarantine, run_quarantined};
 use self::staging::Candidate;
 pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};
+pub(crate) use self::stock::StockCard;
 use self::tables::{PlanWithTables, References};
 use self::tasks::TaskRunner;
 pub(crate) use self::tasks::{OpenJob, ReadActivity, RunTask};
@@ -70,6 +74,7 @@ pub(crate) struct Swarm {
     member: Member,
     pub(crate) jobs: Jobs,
     spreading: Spreading,
+    _prefetching: Task<()>,
 }
 
 /// A job's plan.
@@ -132,7 +137,10 @@ impl Swarm {
         runners.extend(upkeep.map(|upkeep| (Kind::Upkeep, upkeep)));
         let jobs = Jobs::start(member.clone(), TASK_BUDGETS, runners);
         let admission_class = SwarmAdmissionClass::new(member.bucket().env().clone());
-        Swarm { worker, tables, buffers, admission_class, member, jobs, spreading }
+        let prefetching =
+            prefetch::run(worker.clone(), tables.clone(), member.clone(), jobs.clone());
+        let _prefetching = member.bucket().spawn(prefetching);
+        Swarm { worker, tables, buffers, admission_class, member, jobs, spreading, _prefetching }
     }
 
     /// How many queries wait for leave to become jobs.
