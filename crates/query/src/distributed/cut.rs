@@ -12,6 +12,7 @@
 //! time and never a row. A shuffle is left out where the scans below can be [shared by its
 //! keys](super::colocation).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use apiary_dialect::subqueries::MaterializeExec;
@@ -242,7 +243,8 @@ impl<'a> Cutter<'a> {
         if tasks <= self.sizes.direct_tasks {
             return Ok(Mark::Exchange { stage: number, route }.on(top.plan));
         }
-        let relay = Relay::new(number, tasks);
+        let sites = BTreeSet::from_iter(self.sizes.homes.iter().map(|home| home.site));
+        let relay = Relay::new(number, tasks, sites.len());
         self.stages.push(Stage {
             tasks: tasks.div_ceil(relay.fan_in),
             inputs: [vec![number], self.subqueries.clone()].concat(),

@@ -134,8 +134,19 @@ pub(super) fn of_tasks(homes: &[Home], units: &[Unit], tasks: usize) -> Vec<Home
         }
     }
     wanted.sort_by_key(|&it| Reverse(it));
-    let mut in_turn = wanted.iter().map(|&(_, home)| home).cycle();
+    let mut in_turn = site_by_site(wanted.iter().map(|&(_, home)| home)).into_iter().cycle();
     (0..tasks).map(|_| in_turn.next().unwrap_or_default()).collect()
+}
+
+/// The first of `homes` at each site, then the second at each, and so on. A site has one link, so tasks that
+/// take their nodes in this order use all the links alike.
+pub(super) fn site_by_site(homes: impl IntoIterator<Item = Home>) -> Vec<Home> {
+    let mut counts = BTreeMap::new();
+    let numbered =
+        |home: Home| (*counts.entry(home.site).and_modify(|it| *it += 1).or_insert(0), home);
+    let mut homes = Vec::from_iter(homes.into_iter().map(numbered));
+    homes.sort_by_key(|&(number, _)| number);
+    homes.into_iter().map(|(_, home)| home).collect()
 }
 
 /// Which of `units` fall to task `index`, given the home of every task, and the node that

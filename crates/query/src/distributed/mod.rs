@@ -153,7 +153,8 @@ impl StagedPlan {
         let mut scanners: Vec<_> = scanners.filter(|_| *tasks > 1).collect();
         scanners.sort_unstable_by_key(|home| (home.node ^ self.id, *home));
         scanners.dedup();
-        let mut homes = homes.iter().chain(scanners.into_iter().cycle());
+        let scanners = homes::site_by_site(scanners.into_iter().copied());
+        let mut homes = homes.iter().chain(scanners.iter().cycle());
         (0..*tasks).map(|_| homes.next().map(|home| home.node)).collect()
     }
 

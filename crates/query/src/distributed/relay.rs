@@ -15,11 +15,11 @@ use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary as 
 use serde::{Deserialize, Serialize};
 
 use super::Plan;
-use super::sizes::{MAX_DIRECT_TASKS, MAX_TASKS};
+use super::sizes::MAX_DIRECT_TASKS;
 
 /// Rows that cannot be condensed are copied by the relays, so there should be many of those too.
 const RELAYS_WANTED: usize = MAX_DIRECT_TASKS / 2;
-const FAN_IN: Range<usize> = 4..MAX_TASKS / MAX_DIRECT_TASKS;
+const LEAST_FAN_IN: usize = 4;
 
 /// How a stage of relays shares out the tasks of the stage before it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,8 +31,10 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub(super) fn new(stage: usize, tasks: usize) -> Relay {
-        Relay { stage, fan_in: tasks.div_ceil(RELAYS_WANTED).clamp(FAN_IN.start, FAN_IN.end) }
+    /// For so many `tasks` at so many `sites`. Each site's link gets about as many relays.
+    pub(super) fn new(stage: usize, tasks: usize, sites: usize) -> Relay {
+        let relays = RELAYS_WANTED.next_multiple_of(sites.max(1)).min(MAX_DIRECT_TASKS);
+        Relay { stage, fan_in: tasks.div_ceil(relays).max(LEAST_FAN_IN) }
     }
 
     /// The tasks that relay `index` reads, out of `of`.

@@ -210,8 +210,7 @@ impl Job {
         let (taker, submitted) = (member.lease().node(), member.bucket().store_time());
         let worker_set =
             worker_set.iter().filter(|node| participant_set.holds(node) || node.id == taker);
-        let placement =
-            Placement::new(&stages, worker_set.map(|node| node.id).collect(), taker, nonce);
+        let placement = Placement::new(&stages, &Vec::from_iter(worker_set.cloned()), taker, nonce);
         let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
         let waking_ms = waking.as_millis() as u64;
         let build = member.build();

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Stage, TaskId};
-use crate::NodeId;
+use crate::{Node, NodeId};
 
 /// A task's own node, and those that stand by for it.
 pub(super) const NAMED: usize = 3;
@@ -24,12 +24,10 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    pub(super) fn new(
-        stages: &[Stage],
-        worker_set: Vec<NodeId>,
-        taker: NodeId,
-        nonce: u64,
-    ) -> Placement {
+    pub(super) fn new(stages: &[Stage], nodes: &[Node], taker: NodeId, nonce: u64) -> Placement {
+        let worker_set = Vec::from_iter(nodes.iter().map(|node| node.id));
+        let first_of_site = |node: &Node| nodes.iter().position(|it| it.site == node.site);
+        let sites = Vec::from_iter(nodes.iter().map(first_of_site));
         let place = |(number, stage): (usize, &Stage)| {
             let share = stage.affinities.len().div_ceil(worker_set.len());
             let mut load = vec![0; worker_set.len()];
@@ -52,7 +50,9 @@ impl Placement {
                 for _ in 1..NAMED {
                     let others = (0..worker_set.len()).filter(|member| !line.contains(member));
                     let paired = |&other: &usize| pairings.get(&(line[0], other)).copied();
-                    line.extend(others.min_by_key(|other| (paired(other), score(other))));
+                    // A site's nodes fail together, and a stand-by has rows to fetch over its link.
+                    let is_near = |&other: &usize| line.iter().all(|&it| sites[it] == sites[other]);
+                    line.extend(others.min_by_key(|it| (is_near(it), paired(it), score(it))));
                 }
                 if let [owner, next, ..] = line[..] {
                     *pairings.entry((owner, next)).or_default() += 1;
@@ -115,10 +115,30 @@ mod tests {
 
     use super::*;
 
+    /// The nodes are at two sites by turns, if they are `spread`.
+    fn place(stages: &[Stage], ids: &[NodeId], spread: bool, nonce: u64) -> Placement {
+        let node = |(number, &id): (usize, &NodeId)| Node {
+            id,
+            site: (spread && number % 2 == 1).to_string(),
+            state: crate::NodeState::Alive,
+            disk: None,
+            slowness: None,
+            build: Default::default(),
+        };
+        Placement::new(stages, &Vec::from_iter(ids.iter().enumerate().map(node)), ids[0], nonce)
+    }
+
+    #[test]
+    fn the_first_stand_by_is_at_another_site() {
+        let stage = Stage { affinities: vec![None; 30], inputs: vec![] };
+        let placement = place(&[stage], &worker_set(10), true, 0);
+        assert!(placement.lines[0].iter().all(|line| line[0] % 2 != line[1] % 2));
+    }
+
     fn owners(worker_set: &[NodeId], tasks: u64, nonce: u64) -> Vec<NodeId> {
         let stage =
             Stage { affinities: (0..tasks).map(|n| Some(mix(n))).collect(), inputs: vec![] };
-        let placement = Placement::new(&[stage], worker_set.to_vec(), worker_set[0], nonce);
+        let placement = place(&[stage], worker_set, false, nonce);
         placement.lines[0].iter().map(|line| worker_set[line[0]]).collect()
     }
 
@@ -132,7 +152,7 @@ mod tests {
         let (worker_set, stage) =
             (worker_set(4), [Stage { affinities: vec![None; 5], inputs: vec![] }]);
         for nonce in 0..50 {
-            let placement = Placement::new(&stage, worker_set.clone(), worker_set[0], nonce);
+            let placement = place(&stage, &worker_set, false, nonce);
             assert!((0..4).all(|member| placement.lines[0].iter().any(|line| line[0] == member)));
         }
     }
@@ -150,12 +170,7 @@ mod tests {
     fn a_task_goes_to_the_node_that_it_names() {
         let worker_set = worker_set(8);
         let affinities = worker_set.iter().rev().map(|node| Some(node.as_u64())).collect();
-        let placement = Placement::new(
-            &[Stage { affinities, inputs: vec![] }],
-            worker_set.clone(),
-            worker_set[0],
-            0,
-        );
+        let placement = place(&[Stage { affinities, inputs: vec![] }], &worker_set, false, 0);
         assert!(placement.lines[0].iter().map(|line| line[0]).eq((0..8).rev()));
     }
 
@@ -163,7 +178,7 @@ mod tests {
     fn each_task_of_a_node_has_another_stand_by() {
         let worker_set = worker_set(8);
         let stage = Stage { affinities: vec![Some(worker_set[3].as_u64()); 7], inputs: vec![] };
-        let placement = Placement::new(&[stage], worker_set.clone(), worker_set[0], 0);
+        let placement = place(&[stage], &worker_set, false, 0);
         let mut stand_bys: Vec<_> = placement.lines[0].iter().map(|line| line[1]).collect();
         stand_bys.sort_unstable();
         assert_eq!(stand_bys, [0, 1, 2, 4, 5, 6, 7]);

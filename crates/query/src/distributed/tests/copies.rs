@@ -30,7 +30,11 @@ fn readings(number: i64, hours: std::ops::Range<i64>, rows: i64) -> RecordBatch 
     let columns: [(_, ArrayRef, _); 5] = [
         ("field", Arc::new(Int64Array::from_iter(sensors().map(|it| Some(it? % 9)))), true),
         ("sensor", Arc::new(Int64Array::from_iter(sensors())), true),
-        ("ts", Arc::new(TimestampMicrosecondArray::from_iter_values(times)), false),
+        (
+            "ts",
+            Arc::new(TimestampMicrosecondArray::from_iter_values(times).with_timezone("UTC")),
+            false,
+        ),
         (
             "id",
             Arc::new(Int64Array::from_iter_values((0..rows).map(|row| number * FILE_ROWS + row))),
@@ -62,7 +66,7 @@ fn sizes(away: usize) -> Sizes {
     let home = |number| Home { site: number as u32 / 2, ..Home::numbered(number) };
     let mut away_homes = Vec::from_iter((0..6).map(home));
     let homes = Homes { present: away_homes.split_off(away), away: away_homes };
-    Sizes { share_rows: 1 << 15, piece_rows: 1 << 16, ..forced() }.among(homes)
+    Sizes { share_rows: 1 << 15, piece_rows: 1 << 16, broadcast_bytes: 0, ..forced() }.among(homes)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -93,7 +97,7 @@ async fn windows_and_joins_by_series_send_only_totals() {
         (islands.into(), BY_SERIES, 0),
         (join("JOIN t b USING (sensor, ts)"), BY_TILES, 0),
         (
-            join("ASOF JOIN (FROM t WHERE id % 2 <> 1) b ON a.sensor = b.sensor AND a.ts > b.ts"),
+            join("ASOF JOIN (SELECT * FROM t WHERE id % 2 <> 1) b ON a.sensor = b.sensor AND a.ts > b.ts"),
             BY_SERIES,
             0,
         ),

@@ -120,8 +120,10 @@ impl Rig {
             }
             let snapshot = tables.snapshot(&table).await.unwrap();
             let inputs = snapshot.files().filter(|it| it.sorted_layout(&definition).is_none());
-            let (mut compaction, _) =
+            let (mut compaction, inputs) =
                 tables.compact(&snapshot, inputs.cloned().collect()).await.unwrap();
+            // A compaction is checked against the rows that it has read.
+            inputs.into_iter().flat_map(|file| file.batches().unwrap()).for_each(drop);
             let keys = [0, 1, 2]
                 .map(|key| SortColumn { values: batch.column(key).clone(), options: None });
             let mut file = SortedFile::new(&definition, None, None, 0).unwrap();

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
 use chrono::DateTime;
-use datafusion::physical_plan::displayable;
+use datafusion::physical_plan::{collect, displayable};
 use serde_json::json;
 
 use super::agreement::ask;
-use super::rig::{Rig, forced};
+use super::rig::{Rig, forced, rows};
 use crate::distributed::Joins;
 use crate::distributed::sizes::Sizes;
 
@@ -46,6 +46,7 @@ async fn rig() -> Rig {
             let (least, greatest) = (time(first), time(first + FILE_SECONDS));
             let stats = json!({
                 "numRecords": FILE_ROWS, "minValues": {"ts": least}, "maxValues": {"ts": greatest},
+                "nullCount": {},
             });
             file["stats"] = stats.to_string().into();
         }
@@ -133,7 +134,8 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
 
 /// The marked plans of `sql` for each of `sizes`, which must give one node's rows however tasks join.
 pub(super) async fn plans_that_agree(rig: &mut Rig, sql: &str, sizes: &[Sizes]) -> Vec<String> {
-    let mut expected = ask(&rig.session(), sql).await.unwrap();
+    let uncut = rig.uncut(sql, &forced()).await.unwrap();
+    let mut expected = rows(&collect(uncut, rig.context()).await.unwrap());
     let (is_ordered, mut texts) = (sql.ends_with("ORDER BY id"), Vec::new());
     if !is_ordered {
         expected.sort();
@@ -177,7 +179,7 @@ async fn keys_that_the_scans_are_shared_by_need_no_shuffle() {
             format!(
                 "SELECT sum(n * id) FROM {islands} a JOIN t ON a.sensor = t.sensor AND run = id"
             ),
-            3,
+            2,
         ),
         (totals(join("")), 0),
         (totals(join("LEFT")), 0),
@@ -186,12 +188,12 @@ async fn keys_that_the_scans_are_shared_by_need_no_shuffle() {
         // Every task has rows in which these are NULL.
         (format!("SELECT b.ts, count(*) FROM {} GROUP BY 1", join("LEFT")), 1),
         (format!("SELECT b.ts, count(*) FROM {} GROUP BY 1", join("FULL")), 1),
-        (format!("SELECT id FROM t WHERE NOT EXISTS (FROM {odd} b WHERE b.ts = t.ts)"), 0),
+        (format!("SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM {odd} b WHERE b.ts = t.ts)"), 0),
         (totals("t a JOIN t b ON a.ts = b.ts + INTERVAL '1 second'".into()), 2),
         (format!("SELECT ts, sum(id) FROM {lags} GROUP BY 1"), 2),
         ("SELECT id, row_number() OVER (PARTITION BY sensor, ts ORDER BY id) FROM t".into(), 0),
         ("SELECT id, ntile(3) OVER (PARTITION BY ts ORDER BY id) FROM t".into(), 0),
-        ("SELECT ts, sensor, count(*) FROM t GROUP BY ROLLUP (1, 2)".into(), 1),
+        ("SELECT ts, sensor, count(*) FROM t GROUP BY ROLLUP (ts, sensor)".into(), 1),
     ] {
         let sizes = all_sizes().map(|it| Sizes { broadcast_bytes: 0, ..it });
         let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];

@@ -3,10 +3,11 @@
 use datafusion::common::ScalarValue;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::call::Function;
 use super::frame::Bound;
-use super::{Direction, Expr, Window};
+use super::{Direction, Expr, Plan, Window, rises_with};
 
 const SECOND_MICROS: i64 = 1_000_000;
 const DAY_MICROS: i64 = 86_400 * SECOND_MICROS;
@@ -30,8 +31,11 @@ impl Reach {
     }
 
     /// `None` if no span of time is sure to hold a row's frames.
-    pub(super) fn of(window: &Window) -> Option<Reach> {
-        if let Some(bucket_micros) = window.periods.iter().filter_map(width_micros).min() {
+    pub(super) fn of(window: &Window, input: &Plan) -> Option<Reach> {
+        let computed =
+            window.series.iter().filter_map(|key| computed_period(key, window.time, input));
+        let periods = window.periods.iter().chain(computed);
+        if let Some(bucket_micros) = periods.filter_map(width_micros).min() {
             return Some(Reach { bucket_micros, ..Reach::INSTANT });
         }
         let (mut behind, mut ahead) = (0, 0);
@@ -53,6 +57,13 @@ impl Reach {
         };
         Some(Reach { before_micros, after_micros, ..Reach::INSTANT })
     }
+}
+
+/// What `key` is, if `input` computes it from its column `time`. It does so for a key of several functions.
+fn computed_period<'a>(key: &Expr, time: usize, input: &'a Plan) -> Option<&'a Expr> {
+    let outputs = input.downcast_ref::<ProjectionExec>()?.expr();
+    let time = outputs[time].expr.downcast_ref::<Column>()?.index();
+    Some(&outputs[key.downcast_ref::<Column>()?.index()].expr).filter(|it| rises_with(it, time))
 }
 
 /// The width of the buckets that `period` names, if one begins at every midnight.

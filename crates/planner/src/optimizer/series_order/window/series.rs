@@ -61,7 +61,7 @@ impl SeriesWindowExec {
     }
 
     pub(in crate::optimizer::series_order) fn reach(&self) -> Option<super::Reach> {
-        super::Reach::of(&self.window)
+        super::Reach::of(&self.window, &self.input)
     }
 
     /// The number of the time column, in its input and in its output.
