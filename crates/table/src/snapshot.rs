@@ -83,13 +83,6 @@ impl Snapshot {
         self.state.files.totals().bytes
     }
 
-    /// The same rows, in files that seem to have no summaries. It is far smaller to send.
-    pub fn without_summaries(&self) -> Snapshot {
-        let mut state = self.state.with_files(Files::default());
-        self.files().for_each(|it| drop(state.files.insert(Arc::new(it.without_summaries()))));
-        Snapshot { state: Arc::new(state), ..self.clone() }
-    }
-
     pub(crate) fn has_path(&self, path: &str) -> bool {
         self.state.files.contains_key(path)
     }

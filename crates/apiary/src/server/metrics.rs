@@ -110,6 +110,7 @@ impl Page {
         self.counter("apiary_cache_misses_total", "Ranges fetched from the store.", misses);
         self.counter("apiary_cache_missed_bytes_total", "The bytes of those.", missed_bytes);
         self.gauge("apiary_cache_disk_bytes", "Disk that the cache holds.", disk.held_bytes);
+        self.gauge("apiary_cache_disk_share_bytes", "This node's tiles in it.", disk.share_bytes);
         for (name, help, count) in [
             ("written_bytes", "Bytes written to the cache on disk.", disk.written_bytes),
             ("writes_skipped", "Ranges that it had no time or room for.", disk.writes_skipped),

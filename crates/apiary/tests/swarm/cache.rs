@@ -49,13 +49,13 @@ async fn scan(rig: &Rig, rows: u64) -> Result<()> {
     Ok(())
 }
 
-async fn metric(node: &Node, name: &str) -> Result<u64> {
+pub(crate) async fn metric(node: &Node, name: &str) -> Result<u64> {
     let page = node.client().request(Method::GET, "/metrics").send().await?.text().await?;
     let value = page.lines().find_map(|line| line.strip_prefix(&format!("apiary_cache_{name} ")));
     Ok(value.context("no such metric")?.parse()?)
 }
 
-async fn total(rig: &Rig, name: &str) -> Result<u64> {
+pub(crate) async fn total(rig: &Rig, name: &str) -> Result<u64> {
     let mut sum = 0;
     for node in rig.nodes() {
         sum += metric(&node, name).await?;

@@ -11,4 +11,5 @@ mod farm;
 mod ids;
 mod membership;
 mod quarantine;
+mod tiles;
 mod zombies;

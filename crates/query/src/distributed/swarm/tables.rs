@@ -26,25 +26,17 @@ pub(super) struct References(BTreeMap<String, Bytes>);
 impl References {
     pub(super) async fn to(catalog: &Catalog, tables: &Tables) -> Result<References> {
         let references = catalog.named.iter().map(|(name, (snapshot, _))| async move {
-            Result::Ok((name.clone(), refer_to(tables, snapshot).await?))
+            Result::Ok((name.clone(), tables.refer_to(snapshot).await?))
         });
         Ok(References(try_join_all(Vec::from_iter(references)).await?.into_iter().collect()))
     }
 
     pub(super) async fn resolve(&self, tables: &Tables) -> Result<Snapshots> {
         let snapshots = self.0.iter().map(|(name, reference)| async move {
-            Result::Ok((name.clone(), resolve(tables, reference).await?))
+            Result::Ok((name.clone(), tables.resolve(reference).await?))
         });
         Ok(try_join_all(Vec::from_iter(snapshots)).await?.into_iter().collect())
     }
-}
-
-async fn refer_to(_: &Tables, snapshot: &Snapshot) -> Result<Bytes> {
-    Ok(zstd::bulk::compress(&serde_json::to_vec(snapshot).expect("TEMP"), 1).expect("TEMP").into())
-}
-
-async fn resolve(_: &Tables, bytes: &[u8]) -> Result<Snapshot> {
-    Ok(serde_json::from_slice(&zstd::decode_all(bytes).expect("TEMP")).expect("TEMP"))
 }
 
 /// A staged plan on its way to the worker, with the worker's copies of its tables.

@@ -1,0 +1,57 @@
+//! Rows are on cards at two sites before anyone asks for them.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use apiary_lab::{Match, Profile, Rig, RigConfig, Verb};
+
+use crate::cache::{metric, total};
+use crate::farm::{PROMISE, eventually, with_upkeep};
+
+const ROWS: u64 = 600_000;
+/// Nodes look at a table that is new to them after half a minute, then after one more, and so on.
+const STOCKED_WITHIN: Duration = Duration::from_secs(300);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_first_scan_fetches_no_rows_even_if_a_whole_site_is_lost() -> Result<()> {
+    let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(4).node(with_upkeep());
+    let rig = Rig::start(RigConfig { sites: 2, ..config.profile(Profile::NEAR) }).await?;
+    let copies = |verb| rig.proxy().watch(Match::any().verb(verb).key("*.series"));
+    let written = RefCell::new(copies(Verb::Put));
+    let create = "CREATE TABLE t (ts TIMESTAMP, sensor INT, x BIGINT) WITH (time_column = 'ts', series = 'sensor')";
+    let rows = format!(
+        "SELECT to_timestamp_millis(1700006400000 + value),
+           value % 2000, value * value % 1000003 % 997 AS x FROM range({ROWS})"
+    );
+    rig.client().sql(create).await?;
+    rig.client().sql_patiently(&format!("INSERT INTO t {rows}")).await?;
+
+    let copied_bytes = Cell::new(0);
+    let is_stocked = async || {
+        written.borrow_mut().drain().iter().for_each(|put| copied_bytes.set(put.bytes_up));
+        Ok(copied_bytes.get() > 0
+            && total(&rig, "disk_share_bytes").await? >= 2 * copied_bytes.get())
+    };
+    eventually("each row is on two cards", STOCKED_WITHIN, is_stocked).await?;
+
+    let totals = |source: &str| format!("SELECT count(*), sum(x * x * (sensor + 1)) FROM {source}");
+    let expected =
+        rig.client().sql(&totals(&format!("({rows}) AS t(ts, sensor, x)"))).await?.lines();
+    let mut fetched = copies(Verb::Get);
+    let asked = rig.node(0);
+    ensure!(asked.client().sql(&totals("t")).await?.lines() == expected);
+    ensure!(fetched.drain().is_empty(), "the first scan has read a copy from the store");
+
+    rig.nodes().iter().filter(|node| node.site() != asked.site()).for_each(|node| node.kill());
+    // Until then tasks go to the dead, and those who take them over do read from the store.
+    let is_noticed = async || {
+        let members = asked.client().members().await?;
+        Ok(members.iter().filter(|member| member.state == "alive").count() == 2)
+    };
+    eventually("the loss is in the roster", PROMISE, is_noticed).await?;
+    ensure!(asked.client().sql(&totals("t WHERE x + sensor >= 0")).await?.lines() == expected);
+    ensure!(fetched.drain().is_empty(), "a scan has read a copy from the store");
+    ensure!(metric(&asked, "disk_hits_total").await? > 0);
+    Ok(())
+}
