@@ -14,6 +14,10 @@ use super::with_current_query;
 /// About a second of a rural link.
 const ALLOWANCE_BYTES: u64 = 12 << 20;
 
+tokio::task_local! {
+    static BACKGROUND: Bucket;
+}
+
 /// The reads of one statement, or of one job's tasks on this node.
 #[derive(Debug, Default)]
 pub struct Traffic {
@@ -26,6 +30,11 @@ impl Traffic {
     /// The bulk handle on `bucket` that all its transfers share.
     pub fn bulk(&self, bucket: &Bucket) -> &Bucket {
         self.bulk.get_or_init(|| bucket.bulk())
+    }
+
+    /// Does `work`, which belongs to no statement, with all its fetches in bulk.
+    pub async fn in_background<T>(bucket: &Bucket, work: impl Future<Output = T>) -> T {
+        BACKGROUND.scope(bucket.bulk(), work).await
     }
 
     /// Makes all its fetches bulk.
@@ -51,6 +60,6 @@ impl Traffic {
                 .filter(|_| fetched_bytes.fetch_add(bytes, Relaxed) >= ALLOWANCE_BYTES)
                 .cloned()
         });
-        Some(bulk??.object_store())
+        Some(bulk.unwrap_or_else(|| BACKGROUND.try_with(Bucket::clone).ok())?.object_store())
     }
 }

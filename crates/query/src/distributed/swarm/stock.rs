@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
+use apiary_exec::runtime::Traffic;
 use apiary_exec::scan::{DiskCounts, ScanFile, Share, skipping};
 use apiary_exec::wire::Held;
 use apiary_table::Snapshot;
@@ -170,7 +171,8 @@ impl Call for StockCard {
                 });
             }
             // A copy that cannot be read is tried again at the next look, and scans do without it meanwhile.
-            for (bytes, key, ranges) in join_all(fetches).await.into_iter().flatten() {
+            let fetched = Traffic::in_background(&resources.bucket, join_all(fetches)).await;
+            for (bytes, key, ranges) in fetched.into_iter().flatten() {
                 fetched_bytes += bytes;
                 stock.insert(key, ranges);
             }
