@@ -98,6 +98,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [A verdict for every function](a-verdict-for-every-function.md), and [what `AT TIME ZONE` means](two-kinds-of-time.md)
 - [Two judges, one text, and DataFusion's own tests](two-judges.md)
 - [Queries full of ties](queries-full-of-ties.md)
+- [Tiles on cards, and shuffles that are left out](tiles-on-cards.md)
 - [Giving tasks the refined plan](summaries-in-tasks.md)
 - [Keeping partial aggregates](kept-partials.md)
 - [Running a query without the rewrite that failed](failed-rewrites.md)
