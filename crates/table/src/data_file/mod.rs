@@ -159,6 +159,14 @@ impl DataFile {
         sorted_layout::stated_by_ms(self.tags())
     }
 
+    /// The same file, as if it had never been summarised.
+    pub(crate) fn without_summaries(&self) -> DataFile {
+        let mut add = self.add();
+        summaries::forget(&mut add.tags);
+        let entry = Entry::Own(Box::new(OwnEntry { add, columns: OnceLock::new() }));
+        DataFile { key: self.key.clone(), entry, ..*self }
+    }
+
     /// The columns that have strings of over 256 bytes. A file from an earlier release does not say.
     pub fn long_values(&self) -> impl Iterator<Item = (&str, ValueSizes)> {
         long_values::from_tags(self.tags())

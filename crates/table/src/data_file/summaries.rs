@@ -18,6 +18,10 @@ const EDITION: (&str, u32) = ("apiary.summaries.edition", 2);
 /// The checksum of each, with commas between.
 const CHECKSUMS_TAG: &str = "apiary.summaries.xxh64";
 
+pub(super) fn forget(tags: &mut BTreeMap<String, String>) {
+    tags.retain(|tag, _| ![TAG, EDITION.0, CHECKSUMS_TAG].contains(&tag.as_str()));
+}
+
 /// The summaries of a file that is about to be uploaded.
 #[derive(Debug)]
 pub struct Summaries {
