@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
-use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer, PartUploader};
+use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer, Packs, PartUploader};
 use apiary_upkeep::partials::{Limits, Partials};
 use apiary_upkeep::{Upkeep, UpkeepTask};
 use async_trait::async_trait;
@@ -115,4 +115,40 @@ async fn other_peoples_files_among_packs_and_partials_are_left_alone() -> Result
     partials.expiry(tables.clone()).tend(&readings()).await?;
     assert_eq!(theirs.map(|key| store.contents(key).len()), [1, 1]);
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_index_is_read_again_only_if_it_has_changed_and_no_query_waits_for_that() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let snapshot = nodes[0].tables.snapshot(&readings()).await.unwrap();
+    let publish = async |name: &str| {
+        let noise = (0..4_000_u32).map(|it| blake3::hash(&it.to_le_bytes()).to_string());
+        let index = serde_json::json!([{
+            "stem": String::from_iter(noise), "made_ms": 0, "checksums": [1], "manifest": name,
+            "span": { "start": 0, "end": 1 }, "members": [],
+        }]);
+        let body = zstd::bulk::compress(index.to_string().as_bytes(), 1).unwrap();
+        let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
+        nodes[0].member.bucket().put("packs/readings/index.1", bytes.into()).await.unwrap();
+    };
+    let (bucket, _link) = store.connect();
+    let packs = Packs::<MadeFor>::new(bucket.clone(), Pace { fan_in: 0, ..Pace::default() });
+    // The index that a query gets, whether it waited, and whether all of the index was then read.
+    let ask_after = async |idle| {
+        sleep(seconds(idle)).await;
+        let (began, bytes) = (bucket.env().now(), bucket.usage().bytes_read);
+        packs.refresh([readings()].iter()).await;
+        let name = packs.of(vec![&snapshot]).await[&readings()].0[0].manifest.0.clone();
+        let has_waited = bucket.env().now() > began;
+        sleep(seconds(1)).await;
+        (name, has_waited, bucket.usage().bytes_read - bytes > 100_000)
+    };
+    publish("first").await;
+    assert_eq!(ask_after(0).await, ("first".into(), true, true));
+    assert_eq!(ask_after(100).await, ("first".into(), false, false));
+    publish("second").await;
+    assert_eq!(ask_after(100).await, ("first".into(), false, true));
+    assert_eq!(ask_after(0).await, ("second".into(), false, false));
+    publish("third").await;
+    assert_eq!(ask_after(4_000).await, ("third".into(), true, true));
 }
