@@ -92,7 +92,9 @@ impl Shape {
         candidates.sort_by_key(|column| !series.contains(column));
         candidates.truncate(MOST_CANDIDATES);
         let mut changes = vec![0; candidates.len()];
-        let (mut rows, mut series_hours, mut span) = (0, 0, None::<(i64, i64)>);
+        let (mut rows, mut span) = (0, None::<(i64, i64)>);
+        // How many stretches of rows have one series and one bucket.
+        let mut series_buckets = [(Granularity(300), 0), (Granularity::HOUR, 0)];
         let mut beats = Vec::from(Granularity::ALL);
         for batch in source.reader().build()? {
             let batch = batch?;
@@ -109,9 +111,11 @@ impl Shape {
                 beats.pop();
             }
             let same_series = !&changes_in(&batch, series)?;
-            let hours =
-                times.unary::<_, Int64Type>(|time| time.div_euclid(Granularity::HOUR.micros()));
-            series_hours += 1 + (&changes_of(&hours)? | &!&same_series).count_set_bits() as u64;
+            for (granularity, count) in &mut series_buckets {
+                let buckets =
+                    times.unary::<_, Int64Type>(|time| time.div_euclid(granularity.micros()));
+                *count += 1 + (&changes_of(&buckets)? | &!&same_series).count_set_bits() as u64;
+            }
             for (count, &column) in changes.iter_mut().zip(&candidates) {
                 *count += (&changes_in(&batch, &[column])? & &same_series).count_set_bits() as u64;
             }
@@ -146,7 +150,11 @@ impl Shape {
             let combinations = count_prefixes(source, &dimensions)?;
             dimensions.truncate(combinations.len() - 1);
             let changes = candidates.iter().zip(&changes).filter(|(it, _)| dimensions.contains(it));
-            let stretches = series_hours + changes.map(|(_, changes)| changes).sum::<u64>();
+            let changes = changes.map(|(_, changes)| changes).sum::<u64>();
+            let stretches = |granularity: Granularity| {
+                let finer = series_buckets.iter().filter(|(finer, _)| *finer <= granularity);
+                finer.map(|(_, count)| count + changes).min().unwrap_or(u64::MAX)
+            };
             let chosen = choose(rows, &combinations, buckets, stretches);
             let has_times = |&&(granularity, _, cells): &&(Granularity, usize, u64)| {
                 let rows_per_cell = match granularity {
@@ -280,19 +288,19 @@ fn count_combinations(source: &Source, sets: &[&[usize]], most: u64) -> Result<V
 }
 
 /// The rollups worth having, finest first, with their dimensions and cells. Cells are reckoned as if every combination had rows in
-/// every bucket, which can only overstate them. Hours and days can also have no more cells than the
-/// file has `stretches` of rows with one hour and one combination. Late rows come in few of those.
+/// every bucket, which can only overstate them. A rollup can also have no more cells than the
+/// file has `stretches` of rows with one bucket and one combination. Late rows come in few of those.
 fn choose(
     rows: u64,
     combinations: &[u64],
     buckets: impl Fn(Granularity) -> u64,
-    stretches: u64,
+    stretches: impl Fn(Granularity) -> u64,
 ) -> Vec<(Granularity, usize, u64)> {
     let mut chosen: Vec<(Granularity, usize, u64)> = Vec::new();
     for (dimensions, &combinations) in combinations.iter().enumerate().rev() {
         for granularity in Granularity::ALL {
-            let cells = combinations.saturating_mul(buckets(granularity));
-            let cells = if granularity >= Granularity::HOUR { cells.min(stretches) } else { cells };
+            let cells =
+                combinations.saturating_mul(buckets(granularity)).min(stretches(granularity));
             let rows_per_cell = match combinations * u64::from(Granularity::DAY.0 / granularity.0) {
                 _ if granularity >= Granularity::HOUR => ROWS_PER_COARSE_CELL,
                 ..=FEW_CELLS_A_DAY => ROWS_PER_CELL_IF_FEW,
@@ -314,8 +322,12 @@ mod tests {
     use super::*;
 
     fn rollups(rows: u64, seconds: u64, combinations: &[u64]) -> String {
-        let chosen =
-            choose(rows, combinations, |granularity| seconds.div_ceil(granularity.0.into()), rows);
+        let chosen = choose(
+            rows,
+            combinations,
+            |granularity| seconds.div_ceil(granularity.0.into()),
+            |_| rows,
+        );
         let names: Vec<_> = chosen
             .iter()
             .map(|(granularity, dimensions, _)| format!("{granularity}/{dimensions}"))
@@ -341,9 +353,11 @@ mod tests {
     fn late_rows_get_hours_if_they_come_an_hour_of_a_sensor_at_a_time() {
         let buckets = |granularity: Granularity| 60 * 86_400 / u64::from(granularity.0);
         let has_hours = |stretches| {
-            choose(1_000_000, &[1, 2_500], buckets, stretches)
-                .iter()
-                .any(|it| (it.0, it.1) == (Granularity::HOUR, 1))
+            choose(1_000_000, &[1, 2_500], buckets, |it| {
+                if it >= Granularity::HOUR { stretches } else { u64::MAX }
+            })
+            .iter()
+            .any(|it| (it.0, it.1) == (Granularity::HOUR, 1))
         };
         assert!(has_hours(11_000) && !has_hours(900_000));
     }
