@@ -15,3 +15,11 @@ On 32 cores that other builds kept at a load of 100 or more, a small edit took 1
 
 Tests of memory and of time limits, and the whole suite of verdicts, need the release build. Three tests of memory first failed in the first full run of format 2.
 So the profile shortens editing, and does not put off the full run.
+
+## Splitting the crates
+
+`query` became `exec`, `dialect`, `planner` and `query` in `b376e0a`. A script moved the files, and made public only what a higher crate names. Three `impl` blocks and two tests had to move by hand.
+`3fddf7a` then replaced some forty coined words, by a script that left string literals' keys alone and gave each serialised field its old name. It also made the planted bugs' patches again.
+[The suites](checking-format-2.md#full-runs), those on the bucket of `e253b37` among them, found nothing that either step had broken. Clippy found three redundancies.
+
+Words with several meanings were not renamed, since no script can tell them apart: mark, tally, cell, board and home. `workarounds/` is not divided yet.
