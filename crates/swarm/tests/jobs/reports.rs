@@ -33,6 +33,8 @@ struct Scan {
     card_ms: fn(usize) -> Option<u64>,
     /// Whether node 5 dies, 3 s into the scan.
     has_death: bool,
+    /// How many nodes, from the first on, have a link to themselves.
+    own_links: usize,
 }
 
 const WARM: Scan = Scan {
@@ -41,6 +43,7 @@ const WARM: Scan = Scan {
     task_mb: 20,
     card_ms: |node| Some(if node % 10 == 9 { 50 } else { 25 }),
     has_death: false,
+    own_links: 0,
 };
 
 #[derive(Clone)]
@@ -102,10 +105,11 @@ struct Outcome {
 async fn run(name: &str, scan: Scan) -> Outcome {
     let store = SimStore::new(1, Profile::rural());
     store.connect().0.put("data", vec![0; MB as usize].into()).await.unwrap();
-    let (sheds, runs) = ([(); 2].map(|()| Site::new(100.0, 15.0, secs(0.25))), Arc::default());
+    let site = || Site::new(100.0, 15.0, secs(0.25));
+    let (sheds, runs) = ([site(), site()], Arc::default());
     let start = |number: usize| {
         let (bucket, link) = store.connect();
-        link.join(&sheds[number % 2]);
+        link.join(&if number < scan.own_links { site() } else { sheds[number % 2].clone() });
         let member = Member::join(bucket.clone(), MemberConfig::default());
         let (card, read_bytes) = Default::default();
         let scanner = Scanner {
@@ -161,6 +165,15 @@ async fn nodes_that_have_their_data_do_not_race_those_that_are_fetching_it() {
     let (with, without) = with_and_without_reports("partly cold", scan).await;
     assert_eq!(with.runs, NODES);
     assert!(without.runs > NODES && with.wait < without.wait);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_scan_fetches_little_twice_and_nodes_with_links_of_their_own_take_more_of_it() {
+    let cold = Scan { tasks_per_node: 4, task_mb: 15, card_ms: |_| None, ..WARM };
+    let even = run("cold", cold).await;
+    let uneven = run("cold, with four more links", Scan { own_links: 4, ..cold }).await;
+    assert!(even.fetched_mb < NODES as u64 * 63);
+    assert!(uneven.wait < even.wait.mul_f64(0.65));
 }
 
 #[tokio::test(start_paused = true)]
