@@ -30,8 +30,6 @@ const LEAST_CPU: Duration = Duration::from_millis(50);
 const NEAR_BYTES_PER_S: f64 = 50e6;
 const DISTANT_BYTES_PER_S: f64 = 4e6;
 const CROWDED_BYTES_PER_S: f64 = 0.7e6;
-/// For the claim and the footers.
-const TIME_TO_BEGIN: Duration = Duration::from_secs(1);
 /// Both times are guesses, and a race takes from others, so the holder must need this many times as long.
 const WORTH_A_RACE: f64 = 1.5;
 /// A node that waits for a shared link speeds up as its neighbours finish.
@@ -65,8 +63,6 @@ struct Report {
 #[derive(Default)]
 pub(super) struct Reports {
     in_hand: Watched<InHand>,
-    /// How fast this node last got through input that it had to fetch.
-    cold_bytes_per_s: Mutex<Option<f64>>,
     /// The latest report of each node, and when it goes stale.
     seen: Mutex<BTreeMap<NodeId, (Report, Moment)>>,
 }
@@ -169,9 +165,6 @@ impl Reports {
                         self.in_hand.read(|it| it.left_ms(activity.read_bytes, speed, since));
                     let is_transferring =
                         [gain, activity].iter().any(|it| it.transferred_bytes > it.read_bytes / 2);
-                    if gain.read_bytes > 0 && gain.transferred_bytes > gain.read_bytes / 2 {
-                        *self.cold_bytes_per_s.lock() = Some(latest);
-                    }
                     let report = Report { number, running_left_ms, all_left_ms, is_transferring };
                     view.bucket.put_hint(&view.job.report_key(node()), &report).await.ok();
                 }
@@ -195,24 +188,12 @@ impl Reports {
         let (report, stale_at) = self.fresh_report(view, node).await?;
         // While no task of the stage is known to be done, nothing says that another node would be quicker.
         let Some(usual) = view.usual_time(task.stage) else { return Some(stale_at) };
-        // This node's own tasks may have shown that it has a link to itself. A lower speed is only its luck in a crowd.
-        let bytes = view.plan.cached_bytes(task) as f64;
-        let measured = self
-            .cold_bytes_per_s
-            .lock()
-            .filter(|&it| bytes > 0.0 && it > DISTANT_BYTES_PER_S)
-            .map(|it| bytes / it);
-        let ours = match measured.and_then(|it| Duration::try_from_secs_f64(it).ok()) {
-            Some(fetching) => fetching + TIME_TO_BEGIN,
-            None => usual + time_to_fetch(view, task, report.is_transferring),
-        };
-        let waits_for_link = report.is_transferring && !view.bucket.is_near();
-        let (theirs_ms, factor) = match (is_running, waits_for_link) {
-            (true, true) => (report.running_left_ms, WORTH_A_RACE_FOR_THE_LINK),
-            (true, false) => (report.running_left_ms, WORTH_A_RACE),
-            // Nothing is fetched twice for a task that its own node has neither cached nor begun.
-            (false, true) => (report.all_left_ms, 1.0),
-            (false, false) => (report.all_left_ms, WORTH_A_RACE),
+        let ours = usual + time_to_fetch(view, task, report.is_transferring);
+        let theirs_ms = if is_running { report.running_left_ms } else { report.all_left_ms };
+        let factor = if report.is_transferring && !view.bucket.is_near() {
+            WORTH_A_RACE_FOR_THE_LINK
+        } else {
+            WORTH_A_RACE
         };
         (Duration::from_millis(theirs_ms) < ours.mul_f64(factor)).then_some(stale_at)
     }

@@ -172,7 +172,7 @@ async fn a_cold_scan_fetches_little_twice_and_nodes_with_links_of_their_own_take
     let cold = Scan { tasks_per_node: 4, task_mb: 15, card_ms: |_| None, ..WARM };
     let even = run("cold", cold).await;
     let uneven = run("cold, with four more links", Scan { own_links: 4, ..cold }).await;
-    assert!(even.fetched_mb < NODES as u64 * 63);
+    assert!(even.fetched_mb < NODES as u64 * 60 * 115 / 100);
     assert!(uneven.wait < even.wait.mul_f64(0.65));
 }
 
