@@ -86,6 +86,8 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Lines are points](lines-are-points.md)
 - [A session's time zone, and columns as they were declared](session-time-zones.md)
 - [How much of Postgres to be, and how much of that to borrow](postgres-door.md)
+- [COPY, pipelined inserts, and a catalog of our own](rows-by-postgres.md)
+- [Reading CSV as people save it](csv-as-people-save-it.md)
 
 **Testing and measuring**
 - [The test rig and its fault proxy](test-rig.md), and [a profile for editing](a-profile-for-editing.md)

@@ -184,7 +184,7 @@ def what_is_not_supported_is_refused_and_changes_nothing(s, t):
     s.table(t)
     file = s.cluster.work / "leak.csv"
     refused = [f"UPDATE {t} SET x = 2 RETURNING x", f"CREATE TEMPORARY VIEW v AS SELECT * FROM {t}", f"CREATE TEMPORARY TABLE u AS SELECT * FROM {t}", "CREATE TABLE u (x INT DEFAULT 1)",
-               "CREATE TABLE u (x INT UNIQUE)", "CREATE TABLE u (x INT CHECK (x > 0))", f"TRUNCATE {t}",
+               "CREATE TABLE u (x INT UNIQUE)", "CREATE TABLE u (x INT CHECK (x > 0))", f"TRUNCATE {t}, {t}",
                f"ALTER TABLE {t} DROP COLUMN x", f"ALTER TABLE {t} RENAME COLUMN x TO y", f"ALTER TABLE {t} SET (retension = '1 day')", "BEGIN",
                "SET datafusion.execution.batch_size = 1", f"SELECT * FROM {t} TABLESAMPLE BERNOULLI (1)", f"COPY {t} TO '{file}'",
                f"CREATE EXTERNAL TABLE u STORED AS CSV LOCATION '{s.cluster.out}/store.log'", f"SELECT * FROM '{s.cluster.out}/wins.jsonl'",
@@ -404,7 +404,7 @@ def postgres_keeps_its_documented_rules(s, t):
         cases = [(statements, want, sqlstate(c, *statements)) for *statements, want in (
             ("SELEC", "42601"), (f"SELECT y FROM {t}", "42703"), ("SELECT nothing()", "42883"), ("SELECT * FROM u", "42P01"),
             (f"CREATE TABLE {t} (x INT)", "42P07"),
-            ("SELECT 1 / 0", "22012"), ("SELECT 'x'::int", "22P02"), (f"INSERT INTO {t} VALUES (NULL)", "23502"), (f"TRUNCATE {t}", "0A000"),
+            ("SELECT 1 / 0", "22012"), ("SELECT 'x'::int", "22P02"), (f"INSERT INTO {t} VALUES (NULL)", "23502"), (f"TRUNCATE {t}, {t}", "0A000"),
             ("BEGIN ISOLATION LEVEL SERIALIZABLE", "0A000"), ("ROLLBACK", None), ("BEGIN", f"INSERT INTO {t} VALUES (1)", "ROLLBACK", None),
             (f"INSERT INTO {t} VALUES (2); SELECT 1 / 0", "22012"), ("BEGIN", f"INSERT INTO {t} VALUES (1), (2)", "COMMIT", None),
             ("SET statement_timeout = 500", "SELECT max(value % 1001) FROM range(1000000000000)", "57014"))]

@@ -58,10 +58,12 @@ impl Header {
     fn find_in_top(body: &[u8], table: &Schema, options: &CsvOptions) -> Result<Header, Error> {
         let mut candidates = candidates(body, options)?.peekable();
         let first = *candidates.peek().expect("even an empty body has one");
-        if first
-            .names(body)
-            .is_ok_and(|names| match_columns(names.iter().map(Cow::as_ref), table).is_ok())
-        {
+        // What is not text is refused at its first line.
+        let is_settled = match first.names(body) {
+            Ok(names) => match_columns(names.iter().map(Cow::as_ref), table).is_ok(),
+            Err(flaw) => flaw.problem == Flaw::not_utf8().problem,
+        };
+        if is_settled {
             return Ok(first);
         }
         let columns = by_plain_name(table);

@@ -54,6 +54,7 @@ fn what_is_ambiguous_names_the_option_that_settles_it() {
         assert!(error.starts_with("line ") && error.contains(name), "{body}: {error}");
         assert_eq!(read(body, &format!("{before}&{option}")), row, "{body}");
     }
+    assert!(read("PAR1\0\nx,y\n1,2", "").starts_with("line 1: the line is not UTF-8"));
     assert!(read(b"ts,sensor\n2026-07-01,S\xfcd", "").contains("option encoding"));
 }
 
