@@ -38,6 +38,7 @@ enum Command {
     Capacity(capacity::Args),
     Headline(headline::Args),
     Scans(scans::Args),
+    Operators(mixed::operators::Args),
     Scaling(scaling::Args),
     Fleet(fleet::Args),
     Hour(hour::Args),
@@ -83,6 +84,7 @@ async fn main() -> Result<()> {
         Command::Capacity(args) => conclude(&capacity::run(&args).await?.verdict),
         Command::Headline(args) => conclude(&headline::run(&args).await?.verdict),
         Command::Scans(args) => conclude(&scans::run(&args).await?.verdict),
+        Command::Operators(args) => mixed::operators::run(&args).await.map(|it| println!("{it}")),
         Command::Scaling(args) => conclude(&scaling::run(&args).await?.verdict),
         Command::Answers(args) => trial::run(&args).await,
         Command::Fuzz(args) => {

@@ -9,6 +9,7 @@ mod data;
 pub mod farm;
 pub mod ingest;
 pub mod load;
+pub mod operators;
 pub mod singly;
 mod twice;
 mod twin;
