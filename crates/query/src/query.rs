@@ -36,6 +36,9 @@ const CELLS_PROBED: usize = 32_768;
 /// An answer of no more rows is nearly always whole before any of it has left.
 const FEW_ROWS: usize = 1_000;
 
+/// With fewer rows than this, planning a query a second time costs more than a second pass can save.
+const MANY_ROWS: u64 = 1_000_000;
+
 /// Its tables are pinned and `now()` is fixed, so it gives the same answer however often it is run.
 pub(crate) struct Query {
     pub(crate) planning: Planning,
@@ -43,6 +46,8 @@ pub(crate) struct Query {
     pub(crate) logical: LogicalPlan,
     /// For this node alone. The first run takes it, because a physical plan can run only once.
     physical: Mutex<Option<Arc<dyn ExecutionPlan>>>,
+    /// What its scans are expected to read.
+    expected_rows: u64,
     /// Of the answer.
     pub(crate) schema: SchemaRef,
     pub(crate) summaries: Report,
@@ -70,6 +75,7 @@ impl Query {
         let zone = TimeZone::of(planning.state.config_options());
         Ok(Query {
             schema: with_zones(without_views(&physical.schema()), &meanings, &zone),
+            expected_rows: apiary_exec::scan::expected_rows(&physical),
             physical: Mutex::new(Some(physical)),
             planning,
             logical,
@@ -113,7 +119,13 @@ impl Query {
                 take_batches_that_fit(state.config_mut().options_mut())?;
                 logical = fitted_to_wide_rows(logical)?;
             }
-            let unused = this.physical.lock().take().filter(|_| class != Class::Alone);
+            let mut unused = this.physical.lock().take().filter(|_| class != Class::Alone);
+            if class != Class::Alone && this.expected_rows >= MANY_ROWS {
+                let two_passes = low_memory::with_quantiles_in_two_passes(&state, &logical, this.expected_rows);
+                if let Some(plan) = rewrites.apply_async(Rewrite::LowMemoryAggregates, two_passes).await? {
+                    (logical, unused) = (plan, None);
+                }
+            }
             let physical = match unused {
                 Some(physical) => physical,
                 None => state.query_planner().create_physical_plan(&logical, &state).await?,

@@ -17,6 +17,7 @@
 //!
 //! Where it is cheaper, the rows of a file come from its [`copy`] by series, and not from its Parquet.
 
+mod bits;
 mod cache;
 mod copy;
 mod decode;
@@ -77,13 +78,13 @@ pub use gather::Gather;
 pub use nan::one_nan;
 pub use pages::WantedValues;
 pub use portion::{Portions, Stretches};
-pub use program::{Computation, Grain};
+pub use program::{Calculator, Computation, Grain};
 pub use reader::{CacheCounts, Reader};
 pub use runs::Runs;
 pub use series_order::Direction;
 pub use share::Share;
 pub use top_k_pruning::TopK;
-pub use vector::{Vector, Vectors};
+pub use vector::{Mask, Vector, VectorStream, Vectors, as_batches};
 
 /// Opening a file costs about as much CPU as decoding this many rows.
 const ROWS_PER_OPEN: u64 = 2_000;
@@ -430,9 +431,7 @@ impl ScanExec {
             (None, _) => Box::new(|_, _| {}),
         };
         let mut input = match &self.selection.series_order {
-            Some(order) => series_order::read(self, order, partition, context, witness)?
-                .map_ok(Vectors::from)
-                .boxed(),
+            Some(order) => series_order::read(self, order, partition, context, witness)?,
             None => Partition::new(self, partition, context, witness)?.read(pieces.clone()),
         };
         Ok(Box::pin(async_stream::try_stream! {
@@ -524,7 +523,7 @@ fn deal(selection: &Selection, pieces: Vec<Piece>, partitions: usize) -> Vec<Vec
 }
 
 /// `batches` with the small ones joined together, as a filter would have left them.
-fn coalesced(
+pub fn coalesced(
     batches: impl Stream<Item = Result<RecordBatch>>,
     schema: SchemaRef,
     batch_rows: usize,

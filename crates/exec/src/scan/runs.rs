@@ -7,7 +7,7 @@ use arrow::array::ArrowNativeTypeOp;
 use arrow::buffer::BooleanBuffer;
 
 /// Shorter runs than this, on average, cost more to keep track of than they save.
-const LEAST_MEAN_ROWS: usize = 4;
+pub(super) const LEAST_MEAN_ROWS: usize = 4;
 
 /// So many runs are put up with before their mean length is judged.
 const TRIAL_RUNS: usize = 32;
@@ -31,12 +31,21 @@ impl Runs {
 
     /// The runs of equal `values`, unless they are short.
     pub fn of<T: ArrowNativeTypeOp>(values: &[T]) -> Option<Runs> {
+        Runs::by(values, T::is_eq)
+    }
+
+    /// The runs of rows that an accumulator is to add to one group, unless they are short.
+    pub fn of_groups(groups: &[usize]) -> Option<Runs> {
+        Runs::by(groups, |one, other| one == other)
+    }
+
+    fn by<T: Copy>(values: &[T], are_equal: impl Fn(T, T) -> bool) -> Option<Runs> {
         let (mut ends, mut end) = (Vec::new(), 0);
         while let Some(&first) = values.get(end) {
             if ends.len() > TRIAL_RUNS + end / LEAST_MEAN_ROWS {
                 return None;
             }
-            end += count_leading(&values[end..], |value| value.is_eq(first));
+            end += count_leading(&values[end..], |value| are_equal(value, first));
             ends.push(end as u32);
         }
         Some(Runs::ending_at(ends))
@@ -76,6 +85,21 @@ impl Runs {
     pub fn ranges(&self) -> impl ExactSizeIterator<Item = Range<usize>> {
         let mut start = 0;
         self.0.iter().map(move |&end| std::mem::replace(&mut start, end as usize)..end as usize)
+    }
+
+    /// The number of each run that has some of `rows`, and how many of them it has.
+    pub fn within(&self, rows: Range<usize>) -> impl Iterator<Item = (usize, usize)> {
+        let first = self.0.partition_point(|&end| end as usize <= rows.start);
+        let mut start = rows.start;
+        (first..self.len()).map_while(move |run| {
+            let end = rows.end.min(self.0[run] as usize);
+            (start < end).then(|| (run, end - std::mem::replace(&mut start, end)))
+        })
+    }
+
+    /// The row after the last of the run with this number.
+    pub fn end_of(&self, run: usize) -> usize {
+        self.0[run] as usize
     }
 
     /// The first row of each.

@@ -4,6 +4,7 @@
 //! name a series also come in runs. While they are kept so, a function of such a column is worked out
 //! once for each entry of the dictionary, and a group is looked up once for each run.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{
@@ -11,10 +12,15 @@ use arrow::array::{
     UInt32Array, downcast_primitive_array, make_array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use arrow::compute::{FilterBuilder, FilterPredicate, take};
-use arrow::datatypes::{DataType, SchemaRef, UInt32Type};
+use arrow::compute::{FilterBuilder, FilterPredicate, partition, take};
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use futures::StreamExt;
+use futures::stream::BoxStream;
 
+use super::bits::{select, test_each};
 use super::runs::Runs;
 
 /// The values that keys stand for. NULL is an entry like any other.
@@ -23,8 +29,8 @@ pub struct Dictionary {
     values: ArrayRef,
     /// Arrow copies validity a bit at a time, so it is done apart from the values.
     without_nulls: ArrayRef,
-    is_valid: OnceLock<Vec<bool>>,
-    is_true: OnceLock<Vec<bool>>,
+    is_valid: OnceLock<KeySet>,
+    is_true: OnceLock<KeySet>,
 }
 
 impl Dictionary {
@@ -41,10 +47,10 @@ impl Dictionary {
         &self.values
     }
 
-    fn take(&self, keys: ScalarBuffer<u32>) -> Result<ArrayRef> {
+    pub(super) fn take(&self, keys: ScalarBuffer<u32>) -> Result<ArrayRef> {
         if let Some(booleans) = self.values.as_boolean_opt() {
             let nulls = booleans.nulls().and_then(|_| self.validity(&keys));
-            return Ok(Arc::new(BooleanArray::new(look_up(self.truths(), &keys), nulls)));
+            return Ok(Arc::new(BooleanArray::new(self.truths().look_up(&keys), nulls)));
         }
         let is_apart = self.without_nulls.null_count() < self.values.null_count();
         let nulls = is_apart.then(|| self.validity(&keys)).flatten();
@@ -58,28 +64,44 @@ impl Dictionary {
     /// `None` if no key stands for NULL.
     fn validity(&self, keys: &[u32]) -> Option<NullBuffer> {
         let nulls = self.values.logical_nulls().filter(|it| it.null_count() > 0)?;
-        let last = self.values.len() - 1;
-        if nulls.null_count() == 1 && nulls.is_null(last) && !keys.contains(&(last as u32)) {
-            return None;
-        }
-        let is_valid = self.is_valid.get_or_init(|| nulls.iter().collect());
-        Some(NullBuffer::new(look_up(is_valid, keys))).filter(|it| it.null_count() > 0)
+        let is_valid = self.is_valid.get_or_init(|| KeySet::new(nulls.inner()));
+        Some(NullBuffer::new(is_valid.look_up(keys))).filter(|it| it.null_count() > 0)
     }
 
-    fn truths(&self) -> &[bool] {
-        let is_true = |it: Option<bool>| it == Some(true);
-        self.is_true.get_or_init(|| self.values.as_boolean().iter().map(is_true).collect())
+    fn truths(&self) -> &KeySet {
+        self.is_true.get_or_init(|| KeySet::new(&Vector::Plain(Arc::clone(&self.values)).truths()))
     }
 }
 
-fn look_up(table: &[bool], keys: &[u32]) -> BooleanBuffer {
-    let byte =
-        |keys: &[u32]| keys.iter().rfold(0, |byte, &key| byte << 1 | u8::from(table[key as usize]));
-    let (whole, rest) = keys.as_chunks::<8>();
-    let mut bytes = Vec::with_capacity(whole.len() + 1);
-    bytes.extend(whole.iter().map(|keys| byte(keys)));
-    bytes.push(byte(rest));
-    BooleanBuffer::new(bytes.into(), 0, keys.len())
+/// Some keys of a dictionary.
+#[derive(Debug)]
+enum KeySet {
+    /// Those that pass a comparison if the dictionary is sorted, and those that are not NULL.
+    Range(Range<u32>),
+    Table(Vec<bool>),
+}
+
+impl KeySet {
+    fn new(members: &BooleanBuffer) -> KeySet {
+        let mut ranges = members.set_slices();
+        match (ranges.next().unwrap_or_default(), ranges.next()) {
+            ((start, end), None) => KeySet::Range(start as u32..end as u32),
+            _ => KeySet::Table(members.iter().collect()),
+        }
+    }
+
+    /// Which of `keys` are among them.
+    fn look_up(&self, keys: &[u32]) -> BooleanBuffer {
+        match *self {
+            KeySet::Range(Range { start, end }) => {
+                test_each(keys, |key| key.wrapping_sub(start) < end - start)
+            }
+            KeySet::Table(ref table) => {
+                let table = &table[..];
+                test_each(keys, |key| table[key as usize])
+            }
+        }
+    }
 }
 
 /// One or more rows of a column.
@@ -93,10 +115,31 @@ pub enum Vector {
 }
 
 /// The same rows of several columns.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Vectors {
     pub columns: Vec<Vector>,
     pub rows: usize,
+}
+
+/// One partition of an operator's output. No batch of it is empty.
+pub type VectorStream = BoxStream<'static, Result<Vectors>>;
+
+/// `vectors` as DataFusion's operators take them.
+pub fn as_batches(vectors: VectorStream, schema: SchemaRef) -> SendableRecordBatchStream {
+    let of_each = Arc::clone(&schema);
+    let batches = vectors.map(move |vectors| vectors?.to_batch(&of_each));
+    Box::pin(RecordBatchStreamAdapter::new(schema, batches))
+}
+
+impl From<Vector> for Vectors {
+    fn from(column: Vector) -> Vectors {
+        let rows = match &column {
+            Vector::Plain(values) => values.len(),
+            Vector::Keys(_, keys) => keys.len(),
+            Vector::Runs(_, _, runs) => runs.rows(),
+        };
+        Vectors { columns: vec![column], rows }
+    }
 }
 
 impl From<RecordBatch> for Vectors {
@@ -107,25 +150,149 @@ impl From<RecordBatch> for Vectors {
 }
 
 impl Vectors {
-    pub(crate) fn to_batch(&self, schema: &SchemaRef) -> Result<RecordBatch> {
-        let columns = self.columns.iter().map(Vector::to_array).collect::<Result<_>>()?;
+    pub fn to_batch(&self, schema: &SchemaRef) -> Result<RecordBatch> {
         let rows = RecordBatchOptions::new().with_row_count(Some(self.rows));
-        Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &rows)?)
+        Ok(RecordBatch::try_new_with_options(Arc::clone(schema), self.to_arrays()?, &rows)?)
+    }
+
+    pub fn to_arrays(&self) -> Result<Vec<ArrayRef>> {
+        self.columns.iter().map(Vector::to_array).collect()
+    }
+
+    /// `rows` must not be empty.
+    pub fn slice(&self, rows: Range<usize>) -> Vectors {
+        if rows.len() == self.rows {
+            return self.clone();
+        }
+        let columns = self.columns.iter().map(|it| it.slice(rows.clone())).collect();
+        Vectors { columns, rows: rows.len() }
+    }
+
+    pub fn filter(&self, mask: &Mask) -> Result<Vectors> {
+        let columns = self.columns.iter().map(|it| it.filter(mask)).collect::<Result<_>>()?;
+        Ok(Vectors { columns, rows: mask.rows })
+    }
+
+    /// The `rows` with these numbers, which may come in any order.
+    pub fn take(&self, rows: &UInt32Array) -> Result<Vectors> {
+        let of_keys = |dictionary, keys: &[u32]| {
+            Vector::of_keys(dictionary, rows.values().iter().map(|&it| keys[it as usize]).collect())
+        };
+        let columns = self.columns.iter().map(|column| {
+            Ok(match column {
+                Vector::Plain(values) => Vector::Plain(take(values, rows, None)?),
+                Vector::Keys(dictionary, keys) => of_keys(dictionary, keys),
+                Vector::Runs(dictionary, keys, runs) => {
+                    of_keys(dictionary, &runs.expand(keys.iter().copied()))
+                }
+            })
+        });
+        Ok(Vectors { columns: columns.collect::<Result<_>>()?, rows: rows.len() })
+    }
+
+    /// The longest runs within which no column changes, however short they are.
+    pub fn runs(&self) -> Result<Runs> {
+        let stored = Vector::common_runs(&self.columns, self.rows);
+        let values = match &stored {
+            Some(runs) if runs.len() == 1 => return Ok(runs.clone()),
+            Some(runs) => self.first_of_each(runs)?,
+            None => self.to_arrays()?,
+        };
+        let ends = partition(&values)?.ranges().into_iter().map(|it| it.end);
+        Ok(Runs::ending_at(match stored {
+            Some(runs) => ends.map(|end| runs.end_of(end - 1) as u32).collect(),
+            None => ends.map(|end| end as u32).collect(),
+        }))
+    }
+
+    /// The first row of each of `runs`.
+    pub fn first_of_each(&self, runs: &Runs) -> Result<Vec<ArrayRef>> {
+        let starts = runs.starts().into();
+        self.columns.iter().map(|column| column.at(&starts)).collect()
+    }
+
+    /// The same rows, with no dictionary that has more entries than are used. Whoever holds a batch
+    /// is charged for its dictionaries in full, although other batches may share them.
+    pub fn with_small_dictionaries(mut self) -> Result<Vectors> {
+        for column in &mut self.columns {
+            *column = match &*column {
+                // Each row of such text will be a copy, which has to be counted before there are more.
+                it if *it.data_type() == DataType::Utf8 => Vector::Plain(it.to_array()?),
+                it @ Vector::Keys(dictionary, keys) if dictionary.values.len() > keys.len() => {
+                    Vector::Plain(it.to_array()?)
+                }
+                Vector::Runs(dictionary, keys, runs) if dictionary.values.len() > keys.len() => {
+                    Vector::of_runs(dictionary.take(keys.clone())?, runs.clone())?
+                }
+                _ => continue,
+            };
+        }
+        Ok(self)
+    }
+
+    /// The same rows, in buffers that hold nothing else.
+    pub fn compacted(self) -> Result<Vectors> {
+        let columns = self.columns.iter().map(|column| match column {
+            Vector::Runs(dictionary, keys, runs) => {
+                Vector::of_runs(compacted(dictionary.take(keys.clone())?)?, runs.clone())
+            }
+            _ => compacted(column.to_array()?).map(Vector::Plain),
+        });
+        Ok(Vectors { columns: columns.collect::<Result<_>>()?, rows: self.rows })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let bytes = |column: &Vector| {
+            let numbers = match column {
+                Vector::Plain(_) => 0,
+                Vector::Keys(_, keys) => keys.len(),
+                Vector::Runs(_, keys, _) => 2 * keys.len(),
+            };
+            column.entries().get_array_memory_size() + numbers * size_of::<u32>()
+        };
+        self.columns.iter().map(bytes).sum()
     }
 }
 
-/// The rows to keep, of which there are some.
-pub(super) struct Mask {
+fn compacted(column: ArrayRef) -> Result<ArrayRef> {
+    Ok(match column.data_type() {
+        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        _ if column.get_buffer_memory_size() > 2 * column.to_data().get_slice_memory_size()? => {
+            take(&column, &UInt32Array::from_iter_values(0..column.len() as u32), None)?
+        }
+        _ => column,
+    })
+}
+
+/// The rows to keep.
+pub struct Mask {
     bits: BooleanBuffer,
+    rows: usize,
     predicate: OnceLock<FilterPredicate>,
 }
 
 impl Mask {
-    pub(super) fn new(bits: BooleanBuffer) -> Mask {
-        Mask { bits, predicate: OnceLock::new() }
+    pub fn new(bits: BooleanBuffer) -> Mask {
+        Mask { rows: bits.count_set_bits(), bits, predicate: OnceLock::new() }
+    }
+
+    /// How many are kept. Nothing may be filtered by a mask that keeps none.
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn select<T: Copy>(&self, values: &[T]) -> Vec<T> {
+        select(values, &self.bits, self.rows)
     }
 
     fn apply(&self, array: &dyn Array) -> Result<ArrayRef> {
+        if array.data_type().primitive_width() == Some(8) && array.null_count() == 0 {
+            let all = array.to_data();
+            let kept = self.select::<u64>(&all.buffer(0)[..array.len()]);
+            let kept = all.into_builder().offset(0).len(self.rows).buffers(vec![kept.into()]);
+            return Ok(make_array(kept.nulls(None).build()?));
+        }
         let build = || FilterBuilder::new(&self.bits.clone().into()).optimize().build();
         Ok(self.predicate.get_or_init(build).filter(array)?)
     }
@@ -167,10 +334,38 @@ impl Vector {
     }
 
     pub fn data_type(&self) -> &DataType {
+        self.entries().data_type()
+    }
+
+    pub(super) fn dictionary(&self) -> Option<&Arc<Dictionary>> {
         match self {
-            Vector::Plain(values) => values.data_type(),
-            Vector::Keys(dictionary, _) | Vector::Runs(dictionary, ..) => {
-                dictionary.values.data_type()
+            Vector::Plain(_) => None,
+            Vector::Keys(dictionary, _) | Vector::Runs(dictionary, ..) => Some(dictionary),
+        }
+    }
+
+    /// The values of its dictionary, or else of its rows.
+    pub(super) fn entries(&self) -> &ArrayRef {
+        match self {
+            Vector::Plain(values) => values,
+            Vector::Keys(dictionary, _) | Vector::Runs(dictionary, ..) => &dictionary.values,
+        }
+    }
+
+    fn slice(&self, rows: Range<usize>) -> Vector {
+        match self {
+            Vector::Plain(values) => Vector::Plain(values.slice(rows.start, rows.len())),
+            Vector::Keys(dictionary, keys) => {
+                Vector::Keys(Arc::clone(dictionary), keys.slice(rows.start, rows.len()))
+            }
+            Vector::Runs(dictionary, keys, runs) => {
+                let mut end = 0;
+                let runs = runs.within(rows).map(|(run, rows)| {
+                    end += rows as u32;
+                    (keys[run], end)
+                });
+                let (keys, ends): (Vec<_>, _) = runs.unzip();
+                Vector::Runs(Arc::clone(dictionary), keys.into(), Runs::ending_at(ends))
             }
         }
     }
@@ -231,10 +426,9 @@ impl Vector {
                 (bits, Some(nulls)) => bits & nulls.inner(),
                 (bits, None) => bits.clone(),
             },
-            Vector::Keys(dictionary, keys) => look_up(dictionary.truths(), keys),
+            Vector::Keys(dictionary, keys) => dictionary.truths().look_up(keys),
             Vector::Runs(dictionary, keys, runs) => {
-                let truths = dictionary.truths();
-                expand_bits(runs, keys.iter().map(|&key| truths[key as usize]))
+                expand_bits(runs, dictionary.truths().look_up(keys).iter())
             }
         }
     }
@@ -243,11 +437,7 @@ impl Vector {
         Ok(match self {
             Vector::Plain(values) => Vector::Plain(mask.apply(values)?),
             Vector::Keys(dictionary, keys) => {
-                let keys = mask.apply(&UInt32Array::new(keys.clone(), None))?;
-                Vector::Keys(
-                    Arc::clone(dictionary),
-                    keys.as_primitive::<UInt32Type>().values().clone(),
-                )
+                Vector::Keys(Arc::clone(dictionary), mask.select(keys).into())
             }
             Vector::Runs(dictionary, keys, runs) => {
                 let (mut kept_keys, mut ends, mut end) = (Vec::new(), Vec::new(), 0);

@@ -253,11 +253,36 @@ async fn the_usual_questions_take_no_sort() {
          FROM # WHERE id % 5 > 0 GROUP BY 1, 2 ORDER BY 1, 2".into(),
         "SELECT sensor, ts, lag(x) OVER (PARTITION BY sensor ORDER BY ts)
          FROM (SELECT sensor, ts, min(x) AS x FROM # GROUP BY 1, 2) t ORDER BY 1, 2".into(),
+        format!(
+            "SELECT crop, date_trunc('hour', ts), count(*), sum(12 / n), min(before) FROM fields JOIN (
+               SELECT *, lag(sensor, 2, 'none') {by_sensor} AS before, lead(field, 3) {by_sensor} AS next FROM #
+             ) t USING (field) WHERE n <> 0 AND (next = field OR ts < '2026-01-03 07:11') GROUP BY 1, 2 ORDER BY 1, 2"
+        ),
         // Its last sort is by a constant, and its first partition to finish has no rows.
         format!("SELECT n FROM (SELECT lag(n) {by_sensor} AS n FROM #) t WHERE n = 1 ORDER BY n"),
         format!("SELECT count(*) FROM (SELECT lag(n) {by_sensor} AS n FROM # LIMIT 10) t WHERE n IS NULL OR n < 9"),
     ] {
         assert!(check(&node, &sql).await, "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_as_of_join_of_runs_finds_the_rows_that_a_plain_join_does() {
+    let node = farm().await;
+    let left = "(SELECT * FROM readings WHERE id % 20 = 0) a";
+    let right = "(SELECT * FROM readings WHERE id % 4000 = 0) b";
+    for (kind, keys, time, way, nearest) in [
+        ("LEFT", "", "ts", ">=", "max"),
+        ("", "a.sensor = b.sensor AND", "ts", "<", "min"),
+        ("LEFT", "(a.field IS NOT DISTINCT FROM b.field) AND", "x", ">", "max"),
+        ("", "a.field = b.field AND", "n", "<=", "min"),
+    ] {
+        let join = format!("{kind} JOIN {right} ON {keys} a.{time} {way} b.{time}");
+        let ours = format!("SELECT a.id, b.{time} FROM {left} ASOF {join} ORDER BY 1");
+        let plain =
+            format!("SELECT a.id, {nearest}(b.{time}) FROM {left} {join} GROUP BY 1 ORDER BY 1");
+        let (got, expected) = (rows(&node, &ours, true).await, rows(&node, &plain, true).await);
+        assert!(got.num_rows() > 100 && got.columns() == expected.columns(), "{ours}");
     }
 }
 

@@ -4,16 +4,19 @@
 //! [moving frame](super::sliding) are each written once on top of it, so an aggregate cannot be
 //! right in one of those places and wrong in another.
 
+use std::borrow::Cow;
 use std::fmt::Debug;
+use std::ops::Range;
 use std::sync::Arc;
 
+use apiary_exec::scan::{Runs, one_nan};
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, PrimitiveBuilder, UInt64Array, new_empty_array,
+    Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, PrimitiveArray, UInt64Array,
+    new_empty_array,
 };
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Field, FieldRef, Float64Type, Int64Type, UInt64Type,
-};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef, Float64Type, UInt64Type};
+use arrow::util::bit_iterator::BitSliceIterator;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::utils::format_state_name;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
@@ -33,17 +36,58 @@ pub(super) trait Fold: Copy + Default + Debug + Send + Sync + 'static {
     /// Returns a function from the index of a row to its arguments.
     fn reader(arguments: &[ArrayRef]) -> Result<impl Fn(usize) -> Self::Row>;
     fn add(&mut self, row: Self::Row);
+    /// Adds those of `rows` that count. A state may have a quicker way with many rows than with each.
+    fn add_run(&mut self, read: impl Fn(usize) -> Self::Row, rows: Run) {
+        rows.for_each_slice(|rows| rows.for_each(|row| self.add(read(row))));
+    }
     fn merge(&mut self, other: &Self);
     fn to_words(&self) -> Self::Words;
     fn from_words(words: Self::Words) -> Self;
 }
 
+/// Neighbouring rows of one group.
+pub(super) struct Run<'a> {
+    pub(super) arguments: &'a [ArrayRef],
+    rows: Range<usize>,
+    /// Of all rows of the arguments, those that count.
+    kept: Option<&'a NullBuffer>,
+}
+
+impl Run<'_> {
+    /// Visits each stretch of its rows that count.
+    #[inline]
+    pub(super) fn for_each_slice(&self, mut visit: impl FnMut(Range<usize>)) {
+        let Some(kept) = self.kept else { return visit(self.rows.clone()) };
+        let (first, count) = (self.rows.start, self.rows.len());
+        let slices = BitSliceIterator::new(kept.validity(), kept.offset() + first, count);
+        slices.for_each(|(start, end)| visit(first + start..first + end));
+    }
+
+    /// The values that count of the argument with this index, which is a `DOUBLE`.
+    pub(super) fn doubles(&self, argument: usize) -> Cow<'_, [f64]> {
+        let all = self.arguments[argument].as_primitive::<Float64Type>().values();
+        if self.kept.is_none() {
+            return Cow::Borrowed(&all[self.rows.clone()]);
+        }
+        let mut values = Vec::with_capacity(self.rows.len());
+        self.for_each_slice(|rows| values.extend_from_slice(&all[rows]));
+        Cow::Owned(values)
+    }
+}
+
+/// Shorter runs than this, on average, are added a row at a time.
+const LEAST_RUN_ROWS: usize = 24;
+
 /// Turns a state into an answer of the given type.
 type Finish<F> = dyn Fn(&F, &DataType) -> Result<ScalarValue> + Send + Sync;
+
+/// Does the same for many states, with no call and no `ScalarValue` for each. A window has a state for every row.
+type FinishAll<F> = dyn Fn(&[F]) -> Result<ArrayRef> + Send + Sync;
 
 /// How one call of an aggregate makes its answer from a state.
 pub(super) struct Answer<F> {
     finish: Arc<Finish<F>>,
+    finish_all: Option<Arc<FinishAll<F>>>,
     data_type: DataType,
 }
 
@@ -53,6 +97,9 @@ impl<F> Answer<F> {
     }
 
     pub(super) fn of_all(&self, states: &[F]) -> Result<ArrayRef> {
+        if let Some(finish_all) = &self.finish_all {
+            return finish_all(states).map(one_nan);
+        }
         if states.is_empty() {
             return Ok(new_empty_array(&self.data_type));
         }
@@ -61,30 +108,9 @@ impl<F> Answer<F> {
         let answers = states
             .iter()
             .map_while(|state| self.of(state).map_err(|error| failure = Some(error)).ok());
-        let answers = match self.data_type {
-            DataType::Float64 => Ok(numbers::<Float64Type>(answers, states.len(), |it| match it {
-                ScalarValue::Float64(number) => *number,
-                _ => unreachable!("it is of the type of the answer"),
-            })),
-            DataType::Int64 => Ok(numbers::<Int64Type>(answers, states.len(), |it| match it {
-                ScalarValue::Int64(number) => *number,
-                _ => unreachable!("it is of the type of the answer"),
-            })),
-            _ => ScalarValue::iter_to_array(answers),
-        };
+        let answers = ScalarValue::iter_to_array(answers);
         failure.map_or(answers, Err)
     }
-}
-
-/// Several times as fast as DataFusion's way of making an array of any type.
-fn numbers<T: ArrowPrimitiveType>(
-    answers: impl Iterator<Item = ScalarValue>,
-    count: usize,
-    number: impl Fn(&ScalarValue) -> Option<T::Native>,
-) -> ArrayRef {
-    let mut numbers = PrimitiveBuilder::<T>::with_capacity(count);
-    answers.for_each(|answer| numbers.append_option(number(&answer)));
-    Arc::new(numbers.finish())
 }
 
 impl<F> Debug for Answer<F> {
@@ -109,14 +135,44 @@ pub(super) trait Accumulators {
 pub(super) fn folding<F: Fold>(
     finish: impl Fn(&F, &DataType) -> Result<ScalarValue> + Send + Sync + 'static,
 ) -> Box<dyn Accumulators> {
-    Box::new(Folding(Arc::new(finish)))
+    Box::new(Folding(Arc::new(finish), None))
 }
 
-struct Folding<F>(Arc<Finish<F>>);
+/// The aggregate that keeps an `F`, and whose `answer` is a `DOUBLE`.
+pub(super) fn folding_to_double<F: Fold>(
+    answer: impl Fn(&F) -> Option<f64> + Copy + Send + Sync + 'static,
+) -> Box<dyn Accumulators> {
+    folding_to::<F, Float64Type>(move |state| Ok(answer(state)))
+}
+
+/// The aggregate that keeps an `F`, and whose `answer` is a number of type `T`.
+pub(super) fn folding_to<F: Fold, T: ArrowPrimitiveType>(
+    answer: impl Fn(&F) -> Result<Option<T::Native>> + Copy + Send + Sync + 'static,
+) -> Box<dyn Accumulators> {
+    let finish =
+        move |it: &F, result: &DataType| ScalarValue::new_primitive::<T>(answer(it)?, result);
+    let finish_all = move |states: &[F]| {
+        let mut numbers = vec![T::Native::default(); states.len()];
+        let mut is_valid = BooleanBufferBuilder::new(states.len());
+        is_valid.append_n(states.len(), true);
+        for (row, (number, state)) in numbers.iter_mut().zip(states).enumerate() {
+            match answer(state)? {
+                Some(answer) => *number = answer,
+                None => is_valid.set_bit(row, false),
+            }
+        }
+        let nulls = Some(NullBuffer::new(is_valid.finish())).filter(|it| it.null_count() > 0);
+        Ok(Arc::new(PrimitiveArray::<T>::new(numbers.into(), nulls)) as ArrayRef)
+    };
+    Box::new(Folding(Arc::new(finish), Some(Arc::new(finish_all))))
+}
+
+struct Folding<F>(Arc<Finish<F>>, Option<Arc<FinishAll<F>>>);
 
 impl<F> Folding<F> {
     fn answer(&self, result: &DataType) -> Answer<F> {
-        Answer { finish: Arc::clone(&self.0), data_type: result.clone() }
+        let (finish, finish_all) = (Arc::clone(&self.0), self.1.clone());
+        Answer { finish, finish_all, data_type: result.clone() }
     }
 }
 
@@ -144,6 +200,29 @@ impl<F: Fold> Accumulators for Folding<F> {
     }
 }
 
+/// The rows that have no NULL argument and that `filter` keeps. `None` if that is all.
+pub(super) fn kept_rows(
+    arguments: &[ArrayRef],
+    filter: Option<&BooleanArray>,
+) -> Option<NullBuffer> {
+    let passed = filter
+        .and_then(|it| NullBuffer::union(Some(&NullBuffer::new(it.values().clone())), it.nulls()));
+    let with_nulls = arguments.iter().filter(|it| it.null_count() > 0);
+    with_nulls.fold(passed, |kept, it| NullBuffer::union(kept.as_ref(), it.nulls()))
+}
+
+/// Each run of rows of one group, and that group. `None` if the runs are short.
+pub(super) fn long_runs<'a>(
+    arguments: &'a [ArrayRef],
+    groups: &[usize],
+    kept: Option<&'a NullBuffer>,
+) -> Option<Vec<(Run<'a>, usize)>> {
+    let runs = Runs::of_groups(groups).filter(|it| it.len() * LEAST_RUN_ROWS <= groups.len())?;
+    let run =
+        |rows: Range<usize>| (Run { arguments, rows: rows.clone(), kept }, groups[rows.start]);
+    Some(runs.ranges().map(run).collect())
+}
+
 /// Visits each row that has no NULL argument and that `filter` keeps, with its index.
 #[inline]
 pub(super) fn for_each_row<F: Fold>(
@@ -151,13 +230,8 @@ pub(super) fn for_each_row<F: Fold>(
     filter: Option<&BooleanArray>,
     mut visit: impl FnMut(usize, F::Row),
 ) -> Result<()> {
-    let mut kept = filter
-        .and_then(|it| NullBuffer::union(Some(&NullBuffer::new(it.values().clone())), it.nulls()));
-    for argument in arguments.iter().filter(|it| it.null_count() > 0) {
-        kept = NullBuffer::union(kept.as_ref(), argument.nulls());
-    }
     let read = F::reader(arguments)?;
-    match kept {
+    match kept_rows(arguments, filter) {
         Some(kept) => kept.valid_indices().for_each(|index| visit(index, read(index))),
         None => (0..arguments[0].len()).for_each(|index| visit(index, read(index))),
     }
@@ -197,7 +271,8 @@ impl<F: Fold> Accumulator for Ungrouped<F> {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
         // A local copy can stay in registers.
         let mut state = self.state;
-        for_each_row::<F>(arguments, None, |_, row| state.add(row))?;
+        let (kept, rows) = (kept_rows(arguments, None), 0..arguments[0].len());
+        state.add_run(F::reader(arguments)?, Run { arguments, rows, kept: kept.as_ref() });
         self.state = state;
         Ok(())
     }
@@ -234,20 +309,18 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
         group_count: usize,
     ) -> Result<()> {
         self.states.resize(group_count, F::default());
-        let (states, Some(mut group)) = (&mut self.states[..], groups.first().copied()) else {
-            return Ok(());
+        let kept = kept_rows(arguments, filter);
+        let Some(runs) = long_runs(arguments, groups, kept.as_ref()) else {
+            let states = &mut self.states[..];
+            return for_each_row::<F>(arguments, filter, |at, row| states[groups[at]].add(row));
         };
-        // Stored rows come in runs of one group, throughout which its state can stay in registers.
-        let mut state = states[group];
-        for_each_row::<F>(arguments, filter, |index, row| {
-            if groups[index] != group {
-                states[group] = state;
-                group = groups[index];
-                state = states[group];
-            }
-            state.add(row);
-        })?;
-        states[group] = state;
+        let read = F::reader(arguments)?;
+        for (run, group) in runs {
+            // A local copy can stay in registers.
+            let mut state = self.states[group];
+            state.add_run(&read, run);
+            self.states[group] = state;
+        }
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
-use super::fold::{Answer, Fold, folding};
+use super::fold::{Accumulators, Answer, Fold, folding, folding_to, folding_to_double};
 use super::{Amended, Amendment, is_float};
 
 /// The frames of some consecutive rows of one partition. Neither end of a frame ever moves back.
@@ -44,9 +44,9 @@ pub fn over_frames(call: &AggregateFunctionExpr, types: &[DataType]) -> Box<dyn 
     };
     let fold = match (call.fun().name(), types) {
         _ if call.is_distinct() => None,
-        ("count", _) => Some(folding(|it: &Count, _| Ok(it.0.into()))),
-        ("min", [argument]) if is_ordered(argument) => Some(folding(Extreme::<false>::answer)),
-        ("max", [argument]) if is_ordered(argument) => Some(folding(Extreme::<true>::answer)),
+        ("count", _) => Some(folding_to::<_, Int64Type>(|it: &Count| Ok(Some(it.0)))),
+        ("min", [argument]) if is_ordered(argument) => Some(Extreme::<false>::of(argument)),
+        ("max", [argument]) if is_ordered(argument) => Some(Extreme::<true>::of(argument)),
         (_, [argument, ..]) => {
             amended.filter(|it| it.amendment == Amendment::Fold).and_then(|it| it.fold(argument))
         }
@@ -230,11 +230,21 @@ fn flip_negative(bits: i64) -> i64 {
 }
 
 impl<const IS_GREATEST: bool> Extreme<IS_GREATEST> {
+    fn of(argument: &DataType) -> Box<dyn Accumulators> {
+        match argument {
+            DataType::Float64 => folding_to_double(Self::float),
+            DataType::Int64 => folding_to::<Self, Int64Type>(|it| Ok(it.0)),
+            _ => folding(Self::answer),
+        }
+    }
+
+    fn float(&self) -> Option<f64> {
+        self.0.map(|it| f64::from_bits(flip_negative(it).cast_unsigned()))
+    }
+
     fn answer(&self, result: &DataType) -> Result<ScalarValue> {
-        let float = self.0.map(|it| f64::from_bits(flip_negative(it).cast_unsigned()));
         Ok(match result {
-            DataType::Float64 => float.into(),
-            DataType::Float32 => float.map(|it| it as f32).into(),
+            DataType::Float32 => self.float().map(|it| it as f32).into(),
             DataType::Int8 => self.0.map(|it| it as i8).into(),
             DataType::Int16 => self.0.map(|it| it as i16).into(),
             DataType::Int32 => self.0.map(|it| it as i32).into(),

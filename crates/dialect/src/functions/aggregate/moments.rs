@@ -9,8 +9,8 @@
 //! `regr_r2` of a level line.
 //!
 //! Variance, covariance, correlation and regression all use the states here. They are updated by
-//! Welford's method and merged by that of Chan, Golub and LeVeque. Values are measured from the first
-//! one seen, so a large offset costs no digits, and equal values have a variance of exactly zero.
+//! Welford's method, or in two passes over a run of rows, and merged by that of Chan, Golub and LeVeque.
+//! Values are measured from the first one seen, so a large offset costs no digits, and equal values have a variance of exactly zero.
 //!
 //! ```sql
 //! SELECT regr_r2(5, x) FROM (VALUES (1), (2)) t(x)
@@ -22,13 +22,13 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::Result;
 
-use super::fold::{Accumulators, Fold, folding};
+use super::fold::{Accumulators, Fold, Run, folding_to_double as of};
 
 /// The aggregate `name` of an `argument`, if it is one of these.
 pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulators>> {
     if let Some(answer) = spread(name) {
         return Some(match argument {
-            DataType::Int64 => folding(move |it: &Whole, _| Ok(answer(&it.distances).into())),
+            DataType::Int64 => of(move |it: &Whole| answer(&it.distances)),
             _ => of(answer),
         });
     }
@@ -57,8 +57,20 @@ pub(super) fn spread(name: &str) -> Option<fn(&Moments) -> Option<f64>> {
     })
 }
 
-fn of<F: Fold>(answer: fn(&F) -> Option<f64>) -> Box<dyn Accumulators> {
-    folding(move |state, _| Ok(answer(state).into()))
+/// So many sums are kept at once, since each addition has to wait for the last one to the same sum.
+const LANES: usize = 8;
+
+/// The sum of `term` over the pairs of `left` and `right`, which are equally many.
+#[inline]
+fn sum_of(left: &[f64], right: &[f64], term: impl Fn(f64, f64) -> f64) -> f64 {
+    let ((left, left_rest), (right, right_rest)) =
+        (left.as_chunks::<LANES>(), right.as_chunks::<LANES>());
+    let mut sums = [0.0; LANES];
+    for (left, right) in left.iter().zip(right) {
+        sums = std::array::from_fn(|lane| sums[lane] + term(left[lane], right[lane]));
+    }
+    let rest = left_rest.iter().zip(right_rest).map(|(&left, &right)| term(left, right));
+    sums.into_iter().chain(rest).sum()
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -101,6 +113,21 @@ impl Moments {
         (before, after)
     }
 
+    /// Those of `values`, by one pass for their mean and one for their distances from it. `None` if there
+    /// are no values, or a sum is not finite: it may have overflowed where steps would not.
+    fn of_all(values: &[f64]) -> Option<Moments> {
+        let (count, origin) = (values.len() as u64, *values.first()?);
+        let offset = sum_of(values, values, |value, _| value - origin) / count as f64;
+        let mean = Moments { count, origin, offset, squares: 0.0 };
+        let squares = sum_of(values, values, |it, _| mean.deviation(it) * mean.deviation(it));
+        squares.is_finite().then_some(Moments { squares, ..mean })
+    }
+
+    #[inline]
+    fn deviation(&self, value: f64) -> f64 {
+        (value - self.origin) - self.offset
+    }
+
     /// How far the mean of `other` is above this one.
     fn distance(&self, other: &Moments) -> f64 {
         (other.origin - self.origin) + (other.offset - self.offset)
@@ -124,6 +151,14 @@ impl Fold for Moments {
     #[inline]
     fn add(&mut self, value: f64) {
         self.step(value);
+    }
+
+    fn add_run(&mut self, _: impl Fn(usize) -> f64, rows: Run) {
+        let values = rows.doubles(0);
+        match Moments::of_all(&values) {
+            Some(moments) => self.merge(&moments),
+            None => values.iter().for_each(|&value| self.add(value)),
+        }
     }
 
     fn merge(&mut self, other: &Moments) {
@@ -241,6 +276,17 @@ impl Fold for Pairs {
     fn add(&mut self, (y, x): (f64, f64)) {
         let ((_, y_after), (x_before, _)) = (self.y.step(y), self.x.step(x));
         self.products += x_before * y_after;
+    }
+
+    fn add_run(&mut self, _: impl Fn(usize) -> (f64, f64), rows: Run) {
+        let (ys, xs) = (rows.doubles(0), rows.doubles(1));
+        match Moments::of_all(&ys).zip(Moments::of_all(&xs)) {
+            Some((y, x)) => {
+                let products = sum_of(&ys, &xs, |of_y, of_x| x.deviation(of_x) * y.deviation(of_y));
+                self.merge(&Pairs { y, x, products });
+            }
+            None => ys.iter().zip(&*xs).for_each(|(&y, &x)| self.add((y, x))),
+        }
     }
 
     fn merge(&mut self, other: &Pairs) {

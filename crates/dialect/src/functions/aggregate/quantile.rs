@@ -10,6 +10,7 @@
 //! Here `median` and `percentile_cont` come from a tally of the distinct values. A sensor has a few
 //! thousand different readings at most, so that state does not grow with the rows.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use apiary_exec::runtime::cancel;
@@ -26,7 +27,7 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, ColumnarValue, EmitTo, GroupsAccumulator,
 };
 
-use super::fold::Accumulators;
+use super::fold::{Accumulators, kept_rows, long_runs};
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Quantile {
@@ -113,13 +114,91 @@ pub(super) fn tally_bytes(tally: &HashMap<u64, u64>) -> usize {
     if is_about_to_grow { 3 * bytes } else { bytes }
 }
 
-/// How often each value came, by its bits.
+const CHUNK_VALUES: usize = 16;
+
+fn with_one_nan(value: f64) -> f64 {
+    if value.is_nan() { f64::NAN } else { value }
+}
+
+/// If so many values have nearly all been different, those that follow are only listed.
+const TRIAL_VALUES: usize = 400;
+
+/// A list of this length is counted after all, which bounds the memory of values that repeat but seldom.
+const MOST_LISTED_VALUES: usize = 1 << 16;
+
 #[derive(Debug, Default)]
-struct Tally(HashMap<u64, u64>);
+struct Tally {
+    /// How often each value came, by its bits.
+    counted: HashMap<u64, u64>,
+    /// Values that came once each, and are not among those. This takes a third of the room, and no search.
+    listed: Vec<f64>,
+}
 
 impl Tally {
+    #[inline]
     fn add(&mut self, value: f64, count: u64) {
-        *self.0.entry(value.to_bits()).or_default() += count;
+        if count == 1 && !self.listed.is_empty() {
+            self.listed.push(value);
+            if self.listed.len() == MOST_LISTED_VALUES {
+                self.count_listed();
+            }
+            return;
+        }
+        let all = self.counted.entry(value.to_bits()).or_default();
+        *all += count;
+        if *all == count && self.counted.len() == TRIAL_VALUES {
+            self.list_unless_repeated();
+        }
+    }
+
+    #[cold]
+    fn list_unless_repeated(&mut self) {
+        if self.listed.is_empty() && self.counted.values().filter(|&&it| it > 1).count() <= 4 {
+            let single = self.counted.extract_if(|_, count| *count == 1);
+            self.listed.extend(single.map(|(bits, _)| f64::from_bits(bits)));
+            self.counted.shrink_to_fit();
+        }
+    }
+
+    #[cold]
+    fn count_listed(&mut self) {
+        for value in std::mem::take(&mut self.listed) {
+            *self.counted.entry(value.to_bits()).or_default() += 1;
+        }
+    }
+
+    /// The bits of each value and its count. A value may come more than once.
+    fn into_pairs(self) -> impl Iterator<Item = (u64, u64)> {
+        self.listed.into_iter().map(|it| (it.to_bits(), 1)).chain(self.counted)
+    }
+
+    /// Values that have been clamped to a bracket are nearly all one of its two ends, and those of a
+    /// sensor at rest are alike. So the last two values are counted apart, a chunk at a time.
+    fn add_all(&mut self, values: &[f64]) {
+        let mut recent = [(0, 0); 2];
+        for chunk in values.chunks(CHUNK_VALUES) {
+            let count = |bits| chunk.iter().filter(|it| it.to_bits() == bits).count();
+            if recent.iter().any(|(bits, _)| *bits == chunk[0].to_bits())
+                && let counts = recent.map(|(bits, _)| count(bits))
+                && counts[0] + counts[1] == chunk.len()
+                && recent[0].0 != recent[1].0
+            {
+                recent.iter_mut().zip(counts).for_each(|((_, all), count)| *all += count as u64);
+                continue;
+            }
+            self.add_counted(recent);
+            chunk.iter().for_each(|&value| self.add(with_one_nan(value), 1));
+            let first = chunk[0].to_bits();
+            let other = chunk.iter().map(|it| it.to_bits()).find(|&bits| bits != first);
+            recent = [(first, 0), (other.unwrap_or(!first), 0)];
+        }
+        self.add_counted(recent);
+    }
+
+    fn add_counted(&mut self, counted: [(u64, u64); 2]) {
+        for (bits, count) in counted.into_iter().filter(|(_, count)| *count > 0) {
+            self.add(with_one_nan(f64::from_bits(bits)), count);
+        }
     }
 
     /// Adds one row of what [`states`] made.
@@ -133,22 +212,30 @@ impl Tally {
     }
 
     fn bytes(&self) -> usize {
-        tally_bytes(&self.0)
+        tally_bytes(&self.counted) + self.listed.capacity() * size_of::<f64>()
     }
 
     fn quantile(&self, quantile: Quantile) -> Option<f64> {
-        let mut sorted: Vec<_> =
-            self.0.iter().map(|(&bits, &n)| (f64::from_bits(bits), n)).collect();
-        sorted.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        quantile.among(sorted.iter().map(|(_, count)| count).sum(), &|rank| {
-            let mut seen = 0;
-            let reaches = |(_, count): &&(f64, u64)| {
-                seen += count;
-                seen > rank
-            };
-            sorted.iter().find(reaches).map(|(value, _)| *value)
-        })
+        let counted = self.counted.iter().map(|(&bits, &n)| (f64::from_bits(bits), n));
+        let pairs =
+            RefCell::new(Vec::from_iter(counted.chain(self.listed.iter().map(|&it| (it, 1)))));
+        let count = pairs.borrow().iter().map(|(_, count)| count).sum();
+        quantile.among(count, &|rank| select(&mut pairs.borrow_mut(), rank))
     }
+}
+
+/// The value with this `rank` among `pairs` of a value and its count, by halving them without a sort.
+fn select(mut pairs: &mut [(f64, u64)], mut rank: u64) -> Option<f64> {
+    while !pairs.is_empty() {
+        let (lower, &mut (value, count), higher) =
+            pairs.select_nth_unstable_by(pairs.len() / 2, |a, b| a.0.total_cmp(&b.0));
+        match rank.checked_sub(lower.iter().map(|(_, count)| count).sum()) {
+            None => pairs = lower,
+            Some(beyond) if beyond < count => return Some(value),
+            Some(beyond) => (pairs, rank) = (higher, beyond - count),
+        }
+    }
+    None
 }
 
 /// One row of state for each of `tallies`, which are pairs of a value's bits and its count.
@@ -175,7 +262,7 @@ fn kept(
     let values = cast(&values[0], &DataType::Float64)?.as_primitive::<Float64Type>().clone();
     let rows = values.len();
     let value = move |row| (values.is_valid(row) && passes(row)).then(|| values.value(row));
-    Ok((0..rows).map(move |row| value(row).map(|it| if it.is_nan() { f64::NAN } else { it })))
+    Ok((0..rows).map(move |row| value(row).map(with_one_nan)))
 }
 
 #[derive(Debug)]
@@ -187,7 +274,7 @@ struct Ungrouped {
 
 impl Accumulator for Ungrouped {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        kept(values, None)?.flatten().for_each(|value| self.tally.add(value, 1));
+        self.tally.add_all(&Vec::from_iter(kept(values, None)?.flatten()));
         Ok(())
     }
 
@@ -197,7 +284,7 @@ impl Accumulator for Ungrouped {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let states = states(std::iter::once(std::mem::take(&mut self.tally.0)));
+        let states = states(std::iter::once(std::mem::take(&mut self.tally).into_pairs()));
         states.iter().map(|state| ScalarValue::try_from_array(state, 0)).collect()
     }
 
@@ -303,6 +390,13 @@ impl GroupsAccumulator for Grouped {
         group_count: usize,
     ) -> Result<()> {
         self.tallies.resize_with(group_count, Tally::default);
+        let (doubles, rows) =
+            ([cast(&values[0], &DataType::Float64)?], kept_rows(&values[..1], filter));
+        if let Some(runs) = long_runs(&doubles, groups, rows.as_ref()) {
+            runs.iter()
+                .for_each(|(run, group)| self.change(*group, |it| it.add_all(&run.doubles(0))));
+            return Ok(());
+        }
         for (value, &group) in kept(values, filter)?.zip(groups) {
             if let Some(value) = value {
                 self.change(group, |tally| tally.add(value, 1));
@@ -333,7 +427,7 @@ impl GroupsAccumulator for Grouped {
     }
 
     fn state(&mut self, groups: EmitTo) -> Result<Vec<ArrayRef>> {
-        Ok(states(self.take(groups).map(|tally| tally.0)))
+        Ok(states(self.take(groups).map(Tally::into_pairs)))
     }
 
     fn evaluate(&mut self, groups: EmitTo) -> Result<ArrayRef> {

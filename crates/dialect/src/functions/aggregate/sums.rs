@@ -28,7 +28,7 @@ use arrow::datatypes::{
 };
 use datafusion::common::{DataFusionError, Result, ScalarValue, exec_datafusion_err};
 
-use super::fold::{Accumulators, Fold, folding};
+use super::fold::{Accumulators, Fold, folding, folding_to, folding_to_double};
 
 /// Decimals of up to so many digits leave room in a [`Narrow`] sum for 8 * 10^13 rows.
 const NARROW_DIGITS: u8 = 24;
@@ -39,11 +39,13 @@ const DAY_NANOS: i128 = 86_400_000_000_000;
 pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulators>> {
     use DataType::{Decimal128, Duration, Float64, Int64, Interval};
     Some(match (name, argument) {
-        ("sum", Float64) => folding(|it: &Floats<0>, _| Ok(it.sum().into())),
-        ("avg", Float64) | ("regr_avgy", _) => folding(|it: &Floats<0>, _| Ok(it.mean().into())),
-        ("regr_avgx", _) => folding(|it: &Floats<1>, _| Ok(it.mean().into())),
-        ("regr_count", _) => folding(|it: &Floats<0>, _| Ok((it.count as i64).into())),
-        ("sum", Int64) => sum_of_whole::<Int64Type>(1),
+        ("sum", Float64) => folding_to_double(Floats::<0>::sum),
+        ("avg", Float64) | ("regr_avgy", _) => folding_to_double(Floats::<0>::mean),
+        ("regr_avgx", _) => folding_to_double(Floats::<1>::mean),
+        ("regr_count", _) => folding_to::<_, Int64Type>(|it: &Floats<0>| Ok(Some(it.count as i64))),
+        ("sum", Int64) => folding_to::<_, Int64Type>(|it: &Narrow<Int64Type>| {
+            it.sum().map(i64::try_from).transpose().map_err(|_| out_of_range(&Int64))
+        }),
         ("sum", Decimal128(..=NARROW_DIGITS, _)) => {
             folding(|it: &Narrow<Decimal128Type>, result| decimal(it.sum(), result))
         }
@@ -51,8 +53,8 @@ pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulat
             0 => decimal((it.count > 0).then_some(it.sum), result),
             _ => Err(out_of_range(result)),
         }),
-        ("avg", Int64) => folding(|it: &Wide<Int64Type>, _| {
-            Ok((it.count > 0).then(|| it.sum as f64 / it.count as f64).into())
+        ("avg", Int64) => folding_to_double(|it: &Wide<Int64Type>| {
+            (it.count > 0).then(|| it.sum as f64 / it.count as f64)
         }),
         ("avg", &Decimal128(_, scale)) => mean_of_decimals(scale),
         ("sum", Interval(IntervalUnit::MonthDayNano)) => folding(Intervals::sum),
@@ -82,6 +84,7 @@ pub(super) fn return_type(name: &str, argument: &DataType) -> Option<DataType> {
 }
 
 /// The error for a sum that does not fit `result`.
+#[cold]
 pub fn out_of_range(result: &DataType) -> DataFusionError {
     let advice = match result {
         DataType::Int64 => "; cast what is summed to DECIMAL(38, 0) or to DOUBLE",
@@ -115,9 +118,9 @@ fn of_durations<T: Whole>(name: &str, divisor_of_sum: i128) -> Box<dyn Accumulat
 }
 
 fn mean_of_decimals(scale: i8) -> Box<dyn Accumulators> {
-    folding(move |it: &Wide<Decimal128Type>, _: &DataType| {
+    folding_to_double(move |it: &Wide<Decimal128Type>| {
         let sum = it.sum as f64 + it.wraps as f64 * 2f64.powi(128);
-        Ok((it.count > 0).then(|| sum / (10f64.powi(scale.into()) * it.count as f64)).into())
+        (it.count > 0).then(|| sum / (10f64.powi(scale.into()) * it.count as f64))
     })
 }
 

@@ -11,6 +11,7 @@
 mod exec;
 mod filters;
 mod index;
+mod search;
 pub mod syntax;
 
 use std::cmp::Ordering;

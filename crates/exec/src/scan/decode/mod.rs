@@ -127,7 +127,8 @@ impl Decoder {
             self.rows_left.push_front(end..last);
         }
         let decoded = vec![None; self.columns.len()];
-        Ok(Some(Window { decoder: self, rows: start..end, wanted: None, filter: None, decoded }))
+        let (rows, unfiltered) = (start..end, Vec::new());
+        Ok(Some(Window { decoder: self, rows, wanted: None, filter: None, decoded, unfiltered }))
     }
 }
 
@@ -157,6 +158,8 @@ pub(super) struct Window<'a> {
     /// Once the others have been dropped, this takes the place of `wanted`.
     filter: Option<Mask>,
     decoded: Vec<Option<Vector>>,
+    /// What had been decoded when the filter was made.
+    unfiltered: Vec<Option<Vector>>,
 }
 
 impl Window<'_> {
@@ -186,7 +189,10 @@ impl Window<'_> {
         }
         let Decoder { reader, file, columns, .. } = self.decoder;
         let column = columns[index].as_mut().expect("a column that is used has been opened");
-        let mut vector = reader.guarded(file, || column.read(self.rows.clone()))?;
+        let mut vector = match self.unfiltered.get_mut(index).and_then(Option::take) {
+            Some(vector) => vector,
+            None => reader.guarded(file, || column.read(self.rows.clone()))?,
+        };
         if let Some(filter) = &self.filter {
             vector = vector.filter(filter)?;
         }
@@ -214,9 +220,7 @@ impl Window<'_> {
     /// From now on columns have only the rows that are wanted. Returns how many those are.
     pub(super) fn drop_unwanted(&mut self) -> usize {
         let Some(wanted) = self.wanted.take() else { return self.len() };
-        let rows = wanted.count_set_bits();
-        self.decoded.fill(None);
-        self.filter = Some(Mask::new(wanted));
-        rows
+        self.unfiltered = self.decoded.iter_mut().map(Option::take).collect();
+        self.filter.insert(Mask::new(wanted)).rows()
     }
 }

@@ -9,10 +9,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, exec_err};
+use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use super::Expr;
 use super::steps::{GrainOf, Steps, Table};
 use crate::scan::decode::BATCH_TEXT_BYTES;
+use crate::scan::row_groups::Bounds;
 use crate::scan::vector::{Dictionary, Mapper, Vector};
 
 /// An expression over its own list of arguments.
@@ -87,12 +88,14 @@ pub(super) struct Term {
 #[derive(Clone)]
 pub(super) struct TermState {
     pub(super) table: Option<Table>,
+    /// The first and last time for which that holds, if it was not made for a whole row group.
+    span: Option<(i64, i64)>,
     mapper: Mapper,
 }
 
 impl TermState {
     pub(super) fn new(table: Option<Table>) -> TermState {
-        TermState { table, mapper: Mapper::default() }
+        TermState { table, span: None, mapper: Mapper::default() }
     }
 }
 
@@ -170,6 +173,41 @@ impl Formula {
         states[0].table.as_ref()?.constant()
     }
 
+    /// Gives each term that is a function of times a table that holds for all of those in `columns`.
+    pub(super) fn tabulate_times(&self, columns: &[Vector], states: &mut [TermState]) {
+        for (term, state) in self.terms.iter().zip(states) {
+            let Some(steps) = &term.steps else { continue };
+            let times = match self.column_of(term, columns) {
+                Vector::Plain(it) if it.null_count() == 0 => {
+                    it.as_primitive_opt::<TimestampMicrosecondType>()
+                }
+                _ => None,
+            };
+            let Some(times) = times.filter(|it| !it.is_empty()) else {
+                (state.table, state.span) = (None, None);
+                continue;
+            };
+            let span = (times.values().iter())
+                .fold((i64::MAX, i64::MIN), |(first, last), &it| (first.min(it), last.max(it)));
+            if state.span.is_some_and(|known| known.0 <= span.0 && span.1 <= known.1) {
+                continue;
+            }
+            // The next batches are of other series at nearly the same times.
+            let margin = (span.1.abs_diff(span.0) / 16) as i64;
+            let span = (span.0.saturating_sub(margin), span.1.saturating_add(margin));
+            let zone = times.timezone().map(Arc::from);
+            let [least, greatest] = [span.0, span.1]
+                .map(|time| ScalarValue::TimestampMicrosecond(Some(time), zone.clone()));
+            state.table = steps.tabulate(&Bounds { least, greatest, nulls: 0 }, |it| term.call(it));
+            state.span = state.table.as_ref().map(|_| span);
+        }
+    }
+
+    fn column_of<'a>(&self, term: &Term, columns: &'a [Vector]) -> &'a Vector {
+        let column = self.columns.iter().position(|&it| it == term.column);
+        &columns[column.expect("a term is part of its formula")]
+    }
+
     /// Its value for so many `rows` of its `columns`. An error here need not be the query's.
     pub(super) fn by_shortcut(
         &self,
@@ -178,10 +216,8 @@ impl Formula {
         states: &mut [TermState],
     ) -> Result<Vector> {
         let Some(of_terms) = &self.of_terms else { return self.as_written(columns, rows, None) };
-        let term = |(term, state): (&Term, _)| {
-            let column = self.columns.iter().position(|&it| it == term.column);
-            term.evaluate(&columns[column.expect("a term is part of its formula")], rows, state)
-        };
+        let term =
+            |(term, state): (&Term, _)| term.evaluate(self.column_of(term, columns), rows, state);
         let mut terms = self.terms.iter().zip(states).map(term).collect::<Result<Vec<_>>>()?;
         let value = if of_terms.is_identity() {
             terms.swap_remove(0)

@@ -5,6 +5,7 @@
 //! on it. So a row group that lies inside the range of time and inside one bucket is read without
 //! its times, which are most of its bytes.
 
+mod calculator;
 mod formula;
 mod steps;
 
@@ -17,6 +18,7 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr::{PhysicalExpr, conjunction, split_conjunction};
 
+pub use self::calculator::Calculator;
 use self::formula::{Formula, Term, TermState};
 pub use self::steps::Grain;
 pub(crate) use self::steps::GrainOf;
@@ -40,7 +42,7 @@ pub struct Computation {
 
 impl Computation {
     /// The one that changes nothing.
-    pub(super) fn identity(columns: &SchemaRef) -> Computation {
+    pub fn identity(columns: &SchemaRef) -> Computation {
         let fields = columns.fields().iter().enumerate();
         let outputs = fields.map(|(index, it)| Arc::new(Column::new(it.name(), index)) as Expr);
         Computation { conditions: Vec::new(), outputs: outputs.collect(), grain_of: |_| None }

@@ -4,28 +4,26 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 
 use super::runs::Run;
 use super::sweep::Slice;
 use crate::scan::gather::Gather;
+use crate::scan::vector::Vectors;
 
 pub(super) struct Merge {
-    schema: SchemaRef,
     batch_rows: usize,
     /// Rows before which others may yet turn up.
     waiting: BinaryHeap<EarliestFirst>,
 }
 
 impl Merge {
-    pub(super) fn new(schema: SchemaRef, batch_rows: usize) -> Merge {
-        Merge { schema, batch_rows, waiting: BinaryHeap::new() }
+    pub(super) fn new(batch_rows: usize) -> Merge {
+        Merge { batch_rows, waiting: BinaryHeap::new() }
     }
 
     /// All rows that are known to be next, now that `slice` has come.
-    pub(super) fn advance(&mut self, slice: Slice) -> impl Iterator<Item = Result<RecordBatch>> {
+    pub(super) fn advance(&mut self, slice: Slice) -> impl Iterator<Item = Result<Vectors>> {
         let is_due = |instant| slice.complete_before.is_none_or(|limit| instant < limit);
         let mut runs = slice.runs;
         while self.waiting.peek().is_some_and(|first| is_due(first.0.instant)) {
@@ -58,7 +56,7 @@ impl Merge {
                     }
                 }
             }
-            (gather.rows() > 0).then(|| gather.finish(&self.schema))
+            (gather.rows() > 0).then(|| gather.finish())
         })
     }
 }

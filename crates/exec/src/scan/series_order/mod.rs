@@ -30,19 +30,18 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use apiary_table::{DataFile, Definition, Snapshot};
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Schema, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::StreamExt;
-use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
 use self::merge::Merge;
 pub(super) use self::passes::passes;
 use self::sweep::{Subscription, Sweep};
-use super::{ScanExec, ScanFile, Selection, Witness, estimate, skipping};
+use super::{ScanExec, ScanFile, Selection, VectorStream, Witness, estimate, skipping};
 
 /// Files that overlap in time so much that more than this would be decoded at once are better
 /// sorted by an operator that can spill.
@@ -260,7 +259,7 @@ pub(super) fn read(
     partition: usize,
     context: &TaskContext,
     witness: Witness,
-) -> Result<BoxStream<'static, Result<RecordBatch>>> {
+) -> Result<VectorStream> {
     let mut unclaimed = scan.unclaimed.0.lock();
     if unclaimed.get(partition).is_none_or(Option::is_none) {
         let sweep = Sweep::new(scan, order, context, witness)?;
@@ -268,9 +267,8 @@ pub(super) fn read(
     }
     let mut slices = unclaimed[partition].take().expect("the sweep is new if it was taken");
     let batch_rows = context.session_config().batch_size();
-    let schema = Arc::clone(&scan.selection.output_schema);
     let batches = async_stream::try_stream! {
-        let mut merge = Merge::new(schema, batch_rows);
+        let mut merge = Merge::new(batch_rows);
         loop {
             let slice = slices.next().await?;
             let is_last = slice.complete_before.is_none();

@@ -3,10 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, BooleanBufferBuilder, RecordBatch, UInt32Array};
+use arrow::array::{Array, BooleanBufferBuilder, UInt32Array};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::{partition, take_record_batch};
-use arrow::datatypes::SchemaRef;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::memory_pool::MemoryReservation;
@@ -19,7 +17,7 @@ const SEED: u64 = 0xd6e8_feb8_6659_fd93;
 
 /// A batch that is charged to the query until its last run has been passed on.
 pub(super) struct Decoded {
-    pub(super) batch: RecordBatch,
+    pub(super) batch: Vectors,
     pub(super) instants: ScalarBuffer<i64>,
     _memory: MemoryReservation,
 }
@@ -31,17 +29,21 @@ pub(super) struct Run {
     pub(super) key_hash: u64,
     /// That of its first row.
     pub(super) instant: i64,
+    /// That of its last, which would cost whoever merges it a miss in the processor's cache.
+    last_instant: i64,
     pub(super) decoded: Arc<Decoded>,
     pub(super) rows: Range<usize>,
 }
 
 impl Run {
     fn new(key_hash: u64, decoded: &Arc<Decoded>, rows: Range<usize>) -> Run {
-        Run { key_hash, instant: decoded.instants[rows.start], decoded: Arc::clone(decoded), rows }
+        let (instant, last_instant) =
+            (decoded.instants[rows.start], decoded.instants[rows.end - 1]);
+        Run { key_hash, instant, last_instant, decoded: Arc::clone(decoded), rows }
     }
 
     pub(super) fn last_instant(&self) -> i64 {
-        self.decoded.instants[self.rows.end - 1]
+        self.last_instant
     }
 
     /// Keeps the rows whose instants are `early`, as the first must be, and returns the others.
@@ -65,7 +67,6 @@ pub(super) fn share_of(key_hash: u64, shares: usize) -> usize {
 /// promised that none is before `earliest`.
 pub(super) fn of(
     mut vectors: Vectors,
-    schema: &SchemaRef,
     order: &SeriesOrder,
     earliest: i64,
     memory: MemoryReservation,
@@ -79,28 +80,31 @@ pub(super) fn of(
         if same_key.is_empty() {
             return Ok(Vec::new());
         }
-        let ours = Mask::new(ours.finish());
-        let columns = vectors.columns.iter().map(|it| it.filter(&ours)).collect::<Result<_>>()?;
-        vectors = Vectors { columns, rows: same_key.iter().map(|(_, rows)| rows).sum() };
+        vectors = vectors.filter(&Mask::new(ours.finish()))?;
     }
-    let mut batch = vectors.to_batch(schema)?;
     if order.direction == Direction::Backwards {
-        let backwards = UInt32Array::from_iter_values((0..batch.num_rows() as u32).rev());
-        batch = take_record_batch(&batch, &backwards)?;
+        vectors = vectors.take(&UInt32Array::from_iter_values((0..vectors.rows as u32).rev()))?;
         same_key.reverse();
     }
 
-    let times = batch.column(order.time);
-    let (instants, has_nulls) = (order.direction.instants(times), times.null_count() > 0);
-    memory.try_grow(batch.get_array_memory_size() + same_key.len() * size_of::<Run>())?;
+    let times = vectors.columns[order.time].to_array()?;
+    let (instants, has_nulls) = (order.direction.instants(&times), times.null_count() > 0);
+    vectors.columns[order.time] = Vector::Plain(times);
+    let batch = vectors.with_small_dictionaries()?;
+    memory.try_grow(batch.size_bytes() + same_key.len() * size_of::<Run>())?;
     let decoded = Arc::new(Decoded { batch, instants, _memory: memory });
     let (mut runs, mut start) = (Vec::with_capacity(same_key.len()), 0);
+    let mut rest = &decoded.instants[..];
     for (hash, rows) in same_key {
-        for rising in
-            decoded.instants[start..start + rows].chunk_by(|before, after| before <= after)
-        {
+        let mut add = |rising: &[i64]| {
             runs.push(Run::new(hash, &decoded, start..start + rising.len()));
             start += rising.len();
+        };
+        let instants;
+        (instants, rest) = rest.split_at(rows);
+        match instants.is_sorted() {
+            true => add(instants),
+            false => instants.chunk_by(|before, after| before <= after).for_each(add),
         }
     }
     if has_nulls || runs.iter().any(|run| run.instant < earliest) {
@@ -111,15 +115,12 @@ pub(super) fn of(
 
 /// The hash of the key and the number of rows, for each stretch in which the columns `keys` stay the same.
 fn stretches_of_one_key(vectors: &Vectors, keys: &[usize]) -> Result<Vec<(u64, usize)>> {
-    let keys = || keys.iter().map(|&key| &vectors.columns[key]);
-    let stretches = match Vector::common_runs(keys(), vectors.rows) {
-        Some(stored) => stored.ranges().collect(),
-        None => partition(&keys().map(Vector::to_array).collect::<Result<Vec<_>>>()?)?.ranges(),
-    };
-    let firsts = UInt32Array::from_iter_values(stretches.iter().map(|rows| rows.start as u32));
-    let keys = keys().map(|key| key.at(&firsts)).collect::<Result<Vec<_>>>()?;
+    let columns = keys.iter().map(|&key| vectors.columns[key].clone()).collect();
+    let keys = Vectors { columns, rows: vectors.rows };
+    let stretches = keys.runs()?;
+    let keys = keys.first_of_each(&stretches)?;
     let mut hashes = vec![0; stretches.len()];
     create_hashes(&keys, &RandomState::with_seed(SEED), &mut hashes)?;
     let hashes = hashes.into_iter().map(|hash| hash.wrapping_mul(SEED));
-    Ok(hashes.zip(stretches.iter().map(Range::len)).collect())
+    Ok(hashes.zip(stretches.ranges().map(|rows| rows.len())).collect())
 }

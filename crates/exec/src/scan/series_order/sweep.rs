@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, SchemaRef};
+use arrow::datatypes::Field;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::TaskContext;
@@ -60,7 +60,6 @@ pub(super) struct Sweep {
     /// Empty if there is only one.
     passes: Vec<(String, Share)>,
     order: SeriesOrder,
-    schema: SchemaRef,
     time: Field,
     /// Each with its earliest instant, and in that order.
     files: Vec<(i64, ScanFile)>,
@@ -99,7 +98,6 @@ impl Sweep {
         Ok(Sweep {
             passes: passes.into_iter().map(|(column, share)| (column.to_owned(), share)).collect(),
             reader: Partition::new(scan, 0, context, witness)?,
-            schema: Arc::clone(scan.columns()),
             order: order.clone(),
             time: schema.field(order.time).clone(),
             files,
@@ -209,7 +207,7 @@ impl Sweep {
         while let Some(vectors) = decoded.next().await {
             if let vectors @ Vectors { rows: 1.., .. } = vectors? {
                 let memory = self.memory.new_empty();
-                runs.extend(runs::of(vectors, &self.schema, &self.order, earliest, memory)?);
+                runs.extend(runs::of(vectors, &self.order, earliest, memory)?);
             }
             tokio::task::coop::consume_budget().await;
         }

@@ -192,7 +192,7 @@ impl Engines {
         let python = xtask::python_with_clickhouse()?;
         let clickhouse = SqlServer::start(&python, include_str!("../clickhouse.py")).await?;
         for statement in [
-            "SET allow_experimental_codecs = 1, allow_suspicious_codecs = 1",
+            "SET enable_alp_codec = 1, allow_suspicious_codecs = 1",
             CLICKHOUSE_TABLE,
             &format!("INSERT INTO readings SELECT {COLUMNS} FROM file({files}, Parquet)"),
             "OPTIMIZE TABLE readings FINAL",

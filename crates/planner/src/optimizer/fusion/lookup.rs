@@ -42,6 +42,7 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::TryStreamExt;
 
 use super::{Expr, Pipeline, Plan};
+use crate::optimizer::low_memory::are_brackets;
 
 /// The most that the small side may read or yield.
 const MOST_ROWS: usize = 128 * 1024;
@@ -67,7 +68,8 @@ fn suits(join: &HashJoinExec) -> bool {
         && matches!(join.join_type(), Inner | Right | RightSemi | RightAnti)
         && !join.null_aware
         && join.fetch().is_none()
-        && rows_read(join.left()).is_some_and(|rows| rows <= MOST_ROWS)
+        && (are_brackets(&join.left().schema())
+            || rows_read(join.left()).is_some_and(|rows| rows <= MOST_ROWS))
 }
 
 /// How many rows `plan` reads, if it can be run on its own, ahead of the rest of the query.
@@ -94,14 +96,14 @@ fn rows_read(plan: &Plan) -> Option<usize> {
 /// For keys that differ from row to row, DataFusion's join is quicker.
 fn probe_keys(join: &HashJoinExec, pipeline: &Pipeline) -> Option<Vec<Expr>> {
     let keys = join.on().iter().map(|(_, key)| pipeline.over_columns(key));
-    let (keys, schema) = (keys.collect::<Option<Vec<_>>>()?, pipeline.scan.columns());
+    let (keys, schema) = (keys.collect::<Option<Vec<_>>>()?, pipeline.columns());
     // Floats are left out because the two zeros are equal, and their bytes are not.
     let is_plain = |it: &DataType| it.is_integer() || it.is_string() || *it == DataType::Boolean;
     let mut columns = keys.iter().flat_map(collect_columns);
     let first = columns.next()?;
     let suits = columns.all(|column| column == first)
         && is_plain(schema.field(first.index()).data_type())
-        && keys.iter().all(|key| key.data_type(schema).is_ok_and(|it| is_plain(&it)));
+        && keys.iter().all(|key| key.data_type(&schema).is_ok_and(|it| is_plain(&it)));
     suits.then_some(keys)
 }
 

@@ -23,12 +23,14 @@
 //!
 //! Filters and projections are folded in here. A join to a small table becomes a [look-up](lookup),
 //! a partial [aggregate] works a run at a time, and a sort with a limit tells the scan [when to stop](top_k).
-//! All but the last also reach into a [union] of scans.
+//! All but the last also reach into a [union] of scans. Above a window or an as-of join, they are
+//! [computed](compute) in the same way from what that yields.
 //!
 //! This is done last of all, just before a plan or a task runs. So no other rule has to know of
 //! it, and only `EXPLAIN ANALYZE` shows it.
 
 mod aggregate;
+mod compute;
 pub(super) mod grain;
 mod lookup;
 mod top_k;
@@ -39,8 +41,9 @@ use std::sync::Arc;
 use apiary_dialect::limits::GuardExec;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
-use apiary_exec::scan::{Computation, ScanExec};
+use apiary_exec::scan::{Calculator, Computation, ScanExec};
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::TaskContext;
@@ -49,9 +52,14 @@ use datafusion::physical_expr::expressions::{Column, DynamicFilterPhysicalExpr, 
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary as with_children};
+use datafusion::physical_plan::{
+    ExecutionPlan, PlanProperties, replace_children_if_necessary as with_children,
+};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
+
+pub use self::compute::vectors_of;
+use self::compute::{ComputeExec, yields_vectors};
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Expr = Arc<dyn PhysicalExpr>;
@@ -118,9 +126,10 @@ fn fuse_one(operator: &Plan) -> Result<Option<Plan>> {
     } else if operator.is::<ForgetExec>() {
         Pipeline::of(operator.children()[0]).map(|it| it.in_place_of(&**operator))
     } else {
-        // What it was there to interrupt has become part of a scan, which yields by itself.
+        // What it was there to interrupt has become part of a computation, whose input yields by itself.
         let guard = operator.downcast_ref::<GuardExec>().filter(|it| it.only_yields());
-        guard.map(|it| Arc::clone(it.children()[0])).filter(|input| input.is::<ScanExec>())
+        let computes = |input: &Plan| input.is::<ScanExec>() || input.is::<ComputeExec>();
+        guard.map(|it| Arc::clone(it.children()[0])).filter(computes)
     })
 }
 
@@ -137,20 +146,48 @@ fn fuse_projection(projection: &ProjectionExec) -> Option<Plan> {
     Some(pipeline.in_place_of(projection))
 }
 
-/// A scan, and what has been folded into it so far.
+/// What works out these `outputs` of vectors that have the schema `input`.
+pub(super) fn calculator(outputs: &[Expr], input: &SchemaRef) -> Result<Calculator> {
+    let (conditions, outputs) = (Vec::new(), outputs.to_vec());
+    Calculator::new(&Computation { conditions, outputs, grain_of: grain::grain_of }, input)
+}
+
+/// An operator that yields vectors, and what has been folded into it so far.
 struct Pipeline<'a> {
-    scan: &'a ScanExec,
+    source: Source<'a>,
     computation: Computation,
+}
+
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    /// A scan that computes as it decodes.
+    Scan(&'a ScanExec),
+    Operator(&'a Plan),
 }
 
 impl<'a> Pipeline<'a> {
     fn of(input: &'a Plan) -> Option<Pipeline<'a>> {
-        let scan = input.downcast_ref::<ScanExec>().filter(|it| it.can_compute())?;
-        let computation = Computation { grain_of: grain::grain_of, ..scan.computation().clone() };
-        Some(Pipeline { scan, computation })
+        let scan = input.downcast_ref::<ScanExec>().filter(|it| it.can_compute());
+        let (source, so_far) = match (scan, input.downcast_ref::<ComputeExec>()) {
+            (Some(scan), _) => (Source::Scan(scan), scan.computation().clone()),
+            (_, Some(compute)) => (Source::Operator(&compute.input), compute.computation.clone()),
+            _ if yields_vectors(input) => {
+                (Source::Operator(input), Computation::identity(&input.schema()))
+            }
+            _ => return None,
+        };
+        Some(Pipeline { source, computation: Computation { grain_of: grain::grain_of, ..so_far } })
     }
 
-    /// `expr`, which is over the outputs so far, over the columns that the scan reads. `None` if
+    /// The columns that the computation is over.
+    fn columns(&self) -> SchemaRef {
+        match self.source {
+            Source::Scan(scan) => Arc::clone(scan.columns()),
+            Source::Operator(input) => input.schema(),
+        }
+    }
+
+    /// `expr`, which is over the outputs so far, over the columns of the source. `None` if
     /// it has to be evaluated once for each row, or would grow too large.
     fn over_columns(&self, expr: &Expr) -> Option<Expr> {
         let is_unfit = |it: &Expr| {
@@ -191,7 +228,16 @@ impl<'a> Pipeline<'a> {
     }
 
     fn in_place_of(self, operator: &dyn ExecutionPlan) -> Plan {
-        Arc::new(self.scan.computing(self.computation, operator.properties()))
+        self.into_plan(operator.properties())
+    }
+
+    fn into_plan(self, properties: &Arc<PlanProperties>) -> Plan {
+        match self.source {
+            Source::Scan(scan) => Arc::new(scan.computing(self.computation, properties)),
+            Source::Operator(input) => {
+                ComputeExec::above(Arc::clone(input), self.computation, properties)
+            }
+        }
     }
 }
 

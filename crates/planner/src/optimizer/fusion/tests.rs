@@ -6,15 +6,15 @@ use apiary_exec::scan::one_nan;
 use apiary_exec::scan::{Reader, ScanFile};
 use apiary_table::{Checksums, encodings};
 use arrow::array::{
-    ArrayRef, BooleanArray, Float64Array, Int32Array, Int64Array, StringViewArray,
+    ArrayRef, AsArray, BooleanArray, Float64Array, Int32Array, Int64Array, StringViewArray,
     TimestampMicrosecondArray,
 };
 use arrow::compute::{cast, concat_batches};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Float64Type, SchemaRef};
 use arrow::util::pretty::pretty_format_batches;
 use async_trait::async_trait;
 use datafusion::catalog::{MemTable, Session, TableProvider};
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::displayable;
 use datafusion::prelude::SessionContext;
 use object_store::ObjectStoreExt;
@@ -25,6 +25,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::optimizer::low_memory;
 
 /// Midnight on 27 March 2026. London's clocks go forward two days later.
 const START_MICROS: i64 = 20_539 * 24 * HOUR_MICROS;
@@ -347,4 +348,63 @@ async fn a_scan_under_a_sort_with_a_limit_yields_little_more_than_the_limit() {
 async fn several_partitions_can_be_sorted_by_the_distance_from_a_value() {
     let query = "SELECT ts, sensor FROM r ORDER BY abs(moisture - 3), ts, sensor LIMIT 3";
     check(&farm(2).await, query).await;
+}
+
+async fn answer(session: &SessionContext, plan: &LogicalPlan) -> (Plan, RecordBatch) {
+    let plan = session.state().create_physical_plan(plan).await.unwrap();
+    let plan = fuse(plan, &session.task_ctx()).await.unwrap();
+    let batches = datafusion::physical_plan::collect(Arc::clone(&plan), session.task_ctx());
+    let rows = concat_batches(&plan.schema(), &batches.await.unwrap()).unwrap();
+    (plan, rows)
+}
+
+async fn planned(session: &SessionContext, query: &str) -> LogicalPlan {
+    session.state().create_logical_plan(query).await.unwrap()
+}
+
+#[tokio::test]
+async fn moments_by_run_are_those_of_datafusion() {
+    let (ours, theirs) = (farm(2).await, SessionContext::new());
+    theirs.register_table("r", ours.table_provider("in_memory").await.unwrap()).unwrap();
+    let calls = "stddev(moisture), var_pop(moisture) FILTER (WHERE flag), corr(moisture, x), \
+                 covar_samp(x, moisture), regr_slope(moisture, x), regr_intercept(x, moisture)";
+    let rows = "(SELECT *, counter::DOUBLE / 1e9 + moisture AS x FROM r)";
+    for rest in ["", "GROUP BY sensor ORDER BY sensor"] {
+        let query = format!("SELECT {calls} FROM {rows} {rest}");
+        let (_, got) = answer(&ours, &planned(&ours, &query).await).await;
+        let (_, expected) = answer(&theirs, &planned(&theirs, &query).await).await;
+        let numbers = |rows: &RecordBatch| {
+            Vec::from_iter(rows.columns().iter().flat_map(|it| it.as_primitive::<Float64Type>()))
+        };
+        assert_eq!(got.num_rows(), expected.num_rows());
+        for pair in numbers(&got).into_iter().zip(numbers(&expected)) {
+            match pair {
+                (Some(got), Some(it)) => assert!((got - it).abs() <= 1e-9 * it.abs(), "{pair:?}"),
+                (got, expected) => assert_eq!(got, expected),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn moments_by_run_lose_nothing_to_an_offset() {
+    let session = farm(2).await;
+    let query = "SELECT bool_and(stuck = 0 AND slope = 1 AND abs(far / near - 1) < 1e-12) FROM (
+        SELECT stddev(0.1 + 0 * moisture) AS stuck, regr_slope(moisture, moisture) AS slope,
+            var(moisture + 1e15) AS far, var(moisture) AS near FROM r GROUP BY sensor)";
+    let (_, rows) = answer(&session, &planned(&session, query).await).await;
+    assert_eq!(rows.column(0).as_boolean().true_count(), 1);
+}
+
+#[tokio::test]
+async fn the_second_pass_of_a_quantile_looks_its_bracket_up_in_the_scan() {
+    let session = farm(2).await;
+    let query = "SELECT field, median(counter::DOUBLE), percentile_cont(wild, 0.99), \
+                 median(moisture) FILTER (WHERE flag) FROM r GROUP BY 1 ORDER BY 1";
+    let (state, usual) = (session.state(), planned(&session, query).await);
+    // The first field has too few rows for a bracket.
+    let two_passes = low_memory::rewrite(&state, &state.optimize(&usual).unwrap(), 3_000);
+    let (plan, rows) = answer(&session, &two_passes.unwrap().unwrap()).await;
+    assert_eq!(rows.columns(), answer(&session, &usual).await.1.columns());
+    assert!(!has(&plan, "HashJoinExec"), "{}", displayable(&*plan).indent(true));
 }

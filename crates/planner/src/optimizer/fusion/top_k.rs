@@ -17,12 +17,13 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Column, IsNotNullExpr, 
 use datafusion::physical_expr::{ScalarFunctionExpr, split_conjunction};
 use datafusion::physical_plan::sorts::sort::SortExec;
 
-use super::{Expr, Pipeline, Plan};
+use super::{Expr, Pipeline, Plan, Source};
 
 /// The input of `sort`, told how little is wanted, if it is a scan and the first key is a column.
 pub(super) fn input_for(sort: &SortExec) -> Option<Plan> {
     let (rows, key) = (sort.fetch().filter(|&rows| rows <= TopK::MAX_ROWS)?, sort.expr().first());
     let pipeline = Pipeline::of(sort.input())?;
+    let Source::Scan(scan) = pipeline.source else { return None };
     let sorted_by = pipeline.over_columns(&key.expr)?;
     let column = without_added_zero(&sorted_by).downcast_ref::<Column>()?.index();
     let mut tests = pipeline.computation.conditions.iter().flat_map(split_conjunction);
@@ -34,7 +35,7 @@ pub(super) fn input_for(sort: &SortExec) -> Option<Plan> {
         last_place: Arc::default(),
         rejects_nulls: tests.any(|test| rejects_nulls(test, column)),
     };
-    Some(Arc::new(pipeline.scan.for_top(order)?))
+    Some(Arc::new(scan.for_top(order)?))
 }
 
 /// A float key has zero added so that -0.0 ties with 0.0, as it does in the scan.

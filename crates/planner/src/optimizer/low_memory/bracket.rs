@@ -2,6 +2,7 @@
 //!
 //! Values are counted by their leading bits. Whenever there are too many counts, a bit is dropped and
 //! neighbours merge, so the histogram fits itself to any range and can be merged with any other.
+//! Neighbouring counts are kept together in blocks, so that there are few entries to find and to merge.
 
 use std::sync::Arc;
 
@@ -9,17 +10,22 @@ use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt64Array};
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, UInt64Type};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{HashMap, Result, ScalarValue};
+use datafusion::functions_nested::expr_fn::array_element;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::format_state_name;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, ScalarFunctionArgs,
-    ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 
-/// The most counts in a histogram. The more there are, the narrower the bracket.
-const COUNTS_OF_A_GROUP: usize = 2 << 10;
-const COUNTS_OF_THE_ONLY_GROUP: usize = 128 << 10;
+/// The counts of one block, which fill a line of the processor's cache.
+const BLOCK: usize = 8;
+
+/// The most blocks in a histogram. The more there are, the narrower the bracket. These just fit hash
+/// tables whose sizes are powers of two.
+const BLOCKS_OF_A_GROUP: usize = 440;
+const BLOCKS_OF_THE_ONLY_GROUP: usize = 28_000;
 
 /// A float's place in the total order of floats, in which every NaN is the greatest.
 type Place = u64;
@@ -28,7 +34,8 @@ const SIGN: u64 = 1 << 63;
 
 fn place(value: f64) -> Place {
     let value = if value.is_nan() { f64::NAN } else { value };
-    if value.is_sign_negative() { !value.to_bits() } else { value.to_bits() | SIGN }
+    let all_if_negative = (value.to_bits().cast_signed() >> 63).cast_unsigned();
+    value.to_bits() ^ (all_if_negative | SIGN)
 }
 
 fn value_at(place: Place) -> f64 {
@@ -61,7 +68,7 @@ fn lists(column: &ArrayRef) -> impl Fn(usize) -> Option<Vec<u64>> + '_ {
 pub(super) struct Bracket {
     fraction_bits: u64,
     least_rows: u64,
-    most_counts: usize,
+    most_blocks: usize,
     signature: Signature,
 }
 
@@ -70,7 +77,7 @@ impl Bracket {
         Bracket {
             fraction_bits: fraction.to_bits(),
             least_rows: least_rows.max(1),
-            most_counts: if is_only_group { COUNTS_OF_THE_ONLY_GROUP } else { COUNTS_OF_A_GROUP },
+            most_blocks: if is_only_group { BLOCKS_OF_THE_ONLY_GROUP } else { BLOCKS_OF_A_GROUP },
             signature: Signature::exact(vec![DataType::Float64], Volatility::Immutable),
         }
     }
@@ -111,47 +118,82 @@ impl AggregateUDFImpl for Bracket {
 struct Histogram {
     bracket: Bracket,
     dropped_bits: u64,
-    /// By a place's leading bits.
-    counts: HashMap<u64, u64>,
+    /// By all but the last few of a place's leading bits, and then by those.
+    counts: HashMap<u64, [u64; BLOCK]>,
 }
 
 impl Histogram {
+    /// The block of `place`, and which of its counts.
+    #[inline]
+    fn slot(&self, place: Place) -> (u64, usize) {
+        let lead = place >> self.dropped_bits;
+        (lead / BLOCK as u64, lead as usize % BLOCK)
+    }
+
+    fn count(&mut self, place: Place, count: u64) {
+        let (block, index) = self.slot(place);
+        self.counts.entry(block).or_default()[index] += count;
+    }
+
+    #[inline(never)]
     fn add(&mut self, place: Place, count: u64) {
-        *self.counts.entry(place >> self.dropped_bits).or_default() += count;
-        while self.counts.len() > self.bracket.most_counts {
+        self.count(place, count);
+        while self.counts.len() > self.bracket.most_blocks {
             self.coarsen_to(self.dropped_bits + self.bits_to_drop());
         }
     }
 
+    fn add_all(&mut self, values: &[f64]) {
+        for &value in values {
+            let (block, index) = self.slot(place(value));
+            match self.counts.get_mut(&block) {
+                Some(counts) => counts[index] += 1,
+                None => self.add(place(value), 1),
+            }
+        }
+    }
+
+    /// The leading bits that have been seen, and how often, in no order.
+    fn leads(&self) -> impl Iterator<Item = (u64, u64)> {
+        let all = self.counts.iter().flat_map(|(block, counts)| {
+            (0..BLOCK).map(move |index| (block * BLOCK as u64 + index as u64, counts[index]))
+        });
+        all.filter(|(_, count)| *count > 0)
+    }
+
     /// At least one, and as many as it takes for some neighbours to merge.
     fn bits_to_drop(&self) -> u64 {
-        let mut leads: Vec<_> = self.counts.keys().copied().collect();
-        leads.sort_unstable();
-        let mut gaps: Vec<_> = leads.array_windows().map(|[low, high]| low ^ high).collect();
+        let mut blocks: Vec<_> = self.counts.keys().copied().collect();
+        blocks.sort_unstable();
+        let mut gaps: Vec<_> = blocks.array_windows().map(|[low, high]| low ^ high).collect();
         let quarter = gaps.len() / 4;
         u64::from(gaps.select_nth_unstable(quarter).1.ilog2()) + 1
     }
 
     fn coarsen_to(&mut self, dropped_bits: u64) {
         if dropped_bits > self.dropped_bits {
-            for (lead, count) in std::mem::take(&mut self.counts) {
-                *self.counts.entry(lead >> (dropped_bits - self.dropped_bits)).or_default() +=
-                    count;
-            }
+            let (leads, before) = (Vec::from_iter(self.leads()), self.dropped_bits);
+            self.counts.clear();
             self.dropped_bits = dropped_bits;
+            leads.into_iter().for_each(|(lead, count)| self.count(lead << before, count));
         }
     }
 }
 
 impl Accumulator for Histogram {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let values = values[0].as_primitive::<Float64Type>().iter().flatten();
-        values.for_each(|value| self.add(place(value), 1));
+        let values = values[0].as_primitive::<Float64Type>();
+        match values.nulls() {
+            Some(valid) => {
+                valid.valid_slices().for_each(|(from, to)| self.add_all(&values.values()[from..to]))
+            }
+            None => self.add_all(values.values()),
+        }
         Ok(())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let (leads, counts): (Vec<_>, Vec<_>) = self.counts.drain().unzip();
+        let (leads, counts): (Vec<_>, Vec<_>) = self.leads().unzip();
         Ok(vec![self.dropped_bits.into(), list(Some(leads)), list(Some(counts))])
     }
 
@@ -170,7 +212,7 @@ impl Accumulator for Histogram {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let mut counts: Vec<_> = self.counts.iter().map(|(&lead, &count)| (lead, count)).collect();
+        let mut counts = Vec::from_iter(self.leads());
         counts.sort_unstable();
         let mut rows = 0;
         for (_, count) in &mut counts {
@@ -194,9 +236,15 @@ impl Accumulator for Histogram {
     }
 }
 
-/// Each of the doubles `values`, or the nearer end of its `bracket` if it lies outside.
-pub(super) fn clamp(values: Expr, bracket: Expr) -> Expr {
-    ScalarUDF::from(Clamp(Signature::any(2, Volatility::Immutable))).call(vec![values, bracket])
+/// The place of the lower `end` (0) or the upper (1) of `bracket`.
+pub(super) fn end_of(bracket: Expr, end: i64) -> Expr {
+    array_element(bracket, lit(end + 1))
+}
+
+/// Each of the doubles `values`, or the nearer of the places `low` and `high` if it lies outside. If
+/// those are NULL it stays as it is.
+pub(super) fn clamp(values: Expr, low: Expr, high: Expr) -> Expr {
+    ScalarUDF::from(Clamp(Signature::any(3, Volatility::Immutable))).call(vec![values, low, high])
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -216,21 +264,23 @@ impl ScalarUDFImpl for Clamp {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let [values, brackets] = [0, 1].map(|at| call.args[at].to_array(call.number_rows));
-        let (values, brackets) = (values?, brackets?);
-        let (values, brackets) = (values.as_primitive::<Float64Type>(), brackets.as_list::<i32>());
-        let ends = brackets.values().as_primitive::<UInt64Type>().values();
-        let clamped = values.values().iter().enumerate().map(|(row, &value)| {
-            let first = brackets.offsets()[row] as usize;
-            match brackets.is_valid(row) {
-                true => value_at(place(value).clamp(ends[first], ends[first + 1])),
-                false => value,
+        let [values, lows, highs] = [0, 1, 2].map(|at| call.args[at].to_array(call.number_rows));
+        let (values, lows, highs) = (values?, lows?, highs?);
+        let (values, has_bracket) = (values.as_primitive::<Float64Type>(), lows.nulls());
+        let [lows, highs] = [&lows, &highs].map(|it| &it.as_primitive::<UInt64Type>().values()[..]);
+        let mut clamped = values.values().to_vec();
+        let mut clamp_rows = |(start, end)| {
+            let ends = lows[start..end].iter().zip(&highs[start..end]);
+            for (value, (&low, &high)) in clamped[start..end].iter_mut().zip(ends) {
+                *value = value_at(place(*value).max(low).min(high));
             }
-        });
-        Ok(ColumnarValue::Array(Arc::new(Float64Array::new(
-            clamped.collect(),
-            values.nulls().cloned(),
-        ))))
+        };
+        match has_bracket {
+            Some(rows) => rows.valid_slices().for_each(clamp_rows),
+            None => clamp_rows((0, values.len())),
+        }
+        let clamped = Float64Array::new(clamped.into(), values.nulls().cloned());
+        Ok(ColumnarValue::Array(Arc::new(clamped)))
     }
 }
 

@@ -28,6 +28,8 @@ use parquet::basic::Encoding;
 use super::repeatable::{has_subquery, is_repeatable};
 use crate::catalog::PinnedTable;
 
+pub(super) use self::quantile::are_brackets;
+
 type Rule<'a> = &'a dyn Fn(&Aggregate) -> Result<Option<LogicalPlan>>;
 
 /// A group of fewer values than this is left to keep them all.
@@ -42,9 +44,32 @@ pub fn rewrite(
     plan: &LogicalPlan,
     large_group_rows: u64,
 ) -> Result<Option<LogicalPlan>> {
+    let quantiles = |aggregate: &_| quantile::rewrite(aggregate, large_group_rows, u64::MAX);
+    rewrite_by(&[&distinct::rewrite, &quantiles], state, plan)
+}
+
+/// The optimised `plan` with its quantiles in two passes, if it has one of a stored column whose values
+/// seldom repeat. For many rows that is quicker than a tally of each, even where the tally would fit.
+pub async fn with_quantiles_in_two_passes(
+    state: &SessionState,
+    plan: &LogicalPlan,
+    expected_rows: u64,
+) -> Result<Option<LogicalPlan>> {
+    for (file, column) in samples(plan, quantile::is_of_a_column)?.into_iter().flatten() {
+        if repeats(&*Reader::of(&state.task_ctx())?, &file, &column).await != Some(true) {
+            let rule = |it: &_| quantile::rewrite(it, LARGE_GROUP_ROWS, expected_rows);
+            return rewrite_by(&[&rule], state, plan);
+        }
+    }
+    Ok(None)
+}
+
+fn rewrite_by(
+    rules: &[Rule],
+    state: &SessionState,
+    plan: &LogicalPlan,
+) -> Result<Option<LogicalPlan>> {
     let mut plan = Transformed::no(plan.clone());
-    let rules: [Rule; 2] =
-        [&distinct::rewrite, &|aggregate| quantile::rewrite(aggregate, large_group_rows)];
     for rule in rules {
         let apply = |node: LogicalPlan| {
             let rewritten = match &node {
@@ -64,15 +89,7 @@ pub fn rewrite(
 
 /// Whether some aggregate of `plan` keeps values that are not known to repeat.
 pub async fn is_called_for(state: &SessionState, plan: &LogicalPlan) -> Result<bool> {
-    let mut kept = Vec::new();
-    plan.apply_with_subqueries(|node| {
-        if let LogicalPlan::Aggregate(Aggregate { aggr_expr, input, .. }) = node {
-            let keeps = |it: &&AggregateFunction| it.params.distinct || quantile::is_one(it);
-            let calls = aggr_expr.iter().filter_map(call).filter(keeps);
-            kept.extend(calls.filter_map(|it| it.params.args.first()).map(|it| sample(it, input)));
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
+    let kept = samples(plan, |call| call.params.distinct || quantile::is_one(call))?;
     let reader = Reader::of(&state.task_ctx())?;
     for sample in kept {
         match sample {
@@ -81,6 +98,22 @@ pub async fn is_called_for(state: &SessionState, plan: &LogicalPlan) -> Result<b
         }
     }
     Ok(false)
+}
+
+/// A [`sample`] of the values of each aggregate call in `plan` that `is_wanted`.
+fn samples(
+    plan: &LogicalPlan,
+    is_wanted: fn(&AggregateFunction) -> bool,
+) -> Result<Vec<Option<(ScanFile, String)>>> {
+    let mut all = Vec::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Aggregate(Aggregate { aggr_expr, input, .. }) = node {
+            let calls = aggr_expr.iter().filter_map(call).filter(|it| is_wanted(it));
+            all.extend(calls.filter_map(|it| it.params.args.first()).map(|it| sample(it, input)));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(all)
 }
 
 /// The one column that `values` are made from, and the largest file of its table. That is the same

@@ -7,24 +7,43 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit,
 };
 
-use super::bracket::{Bracket, clamp};
+use super::bracket::{Bracket, clamp, end_of};
 use super::{call, column, key_name, keys, named_like};
 
-const MOST_BRACKETED_GROUPS: usize = 100_000;
+const MOST_BRACKETED_GROUPS: u64 = 100_000;
+
+/// The columns that hold the ends of brackets have names that begin with this.
+const END_PREFIX: &str = "__bracket_end_";
+
+/// Whether rows of this `schema` are the outcome of a first pass. However much that reads, they are few,
+/// and no two have the same key.
+pub(in crate::optimizer) fn are_brackets(schema: &Schema) -> bool {
+    schema.fields().iter().any(|field| field.name().starts_with(END_PREFIX))
+}
 
 pub(super) fn is_one(call: &AggregateFunction) -> bool {
     matches!(call.func.name(), "median" | "percentile_cont" | "percentile_disc")
         && !call.params.distinct
 }
 
-pub(super) fn rewrite(aggregate: &Aggregate, large_group_rows: u64) -> Result<Option<LogicalPlan>> {
+pub(super) fn is_of_a_column(call: &AggregateFunction) -> bool {
+    is_one(call) && matches!(call.params.args[0], Expr::Column(_))
+}
+
+/// No more groups get a bracket than `expected_rows` could make large. Where that is few, the planner
+/// sees that every thread can hold them all, and does not shuffle the rows to meet them.
+pub(super) fn rewrite(
+    aggregate: &Aggregate,
+    large_group_rows: u64,
+    expected_rows: u64,
+) -> Result<Option<LogicalPlan>> {
     let (keys, input) =
         (keys(aggregate), || LogicalPlanBuilder::from(Arc::clone(&aggregate.input)));
     // A join and a grouping need not agree on NaN, or on the sign of zero.
@@ -33,6 +52,7 @@ pub(super) fn rewrite(aggregate: &Aggregate, large_group_rows: u64) -> Result<Op
         return Ok(None);
     }
     let (mut brackets, mut results, mut is_large) = (Vec::new(), Vec::new(), lit(false));
+    let mut ends = Vec::new();
     for (number, expr) in aggregate.aggr_expr.iter().enumerate() {
         let mut result = expr.clone().unalias();
         if let Some(call) = call(expr).filter(|it| is_one(it))
@@ -45,7 +65,12 @@ pub(super) fn rewrite(aggregate: &Aggregate, large_group_rows: u64) -> Result<Op
             let bracket = Bracket::new(fraction, large_group_rows, keys.is_empty());
             brackets.push(bracket.of(values.clone(), call.params.filter.clone()).alias(&name));
             is_large = is_large.or(column(name.clone()).is_not_null());
-            result = with_values(call, cast(clamp(values, column(name)), data_type));
+            let [low, high] = [0, 1].map(|end| {
+                let end_name = format!("{END_PREFIX}{number}_{end}");
+                ends.push(end_of(column(name.clone()), end).alias(&end_name));
+                column(end_name)
+            });
+            result = with_values(call, cast(clamp(values, low, high), data_type));
         }
         results.push(result.alias(format!("__result_{number}")));
     }
@@ -55,7 +80,12 @@ pub(super) fn rewrite(aggregate: &Aggregate, large_group_rows: u64) -> Result<Op
 
     let twin_name = |number| format!("__twin_{number}");
     let twins = keys.iter().enumerate().map(|(at, key)| key.clone().unalias().alias(twin_name(at)));
-    let brackets = input().aggregate(twins, brackets)?;
+    let mut brackets = input().aggregate(twins, brackets)?;
+    if !keys.is_empty() {
+        let most = (expected_rows / large_group_rows.max(1)).min(MOST_BRACKETED_GROUPS);
+        brackets = brackets.filter(is_large)?.limit(0, Some(most as usize))?;
+    }
+    let brackets = brackets.project((0..keys.len()).map(twin_name).map(column).chain(ends))?;
     let columns = aggregate.input.schema().columns().into_iter().map(Expr::from);
     let rows = input().project(columns.chain(keys.clone()))?;
     let joined = if keys.is_empty() {
@@ -65,8 +95,7 @@ pub(super) fn rewrite(aggregate: &Aggregate, large_group_rows: u64) -> Result<Op
             Vec::from_iter((0..keys.len()).map(name).map(Column::new_unqualified))
         };
         let on = (names(&twin_name), names(&key_name));
-        let large = brackets.filter(is_large)?.limit(0, Some(MOST_BRACKETED_GROUPS))?;
-        large.join_detailed(
+        brackets.join_detailed(
             rows.build()?,
             JoinType::Right,
             on,

@@ -18,10 +18,12 @@
 use std::fmt;
 use std::sync::Arc;
 
-use apiary_exec::scan::{Direction, ScanExec};
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, take};
-use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
+use apiary_exec::scan::{
+    Calculator, Direction, Gather, Mask, ScanExec, Vector, VectorStream, Vectors, as_batches,
+};
+use arrow::array::{BooleanArray, BooleanBufferBuilder, UInt32Array};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNodeIterator, TreeNodeRecursion};
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -29,7 +31,6 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::aggregates::{
@@ -37,14 +38,14 @@ use datafusion::physical_plan::aggregates::{
 };
 use datafusion::physical_plan::execution_plan::InvariantLevel;
 use datafusion::physical_plan::repartition::RepartitionExec;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 
 use super::requirement::{self, Requirement, Scans, copied_column};
 use super::{Plan, SeriesWindowExec};
+use crate::optimizer::fusion::{calculator, vectors_of};
 
 type Expr = Arc<dyn PhysicalExpr>;
 
@@ -125,6 +126,39 @@ impl SeriesAggregateExec {
         )?))
     }
 
+    pub(in crate::optimizer) fn execute_as_vectors(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<VectorStream> {
+        let mut grouper = Grouper::new(&self.grouping, &self.input.schema())?;
+        let memory = MemoryConsumer::new(format!("SeriesAggregate[{partition}]"));
+        let memory = memory.register(context.memory_pool());
+        let mut input = vectors_of(&self.input, partition, context)?;
+        let batches = async_stream::try_stream! {
+            // Rows of one time, which the next batch may have more of.
+            let (mut unfinished, mut their_time) = (Vec::new(), None);
+            while let Some(batch) = input.try_next().await? {
+                let times = grouper.times(&batch)?;
+                let last = times[batch.rows - 1];
+                let finished = times.iter().rposition(|&time| time != last).map_or(0, |row| row + 1);
+                if finished > 0 || their_time.is_some_and(|time| time != last) {
+                    unfinished.extend((finished > 0).then(|| batch.slice(0..finished)));
+                    yield grouper.aggregate(&unfinished)?;
+                    unfinished.clear();
+                    memory.free();
+                }
+                memory.try_grow(batch.size_bytes())?;
+                unfinished.push(batch.slice(finished..batch.rows));
+                their_time = Some(last);
+            }
+            if !unfinished.is_empty() {
+                yield grouper.aggregate(&unfinished)?;
+            }
+        };
+        Ok(batches.boxed())
+    }
+
     /// The column of the input that the output's `column` has the values of.
     pub fn source_of(&self, column: usize) -> Option<usize> {
         copied_column(self.grouping.keys.get(column)?, &self.input)
@@ -150,53 +184,82 @@ fn keeps_a_series_ties_together(input: &Plan) -> bool {
     })
 }
 
-impl Grouping {
-    /// The groups of `batch`, which has rows, and all rows of each.
-    fn aggregate(&self, batch: &RecordBatch, known: &mut dyn GroupValues) -> Result<RecordBatch> {
-        let keys = evaluate_expressions_to_arrays(&self.keys, batch)?;
-        let (times, count) = (self.times(batch), batch.num_rows());
-        // Any other row is a group of its own, and need not be looked up.
-        let is_tied = |&row: &usize| {
-            row > 0 && times[row - 1] == times[row] || times.get(row + 1) == Some(&times[row])
-        };
-        let tied = UInt32Array::from_iter_values((0..count).filter(is_tied).map(|row| row as u32));
-        let mut numbers = Vec::new();
-        known.intern(&take_all(&keys, &tied)?, &mut numbers)?;
-        let mut group_of_number = vec![None; known.len()];
-        known.clear_shrink(count);
-
-        let mut tied = tied.values().iter().zip(numbers).peekable();
-        let (mut groups, mut firsts) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        for row in 0..count as u32 {
-            let mut begin = || {
-                firsts.push(row);
-                firsts.len() - 1
-            };
-            groups.push(match tied.next_if(|(tied, _)| **tied == row) {
-                Some((_, number)) => *group_of_number[number].get_or_insert_with(begin),
-                None => begin(),
-            });
-        }
-        let group_count = firsts.len();
-        let mut columns = take_all(&keys, &firsts.into())?;
-        for Call { function, arguments, filter } in &self.calls {
-            let arguments = evaluate_expressions_to_arrays(arguments, batch)?;
-            let filter = evaluate_expressions_to_arrays(filter, batch)?;
-            let filter = filter.first().map(|passed| passed.as_boolean());
-            let mut states = function.create_groups_accumulator()?;
-            states.update_batch(&arguments, &groups, filter, group_count)?;
-            columns.push(states.evaluate(EmitTo::All)?);
-        }
-        Ok(RecordBatch::try_new(Arc::clone(&self.schema), columns)?)
-    }
-
-    fn times<'a>(&self, batch: &'a RecordBatch) -> &'a [i64] {
-        batch.column(self.time).as_primitive::<TimestampMicrosecondType>().values()
-    }
+/// What one partition groups its batches with.
+struct Grouper {
+    grouping: Arc<Grouping>,
+    keys: Calculator,
+    /// For each call, its arguments and then its filter.
+    inputs: Vec<Calculator>,
+    known: Box<dyn GroupValues>,
 }
 
-fn take_all(columns: &[ArrayRef], rows: &UInt32Array) -> Result<Vec<ArrayRef>> {
-    columns.iter().map(|column| Ok(take(column, rows, None)?)).collect()
+impl Grouper {
+    fn new(grouping: &Arc<Grouping>, input: &SchemaRef) -> Result<Grouper> {
+        let keys = grouping.schema.project(&Vec::from_iter(0..grouping.keys.len()))?;
+        let inputs = grouping.calls.iter().map(|call| {
+            calculator(&Vec::from_iter(call.arguments.iter().chain(&call.filter).cloned()), input)
+        });
+        Ok(Grouper {
+            grouping: Arc::clone(grouping),
+            keys: calculator(&grouping.keys, input)?,
+            inputs: inputs.collect::<Result<_>>()?,
+            known: new_group_values(Arc::new(keys), &GroupOrdering::None)?,
+        })
+    }
+
+    /// The groups of `batches`, which have rows, and all rows of each group.
+    fn aggregate(&mut self, batches: &[Vectors]) -> Result<Vectors> {
+        let mut all = Gather::default();
+        batches.iter().for_each(|batch| all.push(batch, 0..batch.rows));
+        let batch = all.finish()?;
+        let keys = self.keys.apply(&batch)?;
+        let (groups, firsts) = self.assign(&keys, &self.times(&batch)?)?;
+        let mut output = if firsts.rows() < keys.rows { keys.filter(&firsts)? } else { keys };
+        for (call, inputs) in self.grouping.calls.iter().zip(&mut self.inputs) {
+            let mut inputs = inputs.apply(&batch)?;
+            let filter = inputs.columns.pop_if(|_| call.filter.is_some());
+            let filter = filter.map(|passed| BooleanArray::from(passed.truths()));
+            let mut states = call.function.create_groups_accumulator()?;
+            states.update_batch(&inputs.to_arrays()?, &groups, filter.as_ref(), output.rows)?;
+            output.columns.push(Vector::Plain(states.evaluate(EmitTo::All)?));
+        }
+        Ok(output)
+    }
+
+    /// The group of each row, and the first row of each group.
+    fn assign(&mut self, keys: &Vectors, times: &[i64]) -> Result<(Vec<usize>, Mask)> {
+        // Any other row is a group of its own, and need not be looked up.
+        let mut tied = Vec::new();
+        for (row, _) in (0..).zip(times.array_windows()).filter(|(_, [it, next])| it == next) {
+            tied.pop_if(|last| *last == row);
+            tied.extend([row, row + 1]);
+        }
+        let (tied, mut numbers) = (UInt32Array::from(tied), Vec::new());
+        let keys = keys.columns.iter().map(|key| key.at(&tied)).collect::<Result<Vec<_>>>()?;
+        self.known.intern(&keys, &mut numbers)?;
+        let mut group_of_number = vec![None; self.known.len()];
+        self.known.clear_shrink(tied.len());
+
+        let (mut groups, mut count) = (Vec::with_capacity(times.len()), 0);
+        let mut is_first = BooleanBufferBuilder::new(times.len());
+        is_first.append_n(times.len(), true);
+        for (row, number) in tied.values().iter().map(|&row| row as usize).zip(numbers) {
+            let single_rows = row - groups.len();
+            groups.extend(count..count + single_rows);
+            count += single_rows;
+            groups.push(*group_of_number[number].get_or_insert(count));
+            match groups[row] == count {
+                true => count += 1,
+                false => is_first.set_bit(row, false),
+            }
+        }
+        groups.extend(count..count + times.len() - groups.len());
+        Ok((groups, Mask::new(is_first.finish())))
+    }
+
+    fn times(&self, batch: &Vectors) -> Result<ScalarBuffer<i64>> {
+        Ok(Direction::Forwards.instants(&batch.columns[self.grouping.time].to_array()?))
+    }
 }
 
 impl DisplayAs for SeriesAggregateExec {
@@ -213,37 +276,7 @@ impl ExecutionPlan for SeriesAggregateExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let grouping = Arc::clone(&self.grouping);
-        let keys = grouping.schema.project(&Vec::from_iter(0..grouping.keys.len()))?;
-        let mut known = new_group_values(Arc::new(keys), &GroupOrdering::None)?;
-        let memory = MemoryConsumer::new(format!("SeriesAggregate[{partition}]"));
-        let memory = memory.register(context.memory_pool());
-        let mut input = self.input.execute(partition, context)?;
-        let batches = async_stream::try_stream! {
-            // Rows of one time, which the next batch may have more of.
-            let mut unfinished: Vec<RecordBatch> = Vec::new();
-            while let Some(batch) = input.try_next().await? {
-                let times = grouping.times(&batch);
-                let ties = times.iter().rev().take_while(|&time| Some(time) == times.last()).count();
-                let earlier = unfinished.first().map(|rows| grouping.times(rows)[0]);
-                if ties == 0 {
-                    continue;
-                }
-                let finished = times.len() - ties;
-                if finished > 0 || earlier.is_some_and(|time| time != times[0]) {
-                    unfinished.push(batch.slice(0, finished));
-                    yield grouping.aggregate(&concat_batches(&batch.schema(), &unfinished)?, &mut *known)?;
-                    unfinished.clear();
-                    memory.free();
-                }
-                memory.try_grow(batch.get_array_memory_size())?;
-                unfinished.push(batch.slice(finished, ties));
-            }
-            if let Some(schema) = unfinished.first().map(RecordBatch::schema) {
-                yield grouping.aggregate(&concat_batches(&schema, &unfinished)?, &mut *known)?;
-            }
-        };
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(as_batches(self.execute_as_vectors(partition, context)?, self.schema()))
     }
 
     fn name(&self) -> &str {

@@ -14,6 +14,7 @@
 //! [reduce] a run in one tight loop. The hash table, the accumulators and the states that come out
 //! are DataFusion's own, so the final aggregate above cannot tell.
 
+mod each;
 mod groups;
 mod reduce;
 mod table;
@@ -21,7 +22,7 @@ mod table;
 use std::fmt;
 use std::sync::Arc;
 
-use apiary_exec::scan::{ScanExec, Vector};
+use apiary_exec::scan::Vector;
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::Result;
@@ -29,8 +30,8 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::GroupsAccumulator;
+use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::{EquivalenceProperties, GroupsAccumulatorAdapter};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions};
 use datafusion::physical_plan::coop::make_cooperative;
 use datafusion::physical_plan::empty::EmptyExec;
@@ -44,10 +45,11 @@ use datafusion::physical_plan::{
 };
 use futures::TryStreamExt;
 
+use self::each::OneForEachGroup;
 use self::groups::Assignment;
 use self::reduce::Reduction;
 use self::table::Table;
-use super::{Expr, Pipeline, Plan};
+use super::{Expr, Pipeline, Plan, vectors_of, yields_vectors};
 
 /// If after this many rows nearly each has a group of its own, the rest are passed on ungrouped.
 const TRIAL_ROWS: usize = 100_000;
@@ -74,9 +76,9 @@ pub(super) fn fuse(aggregate: &AggregateExec) -> Result<Option<Plan>> {
     };
     match aggregate.mode() {
         AggregateMode::Partial => fuse_partial(aggregate),
-        AggregateMode::Single if aggregate.input().is::<ScanExec>() => {
-            let scan = Arc::clone(aggregate.input());
-            let partial = with_mode(AggregateMode::Partial, keys.clone(), filters.to_vec(), scan)?;
+        AggregateMode::Single if yields_vectors(aggregate.input()) => {
+            let rows = Arc::clone(aggregate.input());
+            let partial = with_mode(AggregateMode::Partial, keys.clone(), filters.to_vec(), rows)?;
             let Some(partial) = fuse_partial(&partial)? else { return Ok(None) };
             let whole =
                 with_mode(AggregateMode::Final, keys.as_final(), vec![None; calls.len()], partial)?;
@@ -122,7 +124,7 @@ fn fuse_partial(aggregate: &AggregateExec) -> Result<Option<Plan>> {
         input.boundedness(),
     );
     Ok(Some(Arc::new(RunAggregateExec {
-        scan: Arc::new(pipeline.scan.computing(pipeline.computation, &Arc::new(properties))),
+        input: pipeline.into_plan(&Arc::new(properties)),
         original: Arc::new(aggregate.clone()),
         calls,
         metrics: ExecutionPlanMetricsSet::new(),
@@ -142,9 +144,7 @@ impl Call {
         let function = Arc::clone(&self.function);
         match function.groups_accumulator_supported() {
             true => function.create_groups_accumulator(),
-            false => {
-                Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
-            }
+            false => Ok(Box::new(OneForEachGroup::new(function))),
         }
     }
 
@@ -181,7 +181,7 @@ impl Call {
 struct RunAggregateExec {
     original: Arc<AggregateExec>,
     /// It yields the keys, and then what `calls` take.
-    scan: Plan,
+    input: Plan,
     calls: Vec<Call>,
     metrics: ExecutionPlanMetricsSet,
 }
@@ -201,9 +201,7 @@ impl ExecutionPlan for RunAggregateExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let scan =
-            self.scan.downcast_ref::<ScanExec>().expect("nothing replaces a scan once it is fused");
-        let mut input = scan.execute_as_vectors(partition, &context)?;
+        let mut input = vectors_of(&self.input, partition, Arc::clone(&context))?;
         let memory = MemoryConsumer::new(format!("RunAggregate[{partition}]"));
         let memory = memory.with_can_spill(true).register(context.memory_pool());
         let metrics = BaselineMetrics::new(&self.metrics, partition);
@@ -260,13 +258,13 @@ impl ExecutionPlan for RunAggregateExec {
     }
 
     fn children(&self) -> Vec<&Plan> {
-        vec![&self.scan]
+        vec![&self.input]
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
         let (original, calls) = (Arc::clone(&self.original), self.calls.clone());
-        let (scan, metrics) = (children.swap_remove(0), ExecutionPlanMetricsSet::new());
-        Ok(Arc::new(RunAggregateExec { original, scan, calls, metrics }))
+        let (input, metrics) = (children.swap_remove(0), ExecutionPlanMetricsSet::new());
+        Ok(Arc::new(RunAggregateExec { original, input, calls, metrics }))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {

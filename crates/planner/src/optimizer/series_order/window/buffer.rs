@@ -4,20 +4,18 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_exec::scan::Gather;
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{partition, take};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use apiary_exec::scan::{Calculator, Gather, Runs, Vectors};
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 
 use super::Window;
 use super::functions::{Evaluator, Needed};
-use super::rows::{Partition, Rows, Series, break_ties};
+use super::rows::{Keys, Partition, Rows, Series};
+use crate::optimizer::fusion::calculator;
 
 /// Kept rows are copied whenever their series is answered. New rows wait until there is one for so
 /// many kept ones, or a long frame would cost its length for every batch.
@@ -25,7 +23,7 @@ const KEPT_ROWS_PER_NEW_ROW: usize = 6;
 
 /// A batch that is charged to the query while it is held.
 struct Held {
-    batch: RecordBatch,
+    batch: Vectors,
     _memory: MemoryReservation,
 }
 
@@ -52,7 +50,8 @@ impl State {
 
 pub(super) struct Buffer {
     window: Arc<Window>,
-    input_schema: SchemaRef,
+    series_keys: Calculator,
+    keys: Keys,
     batch_rows: usize,
     /// Gives each series its number. `None` if there is only one.
     numbers: Option<Box<dyn GroupValues>>,
@@ -78,9 +77,11 @@ impl Buffer {
         let keys = Arc::new(Schema::new(keys.collect::<Result<Vec<_>>>()?));
         let numbers =
             (!window.series.is_empty()).then(|| new_group_values(keys, &GroupOrdering::None));
+        let evaluators = window.calls.iter().map(|call| Evaluator::new(call, &window.operands));
         Ok(Buffer {
             window: Arc::clone(window),
-            input_schema,
+            series_keys: calculator(&window.series, &input_schema)?,
+            keys: Keys::new(window)?,
             batch_rows: context.session_config().batch_size(),
             numbers: numbers.transpose()?,
             states: Vec::new(),
@@ -88,29 +89,23 @@ impl Buffer {
             new_rows: 0,
             kept_rows: 0,
             has_ended: false,
-            evaluators: window.calls.iter().map(|_| Evaluator::default()).collect(),
+            evaluators: evaluators.collect::<Result<_>>()?,
             memory: MemoryConsumer::new(format!("Window[{partition}]"))
                 .register(context.memory_pool()),
         })
     }
 
-    pub(super) fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        if batch.num_rows() == 0 {
-            return Ok(());
-        }
-        let (mut runs, mut numbers) =
-            (Vec::from_iter(std::iter::once(0..batch.num_rows())), vec![0]);
+    pub(super) fn push(&mut self, batch: Vectors) -> Result<()> {
+        let (mut runs, mut numbers) = (Runs::one(batch.rows), vec![0]);
         if let Some(known) = &mut self.numbers {
-            let keys = evaluate_expressions_to_arrays(&self.window.series, &batch)?;
-            runs = partition(&keys)?.ranges();
-            let firsts = UInt32Array::from_iter_values(runs.iter().map(|rows| rows.start as u32));
-            let keys = keys.iter().map(|key| take(key, &firsts, None));
-            known.intern(&keys.collect::<Result<Vec<_>, _>>()?, &mut numbers)?;
+            let keys = self.series_keys.apply(&batch)?;
+            runs = keys.runs()?;
+            known.intern(&keys.first_of_each(&runs)?, &mut numbers)?;
         }
         self.states.resize_with(self.numbers.as_ref().map_or(1, |it| it.len()), State::default);
-        self.new_rows += batch.num_rows();
-        let held = self.hold(batch, runs.len())?;
-        for (number, rows) in numbers.into_iter().zip(runs) {
+        self.new_rows += batch.rows;
+        let held = self.hold(batch.with_small_dictionaries()?, runs.len())?;
+        for (number, rows) in numbers.into_iter().zip(runs.ranges()) {
             let state = &mut self.states[number];
             if state.new.is_empty() {
                 self.waiting.push_back(number);
@@ -135,7 +130,7 @@ impl Buffer {
     }
 
     /// Output for some of the series, which may have no rows. `None` if more input is needed.
-    pub(super) fn answer_some(&mut self) -> Result<Option<RecordBatch>> {
+    pub(super) fn answer_some(&mut self) -> Result<Option<Vectors>> {
         if self.new_rows > 0 || self.waiting.is_empty() {
             return Ok(None);
         }
@@ -147,16 +142,15 @@ impl Buffer {
         let mut needed: Vec<_> =
             due.iter().filter(|it| it.is_open).map(needs_last_answered).collect();
 
-        let mut output = RecordBatch::new_empty(Arc::clone(&self.window.schema));
+        let mut output = Vectors::default();
         if !due.is_empty() {
             let mut answered = Gather::default();
             due.iter()
                 .for_each(|it| answered.push(&unanswered, it.among_unanswered(it.due.clone())));
-            let mut columns = answered.finish(&self.input_schema)?.columns().to_vec();
+            output = answered.finish()?;
             for (evaluator, call) in self.evaluators.iter_mut().zip(&self.window.calls) {
-                columns.push(evaluator.evaluate(call, &rows, &due, &mut needed)?);
+                output.columns.push(evaluator.evaluate(call, &rows, &due, &mut needed)?);
             }
-            output = RecordBatch::try_new(output.schema(), columns)?;
         }
         self.keep((&unanswered, &rows.batch), &partitions, needed)?;
         Ok(Some(output))
@@ -164,7 +158,7 @@ impl Buffer {
 
     /// The unanswered rows of the next few series that are waiting, and all of their rows as the
     /// functions see them.
-    fn take_some(&mut self) -> Result<(RecordBatch, Rows, Vec<Series>)> {
+    fn take_some(&mut self) -> Result<(Vectors, Rows, Vec<Series>)> {
         let (mut states, mut series) = (Vec::new(), Vec::new());
         let (mut end, mut answered_rows) = (0, 0);
         while end < 2 * self.batch_rows
@@ -186,14 +180,14 @@ impl Buffer {
         for run in states.iter().flat_map(|state| state.unanswered.iter().chain(&state.new)) {
             unanswered.push(&run.held.batch, run.rows.clone());
         }
-        let unanswered = break_ties(&self.window, unanswered.finish(&self.input_schema)?, &series)?;
+        let unanswered = self.keys.break_ties(&self.window, unanswered.finish()?, &series)?;
 
-        let (operands, mut all) = (self.window.operands_of(&unanswered)?, Gather::default());
+        let (operands, mut all) = (self.window.operands_of(&unanswered), Gather::default());
         for (state, series) in states.iter().zip(&series) {
             state.answered.iter().for_each(|run| all.push(&run.held.batch, run.rows.clone()));
             all.push(&operands, series.unanswered());
         }
-        let rows = Rows::new(&self.window, all.finish(&operands.schema())?, &series)?;
+        let rows = Rows::new(&self.window, &mut self.keys, all.finish()?, &series)?;
         Ok((unanswered, rows, series))
     }
 
@@ -201,7 +195,7 @@ impl Buffer {
     /// that had some due.
     fn keep(
         &mut self,
-        (unanswered, operands): (&RecordBatch, &RecordBatch),
+        (unanswered, operands): (&Vectors, &Vectors),
         partitions: &[Partition],
         needed: Vec<Needed>,
     ) -> Result<()> {
@@ -224,8 +218,8 @@ impl Buffer {
             kept.push((partition.series, starts.0..behind.rows(), starts.1..ahead.rows()));
         }
         // Copies of their own, or a series that has gone silent would hold on to a whole batch.
-        let behind = self.hold(compact(&behind.finish(&operands.schema())?)?, 0)?;
-        let ahead = self.hold(compact(&ahead.finish(&unanswered.schema())?)?, 0)?;
+        let behind = self.hold(behind.finish()?.compacted()?, 0)?;
+        let ahead = self.hold(ahead.finish()?.compacted()?, 0)?;
         let run = |held, rows: Range<usize>| {
             (!rows.is_empty()).then(|| Run { held: Arc::clone(held), rows })
         };
@@ -236,26 +230,9 @@ impl Buffer {
         Ok(())
     }
 
-    fn hold(&self, batch: RecordBatch, runs: usize) -> Result<Arc<Held>> {
+    fn hold(&self, batch: Vectors, runs: usize) -> Result<Arc<Held>> {
         let memory = self.memory.new_empty();
-        memory.try_grow(batch.get_array_memory_size() + runs * size_of::<Run>())?;
+        memory.try_grow(batch.size_bytes() + runs * size_of::<Run>())?;
         Ok(Arc::new(Held { batch, _memory: memory }))
     }
-}
-
-/// The same values, in buffers that hold nothing else.
-fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
-    let columns = batch.columns().iter().map(compact_column).collect::<Result<_>>()?;
-    Ok(RecordBatch::try_new(batch.schema(), columns)?)
-}
-
-fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
-    Ok(match column.data_type() {
-        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
-        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
-        _ if column.get_buffer_memory_size() > 2 * column.to_data().get_slice_memory_size()? => {
-            take(column, &UInt32Array::from_iter_values(0..column.len() as u32), None)?
-        }
-        _ => Arc::clone(column),
-    })
 }

@@ -4,15 +4,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_dialect::functions::aggregate::{FrameAggregate, Frames, over_frames};
+use apiary_exec::scan::{Calculator, Gather, Vector, Vectors};
 use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::{concat, take};
-use datafusion::common::Result;
-use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::{Result, ScalarValue};
 
 use super::call::{Call, Function, Numbering, Pick};
 use super::frame::{Bound, Frame};
 use super::rows::{Partition, Rows};
+use crate::optimizer::fusion::calculator;
 
 /// The rows of an open partition that its later rows may need.
 pub(super) struct Needed {
@@ -23,8 +25,8 @@ pub(super) struct Needed {
 }
 
 /// What one function carries from batch to batch, for all series.
-#[derive(Default)]
 pub(super) struct Evaluator {
+    arguments: Calculator,
     /// The rows so far of each series' partition, and the number that the last was given.
     numbers: Vec<(i64, i64)>,
     aggregate: Option<Box<dyn FrameAggregate>>,
@@ -33,6 +35,15 @@ pub(super) struct Evaluator {
 }
 
 impl Evaluator {
+    pub(super) fn new(call: &Call, operands: &SchemaRef) -> Result<Evaluator> {
+        let arguments = match call.function {
+            // The others are constants, which the call has taken note of.
+            Function::Pick(_) => calculator(&call.arguments[..1], operands)?,
+            _ => calculator(&call.arguments, operands)?,
+        };
+        Ok(Evaluator { arguments, numbers: Vec::new(), aggregate: None, frames: Vec::new() })
+    }
+
     pub(super) fn size(&self) -> usize {
         self.numbers.capacity() * size_of::<(i64, i64)>()
             + self.aggregate.as_ref().map_or(0, |it| it.size())
@@ -47,19 +58,19 @@ impl Evaluator {
         rows: &Rows,
         partitions: &[&Partition],
         needed: &mut [Needed],
-    ) -> Result<ArrayRef> {
+    ) -> Result<Vector> {
         if let Function::Number(numbering) = call.function {
-            return Ok(self.number(numbering, rows, partitions));
+            return Ok(Vector::Plain(self.number(numbering, rows, partitions)));
         }
-        let arguments = evaluate_expressions_to_arrays(&call.arguments, &rows.batch)?;
+        let arguments = self.arguments.apply(&rows.batch)?;
         if let Function::Pick(Pick { skipped: 0, ignores_nulls: false, default, .. }) =
             &call.function
             && let Frame { start: Bound::Rows(offset), end } = call.frame
             && end == Bound::Rows(offset)
         {
-            let rows = shifted(offset as isize, arguments[0].len(), partitions, needed);
-            return Ok(take(&concat(&[&arguments[0], &default.to_array()?])?, &rows, None)?);
+            return shifted(&arguments, offset as isize, default, partitions, needed);
         }
+        let arguments = arguments.to_arrays()?;
         let is_running = call.frame.start == Bound::Unbounded;
         let nulls = match &call.function {
             Function::Pick(pick) if pick.ignores_nulls => arguments[0].logical_nulls(),
@@ -79,7 +90,7 @@ impl Evaluator {
                 needed.earlier.extend(picks.map_while(|row| row));
             }
         }
-        match &call.function {
+        let answers = match &call.function {
             Function::Aggregate(aggregate, types) => {
                 let mut rest = &mut self.frames[..];
                 let frames = partitions.iter().map(|partition| {
@@ -98,11 +109,12 @@ impl Evaluator {
             }
             Function::Pick(pick) => self.pick(pick, &arguments[0], &counted),
             Function::Number(_) => unreachable!("it needs no frames"),
-        }
+        };
+        answers.map(Vector::Plain)
     }
 
     fn number(&mut self, numbering: Numbering, rows: &Rows, partitions: &[&Partition]) -> ArrayRef {
-        let mut answers = Vec::with_capacity(rows.batch.num_rows());
+        let mut answers = Vec::with_capacity(rows.batch.rows);
         for partition in partitions {
             self.numbers.resize(self.numbers.len().max(partition.series + 1), (0, 0));
             let carried = &mut self.numbers[partition.series];
@@ -131,24 +143,32 @@ impl Evaluator {
     }
 }
 
-/// The row that is `offset` from each due row of `partitions`, or else `no_row`. That is all that `lag`
-/// and `lead` need, at a fraction of the cost of frames.
+/// The one of `values` that is `offset` from each due row of `partitions`, or else `default`. That is all
+/// that `lag` and `lead` need, and it takes a copy for each partition where frames take work for each row.
 fn shifted(
+    values: &Vectors,
     offset: isize,
-    no_row: usize,
+    default: &ScalarValue,
     partitions: &[&Partition],
     needed: &mut [Needed],
-) -> UInt32Array {
-    let (mut shifted, mut needed) = (Vec::with_capacity(no_row), needed.iter_mut());
+) -> Result<Vector> {
+    let longest = partitions.iter().map(|it| it.due.len()).fold(0, usize::max);
+    let defaults = default.to_array_of_size(longest.min(offset.unsigned_abs()))?;
+    let defaults = Vectors::from(Vector::Plain(defaults));
+    let (mut shifted, mut needed) = (Gather::default(), needed.iter_mut());
     for Partition { rows, due, is_open, .. } in partitions {
-        let targets = due.clone().map(|row| row.wrapping_add_signed(offset));
-        shifted.extend(targets.map(|row| if rows.contains(&row) { row } else { no_row } as u32));
+        let target = |row: usize| row.saturating_add_signed(offset).clamp(rows.start, rows.end);
+        let targets = target(due.start)..target(due.end);
+        let missing = due.len() - targets.len();
+        shifted.push(&defaults, 0..if offset < 0 { missing } else { 0 });
+        shifted.push(values, targets);
+        shifted.push(&defaults, 0..if offset < 0 { 0 } else { missing });
         if let Some(needed) = is_open.then(|| needed.next()).flatten() {
             let last = (due.end - 1).saturating_add_signed(offset);
             needed.from = needed.from.min(last.max(rows.start));
         }
     }
-    shifted.into()
+    Ok(shifted.finish()?.columns.swap_remove(0))
 }
 
 /// The rows that count when one is picked from a frame.

@@ -21,22 +21,21 @@ mod sorted;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
+use arrow::array::new_null_array;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use datafusion::common::Result;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
-use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet, RecordOutput};
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowExpr};
 use datafusion::physical_plan::{ExecutionPlanProperties, InputOrderMode, Partitioning};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 
 pub use self::boundaries::Boundaries;
 use self::buffer::Buffer;
@@ -48,9 +47,10 @@ pub use self::sorted::{EvaluateSortedWindows, SortedWindowExec};
 use apiary_dialect::functions::time::is_utc;
 use apiary_dialect::limits::limited_window;
 use apiary_exec::runtime::meter::Meter;
-use apiary_exec::scan::Direction;
+use apiary_exec::scan::{Direction, Vector, VectorStream, Vectors};
 
 use super::Plan;
+use crate::optimizer::fusion::vectors_of;
 
 type Expr = Arc<dyn PhysicalExpr>;
 
@@ -196,13 +196,13 @@ impl Window {
         self.input == Input::InSeriesOrder && !self.tie_breaks.is_empty()
     }
 
-    fn operands_of(&self, input: &RecordBatch) -> Result<RecordBatch> {
-        let columns = input.columns().iter().zip(self.operands.fields());
+    fn operands_of(&self, input: &Vectors) -> Vectors {
+        let columns = input.columns.iter().zip(self.operands.fields());
         let columns = columns.map(|(column, field)| match field.data_type() {
-            DataType::Null => new_null_array(&DataType::Null, column.len()),
-            _ => Arc::clone(column),
+            DataType::Null => Vector::Plain(new_null_array(&DataType::Null, input.rows)),
+            _ => column.clone(),
         });
-        Ok(RecordBatch::try_new(Arc::clone(&self.operands), columns.collect())?)
+        Vectors { columns: columns.collect(), rows: input.rows }
     }
 
     fn execute(
@@ -211,12 +211,12 @@ impl Window {
         partition: usize,
         context: Arc<TaskContext>,
         metrics: &ExecutionPlanMetricsSet,
-    ) -> Result<SendableRecordBatchStream> {
+    ) -> Result<VectorStream> {
         let mut buffer = Buffer::new(self, input.schema(), partition, &context)?;
         let meter = Meter::new(partition, &context);
         let metrics = BaselineMetrics::new(metrics, partition);
         let batch_rows = context.session_config().batch_size();
-        let mut input = input.execute(partition, context)?;
+        let mut input = vectors_of(input, partition, context)?;
         let batches = async_stream::try_stream! {
             let mut has_ended = false;
             while !has_ended {
@@ -229,9 +229,9 @@ impl Window {
                 }
                 while let Some(batch) = meter.during(|| buffer.answer_some())? {
                     timer.stop();
-                    for first in (0..batch.num_rows()).step_by(2 * batch_rows) {
-                        let rows = (batch.num_rows() - first).min(2 * batch_rows);
-                        yield batch.slice(first, rows).record_output(&metrics);
+                    metrics.record_output(batch.rows);
+                    for first in (0..batch.rows).step_by(2 * batch_rows) {
+                        yield batch.slice(first..batch.rows.min(first + 2 * batch_rows));
                     }
                     meter.reset();
                     tokio::task::coop::consume_budget().await;
@@ -239,7 +239,7 @@ impl Window {
                 }
             }
         };
-        Ok(Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&self.schema), batches)))
+        Ok(batches.boxed())
     }
 }
 

@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
+use apiary_exec::scan::{Calculator, Runs, Vectors};
+use arrow::array::{Array, ArrayRef};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::kernels::cmp::distinct;
-use arrow::compute::{LexicographicalComparator, take_record_batch};
+use arrow::compute::{LexicographicalComparator, SortColumn};
 use datafusion::common::{Result, internal_err};
-use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
 
 use super::{Input, Window};
+use crate::optimizer::fusion::calculator;
 
 /// The instant of a row whose time is NULL, if those come first, and if they come last.
 pub(super) const NO_TIME: [i64; 2] = [i64::MIN, i64::MAX];
@@ -56,8 +57,16 @@ impl Partition {
     }
 }
 
+/// What works out the keys of a window, other than its series and its time, from its operands.
+pub(super) struct Keys {
+    periods: Calculator,
+    tie_breaks: Calculator,
+}
+
 pub(super) struct Rows {
-    pub(super) batch: RecordBatch,
+    pub(super) batch: Vectors,
+    /// No period changes within one of these, which may go on from one series to the next.
+    periods: Runs,
     pub(super) instants: ScalarBuffer<i64>,
     /// For each row but the first, whether a tie-break differs from that of the row before.
     tie_breaks_differ: Option<BooleanBuffer>,
@@ -65,8 +74,13 @@ pub(super) struct Rows {
 
 impl Rows {
     /// `batch` must have rows.
-    pub(super) fn new(window: &Window, batch: RecordBatch, series: &[Series]) -> Result<Rows> {
-        let times = batch.column(window.time);
+    pub(super) fn new(
+        window: &Window,
+        keys: &mut Keys,
+        batch: Vectors,
+        series: &[Series],
+    ) -> Result<Rows> {
+        let times = &batch.columns[window.time].to_array()?;
         let mut instants = window.direction.instants(times);
         match (window.input, times.nulls()) {
             (Input::Sorted { nulls_first }, Some(nulls)) => {
@@ -81,12 +95,13 @@ impl Rows {
                 }
             }
         }
-        let keys =
-            evaluate_expressions_to_arrays(window.tie_breaks.iter().map(|it| &it.expr), &batch)?;
-        Ok(Rows { tie_breaks_differ: changes(&keys)?, batch, instants })
+        let tie_breaks_differ = changes(&keys.tie_breaks.apply(&batch)?.to_arrays()?)?;
+        let periods = keys.periods.apply(&batch)?.runs()?;
+        Ok(Rows { batch, periods, instants, tie_breaks_differ })
     }
 
     /// Whether `row`, which is not the first of its partition, is a peer of the one before.
+    #[inline]
     pub(super) fn ties_with_previous(&self, row: usize) -> bool {
         self.instants[row] == self.instants[row - 1]
             && self.tie_breaks_differ.as_ref().is_none_or(|differ| !differ.value(row - 1))
@@ -100,11 +115,11 @@ impl Rows {
         series: &[Series],
         has_ended: bool,
     ) -> Result<Vec<Partition>> {
-        let periods = changes(&evaluate_expressions_to_arrays(&window.periods, &self.batch)?)?;
+        let mut changes = self.periods.ranges().map(|period| period.end).peekable();
         let mut partitions = Vec::with_capacity(series.len());
         for Series { number, rows, first_unanswered, answered_rows } in series {
-            let changes = periods.as_ref().map(|it| it.slice(rows.start, rows.len() - 1));
-            let ends = changes.iter().flat_map(|it| it.set_indices().map(|at| rows.start + at + 1));
+            let ends = std::iter::from_fn(|| changes.next_if(|&end| end < rows.end));
+            let ends = ends.filter(|&end| end > rows.start);
             let mut start = rows.start;
             for end in ends.chain([rows.end]) {
                 let (due, is_open) =
@@ -138,30 +153,39 @@ impl Rows {
     }
 }
 
-/// `batch`, which has the unanswered rows of `series`, with those of equal time put in order.
-pub(super) fn break_ties(
-    window: &Window,
-    batch: RecordBatch,
-    series: &[Series],
-) -> Result<RecordBatch> {
-    if !window.breaks_ties() {
-        return Ok(batch);
+impl Keys {
+    pub(super) fn new(window: &Window) -> Result<Keys> {
+        let tie_breaks = Vec::from_iter(window.tie_breaks.iter().map(|key| key.expr.clone()));
+        Ok(Keys {
+            periods: calculator(&window.periods, &window.operands)?,
+            tie_breaks: calculator(&tie_breaks, &window.operands)?,
+        })
     }
-    let instants = window.direction.instants(batch.column(window.time));
-    let keys = window.tie_breaks.iter().map(|key| key.evaluate_to_sort_column(&batch));
-    let keys = LexicographicalComparator::try_new(&keys.collect::<Result<Vec<_>>>()?)?;
-    let mut order = Vec::from_iter(0..batch.num_rows() as u32);
-    for series in series {
-        let unanswered = &mut order[series.unanswered()];
-        for tied in unanswered.chunk_by_mut(|&a, &b| instants[a as usize] == instants[b as usize]) {
-            tied.sort_by(|&a, &b| keys.compare(a as usize, b as usize));
+
+    /// `batch`, which has the unanswered rows of `series`, with those of equal time put in order.
+    pub(super) fn break_ties(
+        &mut self,
+        window: &Window,
+        batch: Vectors,
+        series: &[Series],
+    ) -> Result<Vectors> {
+        if !window.breaks_ties() {
+            return Ok(batch);
         }
+        let instants = window.direction.instants(&batch.columns[window.time].to_array()?);
+        let keys = self.tie_breaks.apply(&window.operands_of(&batch))?.to_arrays()?;
+        let keys = (keys.into_iter().zip(&window.tie_breaks))
+            .map(|(values, key)| SortColumn { values, options: Some(key.options) });
+        let keys = LexicographicalComparator::try_new(&Vec::from_iter(keys))?;
+        let mut order = Vec::from_iter(0..batch.rows as u32);
+        for series in series {
+            let are_tied = |&a: &u32, &b: &u32| instants[a as usize] == instants[b as usize];
+            for tied in order[series.unanswered()].chunk_by_mut(are_tied) {
+                tied.sort_by(|&a, &b| keys.compare(a as usize, b as usize));
+            }
+        }
+        if order.is_sorted() { Ok(batch) } else { batch.take(&order.into()) }
     }
-    Ok(if order.is_sorted() {
-        batch
-    } else {
-        take_record_batch(&batch, &UInt32Array::from(order))?
-    })
 }
 
 /// For each row but the first, whether any of `columns` differs from the row before.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use apiary_exec::scan::{VectorStream, as_batches};
 use datafusion::common::tree_node::{TreeNodeIterator, TreeNodeRecursion};
 use datafusion::common::{Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -51,6 +52,14 @@ impl SeriesWindowExec {
         Arc::new(Self { window, input, properties, metrics })
     }
 
+    pub(in crate::optimizer) fn execute_as_vectors(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<VectorStream> {
+        self.window.execute(&self.input, partition, context, &self.metrics)
+    }
+
     /// The same rows by way of a sort, which can spill and needs no order of its input.
     pub(in crate::optimizer::series_order) fn with_sort(&self) -> Result<Plan> {
         self.window.after_a_sort(Arc::clone(&self.input), None)
@@ -91,7 +100,7 @@ impl ExecutionPlan for SeriesWindowExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        self.window.execute(&self.input, partition, context, &self.metrics)
+        Ok(as_batches(self.execute_as_vectors(partition, context)?, self.schema()))
     }
 
     fn name(&self) -> &str {

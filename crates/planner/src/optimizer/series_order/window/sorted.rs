@@ -16,6 +16,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+use apiary_exec::scan::as_batches;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
@@ -92,7 +93,8 @@ impl ExecutionPlan for SortedWindowExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        self.window.execute(self.children()[0], partition, context, &self.metrics)
+        let rows = self.window.execute(self.children()[0], partition, context, &self.metrics)?;
+        Ok(as_batches(rows, self.schema()))
     }
 
     fn name(&self) -> &str {
