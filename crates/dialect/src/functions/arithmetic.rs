@@ -20,9 +20,8 @@ use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr_common::datum::apply;
 
 use super::own::{Call, Own, Types};
-pub use apiary_exec::scan::one_nan;
+pub use apiary_exec::scan::{ONE_NAN_NAME, one_nan};
 
-pub const ONE_NAN_NAME: &str = "one_nan";
 pub(crate) const IN_RANGE_NAME: &str = "in_range";
 
 macro_rules! checked {

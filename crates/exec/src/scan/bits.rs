@@ -1,6 +1,9 @@
 //! Loops between values and bits, written so that the compiler makes vector code of them on any processor.
 
+use std::ops::Range;
+
 use arrow::buffer::BooleanBuffer;
+use arrow::util::bit_chunk_iterator::BitChunks;
 
 const WORD: usize = u64::BITS as usize;
 
@@ -38,6 +41,22 @@ pub(super) fn select<T: Copy>(values: &[T], bits: &BooleanBuffer, count: usize) 
         }));
     }
     selected
+}
+
+/// Visits each of `rows` whose bit is not set, counted from the first of them.
+pub(super) fn for_each_unset(
+    bits: &BooleanBuffer,
+    rows: Range<usize>,
+    mut visit: impl FnMut(usize),
+) {
+    let words = BitChunks::new(bits.values(), bits.offset() + rows.start, rows.len());
+    let last = words.remainder_bits() | u64::MAX << words.remainder_len();
+    for (index, mut word) in words.iter().chain([last]).enumerate() {
+        while word != u64::MAX {
+            visit(index * WORD + word.trailing_ones() as usize);
+            word |= word + 1;
+        }
+    }
 }
 
 #[cfg(test)]

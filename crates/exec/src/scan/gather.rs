@@ -4,11 +4,16 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, MutableArrayData, NullArray, make_array};
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, MutableArrayData, NullArray, NullBufferBuilder,
+    PrimitiveArray, make_array,
+};
 use arrow::compute::interleave;
+use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::Result;
 use datafusion::common::hash_utils::RandomState;
 
+use super::bits::for_each_unset;
 use super::runs::{LEAST_MEAN_ROWS, Runs};
 use super::vector::{Dictionary, Vector, Vectors};
 
@@ -114,7 +119,51 @@ impl<'a> Gather<'a> {
         })
     }
 
+    /// Unlike Arrow's way of copying any type, this allocates nothing for a source or a range.
+    fn as_numbers<T: ArrowPrimitiveType>(&self, sources: &[&Vector]) -> ArrayRef {
+        let arrays = Vec::from_iter(sources.iter().map(|it| it.entries().as_primitive::<T>()));
+        let (mut all, mut nulls) =
+            (Vec::with_capacity(self.rows), NullBufferBuilder::new(self.rows));
+        nulls.append_n_non_nulls(self.rows);
+        for (of, rows) in &self.ranges {
+            let (start, values) = (all.len(), &arrays[*of].values()[..]);
+            let mut set_null = |row: usize| nulls.set_bit(start + row, false);
+            match sources[*of] {
+                Vector::Plain(array) => {
+                    all.extend_from_slice(&values[rows.clone()]);
+                    if let Some(valid) = array.nulls() {
+                        for_each_unset(valid.inner(), rows.clone(), set_null);
+                    }
+                }
+                Vector::Keys(dictionary, keys) => {
+                    let keys = &keys[rows.clone()];
+                    all.extend(keys.iter().map(|&key| values[key as usize]));
+                    dictionary.for_each_null(keys, set_null);
+                }
+                Vector::Runs(_, keys, runs) => {
+                    for (run, count) in runs.within(rows.clone()) {
+                        let (key, first) = (keys[run] as usize, all.len() - start);
+                        all.resize(all.len() + count, values[key]);
+                        if arrays[*of].is_null(key) {
+                            (first..first + count).for_each(&mut set_null);
+                        }
+                    }
+                }
+            }
+        }
+        let numbers = PrimitiveArray::<T>::new(all.into(), nulls.finish());
+        Arc::new(numbers.with_data_type(sources[0].data_type().clone()))
+    }
+
     fn as_array(&self, sources: &[&Vector]) -> Result<ArrayRef> {
+        match sources[0].data_type() {
+            DataType::Float64 => return Ok(self.as_numbers::<Float64Type>(sources)),
+            DataType::Int64 => return Ok(self.as_numbers::<Int64Type>(sources)),
+            DataType::Timestamp(TimeUnit::Microsecond, _) => {
+                return Ok(self.as_numbers::<TimestampMicrosecondType>(sources));
+            }
+            _ => {}
+        }
         // Only the keys that are wanted are looked up, so their rows get new numbers.
         let mut counts = vec![0; sources.len()];
         let is_keyed = |(of, _): &&Span| sources[*of].dictionary().is_some();
@@ -169,7 +218,7 @@ fn without_spare_pages(column: ArrayRef) -> ArrayRef {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::StringViewArray;
+    use arrow::array::{Int64Array, StringViewArray};
     use arrow::compute::concat;
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
@@ -178,11 +227,19 @@ mod tests {
 
     #[test]
     fn rows_of_any_forms_are_gathered_as_their_arrays_would_be() {
-        let dictionary = |prefix: &str| {
-            let texts = (0..9).map(|it| (it < 8).then(|| format!("{prefix} and a long tail {it}")));
-            Dictionary::new(Arc::new(StringViewArray::from_iter(texts))).unwrap()
-        };
-        let (first, second) = (dictionary("a"), dictionary("b"));
+        check(|first| {
+            let texts = entries(first).map(|it| it.map(|it| format!("a rather long text {it}")));
+            Arc::new(StringViewArray::from_iter(texts))
+        });
+        check(|first| Arc::new(Int64Array::from_iter(entries(first))));
+    }
+
+    fn entries(first: i64) -> impl Iterator<Item = Option<i64>> {
+        (first..first + 8).map(Some).chain([None])
+    }
+
+    fn check(nine_entries: fn(i64) -> ArrayRef) {
+        let [first, second] = [0, 100].map(|it| Dictionary::new(nine_entries(it)).unwrap());
         let vector = |dictionary, run_rows: u32| {
             Vector::of_keys(dictionary, (0..200).map(|row| row / run_rows % 9).collect())
         };

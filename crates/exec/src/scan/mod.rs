@@ -75,7 +75,7 @@ use self::partition::Partition;
 pub use cache::{Disk, DiskCounts};
 pub use forecast::Forecast;
 pub use gather::Gather;
-pub use nan::one_nan;
+pub use nan::{ONE_NAN_NAME, one_nan};
 pub use pages::WantedValues;
 pub use portion::{Portions, Stretches};
 pub use program::{Calculator, Computation, Grain};

@@ -6,6 +6,9 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType::{Float32, Float64};
 use arrow::datatypes::{Float32Type, Float64Type};
 
+/// The name in plans of the function that calls [`one_nan`].
+pub const ONE_NAN_NAME: &str = "one_nan";
+
 /// `floats` with the sign bit of each NaN cleared.
 pub fn one_nan(floats: ArrayRef) -> ArrayRef {
     // The search has no branch, and so takes several values at a time.

@@ -21,7 +21,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 
 use super::bits::{select, test_each};
-use super::runs::Runs;
+use super::runs::{Runs, count_leading};
 
 /// The values that keys stand for. NULL is an entry like any other.
 #[derive(Debug)]
@@ -68,6 +68,17 @@ impl Dictionary {
         Some(NullBuffer::new(is_valid.look_up(keys))).filter(|it| it.null_count() > 0)
     }
 
+    /// Visits the index of each of `keys` that stands for NULL.
+    pub(super) fn for_each_null(&self, keys: &[u32], mut visit: impl FnMut(usize)) {
+        let Some(nulls) = self.values.nulls() else { return };
+        let is_valid = self.is_valid.get_or_init(|| KeySet::new(nulls.inner()));
+        let mut row = is_valid.count_leading(keys);
+        while row < keys.len() {
+            visit(row);
+            row += 1 + is_valid.count_leading(&keys[row + 1..]);
+        }
+    }
+
     fn truths(&self) -> &KeySet {
         self.is_true.get_or_init(|| KeySet::new(&Vector::Plain(Arc::clone(&self.values)).truths()))
     }
@@ -87,6 +98,16 @@ impl KeySet {
         match (ranges.next().unwrap_or_default(), ranges.next()) {
             ((start, end), None) => KeySet::Range(start as u32..end as u32),
             _ => KeySet::Table(members.iter().collect()),
+        }
+    }
+
+    /// How many of the first `keys` are among them.
+    fn count_leading(&self, keys: &[u32]) -> usize {
+        match *self {
+            KeySet::Range(Range { start, end }) => {
+                count_leading(keys, |key| key.wrapping_sub(start) < end - start)
+            }
+            KeySet::Table(ref table) => count_leading(keys, |key| table[key as usize]),
         }
     }
 

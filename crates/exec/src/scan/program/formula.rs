@@ -18,6 +18,7 @@ use datafusion::physical_expr::utils::collect_columns;
 use parking_lot::Mutex;
 
 use super::Expr;
+use super::doubles::in_fewer_passes;
 use super::steps::{GrainOf, Steps, Table};
 use crate::scan::decode::BATCH_TEXT_BYTES;
 use crate::scan::row_groups::Bounds;
@@ -49,7 +50,8 @@ impl Function {
             let argument: Expr = Arc::new(Column::new(fields[index].name(), index));
             Ok(Transformed::new(argument, true, TreeNodeRecursion::Jump))
         })?;
-        Ok((Function { expr: rest.data, arguments: Arc::new(Schema::new(fields)) }, arguments))
+        let expr = in_fewer_passes(rest.data)?;
+        Ok((Function { expr, arguments: Arc::new(Schema::new(fields)) }, arguments))
     }
 
     /// `expr` as a function of its columns, and their numbers in `schema`.

@@ -6,6 +6,7 @@
 //! its times, which are most of its bytes.
 
 mod calculator;
+mod doubles;
 mod formula;
 mod steps;
 

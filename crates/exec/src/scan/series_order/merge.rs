@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use datafusion::common::Result;
+use datafusion::common::{HashMap, Result};
 
 use super::runs::Run;
 use super::sweep::Slice;
@@ -38,7 +38,10 @@ impl Merge {
                 self.waiting.push(EarliestFirst(run));
             }
         }
-        due.sort_by_key(|run| (run.key_hash, run.instant));
+        // Keys stay in the order in which they are stored, so that a batch is copied from few others.
+        let mut places = HashMap::with_capacity(due.len());
+        due.iter().enumerate().for_each(|(at, run)| _ = places.entry(run.key_hash).or_insert(at));
+        due.sort_by_cached_key(|run| (places[&run.key_hash], run.instant));
         let (mut begun, mut pieces) = (0, Vec::new().into_iter());
         std::iter::from_fn(move || {
             let mut gather = Gather::default();

@@ -90,7 +90,7 @@ const FOR_CLICKHOUSE: [(&str, &str); 3] = [
 
 /// The codecs are those with which it stores these rows in the fewest bytes.
 const CLICKHOUSE_TABLE: &str = "CREATE TABLE readings (
-        ts DateTime64(3, 'UTC') CODEC(Delta, T64, ZSTD), field Int32, sensor LowCardinality(String),
+        ts DateTime64(3, 'UTC') CODEC(Delta, T64, ZSTD), field Nullable(Int32), sensor LowCardinality(String),
         moisture Nullable(Float64) CODEC(ALP), soil_temp Float64 CODEC(ALP),
         conductivity Nullable(Float64) CODEC(ALP), battery Float64 CODEC(ALP)
     ) ENGINE = MergeTree ORDER BY (sensor, ts)";

@@ -194,6 +194,8 @@ async fn conditions_and_outputs_are_worked_out_in_the_scan() {
         "field IS NULL AND (moisture < 0 OR wild > 39)",
         "field IN (3, 8) AND note LIKE '%77' AND flag",
         "added IS NULL AND moisture = 0",
+        "wild * moisture - wild > 1400 OR moisture * wild = 0 AND flag",
+        "abs(wild - moisture) <= 0.25 OR wild * moisture < 0 OR wild + moisture >= 78 AND wild - moisture <> 0",
         "CASE WHEN added <> 0 THEN 10 / added END = 5 AND wild = 'NaN'::DOUBLE",
         "extract(hour FROM timezone('Europe/London', ts)) = 2 AND wild IS NULL",
     ] {

@@ -6,15 +6,15 @@ use std::sync::Arc;
 
 use apiary_exec::scan::{Calculator, Gather, Runs, Vectors};
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 
-use super::Window;
 use super::functions::{Evaluator, Needed};
 use super::rows::{Keys, Partition, Rows, Series};
+use super::{Input, Window};
 use crate::optimizer::fusion::calculator;
 
 /// Kept rows are copied whenever their series is answered. New rows wait until there is one for so
@@ -56,6 +56,8 @@ pub(super) struct Buffer {
     /// Gives each series its number. `None` if there is only one.
     numbers: Option<Box<dyn GroupValues>>,
     states: Vec<State>,
+    /// The latest instant of each series so far, if the input is in series order.
+    reached: Vec<i64>,
     /// The series that have new rows, how many those are, and how many rows those series have kept.
     waiting: VecDeque<usize>,
     new_rows: usize,
@@ -85,6 +87,7 @@ impl Buffer {
             batch_rows: context.session_config().batch_size(),
             numbers: numbers.transpose()?,
             states: Vec::new(),
+            reached: Vec::new(),
             waiting: VecDeque::new(),
             new_rows: 0,
             kept_rows: 0,
@@ -103,6 +106,9 @@ impl Buffer {
             known.intern(&keys.first_of_each(&runs)?, &mut numbers)?;
         }
         self.states.resize_with(self.numbers.as_ref().map_or(1, |it| it.len()), State::default);
+        if self.window.input == Input::InSeriesOrder {
+            self.check_order(&batch, &runs, &numbers)?;
+        }
         self.new_rows += batch.rows;
         let held = self.hold(batch.with_small_dictionaries()?, runs.len())?;
         for (number, rows) in numbers.into_iter().zip(runs.ranges()) {
@@ -118,7 +124,21 @@ impl Buffer {
         }
         let evaluators = self.evaluators.iter().map(Evaluator::size).sum::<usize>();
         let numbers = self.numbers.as_ref().map_or(0, |it| it.size());
-        self.memory.try_resize(evaluators + numbers + self.states.capacity() * size_of::<State>())
+        self.memory
+            .try_resize(evaluators + numbers + self.states.capacity() * size_of::<(State, i64)>())
+    }
+
+    /// Fails unless each of the `runs` of `batch` carries on the series with its number in order of time.
+    fn check_order(&mut self, batch: &Vectors, runs: &Runs, numbers: &[usize]) -> Result<()> {
+        let instants = self.window.direction.instants(&batch.columns[self.window.time].to_array()?);
+        self.reached.resize(self.states.len(), i64::MIN);
+        for (&number, rows) in numbers.iter().zip(runs.ranges()) {
+            let before = std::mem::replace(&mut self.reached[number], instants[rows.end - 1]);
+            if instants[rows.start] < before || !instants[rows].is_sorted() {
+                return internal_err!("the rows of a series have come out of order");
+            }
+        }
+        Ok(())
     }
 
     /// Notes that the input has ended, so that every row is due.
@@ -187,7 +207,7 @@ impl Buffer {
             state.answered.iter().for_each(|run| all.push(&run.held.batch, run.rows.clone()));
             all.push(&operands, series.unanswered());
         }
-        let rows = Rows::new(&self.window, &mut self.keys, all.finish()?, &series)?;
+        let rows = Rows::new(&self.window, &mut self.keys, all.finish()?)?;
         Ok((unanswered, rows, series))
     }
 

@@ -71,6 +71,14 @@ impl Call {
         Some(Call { function, arguments, frame: frame.filter(|_| is_possible)? })
     }
 
+    /// Whether it needs the order of the rows, but not their times.
+    pub(super) fn only_counts_rows(&self) -> bool {
+        let counts = |bound| matches!(bound, Bound::Unbounded | Bound::Rows(_));
+        let ranks =
+            matches!(self.function, Function::Number(Numbering::Rank | Numbering::DenseRank));
+        counts(self.frame.start) && counts(self.frame.end) && !ranks
+    }
+
     pub(super) fn waits_for_the_last_row(&self) -> bool {
         self.frame.end == Bound::Unbounded
     }

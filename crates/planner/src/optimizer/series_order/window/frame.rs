@@ -100,7 +100,8 @@ impl Bound {
         all: &Range<usize>,
         of: Range<usize>,
     ) {
-        let (mut edge, instants) = (all.start, &rows.instants[..all.end]);
+        // A window whose frames only count rows has no instants.
+        let (mut edge, instants) = (all.start, rows.instants.get(..all.end).unwrap_or_default());
         match self {
             Bound::Unbounded => {}
             Bound::Rows(offset) => edges.zip(of).for_each(|(edge, row)| {

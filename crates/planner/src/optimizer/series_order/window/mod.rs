@@ -143,7 +143,9 @@ impl Window {
         }
         let (tie_breaks, originals) = (tie_breaks.to_vec(), originals.to_vec());
         let read = calls.iter().flat_map(|call| &call.arguments).chain(&periods);
-        let operands = only(columns, time, read.chain(tie_breaks.iter().map(|key| &key.expr)));
+        let read = read.chain(tie_breaks.iter().map(|key| &key.expr));
+        let reads_times = !tie_breaks.is_empty() || !calls.iter().all(Call::only_counts_rows);
+        let operands = only(columns, reads_times.then_some(time), read);
         Some(Window {
             operands,
             input,
@@ -251,8 +253,12 @@ impl fmt::Display for Window {
 }
 
 /// `schema` with the type `Null` for all columns but `time` and those in `exprs`.
-fn only<'a>(schema: &Schema, time: usize, exprs: impl Iterator<Item = &'a Expr>) -> SchemaRef {
-    let read: Vec<_> = exprs.flat_map(collect_columns).map(|it| it.index()).chain([time]).collect();
+fn only<'a>(
+    schema: &Schema,
+    time: Option<usize>,
+    exprs: impl Iterator<Item = &'a Expr>,
+) -> SchemaRef {
+    let read: Vec<_> = exprs.flat_map(collect_columns).map(|it| it.index()).chain(time).collect();
     let fields =
         schema.fields().iter().enumerate().map(|(index, field)| match read.contains(&index) {
             true => Arc::clone(field),

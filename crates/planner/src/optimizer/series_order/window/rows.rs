@@ -7,7 +7,7 @@ use arrow::array::{Array, ArrayRef};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{LexicographicalComparator, SortColumn};
-use datafusion::common::{Result, internal_err};
+use datafusion::common::Result;
 
 use super::{Input, Window};
 use crate::optimizer::fusion::calculator;
@@ -67,6 +67,7 @@ pub(super) struct Rows {
     pub(super) batch: Vectors,
     /// No period changes within one of these, which may go on from one series to the next.
     periods: Runs,
+    /// Empty if no function looks at them.
     pub(super) instants: ScalarBuffer<i64>,
     /// For each row but the first, whether a tie-break differs from that of the row before.
     tie_breaks_differ: Option<BooleanBuffer>,
@@ -74,26 +75,16 @@ pub(super) struct Rows {
 
 impl Rows {
     /// `batch` must have rows.
-    pub(super) fn new(
-        window: &Window,
-        keys: &mut Keys,
-        batch: Vectors,
-        series: &[Series],
-    ) -> Result<Rows> {
+    pub(super) fn new(window: &Window, keys: &mut Keys, batch: Vectors) -> Result<Rows> {
         let times = &batch.columns[window.time].to_array()?;
-        let mut instants = window.direction.instants(times);
-        match (window.input, times.nulls()) {
-            (Input::Sorted { nulls_first }, Some(nulls)) => {
-                let no_time = NO_TIME[usize::from(!nulls_first)];
-                let or_none = |(&instant, is_valid)| if is_valid { instant } else { no_time };
-                instants = instants.iter().zip(nulls).map(or_none).collect();
-            }
-            (Input::Sorted { .. }, None) => {}
-            (Input::InSeriesOrder, _) => {
-                if !series.iter().all(|series| instants[series.rows.clone()].is_sorted()) {
-                    return internal_err!("the rows of a series have come out of order");
-                }
-            }
+        let mut instants = match times.data_type().is_null() {
+            true => Vec::new().into(),
+            false => window.direction.instants(times),
+        };
+        if let (Input::Sorted { nulls_first }, Some(nulls)) = (window.input, times.nulls()) {
+            let no_time = NO_TIME[usize::from(!nulls_first)];
+            let or_none = |(&instant, is_valid)| if is_valid { instant } else { no_time };
+            instants = instants.iter().zip(nulls).map(or_none).collect();
         }
         let tie_breaks_differ = changes(&keys.tie_breaks.apply(&batch)?.to_arrays()?)?;
         let periods = keys.periods.apply(&batch)?.runs()?;
@@ -144,7 +135,7 @@ impl Rows {
     /// The first row of an open partition whose answer depends on rows that have not come.
     fn first_to_wait(&self, window: &Window, partition: &Partition) -> usize {
         let (frames, mut seen) = (window.calls.iter().map(|it| it.frame), partition.due.clone());
-        let latest = self.instants[partition.rows.end - 1];
+        let latest = self.instants.get(partition.rows.end - 1).copied().unwrap_or_default();
         if window.breaks_ties() || frames.clone().any(|frame| frame.needs_peers()) {
             seen.end = seen.start + self.instants[seen.clone()].partition_point(|&it| it < latest);
         }
