@@ -18,9 +18,10 @@
 
 use std::sync::Arc;
 
-use apiary_exec::scan::Stretches;
+use apiary_exec::scan::{Stretches, Vectors};
+use apiary_planner::optimizer::fusion::{VectorSourceExec, vectors_of};
 use apiary_planner::optimizer::series_order::{Boundaries, boundaries_of};
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{AsArray, BooleanArray};
 use arrow::datatypes::{DataType, TimestampMicrosecondType};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -95,7 +96,7 @@ fn boundaries(window: &Plan) -> Result<Boundaries> {
     boundaries_of(window).ok_or_else(|| internal_datafusion_err!("a mark has lost its window"))
 }
 
-type Senders = Mutex<Vec<Option<mpsc::Sender<RecordBatch>>>>;
+type Senders = Mutex<Vec<Option<mpsc::Sender<Vectors>>>>;
 
 /// One task's part of a window, which has two outputs. It is the boundaries that are pulled, and they push
 /// the finished rows. So the boundaries are whole even if what reads those has had enough.
@@ -110,20 +111,19 @@ pub(super) struct Fork {
 impl Fork {
     /// `window` over `input`, and the plan that yields its finished rows.
     pub(super) fn new(window: &Plan, input: Plan, starts: Vec<i64>) -> Result<(Fork, Plan)> {
-        let (schema, partitions) =
-            (window.schema(), window.output_partitioning().partition_count());
+        let partitions = window.output_partitioning().partition_count();
         let channels = (0..partitions).map(|_| mpsc::channel(1)).map(|(a, b)| (Some(a), Some(b)));
         let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
         // The input may refer to scalar subqueries, which the operators above work out first.
         let may_start = CancellationToken::new();
         let (start, receivers) = (may_start.clone().drop_guard(), Mutex::new(receivers));
-        let finished = InputExec::like(window, partitions, move |partition, _| {
+        let finished = VectorSourceExec::like(window, move |partition| {
             start.token().cancel();
             let mut receiver = take_once(&receivers, partition)?;
             let batches = futures::stream::poll_fn(move |context| {
                 receiver.poll_recv(context).map(|batch| batch.map(Ok))
             });
-            Ok(Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&schema), batches)))
+            Ok(Box::pin(batches))
         });
         let boundaries = boundaries(window)?;
         let window = boundaries.by_stretches(input, starts)?;
@@ -143,13 +143,15 @@ impl Fork {
             let schema = boundaries.schema();
             let batches = async_stream::try_stream! {
                 may_start.cancelled().await;
-                let mut batches = window.execute(partition, context)?;
+                let mut batches = vectors_of(&window, partition, context)?;
                 while let Some(batch) = batches.try_next().await? {
                     let (done, boundaries) = boundaries.split(&batch)?;
-                    if done.num_rows() > 0 {
+                    if let Some(done) = done {
                         finished.send(done).await.ok();
                     }
-                    yield boundaries;
+                    if let Some(boundaries) = boundaries {
+                        yield boundaries;
+                    }
                 }
                 drop(finished);
             };

@@ -30,12 +30,13 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::future::ready;
 use futures::{StreamExt, TryStreamExt};
 
-use super::{Expr, Plan};
+use super::{Expr, Plan, VectorSourceExec};
 use crate::optimizer::series_order::{SeriesAggregateExec, SeriesWindowExec};
 
 /// Whether [`vectors_of`] gets more from `plan` than its arrays.
 pub(super) fn yields_vectors(plan: &Plan) -> bool {
     plan.is::<ScanExec>()
+        || plan.is::<VectorSourceExec>()
         || plan.is::<ComputeExec>()
         || plan.is::<SeriesWindowExec>()
         || plan.is::<SeriesAggregateExec>()
@@ -53,6 +54,8 @@ pub fn vectors_of(
     }
     let batches = if let Some(compute) = plan.downcast_ref::<ComputeExec>() {
         compute.execute_as_vectors(partition, context)?
+    } else if let Some(source) = plan.downcast_ref::<VectorSourceExec>() {
+        (source.partition)(partition)?
     } else if let Some(window) = plan.downcast_ref::<SeriesWindowExec>() {
         window.execute_as_vectors(partition, context)?
     } else if let Some(aggregate) = plan.downcast_ref::<SeriesAggregateExec>() {

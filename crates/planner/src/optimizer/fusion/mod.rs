@@ -33,6 +33,7 @@ mod aggregate;
 mod compute;
 pub(super) mod grain;
 mod lookup;
+mod source;
 mod top_k;
 mod union;
 
@@ -60,6 +61,7 @@ use futures::future::{BoxFuture, try_join_all};
 
 pub use self::compute::vectors_of;
 use self::compute::{ComputeExec, yields_vectors};
+pub use self::source::VectorSourceExec;
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Expr = Arc<dyn PhysicalExpr>;

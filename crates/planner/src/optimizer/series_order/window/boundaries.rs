@@ -15,9 +15,9 @@ use std::sync::Arc;
 
 use apiary_dialect::functions::window::row_number;
 use apiary_dialect::workarounds::ForgetExec;
+use apiary_exec::scan::{Mask, Vector, Vectors};
 use arrow::array::{AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::functions_window::lead_lag::lead_udwf;
@@ -99,9 +99,9 @@ impl Boundaries {
         let calls = originals.iter().map(|call| partitioned_by(&**call, &keys));
         let mut calls = calls.collect::<Result<Vec<_>>>()?;
         calls.push(marker(row_number(), &[], "row_number")?);
-        // No time is NULL, so these are just if there is no such row.
+        // These are NULL just if there is no such row.
         for rows in self.rows_looked_ahead() {
-            let arguments = [Arc::clone(&times), lit(rows)];
+            let arguments = [lit(true), lit(rows)];
             calls.push(marker(lead_udwf(), &arguments, &format!("lead({rows})"))?);
         }
         let fields = calls.iter().map(|call| call.field()).collect::<Result<Vec<_>>>()?;
@@ -117,11 +117,12 @@ impl Boundaries {
         [(after > 0).then_some(after), (before > 0).then_some(before + after)].into_iter().flatten()
     }
 
-    /// The finished rows of `batch`, as the window yields them, and its boundaries.
-    pub fn split(&self, batch: &RecordBatch) -> Result<(RecordBatch, RecordBatch)> {
+    /// The finished rows of `batch`, as the window yields them, and its boundaries, where it has any.
+    pub fn split(&self, batch: &Vectors) -> Result<(Option<Vectors>, Option<RecordBatch>)> {
         let Boundaries { before, after, .. } = *self;
-        let (output, markers) = batch.columns().split_at(self.window.schema.fields().len());
-        let (numbers, rows) = (markers[0].as_primitive::<Int64Type>().values(), batch.num_rows());
+        let (output, markers) = batch.columns.split_at(self.window.schema.fields().len());
+        let (numbers, rows) = (markers[0].to_array()?, batch.rows);
+        let numbers = &numbers.as_primitive::<Int64Type>().values()[..rows];
         let first = |count| BooleanBuffer::collect_bool(rows, |row| numbers[row] <= count);
         let lacks = |marker: usize| match markers[marker].nulls() {
             Some(nulls) => !nulls.inner(),
@@ -136,17 +137,15 @@ impl Boundaries {
             is_boundary |= &lacks(markers.len() - 1);
         }
 
-        let is_finished = BooleanArray::from(!&is_unfinished);
-        let own = [Arc::clone(&markers[0]), Arc::new(BooleanArray::from(is_unfinished))];
-        let boundaries = [&output[..self.input_fields().len()], &own].concat();
-        let output = RecordBatch::try_new(Arc::clone(&self.window.schema), output.to_vec())?;
-        Ok((
-            filter_record_batch(&output, &is_finished)?,
-            filter_record_batch(
-                &RecordBatch::try_new(self.schema(), boundaries)?,
-                &is_boundary.into(),
-            )?,
-        ))
+        let only = |columns: Vec<Vector>, kept: BooleanBuffer| match Mask::new(kept) {
+            mask if mask.rows() == 0 => Ok(None),
+            mask if mask.rows() == rows => Ok(Some(Vectors { columns, rows })),
+            mask => Vectors { columns, rows }.filter(&mask).map(Some),
+        };
+        let finished = only(output.to_vec(), !&is_unfinished)?;
+        let own = [markers[0].clone(), Vector::Plain(Arc::new(BooleanArray::from(is_unfinished)))];
+        let boundaries = only([&output[..self.input_fields().len()], &own].concat(), is_boundary)?;
+        Ok((finished, boundaries.map(|it| it.to_batch(&self.schema())).transpose()?))
     }
 
     /// The window's rows that were unfinished, given all `boundaries` of their series in any order.

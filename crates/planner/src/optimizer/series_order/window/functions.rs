@@ -119,12 +119,16 @@ impl Evaluator {
             self.numbers.resize(self.numbers.len().max(partition.series + 1), (0, 0));
             let carried = &mut self.numbers[partition.series];
             let (mut count, mut number) = if partition.is_new() { (0, 0) } else { *carried };
+            if numbering == Numbering::RowNumber {
+                *carried = (count + partition.due.len() as i64, 0);
+                answers.extend(count + 1..carried.0 + 1);
+                continue;
+            }
             answers.extend(partition.due.clone().map(|row| {
                 count += 1;
                 number = match numbering {
-                    Numbering::RowNumber => count,
                     _ if count > 1 && rows.ties_with_previous(row) => number,
-                    Numbering::Rank => count,
+                    Numbering::RowNumber | Numbering::Rank => count,
                     Numbering::DenseRank => number + 1,
                 };
                 number
