@@ -206,6 +206,8 @@ async fn rows(node: &Node, sql: &str, without_summaries: bool) -> RecordBatch {
 async fn check(node: &Node, sql: &str) -> bool {
     let (sql, reference) = (sql.replace('#', "readings"), sql.replace('#', "unordered"));
     let (ours, theirs) = tokio::join!(rows(node, &sql, false), rows(node, &reference, true));
+    // A window that fails is run again with the sort, which would hide the failure.
+    assert_eq!(node.engine.load().failed_rewrites, 0, "{sql}");
     assert_eq!(ours.num_rows(), theirs.num_rows(), "{sql}");
     if ours.columns() != theirs.columns() {
         let pairs = (0..ours.num_rows()).map(|row| (ours.slice(row, 1), theirs.slice(row, 1)));
