@@ -13,7 +13,7 @@ use reqwest::Method;
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{
-    BY_PARTIALS, BY_SUMMARIES, Fixture, IN_DOUBT, JOB, JOB_ID, STATEMENT, keys_like,
+    BY_COPY, BY_PARTIALS, BY_SUMMARIES, Fixture, IN_DOUBT, JOB, JOB_ID, STATEMENT, keys_like,
 };
 use crate::kinds::{Choice, KINDS, Kind, Verdict};
 use crate::repair::{self, Loss};
@@ -239,6 +239,7 @@ impl<'a> Session<'a> {
         let tables = "SELECT table_name FROM information_schema.tables \
                       WHERE table_name IN ('readings', 't') ORDER BY 1";
         self.expect(client, tables, None, &["readings".into(), "t".into()]).await?;
+        self.expect(client, BY_COPY, None, &answers[BY_COPY]).await?;
         self.expect(client, BY_SUMMARIES, None, &answers[BY_SUMMARIES]).await?;
         self.expect(client, BY_PARTIALS, None, &answers[BY_PARTIALS]).await?;
         self.expect(client, JOB, Some(JOB_ID), &answers[JOB]).await?;

@@ -19,6 +19,7 @@ pub(crate) const IN_DOUBT: u64 = 999;
 pub(crate) const BY_SUMMARIES: &str = "SELECT field, count(x) FROM readings GROUP BY 1 ORDER BY 1";
 pub(crate) const BY_PARTIALS: &str =
     "SELECT field, count(*) FROM readings WHERE x <> y GROUP BY 1 ORDER BY 1";
+pub(crate) const BY_COPY: &str = "SELECT count(*), sum(x) FROM copied WHERE sensor = 7";
 pub(crate) const JOB_ID: &str = "shuffle";
 pub(crate) const JOB: &str = "SELECT x, y FROM readings WHERE x < 40000000 ORDER BY x, y";
 
@@ -40,6 +41,7 @@ impl Fixture {
     pub(crate) async fn build(store_dir: &Path) -> Fixture {
         let config = RigConfig { store_dir: Some(store_dir.to_owned()), ..rig_config() };
         let rig = &Rig::start(config).await.unwrap();
+        copy_by_series(rig).await;
         let busy = node_config().args(["--memory", "64MiB", "--undersized", "--sweep", "2s"]);
         let tending = rig.add_node(busy).await.unwrap();
         let client = &tending.client();
@@ -67,6 +69,7 @@ impl Fixture {
         let answers = BTreeMap::from([
             (BY_SUMMARIES, halves().collect()),
             (BY_PARTIALS, halves().collect()),
+            (BY_COPY, vec!["3000,4498500".to_owned()]),
             (JOB, client.sql_with_id(JOB, JOB_ID).await.unwrap().lines()),
         ]);
         until_there(rig, "jobs/*/end").await;
@@ -111,6 +114,28 @@ async fn trim_a_ledger(rig: &Rig, client: &Client) {
     until_there(rig, "floors/t/hint").await;
     client.sql("ALTER TABLE t SET (history = '1 day')").await.unwrap();
     until_there(rig, "floors/_swarm/hint").await;
+}
+
+/// The small node that tends the other tables would never write a file with enough rows.
+async fn copy_by_series(rig: &Rig) {
+    let node = rig.add_node(node_config()).await.unwrap();
+    let rows = |first: u64| {
+        let last = first + 149_999;
+        format!(
+            "INSERT INTO copied SELECT n % 100, n / 100 FROM generate_series({first}, {last}) t(n)"
+        )
+    };
+    let create = "CREATE TABLE copied (sensor INT, x BIGINT) WITH (series = 'sensor')";
+    for sql in [create.to_owned(), rows(0), rows(150_000)] {
+        node.client().sql(&sql).await.unwrap();
+    }
+    eventually("the copy to be committed", async || {
+        let plan = node.client().sql(&format!("EXPLAIN {BY_COPY}")).await.ok()?;
+        plan.lines().concat().contains("series_copies=1").then_some(())
+    })
+    .await;
+    node.terminate();
+    node.exited().await.unwrap();
 }
 
 async fn summarise_and_pack(rig: &Rig, client: &Client) {

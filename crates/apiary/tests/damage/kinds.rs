@@ -83,7 +83,8 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("hints/_swarm/hosts/<node>", "hints/_swarm/hosts/*", All, CostsOnlyTime),
     kind("measured/since", "measured/since", All, CostsOnlyTime),
     kind("hints/_swarm/measured", "hints/_swarm/measured", All, CostsOnlyTime),
-    kind("summaries/<t>/<data file>.<i>.parquet", "summaries/*", All, CostsOnlyTime),
+    kind("summaries/<t>/<data file>.<i>.parquet", "summaries/*.parquet", All, CostsOnlyTime),
+    kind("summaries/<t>/<data file>.series", "summaries/*.series", All, CostsOnlyTime),
     kind("packs/<t>/<random>.<i>.parquet", "packs/*.parquet", All, CostsOnlyTime),
     // Only `apiary load` reads it, and gets `damaged`.
     kind("loads/<t>/<table id>/<hash>", "loads/t/00000000-0000-0000-0000-0000000000aa/aa", Planted("{}"), CostsOnlyTime),

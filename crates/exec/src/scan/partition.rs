@@ -194,9 +194,15 @@ pub(super) struct Held {
 }
 
 impl Fetched {
-    /// At least one part, which have its rows between them. Those of a row group have at most `part_rows` each.
+    /// At least one part, of about `part_rows` or fewer each, that have its rows between them.
     pub(super) fn split(self, part_rows: usize) -> Vec<Fetched> {
-        let Unit::RowGroup(row_group) = &self.unit else { return vec![self] };
+        let row_group = match self.unit {
+            Unit::RowGroup(ref row_group) => row_group,
+            Unit::Part(part) => {
+                let fetched = |part| Fetched { unit: Unit::Part(part), held: self.held.clone() };
+                return part.split(part_rows).into_iter().map(fetched).collect();
+            }
+        };
         let (rows, mut parts) = (row_group.rows(), Vec::new());
         let all = rows.row_count();
         if all <= part_rows {

@@ -19,10 +19,11 @@ use super::values::{Strings, bits_of_f32, rank};
 use super::{SHARES, SeriesCopy};
 use crate::{Contents, Definition, Error, Result};
 
-/// A scan holds a share at a time, so none may be larger than a row group can be. This leaves a table
-/// of a handful of series without copies, and its files have long runs as they are.
-const MOST_SHARE_ROWS: usize = 1 << 20;
+/// A share is encoded at once and fetched at once, so a file that has a larger one gets no copy. It has only
+/// a handful of series, and so has long runs as it is.
+const MOST_SHARE_ROWS: usize = 3 << 20;
 const MOST_SHARE_BYTES: u64 = 16 << 20;
+const LEAST_ROWS_HELD: usize = 1 << 20;
 
 pub(super) fn build(
     contents: &Contents,
@@ -76,6 +77,7 @@ pub(super) fn build(
         size_bytes: copy.len() as u64,
         index: (index_start as u64, checksum(0, &copy[index_start..])),
         checksum: checksum(0, &copy),
+        most_rows: order.most_rows,
         column,
         values,
         left_out,
@@ -97,7 +99,8 @@ impl Builder<'_> {
     fn add_column(&mut self, field: &FieldRef) -> Result<bool> {
         let (data_type, mut strings) = (field.data_type(), Strings::default());
         let inexact = || Error::internal(format!("{} does not decode to its values", field.name()));
-        let most_rows = MOST_SHARE_ROWS.max(self.contents.file.size_bytes as usize / 9);
+        let most_rows = LEAST_ROWS_HELD.max(self.contents.file.size_bytes as usize / 9);
+        let most_rows = self.share_rows.into_iter().fold(most_rows, usize::max);
         let (mut ranks, mut nulls) = ([i64::MAX, i64::MIN], 0);
         let (mut numbers, mut is_valid, mut held, mut start) = (Vec::new(), Vec::new(), 0..0, 0);
         for (share, rows) in self.share_rows.into_iter().enumerate() {

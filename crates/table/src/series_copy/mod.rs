@@ -50,6 +50,9 @@ pub struct SeriesCopy {
     pub column: String,
     /// How many different values that column has.
     pub values: u32,
+    /// How many rows have the commonest of those.
+    #[serde(rename = "most")]
+    pub most_rows: u32,
     /// The columns of the file that it lacks.
     #[serde(rename = "without")]
     pub left_out: Vec<String>,

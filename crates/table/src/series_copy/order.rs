@@ -24,6 +24,8 @@ const MOST_SERIES: usize = 400_000;
 pub(super) struct Order {
     /// The series column that has the most values, and how many those are.
     pub(super) column: (String, u32),
+    /// How many rows have its commonest value.
+    pub(super) most_rows: u32,
     /// The series and the length of each run of the file.
     runs: Vec<(u32, u32)>,
     /// The first row of each series in the copy.
@@ -82,7 +84,9 @@ impl Order {
         }
         let pages = cut(series.iter().map(|&(hash, it)| (hash, rows[it as usize] as usize)));
         let column = (schema.field(column).name().clone(), values);
-        Ok(Some(Order { column, runs, first_rows, pages }))
+        let rows_of = |alike: &[(u32, u32)]| alike.iter().map(|it| rows[it.1 as usize]).sum();
+        let most_rows = series.chunk_by(|a, b| a.0 == b.0).map(rows_of).max().unwrap_or(0);
+        Ok(Some(Order { column, most_rows, runs, first_rows, pages }))
     }
 
     /// The rows of the copy that the file's go to, in the file's order.

@@ -167,6 +167,8 @@ impl Header {
             if frame.marker != 0 {
                 let restored = |it: T| if it == code { marker } else { it.add_wrapping(base) };
                 values.iter_mut().for_each(|it| *it = restored(*it));
+            } else if slope.is_zero() {
+                values.iter_mut().for_each(|it| *it = it.add_wrapping(base));
             } else {
                 let mut line = base;
                 for value in values.iter_mut() {

@@ -31,8 +31,6 @@ use crate::error::ErrorKind;
 /// A part is fetched with one request for each column, so it is about as large as a row group.
 const PART_ROWS: u64 = 768 * 1024;
 const PART_BYTES: u64 = 8 << 20;
-/// In series order a part is decoded all at once.
-const PART_ROWS_IN_SERIES_ORDER: u64 = 128 * 1024;
 
 /// The rows of `file` in some of the [stored shares](Share::STORED) of its copy.
 #[derive(Clone)]
@@ -65,6 +63,22 @@ impl Part {
 
     pub(super) fn bounds(&self, field: &Field) -> Option<Bounds> {
         self.open.as_ref()?.bounds(field)
+    }
+
+    /// Parts of about `rows` each that have its rows between them. Since they can no longer be had from the
+    /// file, it must have been fetched. The first counts for all.
+    pub(super) fn split(self, rows: usize) -> Vec<Part> {
+        let parts = self.open.as_ref().map_or(0, |open| self.rows_wanted(open).div_ceil(rows));
+        if parts <= 1 {
+            return vec![self];
+        }
+        let mut shares = self.shares.clone();
+        let part = |pages: &[usize]| Part {
+            pages: pages.to_vec(),
+            shares: std::mem::take(&mut shares),
+            ..self.clone()
+        };
+        self.pages.chunks(self.pages.len().div_ceil(parts)).map(part).collect()
     }
 
     /// The column and the share that say which rows are its own.
@@ -125,10 +139,7 @@ impl Partition {
             };
             ours.touches(hashes) && named.is_none_or(has_one)
         };
-        let most_rows = match self.selection.series_order {
-            Some(_) => PART_ROWS_IN_SERIES_ORDER,
-            None => PART_ROWS.min(PART_BYTES * file.rows / copy.size_bytes),
-        };
+        let most_rows = PART_ROWS.min(PART_BYTES * file.rows / copy.size_bytes);
         let (mut parts, mut last_rows) = (Vec::<Part>::new(), 0);
         for share in whole.shares.clone() {
             let part = Part {

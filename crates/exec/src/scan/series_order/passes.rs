@@ -3,6 +3,8 @@
 //! Each part of a copy has all of its file's time, so a sweep would hold all the files that overlap at one
 //! instant. Instead it makes several *passes* through time, each for a share of the keys.
 
+use apiary_table::series_copy::SeriesCopy;
+
 use super::most_bytes_at_one_instant;
 use crate::scan::copy::{NamedSeries, shared_by};
 use crate::scan::{ScanFile, Selection, Share, estimate};
@@ -19,14 +21,20 @@ pub(in crate::scan) fn passes<'a>(
     let Some(column) = shared_by(files) else { return Some(Vec::new()) };
     let (snapshot, order) = (selection.snapshot.as_ref()?, selection.series_order.as_ref()?);
     let (named, schema) = (NamedSeries::of(selection), &selection.output_schema);
-    let held = files.iter().filter_map(|file| {
-        let copy = file.copy.as_ref()?;
+    let most_held = |rows: &dyn Fn(&ScanFile, &SeriesCopy) -> u64| {
+        let held = files.iter().filter_map(|file| {
+            let bytes = rows(file, file.copy.as_ref()?) * estimate::row_bytes(schema) as u64;
+            Some((&**snapshot.file(&file.key)?, bytes))
+        });
+        most_bytes_at_one_instant(snapshot.definition(), held)
+    };
+    // However many passes there are, one of them has all the rows of the commonest value.
+    (most_held(&|_, copy| copy.most_rows.into()) <= 2 * PASS_BYTES).then_some(())?;
+    let bytes = most_held(&|file, copy| {
         let fraction = named.fraction_of(copy) * selection.share_of(&copy.column).fraction();
-        let bytes = file.rows as f64 * fraction * estimate::row_bytes(schema) as f64;
-        Some((&**snapshot.file(&file.key)?, bytes as u64))
+        (file.rows as f64 * fraction) as u64
     });
-    let passes = most_bytes_at_one_instant(snapshot.definition(), held).div_ceil(PASS_BYTES);
-    let passes = passes.next_power_of_two() as usize;
+    let passes = bytes.div_ceil(PASS_BYTES).next_power_of_two() as usize;
     if passes == 1 {
         return Some(Vec::new());
     }
