@@ -28,7 +28,6 @@ pub mod series_copy;
 mod snapshot;
 mod table;
 mod tables;
-pub mod tiles;
 mod transaction;
 mod upgrade;
 mod upsert;

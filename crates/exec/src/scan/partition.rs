@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use apiary_table::series_copy::SeriesCopy;
-use apiary_table::tiles;
 use arrow::datatypes::Field;
 use bytes::Bytes;
 use datafusion::common::runtime::SpawnedTask;
@@ -336,9 +335,7 @@ impl Partition {
         let mut plan = ParquetAccessPlan::new_none(footer.num_row_groups());
         for index in piece.row_groups(footer) {
             let row_group = RowGroup { open: Arc::clone(open), index, rows: None };
-            if self.overlap(&open.file, &row_group) != Overlap::None
-                && self.is_our_tile(&row_group).unwrap_or(true)
-            {
+            if self.overlap(&open.file, &row_group) != Overlap::None {
                 plan.scan(index);
             }
         }
@@ -386,17 +383,6 @@ impl Partition {
             Some(RowGroup { open: Arc::clone(open), index, rows })
         });
         chosen.collect()
-    }
-
-    fn is_our_tile(&self, row_group: &RowGroup) -> Option<bool> {
-        let snapshot = self.selection.snapshot.as_ref()?;
-        let (table, file) = (snapshot.definition(), snapshot.file(&row_group.open.file.key)?);
-        let column = tiles::column(table).filter(|_| tiles::is_tiled(file, table))?;
-        let bounds = row_group.bounds(self.selection.table_schema.field_with_name(column).ok()?)?;
-        let tile = Share::nth(tiles::of(&bounds.least.to_array().ok()?)[0] as usize, Share::STORED);
-        let is_named = |named: &[u32]| named.iter().any(|&hash| tile.touches(&(hash..=hash)));
-        let is_ours = self.selection.share_of(column).shared_with(tile).fraction() > 0.0;
-        Some(is_ours && self.named.hashes(column).is_none_or(is_named))
     }
 
     fn overlap(&self, file: &ScanFile, footer: &impl Footer) -> Overlap {

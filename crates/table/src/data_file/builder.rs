@@ -54,19 +54,8 @@ struct Slices {
 }
 
 impl Slices {
-    fn tiled_by(&self) -> Option<&'static str> {
-        crate::tiles::column(&self.definition)
-            .filter(|_| self.minutes == crate::tiles::SLICE_MINUTES)
-    }
-
-    /// The rows of `batch` with which a slice begins.
+    /// The rows of `batch` with which a slice begins a row group.
     fn starts(&mut self, batch: &RecordBatch) -> Vec<usize> {
-        if let Some(column) = self.tiled_by() {
-            let tiles = crate::tiles::of(&batch[column]).into_iter().map(i128::from).enumerate();
-            let mut begins =
-                |tile| !std::mem::replace(&mut self.current, tile..tile + 1).contains(&tile);
-            return tiles.filter(|&(_, tile)| begins(tile)).map(|(row, _)| row).collect();
-        }
         let Some(times) = self.definition.times_micros(batch) else { return Vec::new() };
         let (width, mut starts) = (self.minutes * MICROS_PER_MINUTE, Vec::new());
         for (row, &time) in times.values().iter().enumerate() {

@@ -68,7 +68,7 @@ pub struct SeriesCopy {
 impl SeriesCopy {
     /// The copy of `file`, if it has one.
     pub fn of(file: &DataFile) -> Option<SeriesCopy> {
-        serde_json::from_str(file.tags().get(TAG).filter(|_| !crate::tiles::replace_copies())?).ok()
+        serde_json::from_str(file.tags().get(TAG)?).ok()
     }
 
     /// Where the copy of the data file at `file_key` is in the bucket.
@@ -79,7 +79,6 @@ impl SeriesCopy {
     /// Whether `file` should have a copy, and none has been tried.
     pub fn is_due(file: &DataFile, table: &Definition) -> bool {
         file.rows >= LEAST_ROWS
-            && !crate::tiles::replace_copies()
             && !table.options.series.is_empty()
             && file.tags().get(TAG).is_none()
             && file.sorted_layout(table).is_some()

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Definition, tiles};
+use apiary_table::Definition;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
@@ -17,7 +17,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use arrow::error::Result;
 use arrow::row::{RowConverter, Rows, SortField};
 
-use super::cut::{Outputs, PLACES_PER_OUTPUT};
+use super::cut::Outputs;
 
 pub(super) struct Order {
     pub(super) outputs: Outputs,
@@ -49,17 +49,7 @@ impl Order {
 
     pub(super) fn places(&self, batch: &RecordBatch) -> UInt32Array {
         match self.definition.times_micros(batch) {
-            Some(times) => {
-                let places = self.outputs.places(&times);
-                let Some(column) = tiles::column(&self.definition) else { return places };
-                let rows = places.values().iter().zip(tiles::of(&batch[column]));
-                UInt32Array::from_iter_values(rows.map(|(&place, tile)| {
-                    match self.outputs.span(place / PLACES_PER_OUTPUT) {
-                        Some(span) if !span.is_era() => place - place % PLACES_PER_OUTPUT + tile,
-                        _ => place,
-                    }
-                }))
-            }
+            Some(times) => self.outputs.places(&times),
             None => UInt32Array::from_value(0, batch.num_rows()),
         }
     }

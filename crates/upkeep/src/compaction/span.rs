@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use apiary_table::{DataFile, Definition, tiles};
+use apiary_table::{DataFile, Definition};
 use serde::{Deserialize, Serialize};
 
 pub(super) const MICROS_PER_MINUTE: i64 = 60_000_000;
@@ -79,7 +79,6 @@ impl Span {
     /// time costs a query one row group and not the whole file. There are from 12 to 24 of them.
     pub(super) fn slice_minutes(self) -> i64 {
         match self.width_hours {
-            _ if tiles::replace_copies() && !self.is_era() => tiles::SLICE_MINUTES,
             1 | 2 => 5,
             4 => 15,
             8 => 30,

@@ -126,13 +126,8 @@ impl ScanExec {
             !field.is_nullable() || skipping::nulls(table, file, field.name()) == Some(0)
         };
         let row_bytes = estimate::row_bytes(output_schema) as u64;
-        let is_tiled_by = |&it: &usize| {
-            apiary_table::tiles::column(table) == Some(output_schema.field(it).name())
-        };
-        let passes = if columns.iter().any(is_tiled_by) { 32 } else { 1 };
         let is_possible = files.iter().all(has_all_times)
-            && most_parquet_at_one_instant(table, &files, |_| row_bytes)
-                <= passes * MAX_OVERLAP_BYTES;
+            && most_parquet_at_one_instant(table, &files, |_| row_bytes) <= MAX_OVERLAP_BYTES;
         if !is_possible {
             return None;
         }

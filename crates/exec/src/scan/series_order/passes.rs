@@ -12,28 +12,13 @@ use crate::scan::{ScanFile, Selection, Share, estimate};
 /// About the most that one pass holds of the copies' rows, decoded.
 const PASS_BYTES: u64 = 32 << 20;
 
-fn through_tiles(selection: &Selection, files: &[ScanFile]) -> Option<Vec<(&'static str, Share)>> {
-    let (snapshot, order) = (selection.snapshot.as_ref()?, selection.series_order.as_ref()?);
-    let (table, schema) = (snapshot.definition(), &selection.output_schema);
-    let column = apiary_table::tiles::column(table)?;
-    order.keys.iter().find(|&&key| schema.field(key).name() == column)?;
-    let files = files.iter().filter_map(|file| snapshot.file(&file.key));
-    let tiled = files.filter(|file| apiary_table::tiles::is_tiled(file, table));
-    let held = tiled.map(|file| (&**file, file.rows * estimate::row_bytes(schema) as u64));
-    let passes = most_bytes_at_one_instant(table, held).div_ceil(PASS_BYTES).next_power_of_two();
-    let passes = Share::STORED.min(passes as usize);
-    (passes > 1).then(|| (0..passes).map(|pass| (column, Share::nth(pass, passes))).collect())
-}
-
 /// The column and the share of each pass of a scan in series order, or no passes if one will do for all.
 /// `None` if it is better not to read the copies of `files`.
 pub(in crate::scan) fn passes<'a>(
     selection: &Selection,
     files: &'a [ScanFile],
 ) -> Option<Vec<(&'a str, Share)>> {
-    let Some(column) = shared_by(files) else {
-        return Some(through_tiles(selection, files).unwrap_or_default());
-    };
+    let Some(column) = shared_by(files) else { return Some(Vec::new()) };
     let (snapshot, order) = (selection.snapshot.as_ref()?, selection.series_order.as_ref()?);
     let (named, schema) = (NamedSeries::of(selection), &selection.output_schema);
     let most_held = |rows: &dyn Fn(&ScanFile, &SeriesCopy) -> u64| {
