@@ -56,6 +56,8 @@ Those nodes fetched 123 MB ahead in 2,166 requests. A swarm now downloads each c
 ## Jobs
 
 A job carried each table's whole list of files and the index of its packs: 1.98 MB, which each node parsed for each plan. It now has a reference to the manifests, and the packs only if it reads some.
+On the farm run's table of 13,105 files, a job of 55 days took 1,920 KB before. One of an hour now takes 7.8 KB, after 70 small commits had been made. Neither form is pruned by time.
+Before those commits, on the bucket as an older build had left it, the job of 55 days took 4,390 KB, since there were no stored manifests to refer to.
 A task still prunes and deals all the files of its scan for itself, from statistics that its worker keeps.
 
 ## What went wrong

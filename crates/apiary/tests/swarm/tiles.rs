@@ -3,8 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use apiary_lab::{Match, Profile, Rig, RigConfig, Verb};
+use anyhow::{Context, Result, ensure};
+use apiary_lab::{Match, Profile, Rig, RigConfig, Stage, Verb};
+use tokio::time::timeout;
 
 use crate::cache::{metric, total};
 use crate::farm::{PROMISE, eventually, with_upkeep};
@@ -14,11 +15,10 @@ const ROWS: u64 = 600_000;
 const STOCKED_WITHIN: Duration = Duration::from_secs(300);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_first_scan_fetches_no_rows_even_if_a_whole_site_is_lost() -> Result<()> {
+async fn the_first_scan_needs_no_rows_from_the_store_even_if_a_whole_site_has_gone() -> Result<()> {
     let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(4).node(with_upkeep());
     let rig = Rig::start(RigConfig { sites: 2, ..config.profile(Profile::NEAR) }).await?;
-    let copies = |verb| rig.proxy().watch(Match::any().verb(verb).key("*.series"));
-    let written = RefCell::new(copies(Verb::Put));
+    let written = RefCell::new(rig.proxy().watch(Match::any().verb(Verb::Put).key("*.series")));
     let create = "CREATE TABLE t (ts TIMESTAMP, sensor INT, x BIGINT) WITH (time_column = 'ts', series = 'sensor')";
     let rows = format!(
         "SELECT to_timestamp_millis(1700006400000 + value),
@@ -38,20 +38,25 @@ async fn the_first_scan_fetches_no_rows_even_if_a_whole_site_is_lost() -> Result
     let totals = |source: &str| format!("SELECT count(*), sum(x * x * (sensor + 1)) FROM {source}");
     let expected =
         rig.client().sql(&totals(&format!("({rows}) AS t(ts, sensor, x)"))).await?.lines();
-    let mut fetched = copies(Verb::Get);
+    // A node may take over the task of one that is asleep, and ask the store. It must not need an answer.
+    let withhold =
+        |key| rig.proxy().trap(Match::any().verb(Verb::Get).key(key), Stage::BeforeStore);
+    let _withheld = ["*.series", "tables/t/*.parquet"].map(withhold);
     let asked = rig.node(0);
-    ensure!(asked.client().sql(&totals("t")).await?.lines() == expected);
-    ensure!(fetched.drain().is_empty(), "the first scan has read a copy from the store");
+    let scan = async |source| {
+        let answer = timeout(PROMISE, asked.client().sql(&totals(source))).await;
+        anyhow::Ok(answer.context("the scan has waited for rows from the store")??.lines())
+    };
+    ensure!(scan("t").await? == expected);
 
-    rig.nodes().iter().filter(|node| node.site() != asked.site()).for_each(|node| node.kill());
-    // Until then tasks go to the dead, and those who take them over do read from the store.
+    rig.nodes().iter().filter(|node| node.site() != asked.site()).for_each(|node| node.terminate());
+    // Until the roster knows, tasks go to those nodes, and whoever takes them over may need the store.
     let is_noticed = async || {
         let members = asked.client().members().await?;
         Ok(members.iter().filter(|member| member.state == "alive").count() == 2)
     };
     eventually("the loss is in the roster", PROMISE, is_noticed).await?;
-    ensure!(asked.client().sql(&totals("t WHERE x + sensor >= 0")).await?.lines() == expected);
-    ensure!(fetched.drain().is_empty(), "a scan has read a copy from the store");
+    ensure!(scan("t WHERE x + sensor >= 0").await? == expected);
     ensure!(metric(&asked, "disk_hits_total").await? > 0);
     Ok(())
 }

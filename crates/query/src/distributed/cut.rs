@@ -303,7 +303,7 @@ fn restore(plan: Plan, like: &Plan) -> Result<Plan> {
 /// never is: DataFusion has taken it to hold all rows.
 pub(super) fn is_shared(operator: &Plan, sizes: &Sizes) -> bool {
     let files = files_of(operator);
-    files.len() > 1
+    (files.len() > 1 || files.iter().any(|file| file.copy.is_some()))
         && effort_rows(files) > sizes.task_rows.start
         && operator.output_partitioning().partition_count() > 1
 }
