@@ -408,34 +408,53 @@ impl Engine {
         is_query: bool,
     ) -> Result<(Catalog, Planned)> {
         // Somebody may have had the answer of the first job, and the id must not give another.
-        let read_snapshot = match &self.swarm {
-            Some(swarm) if rewrites.abandoned_jobs() == 0 => {
-                // A write has one outcome by its ledger.
-                match is_query && !rewrites.has_abandoned_versions() {
-                    true => swarm.read_snapshot_of_another_build(request, &self.tables).await?,
-                    false => ReadSnapshot::default(),
+        let read_snapshot = async {
+            Result::Ok(match &self.swarm {
+                Some(swarm) if rewrites.abandoned_jobs() == 0 => {
+                    // A write has one outcome by its ledger.
+                    match is_query && !rewrites.has_abandoned_versions() {
+                        true => swarm.read_snapshot_of_another_build(request, &self.tables).await?,
+                        false => ReadSnapshot::default(),
+                    }
                 }
-            }
-            Some(swarm) if rewrites.has_abandoned_versions() => {
-                swarm.later_read_snapshot(request).await?
-            }
-            Some(swarm) => swarm.read_snapshot(request).await?,
-            None => ReadSnapshot::default(),
+                Some(swarm) if rewrites.has_abandoned_versions() => {
+                    swarm.later_read_snapshot(request).await?
+                }
+                Some(swarm) => swarm.read_snapshot(request).await?,
+                None => ReadSnapshot::default(),
+            })
+        };
+        // There is hardly ever such a job, so the ledgers are read meanwhile. `Err` ends that reading.
+        let unless_earlier = read_snapshot.map(|found| match found {
+            Ok(found) if found.snapshots.is_empty() => Ok(found),
+            found => Err(found),
+        });
+        let pin_tables = async {
+            let (tables, needs, none) = (&self.tables, &source.needs, ReadSnapshot::default());
+            let present = Catalog::pin(tables, needs, &none, doubts).map(Ok);
+            let (found, catalog) = match futures::future::try_join(unless_earlier, present).await {
+                Ok(both) => both,
+                Err(found) => {
+                    let found = found?;
+                    let catalog = Catalog::pin(tables, needs, &found, doubts).await;
+                    (found, catalog)
+                }
+            };
+            Result::Ok((catalog?, found.start_time))
         };
         let pin = async {
             let behind_views = likely_behind_views(&self.tables, &source.needs);
             let likely = source.needs.tables.keys().cloned().chain(behind_views);
             let anticipate = permit.call(Anticipate(likely.collect()));
-            let pin = Catalog::pin(&self.tables, &source.needs, &read_snapshot, doubts);
-            let catalog = tokio::try_join!(pin, anticipate)?.0;
+            let (catalog, start_time) = tokio::try_join!(Box::pin(pin_tables), anticipate)?.0;
             permit.write_out_views(&request.sql, &source, &catalog).await?;
             let session =
                 Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
-            Ok::<_, Error>((catalog, session))
+            Ok::<_, Error>((catalog, Session { start_time, ..session }))
         };
         let (catalog, session) = request.account.time(|profile| &mut profile.ledger, pin).await?;
         let plan = Plan {
-            session: Session { start_time: read_snapshot.start_time, ..session },
+            session,
             tree: source.tree,
             without_summaries: request.without_summaries,
             keeping: self.keeping,

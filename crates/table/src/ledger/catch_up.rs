@@ -26,8 +26,9 @@ use crate::{Result, Version};
 const MOST_WORTH_READING: u64 = 16;
 /// About how long the manifest list takes to follow the version that it is due for.
 const LIST_DELAY: Duration = Duration::from_secs(1);
-/// A ledger has stopped once it has stood still for this long, and for several times its pace.
-const STOPPED_AFTER: Duration = Duration::from_secs(2);
+/// A ledger has stopped once its last version is this old, and several times its pace. A version is dated
+/// before its rows are uploaded.
+const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// A table that has gone this long without a manifest list worth loading is no longer busy.
 const LISTED_WITHIN: Duration = Duration::from_secs(60);
 /// A state older than this may be a long way behind, so callers take turns to bring it up to date.
@@ -162,14 +163,14 @@ impl Ledger {
         self.shared_readings.lock().began_at = None;
         let (state, unchecked) = read?;
         let check = unchecked.map(|(start, end)| {
-            let (this, state) = (self.clone(), state.clone());
+            let (this, state, at) = (self.clone(), state.clone(), end.asked_at);
             let check = self.bucket.spawn(async move {
                 let is_intact = match this.judge(start, end, Care::Thorough).await {
                     // The reader tries again, and there may be a way round the damage.
                     Err(error) if error.is_damage() => false,
                     reading => reading? == Reading::Whole,
                 };
-                Ok(is_intact.then(|| this.publish(state)).is_some())
+                Ok(is_intact.then(|| this.learn(state, at)).is_some())
             });
             check.boxed().shared()
         });
@@ -227,16 +228,22 @@ impl Ledger {
         care: Care,
     ) -> Result<(Arc<State>, Option<Unchecked>)> {
         let (mut state, mut may_load_checkpoint) = (base.clone(), true);
+        let mut least_expected = FEW + 1;
         let is_near_end = care == Care::Thorough && state.stamp.is_some();
         let mut asked = is_near_end.then(|| self.ask_witnesses(state.next));
         loop {
             let reading = match self.read_on(&mut state, expected, care).await {
                 Ok(None) => {
                     asked.take().inspect(|asked| self.dismiss_witnesses(asked));
-                    expected = MOST_READ_AHEAD.min((expected + 1) * 4);
+                    // The last version's age says how many follow it, unless that has proved too few.
+                    let by_age = self.age_of(&state).div_duration_f64(state.pace) as u64;
+                    expected =
+                        by_age.clamp(least_expected, MOST_READ_AHEAD.min(least_expected * 4));
+                    least_expected = MOST_READ_AHEAD.min(least_expected * 4);
+                    let is_behind = by_age > MOST_WORTH_READING && std::mem::take(&mut may_skip);
                     let is_far =
                         expected == MOST_READ_AHEAD && std::mem::take(&mut may_load_checkpoint);
-                    if (std::mem::take(&mut may_skip) || is_far)
+                    if (is_behind || is_far)
                         && let Some(start) = self.start_from_list(&state).await?
                     {
                         (base, state, expected) =
@@ -266,7 +273,9 @@ impl Ledger {
                 Err(error) => Err(error),
             };
             base = match reading {
-                Ok(Reading::Whole) => return Ok((self.publish(state), None)),
+                Ok(Reading::Whole) => {
+                    return Ok((self.learn(state, self.bucket.env().now()).state, None));
+                }
                 Ok(Reading::CutShort) => state,
                 Ok(Reading::BelowFloor) => match self.start_from_list(&base).await? {
                     Some(start) => start.state,
@@ -294,10 +303,9 @@ impl Ledger {
         care: Care,
     ) -> Result<Option<End>> {
         let reach_before = self.reach().unwrap_or_default();
-        let most = MOST_READ_AHEAD.min(match care {
-            Care::Usual => expected + expected / 2 + 1,
-            Care::Thorough => expected + LONGEST_PROBED_HOLE,
-        });
+        let asked_at = self.bucket.env().now();
+        let beyond = if care == Care::Thorough { LONGEST_PROBED_HOLE } else { 1 };
+        let most = MOST_READ_AHEAD.min(expected + expected / 2 + beyond);
         // One more is asked for, as the successor of the last.
         let versions = (state.next.0..=state.next.0 + most).map(Version);
         let read = |version| self.bucket.spawn(self.fetch(version, care));
@@ -305,7 +313,7 @@ impl Ledger {
         for _ in 0..most {
             let Some(entry) = reads.next().expect("that many were asked for").await? else {
                 let (version, following) = (state.next, reads.collect());
-                return Ok(Some(End { version, reach_before, following, asked: None }));
+                return Ok(Some(End { version, asked_at, reach_before, following, asked: None }));
             };
             self.compare_stamps(state.position(), entry.follows).await;
             *state = Arc::new(state.after(&self.remember(entry))?);
@@ -313,17 +321,17 @@ impl Ledger {
         Ok(None)
     }
 
-    /// Takes note of a `state` that has just passed its checks, and returns the furthest that has.
-    fn publish(&self, state: Arc<State>) -> Arc<State> {
-        self.learn(state, self.bucket.env().now()).state
-    }
-
-    /// Takes note of a true `state` that was the head `at` that moment.
-    fn learn(&self, state: Arc<State>, at: Moment) -> Known {
-        self.note_reach(state.next);
+    /// About how long ago the last version of `state` was written, if that is known.
+    fn age_of(&self, state: &State) -> Duration {
         let now_ms = self.bucket.store_time().timestamp_millis();
         let age_ms = state.stamp.map_or(0, |stamp| now_ms.saturating_sub(stamp.at_ms).max(0));
-        let written_at = self.bucket.env().now().earlier_by(Duration::from_millis(age_ms as u64));
+        Duration::from_millis(age_ms as u64)
+    }
+
+    /// Takes note of a true `state` that was the head `at` that moment, and returns the furthest known.
+    fn learn(&self, state: Arc<State>, at: Moment) -> Known {
+        self.note_reach(state.next);
+        let written_at = self.bucket.env().now().earlier_by(self.age_of(&state));
         let mut known = self.known.lock();
         let newest = match known.take() {
             Some(old) if old.state.next >= state.next => Known { at: at.max(old.at), ..old },

@@ -71,6 +71,7 @@ impl Position {
 #[derive(Debug)]
 pub(crate) struct End {
     pub(super) version: Version,
+    pub(super) asked_at: Moment,
     /// The ledger was known to reach this far before the slot was read.
     pub(super) reach_before: Version,
     /// The versions after it that were asked for at the same time, of which there is at least one.
@@ -266,8 +267,15 @@ impl Ledger {
             let has_gone = self.witnesses.lock().has_seen_head_hint;
             Ok(self.listed_reach(end.version, has_gone.then_some(asked_at)).await)
         };
-        let listed =
-            self.listed_reach(end.version, last_asked.is_none().then_some(asked_at)).map(Ok);
+        // A thorough reader's listing is among what it has sought.
+        let listed = async {
+            let needed_at = last_asked.is_none().then_some(asked_at);
+            Ok(if care == Care::Usual {
+                self.listed_reach(end.version, needed_at).await
+            } else {
+                Version(0)
+            })
+        };
         let sought = async {
             if care == Care::Usual {
                 Ok(Version(0))

@@ -32,8 +32,8 @@ impl State {
         let repeats =
             |file: &&DataFile| !endings.insert(TableName::file_path_at(file.path(), self.next));
         let coming = newest().find(repeats).into_iter().flat_map(|like| {
-            // Two more than are expected are seldom too few.
-            let count = expected.saturating_add(expected.min(2)).min(MOST_FILES as u64 / 2);
+            // Half as many again as are expected are seldom too few.
+            let count = expected.saturating_add(expected.div_ceil(2)).min(MOST_FILES as u64 / 2);
             (0..count).filter_map(|ahead| {
                 let path = TableName::file_path_at(like.path(), Version(self.next.0 + ahead))?;
                 Some((self.table.file_key(&path), like.size_bytes))
