@@ -15,11 +15,12 @@ use std::time::Duration;
 
 use apiary_bucket::Moment;
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared};
+use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared, try_join_all};
 
 use super::losses::{Care, End, LONGEST_PROBED_HOLE, Reading};
 use super::manifest_list::LISTED_EVERY_VERSIONS;
 use super::{Ledger, MOST_READ_AHEAD, Position, Prefetcher, State};
+use crate::recovery::bulk::unless_damaged;
 use crate::{Result, Version};
 
 /// Asking for more versions than this takes longer than a round trip for the manifest list.
@@ -215,10 +216,33 @@ impl Ledger {
 
     /// The state in the manifest list, if that is further on than `state`. Other readers may use it at once.
     async fn start_from_list(&self, state: &State) -> Result<Option<Start>> {
-        let Some(listed) = Box::pin(self.listed_state_after(state)).await? else { return Ok(None) };
+        let is_first = self.is_of_node && self.known.lock().is_none();
+        let listed = match is_first {
+            true => Box::pin(self.checked_listed_state_after(state)).await?,
+            false => Box::pin(self.listed_state_after(state)).await?,
+        };
+        let Some(listed) = listed else { return Ok(None) };
         let now = self.bucket.env().now();
         let lag = LIST_DELAY + listed.pace * LISTED_EVERY_VERSIONS as u32 / 2;
         Ok(Some(Start { may_skip: false, ..self.learn(listed, now.earlier_by(lag)).start(now) }))
+    }
+
+    /// The listed state for a node that opens the table. A power cut harms the newest objects, so that node also
+    /// reads the floor's last entry and the last versions that the list stands for. If one of those versions is
+    /// unsound it does without the list, and so meets the damage.
+    async fn checked_listed_state_after(&self, state: &State) -> Result<Option<Arc<State>>> {
+        let listed = async {
+            let listed = self.listed_state_after(state).await?;
+            let end = listed.as_ref().map_or(0, |listed| listed.next.0);
+            let if_unsound = |version| async move {
+                let entry = unless_damaged(self.fetch(version, Care::Thorough).await)?;
+                Result::Ok(entry.flatten().is_none().then_some(version))
+            };
+            let last = (end.saturating_sub(MOST_WORTH_READING)..end).map(Version);
+            Ok((listed, try_join_all(last.map(if_unsound)).await?.into_iter().flatten().max()))
+        };
+        let ((listed, last_unsound), floor) = futures::try_join!(listed, self.read_floor())?;
+        Ok(listed.filter(|listed| last_unsound < Some(floor) && listed.next >= floor))
     }
 
     async fn catch_up(
@@ -281,13 +305,7 @@ impl Ledger {
                     Some(start) => start.state,
                     None => self.checkpoint_to_start_afresh().await?,
                 },
-                Err(error) if error.is_damage() => match self.start_from_list(&state).await? {
-                    Some(start) => {
-                        tracing::warn!(%error, "going on from the manifest list");
-                        start.state
-                    }
-                    None => self.checkpoint_past(&state, error).await?,
-                },
+                Err(error) if error.is_damage() => self.checkpoint_past(&state, error).await?,
                 Err(error) => return Err(error),
             };
             (state, expected, may_skip, may_load_checkpoint) = (base.clone(), FEW, false, false);

@@ -88,7 +88,10 @@ impl Ledger {
         let ManifestList {
             position: Position { next, stamp }, pace, floor, files, actions, ..
         } = list;
-        self.floor.learn(floor);
+        // A node that opens the table reads the floor for itself.
+        if self.known.lock().is_some() {
+            self.floor.learn(floor);
+        }
         if next <= known.next || next < self.known_floor() {
             return Ok(None);
         }
