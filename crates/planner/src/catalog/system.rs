@@ -9,32 +9,11 @@ use apiary_table::{Alert, Error as TableError, Tables, View};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
 
 use crate::sql::origin_of_webhook;
+pub use crate::sql::system::{SCHEMA, SystemTable};
 
-pub const SCHEMA: &str = "system";
 const CONCURRENT_READS: usize = 16;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum SystemTable {
-    Alerts,
-    Boards,
-    Sites,
-}
-
-impl SystemTable {
-    pub const ALL: [SystemTable; 3] =
-        [SystemTable::Alerts, SystemTable::Boards, SystemTable::Sites];
-
-    pub fn name(self) -> &'static str {
-        match self {
-            SystemTable::Alerts => "alerts",
-            SystemTable::Boards => "boards",
-            SystemTable::Sites => "sites",
-        }
-    }
-}
 
 pub(super) async fn read(table: SystemTable, tables: &Tables) -> Result<RecordBatch> {
     let member = tables.member();

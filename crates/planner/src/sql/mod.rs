@@ -16,6 +16,7 @@ mod primary_key;
 mod restore;
 pub mod scope;
 mod survey;
+pub mod system;
 mod trial_parse;
 mod update;
 mod views;
@@ -45,7 +46,7 @@ use apiary_dialect::workarounds::{Grammar, query_syntax, respell, respell_tokens
 use apiary_exec::error::{Error, Result};
 use apiary_exec::wire::Held;
 
-use crate::catalog::system::SystemTable;
+use self::system::SystemTable;
 use crate::sql::scope::Scope;
 
 /// DataFusion's own `SHOW TABLES` also lists the views of `information_schema`.

@@ -13,8 +13,8 @@ use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{self, ObjectName, Query, Spanned, TableFactor, VisitorMut};
 use datafusion::sql::sqlparser::tokenizer::Location;
 
+use super::system::{self, SystemTable};
 use super::{Mention, Needs, Past, clauses, limits};
-use crate::catalog::system::{self, SystemTable};
 
 /// A `WITH` query is planned again wherever it is named, so thirty that each name the last one
 /// twice make a billion. Planning cannot be interrupted, and so must be bounded beforehand.

@@ -4,11 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 const LAYERS: [(&str, &str); 3] = [
-    ("exec", "error runtime wire buffers scan"),
+    ("exec", "wording error runtime wire buffers scan"),
     ("planner", "sql catalog summary resources optimizer"),
     (
         "query",
-        "request query worker plan packer distributed engine write progress pg_catalog calls",
+        "request query worker plan packer distributed engine views write progress pg_catalog calls",
     ),
 ];
 

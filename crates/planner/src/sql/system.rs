@@ -1,0 +1,25 @@
+//! The names in the schema `system`.
+
+use serde::{Deserialize, Serialize};
+
+pub const SCHEMA: &str = "system";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SystemTable {
+    Alerts,
+    Boards,
+    Sites,
+}
+
+impl SystemTable {
+    pub const ALL: [SystemTable; 3] =
+        [SystemTable::Alerts, SystemTable::Boards, SystemTable::Sites];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            SystemTable::Alerts => "alerts",
+            SystemTable::Boards => "boards",
+            SystemTable::Sites => "sites",
+        }
+    }
+}
