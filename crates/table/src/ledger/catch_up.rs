@@ -232,14 +232,17 @@ impl Ledger {
     /// unsound it does without the list, and so meets the damage.
     async fn checked_listed_state_after(&self, state: &State) -> Result<Option<Arc<State>>> {
         let listed = async {
-            let listed = self.listed_state_after(state).await?;
-            let end = listed.as_ref().map_or(0, |listed| listed.next.0);
+            let Some(list) = self.read_list().await? else { return Ok((None, None)) };
+            let end = list.position.next;
+            self.note_reach(end);
             let if_unsound = |version| async move {
                 let entry = unless_damaged(self.fetch(version, Care::Thorough).await)?;
                 Result::Ok(entry.flatten().is_none().then_some(version))
             };
-            let last = (end.saturating_sub(MOST_WORTH_READING)..end).map(Version);
-            Ok((listed, try_join_all(last.map(if_unsound)).await?.into_iter().flatten().max()))
+            let last = (end.0.saturating_sub(MOST_WORTH_READING)..end.0).map(Version);
+            let (listed, unsound) =
+                futures::try_join!(self.state_in(list, state), try_join_all(last.map(if_unsound)))?;
+            Ok((listed, unsound.into_iter().flatten().max()))
         };
         let ((listed, last_unsound), floor) = futures::try_join!(listed, self.read_floor())?;
         Ok(listed.filter(|listed| last_unsound < Some(floor) && listed.next >= floor))

@@ -35,10 +35,10 @@ const CONCURRENT_READS: usize = 128;
 const ZSTD_LEVEL: i32 = 3;
 
 #[derive(Serialize, Deserialize)]
-struct ManifestList {
+pub(super) struct ManifestList {
     /// Nothing else tells a reader that skips ahead that it is still in its own bucket.
     bucket_id: Option<String>,
-    position: Position,
+    pub(super) position: Position,
     pace: Duration,
     floor: FloorMark,
     files: FileList,
@@ -59,7 +59,7 @@ impl State {
 }
 
 impl Ledger {
-    async fn read_list(&self) -> Result<Option<ManifestList>> {
+    pub(super) async fn read_list(&self) -> Result<Option<ManifestList>> {
         let key = self.table.manifest_list_key();
         let Some(object) = self.bucket_for(Care::Thorough).get(&key).await? else {
             return Ok(None);
@@ -85,6 +85,15 @@ impl Ledger {
             return Ok(None);
         }
         let Some(list) = self.read_list().await? else { return Ok(None) };
+        self.state_in(list, known).await
+    }
+
+    /// The same, of a `list` that has been read.
+    pub(super) async fn state_in(
+        &self,
+        list: ManifestList,
+        known: &State,
+    ) -> Result<Option<Arc<State>>> {
         let ManifestList {
             position: Position { next, stamp }, pace, floor, files, actions, ..
         } = list;
