@@ -248,3 +248,19 @@ async fn an_upload_that_stands_still_is_sent_again_and_one_that_is_always_refuse
     );
     assert!(store.env().since(began) < Duration::from_secs(60));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_goes_on_at_once_after_its_node_was_paused() {
+    let shed = Shed::new(0, 0, Profile::near(), 1.0).await;
+    let (env, (bucket, link)) = (shed.env(), shed.store.connect());
+    let (bulk, began) = (bucket.bulk(), env.now());
+    let pause = async {
+        env.sleep(Duration::from_millis(60)).await;
+        link.pause();
+        env.sleep(Duration::from_secs(45)).await;
+        link.resume();
+    };
+    tokio::join!(biased; join_all((0..8).map(|_| scan(&bulk, 60))), pause);
+    println!("paused for 45 s: {:.1?}", env.since(began));
+    assert!(env.since(began) < Duration::from_secs(53));
+}

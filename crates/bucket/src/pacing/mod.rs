@@ -191,6 +191,7 @@ impl Pacer {
             let base = &mut self.delays.lock().base;
             *base = BaseDelay::default();
             base.note_median(window.round_trip(), now);
+            window.reopen();
         }
     }
 

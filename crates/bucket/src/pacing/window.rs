@@ -102,7 +102,9 @@ impl Window {
 
     /// How long `bytes` take at one window for each round trip.
     pub(super) fn time_for(&self, bytes: u64) -> Duration {
-        self.round_trip.mul_f64(bytes as f64 / self.bytes)
+        // Answers that waited out a pause or an outage must not put the next transfer off for as long again.
+        const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+        self.round_trip.min(LONGEST_ROUND_TRIP).mul_f64(bytes as f64 / self.bytes)
     }
 
     /// Notes that a transfer is under way. After a pause the window begins anew, since the
@@ -141,6 +143,12 @@ impl Window {
         self.bytes = self.bytes.clamp(self.first_bytes / 4.0, MOST_BYTES);
         self.round_trip = (self.round_trip * 7 + took) / 8;
         self.slow_since = (took > target).then(|| self.slow_since.unwrap_or(now));
+    }
+
+    /// Undoes the shrinking that a delay of somebody else's making has caused.
+    pub(super) fn reopen(&mut self) {
+        self.bytes = self.bytes.max(self.first_bytes * MOST_SHARES_AFTER_JAM);
+        self.slow_since = None;
     }
 
     /// For how long every answer has been slow.
