@@ -37,8 +37,10 @@ We swept the constants on the simulated store and clock, with 17 boards behind o
 The first row has one target for all windows. Boards disagree on the base delay, and a scan waits for the one that gets least.
 
 Three mistakes on the way. The delay was at first measured only while the window held an upload back. A window that had overshot then held nothing back and was never corrected, and look-ups beside one board's uploads had a median of 1.1 s.
-Answers that had waited out a pause of their node counted as the round trip, and put the next range off for longer still.
+Answers that had waited out a pause of their node counted as the round trip, and put the next range off for longer still: a scan that was paused for 45 s took 433 s, and now takes 45.5.
 And a store that became distant stayed "near" for ten minutes, so that now goes by the latest median too.
+
+A store that turns slow by itself shrinks the windows for nothing. Opening them to 2 MB once a delay had lasted 6 s cut such a scan from 33 s to 23, but an unlucky board in a crowd does so too, and the p99 of look-ups rose to 1,473 ms. We left it out.
 
 ## What each change gains by itself
 

@@ -191,7 +191,6 @@ impl Pacer {
             let base = &mut self.delays.lock().base;
             *base = BaseDelay::default();
             base.note_median(window.round_trip(), now);
-            window.reopen();
         }
     }
 

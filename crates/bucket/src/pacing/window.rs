@@ -145,12 +145,6 @@ impl Window {
         self.slow_since = (took > target).then(|| self.slow_since.unwrap_or(now));
     }
 
-    /// Undoes the shrinking that a delay of somebody else's making has caused.
-    pub(super) fn reopen(&mut self) {
-        self.bytes = self.bytes.max(self.first_bytes * MOST_SHARES_AFTER_JAM);
-        self.slow_since = None;
-    }
-
     /// For how long every answer has been slow.
     pub(super) fn slow_for(&self, now: Moment) -> Duration {
         self.slow_since.map_or(Duration::ZERO, |since| now - since)
