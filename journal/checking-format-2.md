@@ -71,6 +71,10 @@ Its first runs found two bugs, both mended: a panic when a transaction inserted 
 | `929f788` | Eight tests failed. Three were of memory and one of retention. A query with a catalog function misread a time, two tests found that another build lost a query's `now()`, and one used a withdrawn spelling of `CREATE TABLE`. The run was stopped during its last suite |
 | `943a3ea` | The machine was shut down after 26 suites. One test had failed, the one of a catalog function and a time zone, which was mended in a later commit |
 | `3fddf7a`, after the crates were split | Clippy refused a renamed field. The suites were then run by hand, at a load of 100 to 370, and two tests failed. One of time zones lost its several files to compaction before its last query, and now runs without upkeep. [The race for two winners](bugs/K12-a-store-that-is-atomic-only-within-a-gateway.md) missed a bad store |
+| `9bb2d1f`, by hand at a load of 100 to 220 | Six tests failed: a cold node missed damaged versions, and one each of the cache, of 100,000 series and of the order of modules, which were all mended; and two of quarantine. In the history checker eight queries took 60 to 77 s |
+| `e558d00`, by hand at a load of up to 150 | Two tests of pacing failed, and were mended. A third of quarantine failed. The history checker passed, at a load of 45 |
+
+The three failures of quarantine are **not mended**. Run alone four times each, to study them, they did not recur. They take any node that reads one file for its task's holder, and a node that catches up may now fetch that file too. That is a guess.
 
 Two tests each failed once at a load of 240 to 300, and were not explained: that of `apiary resume`, and one of the swarm's cache.
 

@@ -66,6 +66,13 @@ Five nodes of two threads under the history checker's load, without faults, on t
 Those peaks count the program's pages once, for the process that has more, as the node itself does. The pages that only the other has came to 9.5 MiB more, which the margin above 91% has to cover.
 The tests count them all.
 
+A whole run of 90 minutes followed on `b37c959` (`python -m checker` as a guest, seed 3701, load 75 to 370). No node died, and none of some 254,000 requests got 422. **It does not show that nodes level off within their limits.**
+The nodes' own heaps grew from about 47 MiB to 58-74, and three of five still gained 1 to 3 MiB in the last quarter of an hour. Those of 640 MiB peaked at 463.
+Those of 256 were over it in 8 of 16,000 samples, once at 343, if every child process is counted, and their workers ended 13, 20 and 46 times.
+
+The run found that a table with lines gets no packs, since its summaries name the hidden column of nanoseconds. That is not mended.
+The checker also reported a lost keyed write. The record shows that a racing write in the same version had set the old values back, so the checker's rule is too narrow.
+
 ## What it costs
 
 Medians in ms on a directory bucket, alternating with `e253b37`, at a load of 150 on 32 cores. The newer build has many other changes too, and a quiet machine was not to be had.

@@ -6,14 +6,29 @@
 4.7 s for a look-up (the target for the p99 is 1), 3.6 for a routine question (2), 4.9 for a value question (3) and 4.3 for a dashboard (3). Writes have a median of 1.3 s and a longest wait of 5.7 (2).
 The lowest battery and one sensor's day by five minutes are not answered in 30 s.
 
-No work on speed has followed, and the farm run has not been made with format 2. Keys and the worker process may have made it slower.
+Those are the figures of `e253b37`. The work since was measured piece by piece, on small slices and a machine at a load of 100 to 370, mostly in single runs. **No target is shown to be met.**
 
-The bottlenecks, in the order in which to take them:
+| | before | after | aim | entry |
+| --- | --- | --- | --- | --- |
+| an idle node's look-up | 12 rounds, 148 requests | 5, 97 | 2, 25 | [catching up](catching-up.md) |
+| five minutes of one sensor | 31 MB | 0.27 | 0.5 | [pages](pages-and-shards.md) |
+| one sensor by the hour, 32 days | 7.1 MB | 0.26 | 1 for six months | the same |
+| each sensor's lowest battery, 32 days | 155 MB | 49 | 3 s | the same |
+| the time and three readings | 5.0 bytes a row | 2.5 | 2.7 | |
+| `ntile` by sensor | 172 MB up | 0.04 | no shuffle | [tiles](tiles-on-cards.md) |
+| the longest look-up beside a cold scan | 9.2 s | 2.0 | 1.25 | [pacing](bulk-transfers-give-way.md) |
+| that cold scan | 58 s | **93** | | the same |
+| CPU of six raw scans, by geometric mean | 1 | 0.53 | half of ClickHouse's, which is not shown | [runs](operators-on-runs.md) |
+| ten years of entries | | 194 MiB, 91 MB to open | 100 MiB, 1.5 s | [catching up](catching-up.md) |
 
-1. **Catching up with the ledger.** An idle node's look-up takes 14 rounds and 297 requests, against aims of 2 and 25. After about 80 s idle it reads the whole checkpoint, of 5 MB. Every class pays this.
-2. **One sensor's raw rows.** Five minutes cost 20 MB and a day over 380, against aims of 0.5 and 3.
-3. **Summaries are read for all sensors** when one is asked for: 44 MB for a season, against 1.
-4. **Scans fill the sheds' links,** so look-ups beside one take up to 13 s and writes 9.
+The next bottlenecks:
+
+1. **A look-up fetches some 25 small files and 20 summaries,** and a node that opens a table fetches every manifest.
+2. **Idle boards made 951 requests a minute in one run, against 163.** That is not explained. The bucket's older files were probably being given their copies.
+3. **Running sums, rankings and as-of joins have at most 64 tasks,** which download their series: an estimated 160 s for six months.
+4. **A task opens one index for each file's copy.** A day's copies should be merged.
+
+The twentieth of the farm, the loss of a shed and the held-out questions have not been run.
 
 ## The standard run
 
