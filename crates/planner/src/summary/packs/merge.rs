@@ -87,7 +87,7 @@ impl MergePlan {
         let mut spans = summarised.filter_map(|file| skipping::span(definition, file));
         let expires_next = definition.options.retention.is_some() && spans.all(|it| it.end > start);
         MergePlan {
-            table: transform_schema_to_view(&definition.schema),
+            table: transform_schema_to_view(definition.stored_schema()),
             first_day: Granularity::DAY.start_of(start),
             candidates: Candidate::all(members, &manifest, expires_next),
             manifest,

@@ -64,7 +64,7 @@ async fn compact_in_slices(node: &Node, hours: Option<std::ops::Range<i64>>, min
         node.tables.compact(&snapshot, inputs.collect()).await.unwrap();
     let batches = contents.into_iter().flat_map(|file| file.batches().unwrap());
     let rows = concat_batches(
-        &definition.schema,
+        definition.stored_schema(),
         &batches.map(|batch| batch.unwrap()).collect::<Vec<_>>(),
     )
     .unwrap();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use apiary_bucket::Env;
-use apiary_table::TableName;
+use apiary_table::{Alteration, TableName};
 use apiary_upkeep::UpkeepTask;
 
 use super::questions::Questions;
@@ -15,13 +15,17 @@ const DAILY: &str = "SELECT date_trunc('day', ts), field, avg(moisture), count(*
 /// A file for each eight hours from 10 October 2026, across the change of Europe's clocks.
 async fn farm_of(files: i64) -> Node {
     let node = empty_farm().await;
-    for cell in 0..files {
+    add_files(&node, 0..files).await;
+    node
+}
+
+async fn add_files(node: &Node, cells: std::ops::Range<i64>) {
+    for cell in cells {
         let start = chrono::DateTime::from_timestamp(1_791_590_400 + cell * 8 * 3_600, 0).unwrap();
         node.ask(&readings(&start.format("%FT%T").to_string(), 1.43, 20_100)).await.unwrap();
         let hour = start.timestamp() / 3_600;
-        compact_into(&node, Some(hour..hour + 8)).await;
+        compact_into(node, Some(hour..hour + 8)).await;
     }
-    node
 }
 
 /// Packs all that is due, and returns a node that has not seen the index yet.
@@ -70,6 +74,30 @@ async fn generated_questions_have_the_same_answers_from_packs() {
     let node = pack(&node).await;
     assert!(check(&node, &daily).await);
     assert!(explain(&node, &daily).await.contains("64 files: rollup by 1day"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_with_tags_gets_packs_and_answers_from_them() {
+    for files_before_tags in [0, 4] {
+        let node = farm_of(files_before_tags).await;
+        let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
+        let tags = Alteration::default().add_tags(["sensor".to_owned()]);
+        node.tables.alter(&snapshot, tags, None).await.unwrap();
+        add_files(&node, files_before_tags..8).await;
+
+        let reader = pack(&node).await;
+        let daily = format!("{DAILY} GROUP BY 1, 2");
+        assert!(explain(&reader, &daily).await.contains("packed"));
+        assert!(check(&reader, &daily).await);
+        let (mut questions, mut packed) = (Questions(Env::simulated(2)), 0);
+        for _ in 0..40 {
+            let sql = questions.next();
+            packed += usize::from(
+                check(&reader, &sql).await && explain(&reader, &sql).await.contains("packed"),
+            );
+        }
+        assert!(packed >= 5, "only {packed} used packs");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
