@@ -134,8 +134,13 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
 
 /// The marked plans of `sql` for each of `sizes`, which must give one node's rows however tasks join.
 pub(super) async fn plans_that_agree(rig: &mut Rig, sql: &str, sizes: &[Sizes]) -> Vec<String> {
-    let uncut = rig.uncut(sql, &forced()).await.unwrap();
-    let mut expected = rows(&collect(uncut, rig.context()).await.unwrap());
+    // DataFusion's own parser lacks this form of the as-of join.
+    let mut expected = if sql.contains("ASOF JOIN") {
+        let uncut = rig.uncut(sql, &forced()).await.unwrap();
+        rows(&collect(uncut, rig.context()).await.unwrap())
+    } else {
+        ask(&rig.session(), sql).await.unwrap()
+    };
     let (is_ordered, mut texts) = (sql.ends_with("ORDER BY id"), Vec::new());
     if !is_ordered {
         expected.sort();
