@@ -99,6 +99,26 @@ async fn damage_of_any_kind_is_a_miss_and_is_repaired() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_across_a_damaged_middle_block_is_a_miss() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, env) = (open(dir.path(), 1 << 20), Env::simulated(1));
+    let (whole, across) = (0..80_000, 1_000..79_000);
+    let object = Bytes::from_iter(whole.clone().map(|_| env.random_u64() as u8));
+    disk.offer(&file(), &whole, object.clone());
+    disk.until_written().await;
+    let across = std::slice::from_ref(&across);
+    assert!(disk.get(&file(), across).await == [Some(object.slice(1_000..79_000))]);
+
+    let path = disk.files.path(ObjectId::of(&file()).unwrap().extent(&whole));
+    let mut stored = fs::read(&path).unwrap();
+    // This byte is in the third of five blocks.
+    stored[40_000] ^= 1;
+    fs::write(&path, stored).unwrap();
+    assert!(disk.get(&file(), across).await == [None]);
+    assert_eq!(disk.counts().faults, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_is_tried_again_later() {
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path(), 1 << 20);
