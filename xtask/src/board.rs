@@ -34,12 +34,11 @@ pub(crate) fn build() -> Result<()> {
 pub(crate) fn check(binary: &Path) -> Result<()> {
     // A node starts its query worker by itself, so the kernel must know to hand such a program to qemu.
     let unaided = Command::new(binary).arg("--version").env("QEMU_LD_PREFIX", SYSROOT).output();
-    if !unaided.is_ok_and(|output| output.status.success()) {
-        println!(
-            "NOT TESTED, because this machine cannot start it; on Debian: apt-get install qemu-user-binfmt"
-        );
-        return Ok(());
-    }
+    ensure!(
+        unaided.is_ok_and(|output| output.status.success()),
+        "this machine cannot start {} to test it; on Debian: apt-get install qemu-user-binfmt",
+        binary.display()
+    );
     let bucket = workspace_root().join("target/cross/bucket");
     PAGE_SIZES_BYTES.into_iter().try_for_each(|page_bytes| smoke_test(binary, page_bytes, &bucket))
 }

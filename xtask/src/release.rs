@@ -28,7 +28,7 @@ pub(crate) fn build(arch: Arch) -> Result<PathBuf> {
     let emulator = (arch == Arch::Aarch64).then_some("qemu-aarch64");
     for tool in [compiler.as_str()].into_iter().chain(emulator) {
         let tools = format!(
-            "gcc-{}-linux-gnu libc6-dev-{debian_name}-cross qemu-user",
+            "gcc-{}-linux-gnu libc6-dev-{debian_name}-cross qemu-user qemu-user-binfmt",
             name.replace('_', "-")
         );
         let found = Command::new(tool).arg("--version").output();
