@@ -70,7 +70,7 @@ A whole run of 90 minutes followed on `b37c959` (`python -m checker` as a guest,
 The nodes' own heaps grew from about 47 MiB to 58-74, and three of five still gained 1 to 3 MiB in the last quarter of an hour. Those of 640 MiB peaked at 463.
 Those of 256 were over it in 8 of 16,000 samples, once at 343, if every child process is counted, and their workers ended 13, 20 and 46 times.
 
-The run found that a table with lines gets no packs, since its summaries name the hidden column of nanoseconds. That is not mended.
+The run found that a table with lines gets no packs, since its summaries name the hidden column of nanoseconds. That is [mended](bugs/new-a-table-with-tags-gets-no-packs.md).
 The checker also reported a lost keyed write. The record shows that a racing write in the same version had set the old values back, so the checker's rule is too narrow.
 
 ## What it costs

@@ -19,10 +19,14 @@ use tokio::time::{sleep, timeout};
 use crate::old_buckets::{Age, FORMAT_1, OldBucket, archive, files_in};
 use crate::{APIARY, PATIENCE, apiary, check_is_sound, eventually, run};
 
-/// Every object in the store.
+/// Every object in the store. A running node may delete one between its listing and its reading.
 fn contents(rig: &Rig) -> Result<BTreeMap<String, Vec<u8>>> {
-    let read = |file: &Path| Ok((file.display().to_string(), std::fs::read(file)?));
-    files_in(&rig.bucket_dir())?.iter().map(|file| read(file)).collect()
+    let read = |file: &Path| match std::fs::read(file) {
+        Ok(bytes) => Some(Ok((file.display().to_string(), bytes))),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+        Err(error) => Some(Err(error.into())),
+    };
+    files_in(&rig.bucket_dir())?.iter().filter_map(|file| read(file)).collect()
 }
 
 fn last_settings(rig: &Rig) -> Result<Value> {
