@@ -73,9 +73,10 @@ Its first runs found two bugs, both mended: a panic when a transaction inserted 
 | `3fddf7a`, after the crates were split | Clippy refused a renamed field. The suites were then run by hand, at a load of 100 to 370, and two tests failed. One of time zones lost its several files to compaction before its last query, and now runs without upkeep. [The race for two winners](bugs/K12-a-store-that-is-atomic-only-within-a-gateway.md) missed a bad store |
 | `9bb2d1f`, by hand at a load of 100 to 220 | Six tests failed: a cold node missed damaged versions, and one each of the cache, of 100,000 series and of the order of modules, which were all mended; and two of quarantine. In the history checker eight queries took 60 to 77 s |
 | `e558d00`, by hand at a load of up to 150 | Two tests of pacing failed, and were mended. A third of quarantine failed. The history checker passed, at a load of 45 |
-| `02f39f3` | A test of the upgrade failed in its own code: it listed the store, and then read an object that had been deleted meanwhile. It now takes such an object for absent |
+| `02f39f3` | A test of the upgrade failed in its own code: it listed the store, and then read an object that had been deleted meanwhile. It now takes such an object for absent. A test of quarantine failed again |
 
-The three failures of quarantine are **not mended**. Run alone four times each, to study them, they did not recur. They take any node that reads one file for its task's holder, and a node that catches up may now fetch that file too. That is a guess.
+The tests of quarantine kill any node that reads one file, taking it for the task's holder. Each of their failures is what one death too many would give, and they began when a node that catches up
+started to fetch new files by guess. A node now guesses only from a table's 64th version on, and the tests are unchanged. **The cause is inferred:** 28 runs that were made to study it did not reproduce it.
 
 Two tests each failed once at a load of 240 to 300, and were not explained: that of `apiary resume`, and one of the swarm's cache.
 

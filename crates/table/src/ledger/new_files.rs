@@ -12,6 +12,8 @@ use crate::{Checksums, DataFile, TableName, Version};
 const MOST_FILES: usize = 48;
 /// A sixth of a second of a shed's link.
 const MOST_BYTES: u64 = 2 << 20;
+/// A younger table has no steady pace of writes to guess from.
+const FIRST_GUESSED: Version = Version(64);
 
 /// Is told which files a query is likely to read, a round trip or two before the query knows.
 pub trait Prefetcher: std::fmt::Debug + Send + Sync + 'static {
@@ -23,6 +25,9 @@ impl State {
     /// The keys of the small files that the `expected` next versions are likely to add, and then of the
     /// newest that this state has and `seen` has not.
     pub(super) fn likely_new_files(&self, seen: &Files, expected: u64) -> Vec<String> {
+        if self.next < FIRST_GUESSED {
+            return Vec::new();
+        }
         let is_read_whole = |file: &&DataFile| {
             file.size_bytes <= Checksums::READ_WHOLE_BYTES && file.summaries().is_none()
         };
