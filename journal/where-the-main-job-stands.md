@@ -21,10 +21,29 @@ Those are the figures of `e253b37`. The work since was measured piece by piece, 
 | CPU of six raw scans, by geometric mean | 1 | 0.53 | half of ClickHouse's, which is not shown | [runs](operators-on-runs.md) |
 | ten years of entries | | 194 MiB, 91 MB to open | 100 MiB, 1.5 s | [catching up](catching-up.md) |
 
+`e253b37` and `b559bca` were timed alternately on a quiet machine of 32 cores, but only twice each, and on a small history of 28.5 million rows. None of the 334 answers that were checked was wrong.
+
+    apiary-lab farm --dense 2h --thinned-to 1h --files 1000 --acts probes --only farm- --asked-every 30s --check-for 5s --limit 12s
+
+| median wait in each run, s | `e253b37` | `b559bca` |
+| --- | --- | --- |
+| `look-up-in-use` | 0.86, 0.84 | 0.53, 0.42 |
+| `look-up-idle` | 2.0, 2.2 | 0.67, 0.66 |
+| `sensor-five-minutes` | 3.5, 3.9 | 0.86, 0.60 |
+| `sensor-day-by-five-minutes` | 4.3, 4.6 | 1.1, 0.75 |
+| `sensors-unaligned-day` | 2.9, 2.4 | 0.91, 0.84 |
+| `sensor-season-by-hour` | 5.7, 6.1 | 1.6, 1.4 |
+| `fields-season-empty-disk` | 4.2, 4.4 | **6.3, 7.5** |
+| `lowest-battery` | 5.2, 6.8; 4 of 8 timed out | 6.0, 5.9; 1 of 8 |
+
+**The headline question got slower from an empty disk:** 41 MB in 34 to 39 rounds, against 23 MB in 15 or 16. It has not been traced, and comes before all that follows.
+Idle boards made 248 to 450 requests a minute just after starting, against about 50. The largest node took 387 MiB, against 232. One load of the full slice took 1,039 s, against 728.
+A try at full size failed because `farm --corpus` is parsed as `--files`, which is not mended.
+
 The next bottlenecks:
 
 1. **A look-up fetches some 25 small files and 20 summaries,** and a node that opens a table fetches every manifest.
-2. **Idle boards made 951 requests a minute in one run, against 163.** That is not explained. The bucket's older files were probably being given their copies.
+2. **Idle boards made 951 requests a minute in one run, against 163.** That is not explained, and the runs above show a like rise on a freshly loaded bucket.
 3. **Running sums, rankings and as-of joins have at most 64 tasks,** which download their series: an estimated 160 s for six months.
 4. **A task opens one index for each file's copy.** A day's copies should be merged.
 
