@@ -1,1 +1,1 @@
-"""Records what clients of a real swarm see under faults, and checks it against docs/promises.md."""
+"""Records what clients of a real swarm see under faults, and checks it against docs/internals/promises.md."""

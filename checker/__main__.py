@@ -1,4 +1,4 @@
-"""Drives real nodes under load and faults, and checks the record against docs/promises.md."""
+"""Drives real nodes under load and faults, and checks the record against docs/internals/promises.md."""
 
 from __future__ import annotations
 

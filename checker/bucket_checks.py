@@ -1,4 +1,4 @@
-"""Checks of the proxy's record of the bucket, against docs/protocol.md and docs/jobs.md."""
+"""Checks of the proxy's record of the bucket, against docs/internals/protocol.md and docs/internals/jobs.md."""
 
 from __future__ import annotations
 

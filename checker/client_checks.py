@@ -1,4 +1,4 @@
-"""Checks of what clients sent and got back. Each yields its violations. docs/promises.md names them."""
+"""Checks of what clients sent and got back. Each yields its violations. docs/internals/promises.md names them."""
 
 from __future__ import annotations
 

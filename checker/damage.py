@@ -7,7 +7,7 @@ import re
 from pathlib import Path
 from random import Random
 
-# What docs/protocol.md and docs/jobs.md call hints, and what can be worked out again from the rows.
+# What docs/internals/protocol.md and docs/internals/jobs.md call hints, and what can be worked out again from the rows.
 _RECOMPUTABLE = re.compile(
     r"(hints|notices|summaries|packs|partials|manifests|key-index)/.*|floors/[^/]+/hint|.*/_last_checkpoint|jobs/.*/(note|manifests/[^/]+)"
 )

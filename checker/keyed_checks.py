@@ -1,4 +1,4 @@
-"""Checks of keys, points, counters and transactions. Each yields its violations. docs/promises.md names them."""
+"""Checks of keys, points, counters and transactions. Each yields its violations. docs/internals/promises.md names them."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""A cluster under `apiary-lab`, driven through its control interface (docs/lab.md)."""
+"""A cluster under `apiary-lab`, driven through its control interface (docs/internals/lab.md)."""
 
 from __future__ import annotations
 

@@ -319,7 +319,7 @@ Another was any 400 that mentioned the column. All six remedies are in `abcbf6b`
 
 ## Analysts
 
-The old questions hardly ask about values, and nodes kept no partial results of tables so small. [The analysts](../docs/promises.md#the-analysts) have tables of their own.
+The old questions hardly ask about values, and nodes kept no partial results of tables so small. [The analysts](../docs/internals/promises.md#the-analysts) have tables of their own.
 
 **Small tables with `--keep-partials always`, and not a large one with `auto`.** A DELETE would rewrite a million rows every few seconds, and DuckDB would run windows over them for every answer. So `auto`'s own choice is not tested.
 The queries that exist to make a node read a file, of the archive and of poison, now say `"partials": false`.
@@ -397,7 +397,7 @@ that shows the mend. **The scenes were not played again on that build.**
 
 The id that goes back to its first version was seen by hand on `c5e1b19` too, and has not been mended.
 
-Runs of 16 nodes say nothing of what is new for large swarms: the roster's changes, nodes on call, and busy keys. [promises.md](../docs/promises.md) marks those as not checked.
+Runs of 16 nodes say nothing of what is new for large swarms: the roster's changes, nodes on call, and busy keys. [promises.md](../docs/internals/promises.md) marks those as not checked.
 
 ## A review by reading
 

@@ -2,7 +2,7 @@
 
 Each crate had its own tests on the simulated store, each with the faults that its author had thought of. Nothing ran
 leases, commits, jobs, compaction and collection together, and the arguments for deleting things lean on all of them at
-once. [docs/simulation.md](../docs/simulation.md) says what was built. This is why, and what came of it.
+once. [docs/internals/simulation.md](../docs/internals/simulation.md) says what was built. This is why, and what came of it.
 
 ## Choices
 

@@ -1,6 +1,6 @@
 """Silently wrong answers, and DELETEs that take the wrong rows.
 
-THE RULE is P142 of docs/frozen-promises.md: where Postgres and DuckDB both accept a statement and agree on its answer, Apiary gives that answer or
+THE RULE is P142 of docs/internals/frozen-promises.md: where Postgres and DuckDB both accept a statement and agree on its answer, Apiary gives that answer or
 refuses the statement. It never silently gives another. Wherever a scenario cites it, Postgres 15 and DuckDB both gave the expected rows.
 A refusal (400 or 422) passes unless the scenario says otherwise. Each scenario returns the statements that were wrong, against an empty list.
 """
@@ -223,7 +223,7 @@ def as_of_is_never_ignored(s, t):
 
 @alone
 def summaries_give_the_same_rows_as_raw_readings(s, t):
-    """docs/summaries.md: questions are answered from summaries "with the same answers". A refusal does not pass here.
+    """docs/internals/summaries.md: questions are answered from summaries "with the same answers". A refusal does not pass here.
 
     Sensor 0 is stuck at 21.37. From rollups 674a16c makes its spread a little more than 0, so the usual search for stuck sensors finds none.
     Sensor 1 has only NULLs. A latest value beside other aggregates becomes a join that takes NULL for equal to NULL; an equality in HAVING is

@@ -7,7 +7,7 @@ same for idempotency keys and for history, and for a clock that is decades ahead
 
 **Cause.** Each end of an age was the Last-Modified of one object.
 
-**Fix.** `ledger/dates.rs` has the rules, and `docs/collection.md` the table. The start of an age is the later of two objects'
+**Fix.** `ledger/dates.rs` has the rules, and `docs/internals/collection.md` the table. The start of an age is the later of two objects'
 dates and never before what came earlier; its end is the earlier of two. A stretch without dates that is over a year longer than
 the thing is kept counts as a leap of the clock: what lies before it is kept, and the log says why. A missing Last-Modified was
 already an error.

@@ -21,7 +21,7 @@ That costs such a statement one more claim for each doubling of their number in 
 (`a_stale_listing_hides_no_drop_of_an_unused_name_though_the_stores_clock_leaps` is expected to fail). A chain of notes that is never swept would need no clock, and has not been tried.
 
 **What cannot be cured.** A node of an earlier release leaves the slot and no note (`c3ca109` leaves the note under the name, so there only the two cases above remain). Take two buckets that differ only in that slot. Its key is a hash of an id that the backup does not know, and the
-[protocol](../../docs/protocol.md#what-is-assumed) sets no bound on how long a listing may leave it out. So no wait helps. Nor can a backup write a marker to wait for, since it may only read (P119), and a listing that shows one new key need not show another.
+[protocol](../../docs/internals/protocol.md#what-is-assumed) sets no bound on how long a listing may leave it out. So no wait helps. Nor can a backup write a marker to wait for, since it may only read (P119), and a listing that shows one new key need not show another.
 The two backups are therefore equal. Yet after the restore the same `DROP` must do nothing in one and drop the table in the other. To refuse it in both would be to refuse every `DROP` with a new id for a day after each restore, against P120.
 `a_stale_listing_hides_no_drop_that_did_nothing_on_an_earlier_release` is expected to fail. The danger ends a day after the last such node has gone.
 

@@ -15,5 +15,5 @@ While a file that looks overdue waits for its first merge, a change of the table
 **Cost.** In such a table, a merge of new files may make up to 15 more GETs of versions, and read the floor. Rows still cannot go before a living node tends their table, which took up to 56 s in the test.
 
 **Review.** An independent review ran 400 simulated histories of writes, `DELETE`s, `ALTER`s, restarts, restores, repairs of a flipped bit, wrong dates and leaps of a day, in which 4,049 batches expired. Four went early, in three histories.
-Each of those had a restore and a leap before the restored bucket's measuring began, for which see [collection](../../docs/collection.md), and went as early with the dating by an earlier version turned off. Loads were not tried.
+Each of those had a restore and a leap before the restored bucket's measuring began, for which see [collection](../../docs/internals/collection.md), and went as early with the dating by an earlier version turned off. Loads were not tried.
 Four runs of the test's 30 seeds gave the same times to within 50 ms, which was as often as it looked; the latest was 57.45 s.

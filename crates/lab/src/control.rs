@@ -24,7 +24,7 @@ use crate::rig::{self, Node, NodeConfig, Rig, s3_env};
 /// The longest that one call waits for a request to come by.
 const WAIT_LIMIT: Duration = Duration::from_secs(60);
 
-/// What a script can ask for. `docs/lab.md` describes each.
+/// What a script can ask for. `docs/internals/lab.md` describes each.
 #[derive(Debug, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs)]

@@ -12,7 +12,7 @@
 //! - [`bench`](mod@bench) times the main job beside DuckDB, and checks every answer.
 //!
 //! Nothing here links the product: the lab knows a node only as a program, so it can drive any
-//! build. `docs/lab.md` is the guide.
+//! build. `docs/internals/lab.md` is the guide.
 
 pub mod bench;
 pub mod cli;

@@ -6,7 +6,7 @@
 //! healed, one task may lose its [claimants] in turn, and everything must [come to rest](rest).
 //!
 //! The judge is the [record]: the store's own account of each write and deletion, which it parses
-//! without the product's help. `docs/simulation.md` lists what it checks.
+//! without the product's help. `docs/internals/simulation.md` lists what it checks.
 //!
 //! The same swarm also serves under a [vandal], and to [fuzz] what nodes read from the bucket.
 

@@ -3,7 +3,7 @@
 //! A table's history is its *ledger*: the Delta log, a chain of versions. One chain yields a dozen
 //! versions a second at best, so writers do not race for them. Each leaves a *commit request* in a write queue of
 //! its own, and one of them, the *committer*, commits everybody's commit requests together. The module
-//! `commit` explains that protocol; `docs/protocol.md` argues that it keeps its promises.
+//! `commit` explains that protocol; `docs/internals/protocol.md` argues that it keeps its promises.
 //!
 //! Start from [`Tables`].
 

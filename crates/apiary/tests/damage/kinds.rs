@@ -130,8 +130,10 @@ fn documented_keys(page: &str) -> impl Iterator<Item = &str> {
 
 #[test]
 fn every_documented_kind_of_key_has_a_verdict() {
-    let pages =
-        [include_str!("../../../../docs/protocol.md"), include_str!("../../../../docs/jobs.md")];
+    let pages = [
+        include_str!("../../../../docs/internals/protocol.md"),
+        include_str!("../../../../docs/internals/jobs.md"),
+    ];
     let documented: BTreeSet<_> = pages.into_iter().flat_map(documented_keys).collect();
     assert_eq!(documented, KINDS.iter().map(|kind| kind.documented).collect());
 }

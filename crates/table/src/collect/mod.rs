@@ -18,7 +18,7 @@
 //!
 //! Each deletion rests on a fact that stays true for ever. A round can therefore stop anywhere, run
 //! beside any number of others, or have its requests land a day late. Listings only propose what to
-//! delete, and clocks only choose how far the two numbers go. `docs/collection.md` has the argument
+//! delete, and clocks only choose how far the two numbers go. `docs/internals/collection.md` has the argument
 //! for each kind of object.
 
 pub(crate) mod pin;

@@ -6,7 +6,7 @@
 //! number ever has two meanings.
 //!
 //! The new state has no open write queues, and its watermark is its own version. That is the state of a
-//! ledger that has fenced or forgotten every write queue (C5 in `docs/collection.md`), so no commit request or file
+//! ledger that has fenced or forgotten every write queue (C5 in `docs/internals/collection.md`), so no commit request or file
 //! from before can enter it. As there, the leases that had those write queues must have ended.
 
 use std::collections::BTreeSet;

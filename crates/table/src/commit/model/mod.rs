@@ -11,7 +11,7 @@
 //! - [`retries`]: attempts at one statement, while others drop and create its table.
 //!
 //! Each model can be given a flaw, and a test shows that the checker finds it.
-//! `docs/model-checking.md` says what is abstracted, and how to search further.
+//! `docs/internals/model-checking.md` says what is abstracted, and how to search further.
 
 mod keys;
 mod ledger;
