@@ -31,6 +31,8 @@ enum Command {
     Standard(standard::Args),
     Mixed(mixed::Args),
     Farm(mixed::farm::Args),
+    #[command(subcommand)]
+    History(mixed::history::Command),
     Corpus(mixed::singly::Args),
     VetCorpus(mixed::vet::Args),
     Ingest(mixed::ingest::Args),
@@ -77,6 +79,7 @@ async fn main() -> Result<()> {
         Command::Standard(args) => conclude(&standard::run(&args).await?.verdict),
         Command::Mixed(args) => conclude(&mixed::run(&args).await?.verdict),
         Command::Farm(args) => conclude(&mixed::farm::run(&args).await?.verdict),
+        Command::History(command) => command.run().await,
         Command::Corpus(args) => conclude(&mixed::singly::run(&args).await?.verdict),
         Command::VetCorpus(args) => mixed::vet::run(&args).await.map(|it| println!("{it}")),
         Command::Ingest(args) => mixed::ingest::run(&args).await.map(|it| println!("{it}")),
@@ -126,4 +129,27 @@ async fn cluster(args: ClusterArgs) -> Result<()> {
     description["control"] = format!("http://{}", listener.local_addr()?).into();
     println!("{description}");
     control::serve(listener, Arc::new(rig), node_config).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use clap::CommandFactory;
+
+    /// Clap checks this only in debug builds. In others, two flags with one id share their values.
+    #[test]
+    fn no_command_has_two_flags_or_groups_with_one_name() {
+        let mut commands = vec![super::Command::command()];
+        while let Some(command) = commands.pop() {
+            let ids = command.get_arguments().map(|it| it.get_id().to_string());
+            let groups = command.get_groups().map(|it| it.get_id().to_string());
+            let flags = command.get_arguments().flat_map(|it| Some(format!("--{}", it.get_long()?)));
+            let mut seen = BTreeSet::new();
+            for name in ids.chain(groups).chain(flags) {
+                assert!(seen.insert(name.clone()), "{} has {name} twice", command.get_name());
+            }
+            commands.extend(command.get_subcommands().cloned());
+        }
+    }
 }

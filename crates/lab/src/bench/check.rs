@@ -199,7 +199,7 @@ async fn check(
     }))
 }
 
-fn ensure_fresh(answer: &Answer, table: &str, floor: u64) -> Result<()> {
+pub(super) fn ensure_fresh(answer: &Answer, table: &str, floor: u64) -> Result<()> {
     let version = answer.versions.get(table);
     let version = *version.with_context(|| format!("no version of {table} is named"))?;
     ensure!(version >= floor, "{table} was read at {version}, after {floor} was acknowledged");

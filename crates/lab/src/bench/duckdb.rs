@@ -15,14 +15,25 @@ use crate::Rig;
 use crate::rig::{ACCESS_KEY, REGION, SECRET_KEY};
 
 pub(crate) async fn empty() -> Result<SqlServer> {
-    let duckdb = SqlServer::start(&xtask::python()?, include_str!("duckdb.py")).await?;
+    running(include_str!("duckdb.py")).await
+}
+
+/// Starts the empty database that `script` opens.
+pub(super) async fn running(script: &str) -> Result<SqlServer> {
+    let duckdb = SqlServer::start(&xtask::python()?, script).await?;
     duckdb.run(&format!("SET temp_directory = {}", quote(&duckdb.scratch().join("spill")))).await?;
     Ok(duckdb)
 }
 
 /// Starts an empty database but for the farm's side tables.
 pub(super) async fn start(side_tables: impl IntoIterator<Item = SideTable>) -> Result<SqlServer> {
-    let duckdb = empty().await?;
+    with_side_tables(empty().await?, side_tables).await
+}
+
+pub(super) async fn with_side_tables(
+    duckdb: SqlServer,
+    side_tables: impl IntoIterator<Item = SideTable>,
+) -> Result<SqlServer> {
     for table in side_tables {
         let path = duckdb.scratch().join(format!("{}.csv", table.name));
         tokio::fs::write(&path, &table.csv).await?;

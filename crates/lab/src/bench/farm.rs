@@ -304,6 +304,23 @@ impl Sensor {
             .chain(ticks(window.start.max(self.live_from), end, self.live_period))
     }
 
+    /// When it takes those of its readings during `window` that arrive before `deadline`.
+    pub(super) fn times_arriving_before(
+        &self,
+        window: Range<Millis>,
+        deadline: Millis,
+    ) -> impl Iterator<Item = Millis> {
+        self.times(window).filter(move |&taken| {
+            taken + DELAYS[3] < deadline || taken + self.delay(taken) < deadline
+        })
+    }
+
+    /// The stretches of time in which it reads in one field.
+    pub(super) fn stays(&self) -> impl Iterator<Item = Range<Millis>> {
+        let moves = self.moves_to.map_or(Millis::MAX, |(time, _)| time).min(self.silent_from);
+        [HISTORY.start..moves, moves..self.silent_from].into_iter().filter(|it| !it.is_empty())
+    }
+
     fn delay(&self, taken: Millis) -> Millis {
         match self.dice(taken / HOUR, Roll::Delay) % 1_000 {
             0..3 => DELAYS[3],

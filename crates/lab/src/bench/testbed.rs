@@ -404,7 +404,8 @@ pub(super) fn note(started: Instant, step: &str) {
 pub(super) async fn load_side_tables(client: &Client, data: &impl Dataset) -> Result<Versions> {
     let mut versions = Versions::new();
     for table in data.side_tables() {
-        client.sql_patiently(&format!("CREATE TABLE {} ({})", table.name, table.columns)).await?;
+        let create = format!("CREATE TABLE IF NOT EXISTS {} ({})", table.name, table.columns);
+        client.sql_patiently(&create).await?;
         let ack = client.write_patiently(table.name, &Batch::csv(table.csv).key("all")).await?;
         versions.insert(table.name.to_owned(), ack.version);
     }

@@ -76,6 +76,8 @@ pub(super) struct Write {
     /// The number of the board that sent it.
     pub(super) board: usize,
     pub(super) table: &'static str,
+    /// Its rows are those that arrived from `since` until it was `sent`.
+    pub(super) since: Millis,
     pub(super) sent: Millis,
     pub(super) wait: Duration,
     pub(super) body_bytes: usize,
@@ -228,6 +230,6 @@ impl<D: Dataset> Board<D> {
         };
         let (body_bytes, setbacks) = (batch.body.len(), setbacks.lock().clone());
         let (board, wait) = (self.index, sent.elapsed());
-        Ok(Write { board, table, sent: window.end, wait, body_bytes, setbacks, outcome })
+        Ok(Write { board, table, since: window.start, sent: window.end, wait, body_bytes, setbacks, outcome })
     }
 }

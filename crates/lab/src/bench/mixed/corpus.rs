@@ -18,7 +18,7 @@ use crate::bench::questions::{Class, Query};
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct CorpusArgs {
     /// Files of questions [default: corpus/tuning.sql, and for `farm` also corpus/farm.sql]. Keep corpus/unseen.sql for a last run
-    #[arg(long = "corpus", value_name = "FILE")]
+    #[arg(id = "corpus", long = "corpus", value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Only the questions whose names contain this
     #[arg(long)]

@@ -7,9 +7,11 @@
 mod corpus;
 mod data;
 pub mod farm;
+pub mod history;
 pub mod ingest;
 pub mod load;
 pub mod operators;
+mod oracle;
 pub mod singly;
 mod twice;
 mod twin;

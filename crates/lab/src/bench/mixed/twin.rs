@@ -134,23 +134,20 @@ impl Twin {
             format!("CREATE TEMP VIEW {table} AS SELECT * EXCLUDE version FROM {};", rows_of(table))
         };
         let views: String = Data::TABLES.iter().map(view).collect();
-        let sql = self.text_of(query).replace(LOCAL_TIME, "ts.local_time()");
-        self.duckdb.answer(&(views + &sql), limit).await
+        self.duckdb.answer(&(views + &text_for_judge(query)), limit).await
     }
 
     fn text_of(&self, query: &Query) -> String {
-        let sql = query.for_duckdb.as_ref().unwrap_or(&query.sql);
         match self.has_own_tables {
-            true => sql.replace("ts AT TIME ZONE", "ts AT TIME ZONE 'UTC' AT TIME ZONE"),
-            false => sql.clone(),
+            true => in_plain_times(query),
+            false => query.for_duckdb.as_ref().unwrap_or(&query.sql).clone(),
         }
     }
 }
 
 impl Judge for Twin {
     fn reads(&self, query: &Query, table: &str) -> bool {
-        let words = Vec::from_iter(query.sql.split(|it: char| it.is_whitespace() || it == ')'));
-        words.windows(2).any(|pair| matches!(pair[0], "FROM" | "JOIN") && pair[1] == table)
+        reads(&query.sql, table)
     }
 
     async fn judge(&self, query: &Query, answer: &Answer) -> Result<Result<()>> {
@@ -160,6 +157,11 @@ impl Judge for Twin {
         };
         Ok(ensure_same(query, &answer.batches, &self.ask_of(query, at_version).await?))
     }
+}
+
+pub(super) fn reads(sql: &str, table: &str) -> bool {
+    let words = Vec::from_iter(sql.split(|it: char| it.is_whitespace() || it == ')'));
+    words.windows(2).any(|pair| matches!(pair[0], "FROM" | "JOIN") && pair[1] == table)
 }
 
 /// The order of the rows counts if the outermost query gives one.
@@ -176,7 +178,22 @@ pub(super) fn ensure_same(
 }
 
 async fn start(data: &Data) -> Result<SqlServer> {
-    let duckdb = duckdb::start(data.side_tables()).await?;
+    for_the_corpus(duckdb::empty().await?, data).await
+}
+
+/// `query` as a judge runs it, on times that are plain `TIMESTAMP`s.
+pub(super) fn text_for_judge(query: &Query) -> String {
+    in_plain_times(query).replace(LOCAL_TIME, "ts.local_time()")
+}
+
+fn in_plain_times(query: &Query) -> String {
+    let sql = query.for_duckdb.as_ref().unwrap_or(&query.sql);
+    sql.replace("ts AT TIME ZONE", "ts AT TIME ZONE 'UTC' AT TIME ZONE")
+}
+
+/// Gives an empty `duckdb` the small tables and the macros that the questions need.
+pub(super) async fn for_the_corpus(duckdb: SqlServer, data: &Data) -> Result<SqlServer> {
+    let duckdb = duckdb::with_side_tables(duckdb, data.side_tables()).await?;
     duckdb
         .run("CREATE MACRO date_bin(width, at_, origin) AS time_bucket(width, at_, origin)")
         .await?;
@@ -257,6 +274,7 @@ mod tests {
             Write {
                 board: 0,
                 table,
+                since: from,
                 sent: from,
                 wait: Duration::ZERO,
                 body_bytes: 0,

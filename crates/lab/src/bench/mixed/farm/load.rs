@@ -21,18 +21,15 @@ use crate::bench::dataset::Dataset;
 use crate::bench::duckdb::{self, quote};
 use crate::bench::farm::READINGS;
 use crate::bench::mixed::data::Data;
+use crate::bench::mixed::history::{await_upkeep, create, set_history};
 use crate::bench::sql_server::SqlServer;
-use crate::bench::testbed::{
-    Versions, load_side_tables, note, note_version, retire_nodes, send_parquet,
-};
+use crate::bench::testbed::{Versions, note, note_version, retire_nodes, send_parquet};
 use crate::rig::{BUCKET, PREFIX};
-use crate::{Client, Rig, RigConfig};
+use crate::{Rig, RigConfig};
 
 pub(super) const TIDYING_LIMIT: Duration = Duration::from_secs(2 * 3_600);
 pub(super) const LOADER_CACHE: ByteSize = ByteSize::mib(64);
-/// Compaction writes the table twice more, so replaced files must not be kept for the usual day.
-const HISTORY_WHILE_LOADING: &str = "20 seconds";
-/// How long replaced files may then take to go.
+/// How long replaced files may take to go once the table is tidy.
 const COLLECTION_WAIT: Duration = Duration::from_secs(45);
 /// Loading waits while upkeep has more merges than this ahead of it.
 const MOST_PENDING: u64 = 32;
@@ -119,11 +116,7 @@ async fn load_history(
             .await?;
     let (client, duckdb) = (&rig.client(), &duckdb::empty().await?);
     duckdb.run(&format!("SET GLOBAL threads = {}", args.oracle_threads)).await?;
-    let mut versions = load_side_tables(client, &**data).await?;
-    for (_, create) in Data::TABLES {
-        client.sql_patiently(create).await?;
-    }
-    set_history(client, HISTORY_WHILE_LOADING).await?;
+    let mut versions = create(client, data).await?;
 
     let uploads = (0..data.parts()).map(|index| async move {
         let data = data.clone();
@@ -132,7 +125,7 @@ async fn load_history(
         tokio::fs::write(&file, &body).await?;
         let digest = Digest::of(duckdb, &quote(&file)).await?;
         tokio::fs::remove_file(file).await?;
-        await_upkeep(client, table).await?;
+        await_upkeep(client, table, MOST_PENDING).await?;
         let ack = send_parquet(&client.at(index), table, body, &format!("history-{index}")).await?;
         if index % 500 == 499 {
             note(started, &format!("part {}", index + 1));
@@ -180,22 +173,6 @@ async fn load_history(
         ensure!(stored == sent, "{table} was sent {sent:?}, but its files have {stored:?}");
     }
     Ok(loaded)
-}
-
-/// An empty `history` is the default.
-async fn set_history(client: &Client, history: &str) -> Result<()> {
-    for (table, _) in Data::TABLES {
-        client.sql_patiently(&format!("ALTER TABLE {table} SET (history = '{history}')")).await?;
-    }
-    Ok(())
-}
-
-/// Returns once upkeep is not far behind.
-async fn await_upkeep(client: &Client, table: &str) -> Result<()> {
-    while client.patiently(async |it| it.table(table).await).await?.upkeep_pending > MOST_PENDING {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-    Ok(())
 }
 
 impl Digest {

@@ -120,6 +120,9 @@ pub struct Args {
     /// Checks answers for this long, the probes' first, and counts the rest
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     check_for: Duration,
+    /// Also writes the answers and writes here, for `history check`
+    #[arg(long, conflicts_with_all = ["postgres", "only_readings"])]
+    transcript: Option<PathBuf>,
     /// Threads of DuckDB
     #[arg(long, default_value_t = 8)]
     oracle_threads: usize,
@@ -197,6 +200,9 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
     let figures = Figures::of(args, &loaded, &deck, &record)?;
     print!("{figures}");
     args.save(&figures)?;
+    if let Some(path) = &args.transcript {
+        oracle::transcribe(&record, args.ingest.writers, path)?;
+    }
     note(started, "checking the answers");
     let twin = Twin::on_files(&data, |table| loaded.files_of(table), &record.writes).await?;
     let oracle = Oracle::new(twin, args.oracle_threads).await?;

@@ -8,6 +8,7 @@
 //! of each series. If it differs, all rows decide.
 
 use std::ops::Range;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -19,9 +20,10 @@ use crate::Answer;
 use crate::bench::check::{Judge, OutOfTime, Verdict};
 use crate::bench::duckdb;
 use crate::bench::farm::{HISTORY, HOUR, Millis};
+use crate::bench::mixed::oracle::{AUDIT, Transcript};
 use crate::bench::mixed::twin::{PLAIN_TIMES, Twin, ensure_same};
 use crate::bench::mixed::{UNTIMED_LIMIT, text};
-use crate::bench::questions::Query;
+use crate::bench::questions::{Class, Query};
 use crate::bench::testbed::Versions;
 
 /// The span of a look-up of the latest rows.
@@ -94,6 +96,20 @@ impl Oracle {
     fn within(&self, limit: Duration) -> Hurried<'_> {
         Hurried { oracle: self, deadline: Instant::now() + limit, limit }
     }
+}
+
+/// Writes `record`, which had so many `writers`, for the oracle that needs no bucket.
+pub(super) fn transcribe(record: &Record, writers: usize, path: &Path) -> Result<()> {
+    let transcript = Transcript::create(path, usize::MAX)?;
+    transcript.writes(writers, &record.writes)?;
+    record.audits.iter().try_for_each(|it| transcript.answer(AUDIT, Class::Routine, it))?;
+    for visit in record.askings.iter().map(|it| &it.visit) {
+        for exchange in &visit.exchanges {
+            let class = if exchange.query.span == LATEST { Class::LookUp } else { visit.class };
+            transcript.answer(visit.shape, class, exchange)?;
+        }
+    }
+    Ok(())
 }
 
 impl Hurried<'_> {
@@ -199,7 +215,8 @@ mod tests {
         let (table, rows) = data.flush(0, 1, HISTORY.end..HISTORY.end + MINUTE);
         let outcome = Ok(Acknowledged { version: 7, rows });
         let (wait, setbacks) = (Duration::ZERO, Vec::new());
-        let live = [Write { board: 0, table, sent: 0, wait, body_bytes: 0, setbacks, outcome }];
+        let live =
+            [Write { board: 0, table, since: 0, sent: 0, wait, body_bytes: 0, setbacks, outcome }];
         let files_of = |table: &str| quote(&scratch.path().join(format!("{table}-*")));
         let oracle = Oracle::new(Twin::on_files(&data, files_of, &live).await?, 2).await?;
 

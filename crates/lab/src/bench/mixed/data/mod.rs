@@ -5,6 +5,8 @@
 //! them. Every row is a pure function of the seed, so the history is made again whenever it is
 //! needed, and takes no disk.
 
+mod series;
+
 use std::f64::consts::TAU;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -12,17 +14,18 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use arrow::array::{
-    ArrayRef, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray,
-    TimestampMicrosecondArray,
+    ArrayRef, DictionaryArray, Float64Array, Int16Array, Int32Array, Int64Array, RecordBatch,
+    StringArray, TimestampMicrosecondArray,
 };
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use bytes::Bytes;
 
+pub(super) use self::series::{Clocks, Piece, Series};
 use super::text;
 use crate::bench::dataset::Dataset;
 use crate::bench::farm::{
     CROPS, DAY, FIELDS, Farm, HISTORY, HOUR, MINUTE, Millis, READINGS, SECOND, SENSORS, SHEDS,
-    SOILS, Sensor, SideTable, round, scramble, season, watering,
+    SOILS, Sensor, SideTable, round, scramble, season, sensor_name, watering,
 };
 use crate::bench::history::to_parquet;
 
@@ -42,6 +45,20 @@ pub(super) const ROWS_PER_SECOND: u64 = (SENSORS + 3 * DEVICES) as u64;
 const ROWS_PER_PART: u64 = 500_000;
 /// One board in so many serves machines.
 const BOARDS_PER_MACHINE_BOARD: usize = 6;
+/// The time that a sensor writes is later than the true one, by less than this.
+const JITTER: Millis = 30;
+const STATUSES: [&str; 4] = ["probe fault", "calibrating", "low battery", "ok"];
+
+/// The values of `sensor`, `status`, `device` and `metric`.
+static TEXTS: LazyLock<[ArrayRef; 4]> = LazyLock::new(|| {
+    let texts = [
+        StringArray::from_iter_values((0..SENSORS).map(sensor_name)),
+        StringArray::from_iter_values(STATUSES),
+        StringArray::from_iter_values((0..DEVICES).map(device)),
+        StringArray::from_iter_values(KINDS.map(|(_, metrics)| metrics).concat()),
+    ];
+    texts.map(|it| Arc::new(it) as _)
+});
 
 pub(super) static SCHEMAS: LazyLock<[SchemaRef; 2]> = LazyLock::new(|| {
     use DataType::{Float64, Int32, Int64, Utf8};
@@ -58,6 +75,38 @@ pub(super) static SCHEMAS: LazyLock<[SchemaRef; 2]> = LazyLock::new(|| {
     ];
     [schema(&wide.concat()), schema(&[("device", Utf8), ("metric", Utf8), ("value", Float64)])]
 });
+
+/// One of the two large tables. Its first column is `ts`.
+pub(super) struct Table {
+    pub(super) name: &'static str,
+    pub(super) series: [&'static str; 2],
+    pub(super) readings: &'static [&'static str],
+}
+
+pub(super) static TABLES: [Table; 2] = [
+    Table {
+        name: READINGS,
+        series: ["field", "sensor"],
+        readings: &[
+            "moisture",
+            "soil_temp",
+            "air_temp",
+            "humidity",
+            "conductivity",
+            "battery",
+            "rain_tips",
+            "rssi",
+            "status",
+        ],
+    },
+    Table { name: METRICS, series: ["device", "metric"], readings: &["value"] },
+];
+
+impl Table {
+    pub(super) fn columns(&self) -> Vec<&'static str> {
+        [&["ts"][..], &self.series, self.readings].concat()
+    }
+}
 
 /// How the rows of the history are spread over time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -109,17 +158,27 @@ impl Data {
         let farm_rows = (rows as f64 * stretch * SENSORS as f64 / ROWS_PER_SECOND as f64) as u64;
         let farms = [seed, !seed].map(|seed| Farm::new(seed, farm_rows));
         let parts = rows.div_ceil(ROWS_PER_PART).max(8);
-        Data::of(
-            farms,
-            cuts(start..HISTORY.end, parts).collect(),
-            Vec::new(),
-            &format!("mixed-{rows}"),
-            parent,
-        )
+        Data::of(farms, cuts(start..HISTORY.end, parts).collect())
+            .kept_in(&format!("mixed-{rows}"), parent)
     }
 
-    /// All six months: the last `dense` of them at the real density, and the rest with a reading
-    /// from the average sensor in each `thinned_period`.
+    /// The last `span` of the six months: the last `dense` of it at the real density, and the rest with
+    /// a reading from the average sensor in each `thinned_period`. It has no directory.
+    pub(super) fn thinned(seed: u64, span: Millis, dense: Millis, thinned_period: Millis) -> Self {
+        let start = HISTORY.start.max(HISTORY.end - span);
+        let dense_from = start.max(HISTORY.end - dense);
+        let farm_rows = SENSORS as u64 * ((HISTORY.end - HISTORY.start) / thinned_period) as u64;
+        let farms = [seed, !seed].map(|seed| Farm::new(seed, farm_rows).dense_from(dense_from));
+        let cut = |span: Range<Millis>, period: Millis| {
+            let rows = ROWS_PER_SECOND * (span.end - span.start) as u64 / period as u64;
+            cuts(span, rows.div_ceil(ROWS_PER_PART).max(1))
+        };
+        let thinned = cut(start..dense_from, thinned_period);
+        let cuts = thinned.chain(cut(dense_from..HISTORY.end, SECOND).skip(1));
+        Data::of(farms, cuts.collect())
+    }
+
+    /// All six months, [`thinned`](Self::thinned), with only the `kept_readings`.
     pub(super) fn with_dense_end(
         seed: u64,
         dense: Millis,
@@ -127,58 +186,43 @@ impl Data {
         kept_readings: &[String],
         parent: &Path,
     ) -> Result<Self> {
-        let dense_from = HISTORY.start.max(HISTORY.end - dense);
-        let farm_rows = SENSORS as u64 * ((HISTORY.end - HISTORY.start) / thinned_period) as u64;
-        let farms = [seed, !seed].map(|seed| Farm::new(seed, farm_rows).dense_from(dense_from));
-        let cut = |span: Range<Millis>, period: Millis| {
-            let rows = ROWS_PER_SECOND * (span.end - span.start) as u64 / period as u64;
-            cuts(span, rows.div_ceil(ROWS_PER_PART).max(1))
-        };
-        let thinned = cut(HISTORY.start..dense_from, thinned_period);
-        let cuts = thinned.chain(cut(dense_from..HISTORY.end, SECOND).skip(1));
+        let data = Data::thinned(seed, HISTORY.end - HISTORY.start, dense, thinned_period);
         let name = format!("farm-{}s-{}s", dense / SECOND, thinned_period / SECOND);
-        Data::of(farms, cuts.collect(), unkept_readings(kept_readings)?, &name, parent)
+        Data { unkept: unkept_readings(kept_readings)?, ..data }.kept_in(&name, parent)
     }
 
-    fn of(
-        farms: [Farm; 2],
-        cuts: Vec<Millis>,
-        unkept: Vec<&'static str>,
-        name: &str,
-        parent: &Path,
-    ) -> Result<Self> {
-        let ([stations, machines], history) = (farms, cuts[0]..HISTORY.end);
-        let mut data =
-            Data { stations, machines, history, cuts, unkept, directory: PathBuf::new() };
+    fn of([stations, machines]: [Farm; 2], cuts: Vec<Millis>) -> Self {
+        let history = cuts[0]..HISTORY.end;
+        Data { stations, machines, history, cuts, unkept: Vec::new(), directory: PathBuf::new() }
+    }
+
+    fn kept_in(mut self, name: &str, parent: &Path) -> Result<Self> {
         // Naming the directory after its contents keeps other seeds and older generators out of it.
-        let last = [data.part(data.parts() - 2)?.1, data.part(data.parts() - 1)?.1].concat();
+        let last = [self.part(self.parts() - 2)?.1, self.part(self.parts() - 1)?.1].concat();
         let name = format!("{name}-{}", &blake3::hash(&last).to_hex()[..12]);
-        data.directory = std::path::absolute(parent)?.join(name);
-        std::fs::create_dir_all(&data.directory)?;
-        Ok(data)
+        self.directory = std::path::absolute(parent)?.join(name);
+        std::fs::create_dir_all(&self.directory)?;
+        Ok(self)
     }
 
-    /// The readings that arrive in `window`. One in 500 is sent twice, and so has its twin's time.
+    /// The readings that arrive in `window`.
     fn moments<'a>(
         &self,
         farm: &'a Farm,
         sensors: impl Iterator<Item = usize>,
         window: Range<Millis>,
-    ) -> Vec<Moment<'a>> {
+    ) -> impl Iterator<Item = Moment<'a>> {
         let samples = farm.samples(sensors, window).into_iter();
-        let moments = samples.filter(|it| it.taken >= self.history.start).flat_map(|sample| {
-            let (index, sensor, taken) = (sample.sensor, farm.sensor(sample.sensor), sample.taken);
-            let mut moment = Moment { index, sensor, taken, measured: taken, stamp: taken };
-            moment.stamp +=
-                (moment.dice(Roll::Jitter) % 30) as i64 + farm.clock_error(sensor, taken);
-            // One spell of six hours in a hundred, it goes on sending what it read at the start.
-            let spell = Moment { taken: taken - taken % (6 * HOUR), ..moment };
-            if spell.is_one_in(100, Roll::Stuck) {
-                moment.measured = spell.taken;
-            }
-            std::iter::repeat_n(moment, 1 + usize::from(moment.is_one_in(500, Roll::Twice)))
-        });
-        moments.collect()
+        let samples = samples.filter(|it| it.taken >= self.history.start);
+        samples.flat_map(|sample| Moment::new(farm, sample.sensor, sample.taken).as_sent())
+    }
+
+    /// All rows of `table` that arrive in `window`, in that order.
+    pub(super) fn arrivals(&self, table: &str, window: Range<Millis>) -> RecordBatch {
+        match table {
+            READINGS => self.readings(0..SENSORS, window),
+            _ => self.metrics(0..DEVICES, window),
+        }
     }
 
     pub(super) fn readings(
@@ -186,51 +230,25 @@ impl Data {
         sensors: impl Iterator<Item = usize>,
         window: Range<Millis>,
     ) -> RecordBatch {
-        let rows = self.moments(&self.stations, sensors, window);
-        let measure = |value: fn(&Moment) -> Option<f64>| -> ArrayRef {
-            Arc::new(rows.iter().map(value).collect::<Float64Array>())
-        };
-        let columns: Vec<ArrayRef> = vec![
-            times(rows.iter()),
-            Arc::new(rows.iter().map(|it| it.sensor.field(it.taken)).collect::<Int32Array>()),
-            Arc::new(StringArray::from_iter_values(rows.iter().map(|it| &it.sensor.name))),
-            measure(|it| it.moisture()),
-            measure(|it| Some(it.soil_temp())),
-            measure(|it| it.sensor.temperature(it.measured)),
-            measure(|it| Some(it.humidity())),
-            measure(|it| it.conductivity()),
-            measure(|it| Some(it.battery())),
-            Arc::new(Int64Array::from_iter_values(rows.iter().map(|it| it.count(rain_tips)))),
-            Arc::new(Int32Array::from_iter_values(rows.iter().map(Moment::rssi))),
-            Arc::new(StringArray::from_iter_values(rows.iter().map(Moment::status))),
-        ];
-        let columns =
-            columns.into_iter().zip(SCHEMAS[0].fields()).map(|(column, field)| {
-                match self.unkept.contains(&field.name().as_str()) {
-                    true => arrow::array::new_null_array(field.data_type(), column.len()),
-                    false => column,
-                }
-            });
-        RecordBatch::try_new(SCHEMAS[0].clone(), columns.collect())
-            .expect("the columns follow the schema")
+        self.batch(&SCHEMAS[0], &Vec::from_iter(self.moments(&self.stations, sensors, window)))
     }
 
     fn metrics(&self, devices: impl Iterator<Item = usize>, window: Range<Millis>) -> RecordBatch {
-        let (moments, names) = (
-            self.moments(&self.machines, devices, window),
-            Vec::from_iter((0..DEVICES).map(device)),
-        );
-        let rows =
-            Vec::from_iter(moments.iter().flat_map(|moment| {
-                KINDS[moment.index % KINDS.len()].1.map(|metric| (moment, metric))
-            }));
-        let columns: Vec<ArrayRef> = vec![
-            times(rows.iter().map(|(moment, _)| *moment)),
-            Arc::new(StringArray::from_iter_values(rows.iter().map(|(it, _)| &names[it.index]))),
-            Arc::new(StringArray::from_iter_values(rows.iter().map(|(_, metric)| metric))),
-            Arc::new(Float64Array::from_iter_values(rows.iter().map(|(it, name)| it.metric(name)))),
-        ];
-        RecordBatch::try_new(SCHEMAS[1].clone(), columns).expect("the columns follow the schema")
+        let moments = self.moments(&self.machines, devices, window);
+        let rows = moments.flat_map(|moment| [0, 1, 2].map(|metric| Moment { metric, ..moment }));
+        self.batch(&SCHEMAS[1], &Vec::from_iter(rows))
+    }
+
+    fn batch(&self, schema: &SchemaRef, rows: &[Moment]) -> RecordBatch {
+        let columns = schema.fields().iter().map(|field| {
+            if self.unkept.contains(&field.name().as_str()) {
+                return arrow::array::new_null_array(field.data_type(), rows.len());
+            }
+            arrow::compute::cast(&column(field.name(), rows), field.data_type())
+                .expect("a dictionary can be unpacked")
+        });
+        RecordBatch::try_new(schema.clone(), columns.collect())
+            .expect("the columns follow the schema")
     }
 
     /// Every watering from a week before the history to the day after it.
@@ -326,11 +344,8 @@ impl Dataset for Data {
 
     fn part(&self, index: usize) -> Result<(&'static str, Bytes)> {
         let window = self.cuts[index / 2]..self.cuts[index / 2 + 1];
-        let (table, rows) = match index % 2 {
-            0 => (READINGS, self.readings(0..SENSORS, window)),
-            _ => (METRICS, self.metrics(0..DEVICES, window)),
-        };
-        Ok((table, to_parquet(&rows)?.into()))
+        let table = Self::TABLES[index % 2].0;
+        Ok((table, to_parquet(&self.arrivals(table, window))?.into()))
     }
 
     fn flush(
@@ -358,9 +373,39 @@ pub(super) fn device(index: usize) -> String {
     format!("{}-{:02}", KINDS[index % KINDS.len()].0, index / KINDS.len())
 }
 
-fn times<'a>(moments: impl Iterator<Item = &'a Moment<'a>>) -> ArrayRef {
-    let micros = moments.map(|moment| moment.stamp * 1_000);
-    Arc::new(TimestampMicrosecondArray::from_iter_values(micros).with_timezone("UTC"))
+/// One column of either table. Text comes as a dictionary.
+fn column(name: &str, rows: &[Moment]) -> ArrayRef {
+    fn floats(values: impl Iterator<Item = f64>) -> ArrayRef {
+        Arc::new(Float64Array::from_iter_values(values))
+    }
+    fn texts(keys: impl Iterator<Item = usize>, values: &ArrayRef) -> ArrayRef {
+        let keys = Int16Array::from_iter_values(keys.map(|key| key as i16));
+        Arc::new(DictionaryArray::new(keys, values.clone()))
+    }
+    let (rows, [sensors, statuses, devices, metrics]) = (rows.iter(), &*TEXTS);
+    match name {
+        "ts" => {
+            let micros = rows.map(|it| (it.stamp + it.clock_error) * 1_000);
+            Arc::new(TimestampMicrosecondArray::from_iter_values(micros).with_timezone("UTC"))
+        }
+        "field" => Arc::new(Int32Array::from_iter(rows.map(|it| it.sensor.field(it.taken)))),
+        "sensor" => texts(rows.map(|it| it.index), sensors),
+        "moisture" => Arc::new(Float64Array::from_iter(rows.map(Moment::moisture))),
+        "soil_temp" => floats(rows.map(Moment::soil_temp)),
+        "air_temp" => {
+            Arc::new(Float64Array::from_iter(rows.map(|it| it.sensor.temperature(it.measured))))
+        }
+        "humidity" => floats(rows.map(Moment::humidity)),
+        "conductivity" => Arc::new(Float64Array::from_iter(rows.map(Moment::conductivity))),
+        "battery" => floats(rows.map(Moment::battery)),
+        "rain_tips" => Arc::new(Int64Array::from_iter_values(rows.map(|it| it.count(rain_tips)))),
+        "rssi" => Arc::new(Int32Array::from_iter_values(rows.map(Moment::rssi))),
+        "status" => texts(rows.map(Moment::status), statuses),
+        "device" => texts(rows.map(|it| it.index), devices),
+        "metric" => texts(rows.map(|it| it.index % KINDS.len() * 3 + it.metric), metrics),
+        "value" => floats(rows.map(Moment::value)),
+        _ => unreachable!("neither table has a column {name}"),
+    }
 }
 
 /// One sensor at one time.
@@ -371,8 +416,11 @@ struct Moment<'a> {
     taken: Millis,
     /// When the values that it sends were measured, which is earlier if it is stuck.
     measured: Millis,
-    /// The time that it writes.
+    /// The time that it writes if its clock is right.
     stamp: Millis,
+    clock_error: Millis,
+    /// Which of a machine's three metrics the row has.
+    metric: usize,
 }
 
 /// What a throw of the dice decides, so that the decisions are independent.
@@ -391,7 +439,26 @@ enum Roll {
     Metric,
 }
 
-impl Moment<'_> {
+impl<'a> Moment<'a> {
+    fn new(farm: &'a Farm, index: usize, taken: Millis) -> Self {
+        let sensor = farm.sensor(index);
+        let clock_error = farm.clock_error(sensor, taken);
+        let mut moment =
+            Moment { index, sensor, taken, measured: taken, stamp: taken, clock_error, metric: 0 };
+        moment.stamp += (moment.dice(Roll::Jitter) % JITTER as u64) as Millis;
+        // One spell of six hours in a hundred, it goes on sending what it read at the start.
+        let spell = Moment { taken: taken - taken % (6 * HOUR), ..moment };
+        if spell.is_one_in(100, Roll::Stuck) {
+            moment.measured = spell.taken;
+        }
+        moment
+    }
+
+    /// One reading in 500 is sent twice, and so has its twin's time.
+    fn as_sent(self) -> impl Iterator<Item = Self> {
+        std::iter::repeat_n(self, 1 + usize::from(self.is_one_in(500, Roll::Twice)))
+    }
+
     fn dice(&self, roll: Roll) -> u64 {
         scramble(!self.sensor.salt, (self.taken as u64) << 4 | roll as u64)
     }
@@ -462,17 +529,19 @@ impl Moment<'_> {
         (-60.0 - 50.0 * self.trait_of_site() + 5.0 * self.noise(Roll::Rssi)) as i32
     }
 
-    fn status(&self) -> &'static str {
+    /// Its place in [`STATUSES`].
+    fn status(&self) -> usize {
         let hour = Moment { taken: self.taken / HOUR, ..*self };
         match () {
-            () if self.has_fault() => "probe fault",
-            () if hour.is_one_in(400, Roll::Calibration) => "calibrating",
-            () if self.battery() < 3.2 => "low battery",
-            () => "ok",
+            () if self.has_fault() => 0,
+            () if hour.is_one_in(400, Roll::Calibration) => 1,
+            () if self.battery() < 3.2 => 2,
+            () => 3,
         }
     }
 
-    fn metric(&self, name: &str) -> f64 {
+    fn value(&self) -> f64 {
+        let name = KINDS[self.index % KINDS.len()].1[self.metric];
         let (noise, site, day) = (self.noise(Roll::Metric), self.trait_of_site(), self.wave(DAY));
         let running = f64::from(self.measured % (5 * HOUR) < HOUR);
         let is_open = f64::from(
