@@ -144,7 +144,8 @@ mod tests {
         while let Some(command) = commands.pop() {
             let ids = command.get_arguments().map(|it| it.get_id().to_string());
             let groups = command.get_groups().map(|it| it.get_id().to_string());
-            let flags = command.get_arguments().flat_map(|it| Some(format!("--{}", it.get_long()?)));
+            let flags =
+                command.get_arguments().flat_map(|it| Some(format!("--{}", it.get_long()?)));
             let mut seen = BTreeSet::new();
             for name in ids.chain(groups).chain(flags) {
                 assert!(seen.insert(name.clone()), "{} has {name} twice", command.get_name());

@@ -247,7 +247,7 @@ pub(super) fn watering(field: Millis, time: Millis) -> (Millis, Millis) {
 }
 
 /// SplitMix64's finaliser.
-pub(super) fn scramble(salt: u64, input: u64) -> u64 {
+pub(crate) fn scramble(salt: u64, input: u64) -> u64 {
     let mut bits = salt.wrapping_add(input.wrapping_mul(0x9e37_79b9_7f4a_7c15));
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

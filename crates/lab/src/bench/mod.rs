@@ -41,5 +41,6 @@ mod waits;
 mod writers;
 
 pub use self::check::{Checked, Verdict, WrongAnswer};
+pub(crate) use self::farm::scramble;
 pub use self::testbed::{LoadArgs, load};
 pub use self::turn::{Performance, PoolArgs, pool};

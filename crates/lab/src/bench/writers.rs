@@ -230,6 +230,15 @@ impl<D: Dataset> Board<D> {
         };
         let (body_bytes, setbacks) = (batch.body.len(), setbacks.lock().clone());
         let (board, wait) = (self.index, sent.elapsed());
-        Ok(Write { board, table, since: window.start, sent: window.end, wait, body_bytes, setbacks, outcome })
+        Ok(Write {
+            board,
+            table,
+            since: window.start,
+            sent: window.end,
+            wait,
+            body_bytes,
+            setbacks,
+            outcome,
+        })
     }
 }

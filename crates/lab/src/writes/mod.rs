@@ -4,6 +4,7 @@
 //! not acknowledged sends the same key to the next node, and its wait runs on. Afterwards the
 //! ledger is audited against what the writers were told.
 
+mod keys;
 mod peer;
 mod report;
 
@@ -54,6 +55,10 @@ pub enum Scenario {
     Backlog,
     /// The same as batches of 1,000 rows, eight at a time
     BacklogSplit,
+    /// New, repeated, corrected and late rows on `rural`, without a primary key and with one
+    Keys,
+    /// One node's memory for a million series, without a primary key and with one
+    KeysSeries,
 }
 
 /// The flags of `apiary-lab writes`.
@@ -65,6 +70,9 @@ pub struct WritesArgs {
     /// How many nodes there are, each with one writer
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(1..))]
     writers: u16,
+    /// In `keys`, the writers share so many nodes [default: one each]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
     /// The rows in a batch
     #[arg(long, default_value_t = 100)]
     rows: usize,
@@ -107,7 +115,9 @@ impl Scenario {
 
     fn profile(self) -> Profile {
         match self {
-            Scenario::Rural | Scenario::Backlog | Scenario::BacklogSplit => Profile::RURAL,
+            Scenario::Rural | Scenario::Backlog | Scenario::BacklogSplit | Scenario::Keys => {
+                Profile::RURAL
+            }
             Scenario::Hostile => Profile::HOSTILE,
             _ => Profile::NEAR,
         }
@@ -127,12 +137,22 @@ pub async fn run(args: WritesArgs) -> Result<()> {
         config.node.env.splice(..0, NODE_DEFAULTS.map(|(name, value)| (name.into(), value.into())));
         let report = match scenario {
             Scenario::DeltaRs => peer::measure(config, &args).await?,
+            Scenario::Keys => {
+                keys::beside_writers(&config, &args).await?;
+                continue;
+            }
+            Scenario::KeysSeries => {
+                keys::of_many_series(&config).await?;
+                continue;
+            }
             _ => measure(scenario, config, &args).await?,
         };
         println!("{}", report.details());
         reports.push(report);
     }
-    println!("{}", report::summary(&reports));
+    if !reports.is_empty() {
+        println!("{}", report::summary(&reports));
+    }
     ensure!(reports.iter().all(|report| report.violations.is_empty()), "a promise was broken");
     Ok(())
 }

@@ -105,16 +105,6 @@ impl Report {
         amount as f64 / self.waits.len().max(1) as f64
     }
 
-    /// The median, the 99th percentile and the longest wait of acknowledged writes, in seconds.
-    fn percentiles(&self) -> [f64; 3] {
-        let mut waits = self.waits.clone();
-        waits.sort_unstable();
-        [0.5, 0.99, 1.0].map(|share| {
-            let rank = (waits.len() as f64 * share).ceil() as usize;
-            waits.get(rank.saturating_sub(1)).map_or(f64::NAN, Duration::as_secs_f64)
-        })
-    }
-
     fn errors_where(&self, keep: impl Fn(Option<u16>) -> bool) -> usize {
         self.errors.iter().filter(|((status, _), _)| keep(*status)).map(|(_, count)| count).sum()
     }
@@ -149,7 +139,7 @@ impl Report {
     }
 
     fn row(&self) -> String {
-        let [p50, p99, max] = self.percentiles();
+        let [p50, p99, max] = percentiles(&self.waits);
         let [put, list, get, head, delete] =
             [Verb::Put, Verb::List, Verb::Get, Verb::Head, Verb::Delete]
                 .map(|verb| self.per_write(self.counts.of(verb).requests));
@@ -176,6 +166,16 @@ impl Report {
             self.peak_rss_bytes >> 20,
         )
     }
+}
+
+/// The median, the 99th percentile and the longest of `waits`, in seconds.
+pub(super) fn percentiles(waits: &[Duration]) -> [f64; 3] {
+    let mut waits = waits.to_vec();
+    waits.sort_unstable();
+    [0.5, 0.99, 1.0].map(|share| {
+        let rank = (waits.len() as f64 * share).ceil() as usize;
+        waits.get(rank.saturating_sub(1)).map_or(f64::NAN, Duration::as_secs_f64)
+    })
 }
 
 const HEADER: &str = "scenario      writes     s      /s    p50    p99    max failed  429s other  \
