@@ -262,3 +262,4 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [Asking after a statement could report damage in a sound table](new-a-merged-run-of-keys-is-reported-as-damage.md) | fixed |
 | [Nodes die in ordinary scans, and old nodes refuse small statements](new-nodes-die-of-a-refused-allocation.md) | fixed |
 | [A table that has taken line protocol gets no packs](new-a-table-with-tags-gets-no-packs.md) | fixed |
+| [A job that was cancelled before any task began could run after it was swept](new-a-cancelled-job-is-swept-unannounced.md) | fixed |

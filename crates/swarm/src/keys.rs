@@ -7,6 +7,9 @@ use crate::{Node, NodeId, NodeState};
 /// The chain of rosters.
 pub(crate) const ROSTER: &str = "roster";
 
+/// The chain that lists the open jobs.
+pub(crate) const BOARD: &str = "board";
+
 /// The folder of changes that wait to be carried into the roster.
 pub(crate) const NOTICES: &str = "notices";
 

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use crate::floors::rebuild::rebuild;
 use crate::floors::{ENDED, Floors};
 use crate::membership::lease::{self, Beat, Entry};
-use crate::{Holding, NodeId, Roster, jobs, keys};
+use crate::{Holding, NodeId, Roster, keys};
 
 const CONCURRENT_LEASES: usize = 8;
 
@@ -254,5 +254,5 @@ fn roster_chain(bucket: &Bucket) -> Chain<Roster> {
 }
 
 fn board_chain(bucket: &Bucket) -> Chain<Value> {
-    Chain::new(bucket.clone(), jobs::BOARD)
+    Chain::new(bucket.clone(), keys::BOARD)
 }

@@ -113,7 +113,7 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
     let after = Floors {
         next: before.next,
         roster: next_floor(bucket, keys::ROSTER, &rosters, before.roster, old).await?,
-        board: next_floor(bucket, garbage::BOARD, &jobs.boards, before.board, old).await?,
+        board: next_floor(bucket, keys::BOARD, &jobs.boards, before.board, old).await?,
         leases: leases.floors,
         jobs: jobs.nonces,
         settings: before.settings,
@@ -122,7 +122,7 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
     };
     let mut garbage = jobs.keys;
     garbage.extend(below(keys::ROSTER, rosters, after.roster));
-    garbage.extend(below(garbage::BOARD, jobs.boards, after.board));
+    garbage.extend(below(keys::BOARD, jobs.boards, after.board));
     for (node, lines) in leases.lines {
         garbage.extend(below(&keys::lease(node), lines, after.lease(node)));
     }

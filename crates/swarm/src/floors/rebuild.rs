@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
 use super::Floors;
-use crate::jobs::BOARD;
+use crate::keys::BOARD;
 use crate::{Roster, keys};
 
 /// No chain gains this many entries between two rebuildings: it is ten a second for 13 years.

@@ -88,7 +88,7 @@ pub(super) enum Edit {
 
 /// A damaged entry is read as an empty board, on which those who wait post their jobs again.
 pub(super) fn chain(member: &Member) -> Chain<Arc<Postings>> {
-    Chain::new(member.bucket().clone(), keys::BOARD).substituting(Arc::default)
+    Chain::new(member.bucket().clone(), crate::keys::BOARD).substituting(Arc::default)
 }
 
 pub(super) struct Board {

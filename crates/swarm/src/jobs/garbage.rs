@@ -12,9 +12,10 @@ use super::board::{Postings, chain as board};
 use super::job::Job;
 use super::keys::JobKey;
 use crate::Member;
+use crate::keys::BOARD;
 use crate::sweep::newest_old_slot;
 
-pub(crate) use super::keys::{BOARD, JOBS as FOLDER};
+pub(crate) use super::keys::JOBS as FOLDER;
 
 const CONCURRENT_BOARDS: usize = 32;
 /// Each comes with its plan, which can be large.
@@ -50,8 +51,8 @@ pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey
         folders.retain(|job, _| !being_read.contains(&job.folder()));
     }
     let keys: Vec<_> = folders.into_values().flatten().map(|line| line.key).collect();
-    let in_chains = keys.iter().filter(|key| JobKey::is_task(key));
-    let nonces = in_chains.filter_map(|key| JobKey::parse(key)?.1).collect();
+    // A job that no node took a task of has slots too, such as the one that says it was cancelled.
+    let nonces = keys.iter().filter_map(|key| JobKey::parse(key)?.1).collect();
     Ok(Survey { boards, nonces, keys })
 }
 

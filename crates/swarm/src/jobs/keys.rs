@@ -31,9 +31,6 @@ use serde::{Deserialize, Serialize};
 use super::TaskId;
 use crate::{Build, NodeId};
 
-/// The chain of boards.
-pub(crate) const BOARD: &str = "board";
-
 /// Overwritten by whoever finds a node lagging.
 pub(super) const LAGGARDS: &str = "hints/_swarm/laggards";
 

@@ -72,7 +72,6 @@ use crate::{Member, Node};
 pub use self::garbage::pins;
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
-pub(crate) use self::keys::BOARD;
 pub use self::last_step::LastStep;
 pub use self::local::LocalJob;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};

@@ -1,7 +1,7 @@
 //! Jobs and boards being deleted, around those that are still in use.
 
-use apiary_bucket::Task;
 use apiary_bucket::sim::Profile;
+use apiary_bucket::{Task, Verb};
 use apiary_swarm::jobs::{self, Error, Kind, Spec};
 
 use crate::swarm::{Sum, Swarm, secs};
@@ -56,6 +56,24 @@ async fn a_client_that_sleeps_through_the_deletion_of_its_job_is_given_no_answer
     assert!(matches!(swarm.wait(&job).await, Err(Error::Swept)));
     drop(job);
     swarm.run(0, "q", Sum::of(8, 1.0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_was_cancelled_before_any_task_began_does_not_run_once_it_is_swept() {
+    let swarm = Swarm::start(0, Profile::near(), 4).await;
+    let _sweeping = sweep(&swarm, 1..4);
+    (0..4).for_each(|node| {
+        swarm.node(node).link.refuse(|verb, key| verb == Verb::Put && key.contains("/tasks/"))
+    });
+    let job = swarm.submit(0, "q", Sum::of(8, 1.0)).await;
+    swarm.node(1).jobs.cancel("q").await.unwrap().expect("the job exists");
+    assert!(swarm.store.contents("jobs/").keys().any(|key| key.ends_with("/end")));
+    swarm.env().sleep(secs(300.0)).await;
+    assert_eq!(swarm.store.contents("jobs/").len(), 0);
+
+    (0..4).for_each(|node| swarm.node(node).link.heal());
+    assert!(matches!(swarm.wait(&job).await, Err(Error::Swept)));
+    assert_eq!(swarm.store.contents("jobs/").keys().find(|key| key.ends_with("/end")), None);
 }
 
 #[tokio::test(start_paused = true)]
