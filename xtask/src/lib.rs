@@ -16,6 +16,7 @@ const TELEGRAF: &str = "github.com/influxdata/telegraf/cmd/telegraf@v1.37.2";
 /// With all its plugins it takes many minutes to build, and with these a few seconds.
 const TELEGRAF_TAGS: &str = "custom,inputs.file,inputs.http,outputs.influxdb,outputs.influxdb_v2,outputs.postgresql,parsers.influx,serializers.influx";
 const INFLUXD: &str = "github.com/influxdata/influxdb/cmd/influxd@v1.8.10";
+const CARGO_DENY: &str = "cargo-deny@0.22.3";
 const REQUIREMENTS: &str = include_str!("../requirements.txt");
 const CLICKHOUSE_REQUIREMENTS: &str = include_str!("../requirements-clickhouse.txt");
 const CLIENTS: &str = include_str!("../requirements-clients.txt");
@@ -52,6 +53,17 @@ fn go_install(name: &str, arguments: &[&str]) -> Result<PathBuf> {
     install(name, &arguments.concat(), |dir| {
         run(Command::new("go").arg("install").args(arguments).env("GOBIN", dir))
     })
+}
+
+/// The program that checks the dependencies against `deny.toml`.
+pub fn cargo_deny() -> Result<PathBuf> {
+    let dir = install("cargo-deny", CARGO_DENY, |dir| {
+        run(Command::new("cargo")
+            .args(["install", "--quiet", "--locked", "--debug", CARGO_DENY, "--root"])
+            .arg(dir)
+            .env("CARGO_PROFILE_DEV_DEBUG", "false"))
+    })?;
+    Ok(dir.join("bin/cargo-deny"))
 }
 
 /// A Python interpreter that has the packages in `xtask/requirements.txt`.

@@ -48,6 +48,7 @@ fn install_tools() -> Result<()> {
     println!("{}", xtask::arrow_drivers()?.display());
     println!("{}", xtask::jdbc()?.display());
     println!("{}", xtask::chromium()?.display());
+    println!("{}", xtask::cargo_deny()?.display());
     Ok(())
 }
 
@@ -65,6 +66,8 @@ fn test(filters: &[String]) -> Result<()> {
         tools.join().expect("installing does not panic")?;
         anyhow::Ok(suites)
     })?;
+    let checks = ["check", "licenses", "bans", "sources"];
+    run(Command::new(xtask::cargo_deny()?).args(checks).current_dir(workspace_root()))?;
     let failed = suites::run_all(suites, filters);
     run(cargo("test --release --workspace --doc --no-fail-fast --").args(filters))?;
     ensure!(failed.is_empty(), "tests failed in {}", failed.join(", "));

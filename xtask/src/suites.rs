@@ -13,6 +13,9 @@ use xtask::workspace_root;
 
 use crate::cargo;
 
+/// This suite takes nearly three times as long as any other, so it starts first.
+const LONGEST: &str = "crates/apiary/tests/answers.rs";
+
 /// One test executable.
 pub(crate) struct Suite {
     pub(crate) name: String,
@@ -34,11 +37,12 @@ pub(crate) fn build(flags: &str) -> Result<Vec<Suite>> {
 
 /// Returns the names of the suites that failed. Cargo would run them one after another, but tests
 /// on real processes spend most of their time waiting out pauses and leases, so they overlap well.
-pub(crate) fn run_all(suites: Vec<Suite>, filters: &[String]) -> Vec<String> {
+pub(crate) fn run_all(mut suites: Vec<Suite>, filters: &[String]) -> Vec<String> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let suites_at_once = cores.div_ceil(8);
     let tests_at_once = (cores / 2).clamp(2, 12);
 
+    suites.sort_by_key(|suite| suite.name != LONGEST);
     let waiting = Mutex::new(suites.into_iter());
     let next = || waiting.lock().expect("no worker panics").next();
     let failed = Mutex::new(Vec::new());
