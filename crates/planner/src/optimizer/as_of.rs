@@ -37,7 +37,7 @@ use datafusion::logical_expr::{
 use serde::{Deserialize, Serialize};
 
 use super::Planning;
-use super::pre_evaluation::TIME_LIMIT;
+use super::planning::TIME_LIMIT;
 use super::repeatable::{any_node, is_repeatable};
 use crate::catalog::PinnedTable;
 

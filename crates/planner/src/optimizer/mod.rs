@@ -14,6 +14,7 @@ pub mod merge_joins;
 mod planning;
 pub(crate) mod pre_evaluation;
 mod ranked_limit;
+mod refine;
 mod repeatable;
 pub mod series_order;
 mod session;
@@ -23,5 +24,6 @@ mod time_differences;
 mod window_limits;
 mod window_totals;
 
-pub use self::planning::{Planning, Refined};
+pub use self::planning::Planning;
 pub use self::session::add_rules;
+pub use refine::Refined;

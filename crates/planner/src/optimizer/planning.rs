@@ -1,17 +1,16 @@
-//! Putting an optimised plan through the rewrites, which may plan and run parts of it in turn.
+//! What the rewrites of a plan are given, with which they may plan and run small parts of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Env;
 use apiary_exec::error::{Error, ErrorKind, UnreadableFile, cause, root_of};
 use apiary_exec::runtime::Class;
 use apiary_exec::runtime::batches::{conform, without_views};
-use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::scan;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::error::ArrowError;
-use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::SessionState;
 use datafusion::execution::memory_pool::MemoryLimit;
@@ -20,20 +19,17 @@ use datafusion::physical_plan::ExecutionPlan;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::as_of;
 use super::batch_size::{most_threads, rows_per_batch};
 use super::facts::Facts;
-use super::pre_evaluation::{self, Phase};
-use super::summaries::partials::{self, Keeper};
-use super::summaries::{self, Report};
-use super::{
-    first_of_key, fusion, group_constants, interval_join, ranked_limit, single_value,
-    time_differences,
-};
+use super::summaries::partials::Keeper;
+use super::{fusion, interval_join};
 use crate::summary::packs::Indexes;
 
 /// A query is light if each thread has no more than this many rows to scan.
 const LIGHT_ROWS_PER_THREAD: u64 = 4_000_000;
+
+/// A rewrite gives up on a part that it has run for this long.
+pub(crate) const TIME_LIMIT: Duration = Duration::from_secs(10);
 
 /// What a query is planned with.
 #[derive(Clone)]
@@ -47,57 +43,7 @@ pub struct Planning {
     pub keeper: Option<Keeper>,
 }
 
-/// A plan that reads less than it did, and why.
-pub struct Refined {
-    pub plan: LogicalPlan,
-    pub summaries: Report,
-}
-
 impl Planning {
-    /// `plan` must be optimised. Each task of the swarm does this again, and must come to the same
-    /// plan: so a rewrite may look only at the plan, its tables, the packs and what it can [learn].
-    ///
-    /// [learn]: Planning::learn
-    pub async fn refine(&self, plan: LogicalPlan) -> Result<Refined> {
-        let mut refined = Refined { plan, summaries: Report::default() };
-        let Some(packs) = &self.packs else { return Ok(refined) };
-        let rewrites = Rewrites::of(self.state.config_options());
-
-        let narrow = as_of::rewrite(self, &refined.plan);
-        if let Some(plan) = rewrites.apply_async(Rewrite::AsOfBounds, narrow).await? {
-            refined.plan = plan;
-        }
-        let as_joins = || super::window_totals::rewrite(&self.state, &refined.plan);
-        if let Some(plan) = rewrites.apply(Rewrite::WindowTotals, as_joins)? {
-            refined.plan = plan;
-        }
-        if let Some(plan) = rewrites.apply(Rewrite::Restatement, || restated(&refined.plan))? {
-            refined.plan = plan;
-        }
-        self.pre_evaluate(&mut refined, Phase::BeforeSummaries).await?;
-        let summarise = summaries::rewrite(self, packs, &refined.plan, &mut refined.summaries);
-        if let Some(plan) = rewrites.apply_async(Rewrite::Summaries, summarise).await? {
-            refined.plan = plan;
-        }
-        self.pre_evaluate(&mut refined, Phase::AfterSummaries).await?;
-        // This comes last, since it is for what nothing else could spare.
-        let keep = partials::rewrite(self, packs, &refined.plan, &mut refined.summaries);
-        if let Some(plan) = rewrites.apply_async(Rewrite::KeptPartials, keep).await? {
-            refined.plan = plan;
-        }
-        Ok(refined)
-    }
-
-    async fn pre_evaluate(&self, refined: &mut Refined, phase: Phase) -> Result<()> {
-        let rewrites = Rewrites::of(self.state.config_options());
-        let pre_evaluate = pre_evaluation::rewrite(self, &refined.plan, phase);
-        if let Some(simpler) = rewrites.apply_async(Rewrite::PreEvaluation, pre_evaluate).await? {
-            refined.plan = simpler.plan;
-            refined.summaries.add(simpler.summaries);
-        }
-        Ok(())
-    }
-
     /// The rows of `plan`, unless they are too many or it is heavy work. If it fails on some value or
     /// for want of memory, that is left for the query itself to find, which may never get so far.
     pub(crate) async fn rows_if_light(
@@ -177,22 +123,4 @@ fn is_of_its_rows(error: &DataFusionError) -> bool {
         | DataFusionError::ExecutionJoin(_) => false,
         _ => true,
     }
-}
-
-fn restated(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let restated = plan.clone().transform_up_with_subqueries(|node| {
-        for rule in [
-            single_value::rewrite,
-            first_of_key::rewrite,
-            group_constants::rewrite,
-            ranked_limit::rewrite,
-            time_differences::rewrite,
-        ] {
-            if let Some(other) = rule(&node)? {
-                return Ok(Transformed::yes(other));
-            }
-        }
-        Ok(Transformed::no(node))
-    })?;
-    Ok(restated.transformed.then_some(restated.data))
 }

@@ -22,7 +22,6 @@ mod parts;
 pub(super) mod periods;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -37,13 +36,13 @@ pub(crate) use self::parts::Phase;
 use apiary_dialect::session;
 
 use self::parts::unless_a_loop;
+use crate::optimizer::planning::TIME_LIMIT;
 use crate::optimizer::summaries::Report;
 use crate::optimizer::{Planning, Refined};
 
 /// The keys of one join can narrow the small side of the next, so many times over.
 const MOST_ROUNDS: usize = 3;
 const MOST_PARTS: usize = 8;
-pub(crate) const TIME_LIMIT: Duration = Duration::from_secs(10);
 
 /// The optimised `plan` with the rows of its small parts written in, if it has any.
 pub(crate) async fn rewrite(

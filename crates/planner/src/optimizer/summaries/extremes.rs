@@ -49,7 +49,7 @@ use super::readings::without_added_zero;
 use super::report::{AMPLE_SAVING, SAVING};
 use super::{Draft, Planner, Report, Rewritten, records};
 use crate::optimizer::Planning;
-use crate::optimizer::pre_evaluation::TIME_LIMIT;
+use crate::optimizer::planning::TIME_LIMIT;
 use crate::optimizer::ranked_limit::highest_allowed;
 use crate::optimizer::repeatable::{has_subquery, is_repeatable};
 use crate::summary::Granularity;

@@ -42,7 +42,7 @@ use self::lineage::{TABLE, Trace};
 use self::needs::Needs;
 pub use self::report::{RawScan, Report};
 use crate::optimizer::Planning;
-use crate::optimizer::pre_evaluation::TIME_LIMIT;
+use crate::optimizer::planning::TIME_LIMIT;
 use crate::summary::packs::Indexes;
 
 /// A plan in place of another, and what it reads.
