@@ -2,13 +2,14 @@
 //!
 //! [`functions`] is the registry of functions, [`workarounds`] steers round DataFusion's wrong
 //! answers, [`subqueries`] makes joins of correlated ones, [`time_series`] adds joins and aggregates
-//! over time, and [`session`] puts them into a session.
+//! over time, [`passes`] lists them all in order, and [`session`] puts them into a session.
 
 #![allow(missing_docs, reason = "items are public only for the other crates of the query engine")]
 
 pub mod functions;
 mod hidden_columns;
 pub mod limits;
+pub mod passes;
 mod rewrite;
 pub mod session;
 pub mod subqueries;

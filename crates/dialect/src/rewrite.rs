@@ -52,3 +52,26 @@ pub(super) fn has_candidate(
     });
     Ok(search? == TreeNodeRecursion::Stop)
 }
+
+pub(super) fn is_constant(expr: &Expr) -> bool {
+    let varies = |it: &Expr| {
+        let is_unknown = matches!(
+            it,
+            Expr::Column(_)
+                | Expr::OuterReferenceColumn(..)
+                | Expr::AggregateFunction(_)
+                | Expr::WindowFunction(_)
+                | Expr::ScalarSubquery(_)
+                | Expr::Exists(_)
+                | Expr::InSubquery(_)
+                | Expr::SetComparison(_)
+        );
+        Ok(is_unknown || it.is_volatile_node())
+    };
+    expr.exists(varies).is_ok_and(|varies| !varies)
+}
+
+pub(super) fn is_subquery(expr: &Expr) -> Result<bool> {
+    use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
+    Ok(matches!(expr, ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)))
+}

@@ -62,27 +62,27 @@ pub enum ErrorKind {
 pub struct Error {
     kind: ErrorKind,
     message: String,
-    /// The statement failed only because its version of a table is no longer kept.
     #[serde(skip)]
-    pub is_outlasted: bool,
-    /// Its job has lost a result, and another job on the same versions would do.
-    #[serde(skip)]
-    pub is_job_spoilt: bool,
-    /// The key of a summary that is missing or damaged. It failed on that, and could do without.
-    #[serde(skip)]
-    pub lost_summary: Option<Arc<str>>,
-    /// It arose in planning or in computing rows on this node, so another plan might not meet it.
-    #[serde(skip)]
-    pub(crate) may_be_of_the_plan: bool,
-    /// It ran out of memory beside other queries, and is worth running again without them.
-    #[serde(skip)]
-    pub may_fit_alone: bool,
-    /// It has had its time in the admission class where it started, and must wait for its turn in the next.
-    #[serde(skip)]
-    pub is_cut_short: bool,
-    /// The worker that ran it has died, through no fault of its own.
-    #[serde(skip)]
-    pub is_worker_lost: bool,
+    retry: Option<Retry>,
+}
+
+/// Why another attempt at a statement might succeed. The engine decides whether to make one.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Retry {
+    /// The version of a table that the statement read is no longer kept.
+    Outlasted,
+    /// The statement's job has lost a result, and another job on the same versions would do.
+    JobLostResult,
+    /// The summary with this key is missing or damaged, and the statement could do without it.
+    LostSummary(Arc<str>),
+    /// The error arose in planning or in computing rows, so another plan might not meet it.
+    OtherPlan,
+    /// The statement ran out of memory beside other queries, and may fit without them.
+    CrowdedOut,
+    /// The statement has had its time in its admission class, and must wait for a turn in the next.
+    CutShort,
+    /// The worker died. If the statement was the cause, it has since been told how to use less memory.
+    WorkerLost { was_cause: bool },
 }
 
 /// An error on its way from the worker to the node. Unlike a stored one, it keeps all its fields.
@@ -94,34 +94,48 @@ pub struct Failure(#[serde(with = "AllFields")] pub Error);
 struct AllFields {
     kind: ErrorKind,
     message: String,
-    is_outlasted: bool,
-    is_job_spoilt: bool,
-    lost_summary: Option<Arc<str>>,
-    may_be_of_the_plan: bool,
-    may_fit_alone: bool,
-    is_cut_short: bool,
-    is_worker_lost: bool,
+    retry: Option<Retry>,
 }
 
 impl Error {
     /// An error that displays as `message`, or as its two ends if it is very long.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Error {
-        Error {
-            kind,
-            message: shortened(message.into()),
-            is_outlasted: false,
-            is_job_spoilt: false,
-            lost_summary: None,
-            may_be_of_the_plan: false,
-            may_fit_alone: false,
-            is_cut_short: false,
-            is_worker_lost: false,
-        }
+        Error { kind, message: shortened(message.into()), retry: None }
     }
 
     /// What can be done about it.
     pub fn kind(&self) -> ErrorKind {
         self.kind
+    }
+
+    /// Why another attempt might succeed, if one might.
+    pub fn retry(&self) -> Option<&Retry> {
+        self.retry.as_ref()
+    }
+
+    /// The key of the missing or damaged summary that caused the error.
+    pub fn lost_summary(&self) -> Option<&Arc<str>> {
+        match &self.retry {
+            Some(Retry::LostSummary(key)) => Some(key),
+            _ => None,
+        }
+    }
+
+    /// Whether the statement is worth running again with no other beside it.
+    pub fn may_fit_alone(&self) -> bool {
+        matches!(self.retry, Some(Retry::CrowdedOut | Retry::WorkerLost { was_cause: true }))
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        self.retry == Some(Retry::CutShort)
+    }
+
+    pub(crate) fn may_be_of_the_plan(&self) -> bool {
+        self.retry == Some(Retry::OtherPlan)
+    }
+
+    pub fn with_retry(self, retry: impl Into<Option<Retry>>) -> Error {
+        Error { retry: retry.into(), ..self }
     }
 
     pub fn invalid(message: impl Into<String>) -> Error {
@@ -133,22 +147,24 @@ impl Error {
     }
 
     pub fn outlasted(message: String) -> Error {
-        Error { is_outlasted: true, ..Error::new(ErrorKind::Unavailable, message) }
+        Error::new(ErrorKind::Unavailable, message).with_retry(Retry::Outlasted)
     }
 
     pub(crate) fn cut_short() -> Error {
         let message = "the node is busy: the query must wait for its turn";
-        Error { is_cut_short: true, ..Error::new(ErrorKind::Overloaded, message) }
+        Error::new(ErrorKind::Overloaded, message).with_retry(Retry::CutShort)
     }
 
     pub fn worker_lost(cause: &str) -> Error {
         let message = format!("the node has had to start its query worker again: {cause}");
-        Error { is_worker_lost: true, ..Error::new(ErrorKind::Overloaded, message) }
+        Error::new(ErrorKind::Overloaded, message)
+            .with_retry(Retry::WorkerLost { was_cause: false })
     }
 
     pub fn crowded_out(may_fit_alone: bool) -> Error {
         let message = "the node is busy: other work holds the memory that the query needs";
-        Error { may_fit_alone, ..Error::new(ErrorKind::Overloaded, message) }
+        Error::new(ErrorKind::Overloaded, message)
+            .with_retry(may_fit_alone.then_some(Retry::CrowdedOut))
     }
 
     pub fn stopped() -> Error {
@@ -163,12 +179,12 @@ impl Error {
     }
 
     pub fn of_the_plan(kind: ErrorKind, message: String) -> Error {
-        Error { may_be_of_the_plan: true, ..Error::new(kind, message) }
+        Error::new(kind, message).with_retry(Retry::OtherPlan)
     }
 
     /// All but its message, for a task to tell the node that waits for it.
     pub fn code(&self) -> String {
-        let code = (self.kind, &self.lost_summary, self.may_be_of_the_plan);
+        let code = (self.kind, self.lost_summary(), self.may_be_of_the_plan());
         serde_json::to_string(&code).expect("it is plain data")
     }
 
@@ -176,7 +192,11 @@ impl Error {
     pub fn from_code(code: &str, message: &str) -> Error {
         let (kind, lost_summary, may_be_of_the_plan) =
             serde_json::from_str(code).unwrap_or((ErrorKind::Internal, None, false));
-        Error { lost_summary, may_be_of_the_plan, ..Error::new(kind, message) }
+        let retry = match lost_summary {
+            Some(key) => Some(Retry::LostSummary(key)),
+            None => bool::then_some(may_be_of_the_plan, Retry::OtherPlan),
+        };
+        Error::new(kind, message).with_retry(retry)
     }
 
     /// Adds a place in the SQL text, if it is known.
@@ -248,9 +268,8 @@ impl From<jobs::Error> for Error {
                 return Error::from_code(code, message);
             }
             jobs::Error::ResultLost => {
-                let mut lost = Error::new(ErrorKind::Unavailable, error.to_string());
-                lost.is_job_spoilt = true;
-                return lost;
+                let lost = Error::new(ErrorKind::Unavailable, error.to_string());
+                return lost.with_retry(Retry::JobLostResult);
             }
             jobs::Error::Swept => (ErrorKind::Unavailable, error.to_string()),
             jobs::Error::Failed(jobs::Failure::Damaged(why)) => (ErrorKind::Damaged, why.clone()),
@@ -284,8 +303,8 @@ impl From<DataFusionError> for Error {
                 || is_partial_key(&file.key);
             let away = of_bucket.is_some_and(|error| !error.is_damage());
             let kind = if away { ErrorKind::Unavailable } else { ErrorKind::Damaged };
-            let lost_summary = (is_summary && !away).then(|| Arc::clone(&file.key));
-            return Error { lost_summary, ..Error::new(kind, file.to_string()) };
+            let retry = (is_summary && !away).then(|| Retry::LostSummary(Arc::clone(&file.key)));
+            return Error::new(kind, file.to_string()).with_retry(retry);
         }
         if let Some(error) = of_bucket {
             return error.clone().into();
@@ -320,7 +339,8 @@ impl From<DataFusionError> for Error {
         let message = message.trim_end().trim_end_matches('.').replace('\n', " ");
         let may_be_of_the_plan = !matches!(kind, ErrorKind::Unavailable | ErrorKind::TooLarge)
             && !matches!(root, DataFusionError::ObjectStore(_) | DataFusionError::ParquetError(_));
-        let ours = Error { may_be_of_the_plan, ..Error::new(kind, message) };
+        let ours =
+            Error::new(kind, message).with_retry(may_be_of_the_plan.then_some(Retry::OtherPlan));
         match error.diagnostic().and_then(|diagnostic| diagnostic.span) {
             Some(span) => ours.at(Location::new(span.start.line, span.start.column)),
             None => ours,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment};
 use apiary_exec::buffers::{Buffer, Buffers};
-use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::error::{Error, ErrorKind, Result, Retry};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{self, Account, Class};
 use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot, likely_behind_views};
@@ -19,8 +19,7 @@ use apiary_planner::summary::restorer::Restorer;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
 use apiary_table::{Memory, Prefetcher, Tables};
-use apiary_upkeep::packs::is_pack_key;
-use apiary_upkeep::partials::{Limits, Partials, is_partial_key};
+use apiary_upkeep::partials::{Limits, Partials};
 use datafusion::execution::SessionState;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt};
@@ -29,16 +28,14 @@ use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm};
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Plan, Planned};
 use crate::request::{Answer, Request};
-use crate::worker::{Client, Launcher, MOST_RERUNS, Permit, Session, Worker};
+use crate::retry::{Attempt, Preparation};
+use crate::worker::{Client, Launcher, Permit, Session, Worker};
 
 /// A statement whose first rows take longer than this is logged, with where the time went.
 const SLOW: Duration = Duration::from_secs(1);
 
 /// Metrics are given without the latest from a worker that takes longer than this.
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
-
-/// Whoever joins a job that was started again may have to pass several that came to nothing.
-const MOST_CHANGES_OF_VERSIONS: usize = 4;
 
 /// A job takes more round trips than this from landing to answering, so a look for one holds for that long.
 const JOB_TAKES_ROUND_TRIPS: u32 = 6;
@@ -162,53 +159,51 @@ impl Engine {
         mut request: Request,
         rewrites: Rewrites,
     ) -> Result<Answer> {
-        // Nothing has been sent or committed, so it can start again whole.
-        let (mut is_first, mut outlasted, mut class) = (true, 0, Class::Light);
         let client =
             Client::with_rewrites(self.worker.clone(), request.account.clone(), rewrites.clone());
-        let mut reruns = 0;
+        let mut attempt = Attempt::FIRST;
+        attempt.reads_summaries = !request.without_summaries;
         loop {
-            let attempt = |permit| self.attempt(&request, &rewrites, is_first, permit);
-            let served = client.serve(class, &request.sql, attempt);
-            let error = match served.await {
+            let run = |permit| self.attempt(&request, &rewrites, attempt.is_first, permit);
+            let error = match client.serve(attempt.class, &request.sql, run).await {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
                 Err(error) => error,
             };
-            match &error.lost_summary {
-                Some(key) if is_partial_key(key) && rewrites.allows(Rewrite::KeptPartials) => {
-                    client.call(DiscardSummary(Arc::clone(key))).await.ok();
+            attempt.reads_partials = rewrites.allows(Rewrite::KeptPartials);
+            let Some((next, preparation)) = attempt.after(&error) else { return Err(error) };
+            match preparation {
+                Preparation::Nothing => {}
+                Preparation::DiscardPartial(key) => {
+                    client.call(DiscardSummary(key)).await.ok();
                     rewrites.forgo(Rewrite::KeptPartials);
+                    rewrites.abandon_job();
                 }
-                Some(key) if is_first && is_pack_key(key) => {
-                    client.call(DiscardSummary(Arc::clone(key))).await.ok();
+                Preparation::DiscardPack(key) => {
+                    client.call(DiscardSummary(key)).await.ok();
+                    rewrites.abandon_job();
                 }
-                Some(key) if !request.without_summaries => {
+                Preparation::RestoreSummary(key) => {
                     tracing::error!(%error, "reading raw rows instead");
-                    self.restorer.report(key);
-                    request.without_summaries = true;
+                    self.restorer.report(&key);
+                    rewrites.abandon_job();
                 }
-                None if error.is_outlasted && outlasted < MOST_CHANGES_OF_VERSIONS => {
+                Preparation::LookForRecordedAnswer => {
                     if let Some(swarm) = &self.swarm
                         && let Some(answer) = swarm.kept_answer(&request).await?
                     {
                         return Ok(answer);
                     }
-                    outlasted += 1
                 }
-                None if error.is_job_spoilt => rewrites.abandon_job(),
-                None if error.may_fit_alone && class != Class::Alone => class = Class::Alone,
-                None if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
-                None if rewrites.give_up_after(&error) => {}
-                _ => return Err(error),
+                Preparation::AbandonJob => rewrites.abandon_job(),
+                Preparation::GiveUpRewrites if rewrites.give_up_after(&error) => {}
+                Preparation::GiveUpRewrites => return Err(error),
             }
-            if error.lost_summary.is_some() {
-                rewrites.abandon_job();
-            }
-            is_first = false;
+            (attempt, request.without_summaries) = (next, !next.reads_summaries);
         }
     }
 
-    /// Only the end of the answer shows that the fault was not the query's own.
+    /// Logs the rewrites that were given up, once the answer has ended well without them. Until then the
+    /// failure may have been the query's own.
     fn noting_failed_rewrites(&self, answer: Answer, rewrites: &Rewrites) -> Answer {
         let Some((given_up, error)) = rewrites.failure() else { return answer };
         let (count, rows) = (Arc::clone(&self.failed_rewrites), answer.stream);
@@ -325,8 +320,8 @@ impl Engine {
         (outcome, env.since(looked_at) < holds_for)
     }
 
-    /// `answer`, unless the id of `request` has a job and has had another. `planned` is what this
-    /// attempt has read, unless it has gone to the swarm.
+    /// Returns `answer`, unless a different one is recorded for this query id's job. `planned` is what
+    /// this attempt has read, unless it has gone to the swarm.
     async fn settle(
         &self,
         request: &Request,
@@ -485,7 +480,7 @@ impl Engine {
         before_posting: impl Future<Output = Result<()>>,
     ) -> Result<Answer> {
         let noted = |error: Error| {
-            if error.is_outlasted {
+            if error.retry() == Some(&Retry::Outlasted) {
                 rewrites.abandon_versions();
             }
             error
@@ -496,7 +491,7 @@ impl Engine {
             rewrites.make_final();
             return match swarm.answer(job, &client, rewrites).await {
                 Err(error)
-                    if error.kind() == ErrorKind::Damaged && error.lost_summary.is_none() =>
+                    if error.kind() == ErrorKind::Damaged && error.lost_summary().is_none() =>
                 {
                     let read_snapshot = swarm.read_snapshot(&as_a_job(request, rewrites)).await?;
                     Err(noted(read_snapshot.explain(&self.tables, error).await))

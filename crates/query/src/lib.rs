@@ -20,6 +20,7 @@ mod plan;
 mod progress;
 mod query;
 mod request;
+mod retry;
 mod views;
 pub mod worker;
 mod write;

@@ -80,7 +80,7 @@ impl Maker for Rollups {
                     progress = Some(next);
                 }
                 // A member's lost summaries would hold up this pack, and all those above it, for good.
-                Err(error) => match error.lost_summary.as_ref().zip(restorations.next()) {
+                Err(error) => match error.lost_summary().zip(restorations.next()) {
                     Some((key, _)) if self.tables.restore_summaries(key).await? => {}
                     _ => return Err(error),
                 },

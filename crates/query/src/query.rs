@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use apiary_dialect::limits::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
+use apiary_dialect::passes;
 use apiary_dialect::time_zone::{TimeZone, with_zones};
-use apiary_dialect::workarounds;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::batches::{conform, without_views};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -56,7 +56,7 @@ pub(crate) struct Query {
 impl Query {
     /// Plans a query, or the source of an `INSERT` in the columns of its table.
     pub(crate) async fn plan(mut planning: Planning, tree: Tree) -> Result<Query> {
-        let (logical, meanings) = workarounds::plan_with_meanings(&planning.state, tree).await?;
+        let (logical, meanings) = passes::plan_with_meanings(&planning.state, tree).await?;
         let logical = match logical {
             LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
             plan => plan,

@@ -32,10 +32,10 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 
 use super::conversions::{convert_with, kernel};
-use super::overflow::is_constant;
 use crate::functions::calendar::date_of;
 use crate::functions::time::is_utc;
 use crate::rewrite;
+use crate::rewrite::is_constant;
 
 /// Must run after coercion, so that it sees the casts which that adds.
 #[derive(Debug)]

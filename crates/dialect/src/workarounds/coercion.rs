@@ -61,7 +61,7 @@ use crate::time_zone::WRITTEN;
 const DIGITS_OF_A_DOUBLE: u8 = 15;
 
 /// If `plan` has been transformed, the schemas of its operators may be out of date.
-pub(super) fn choose_types(plan: Transformed<LogicalPlan>) -> Result<LogicalPlan> {
+pub(crate) fn choose_types(plan: Transformed<LogicalPlan>) -> Result<LogicalPlan> {
     let plan = plan.transform_data(quotients::keep_fractions)?;
     Chooser { has_changed: plan.transformed, outer: Vec::new() }.choose(plan.data)
 }
@@ -411,7 +411,7 @@ fn compare_one_by_one(case: &mut Case, schema: &DFSchema) -> Result<bool> {
     let mut types = types.filter(|it| !it.is_null());
     let can_be_copied = |value: &Expr| {
         !value.is_volatile()
-            && !value.exists(super::values::is_subquery).unwrap_or(true)
+            && !value.exists(crate::rewrite::is_subquery).unwrap_or(true)
             && value.to_string().len() <= MOST_BYTES
     };
     let Some(value) = case.expr.take_if(|value| {

@@ -19,9 +19,9 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast};
 use super::bits::{with_safe_bits, works_on_bits};
 use super::coercion::keep_as_regex;
 use super::identities::{may_meet_an_identity, without_false_identities};
-use super::overflow::is_constant;
 use super::zeros::{add_zero, has_one_zero};
 use crate::limits::as_limited;
+use crate::rewrite::is_constant;
 
 /// `expr`, which has been coerced, with the same meaning and none of those constants, nor
 /// [bits that mislead](super::bits), nor [false identities](super::identities).

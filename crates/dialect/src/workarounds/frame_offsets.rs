@@ -24,7 +24,7 @@ use datafusion::sql::sqlparser::ast::{
 use futures::FutureExt;
 
 use super::query_syntax::rows::filled;
-use super::statement_to_plan;
+use crate::passes::statement_to_plan;
 use crate::walk::{visit_expressions, visit_expressions_mut};
 
 /// Each takes a query to be planned, and planning cannot be interrupted.
@@ -38,7 +38,7 @@ pub fn offsets_of(frame: &mut WindowFrame) -> impl Iterator<Item = &mut Expr> {
     })
 }
 
-pub(super) fn work_out(state: &SessionState, tree: &mut Tree) -> Result<()> {
+pub(crate) fn work_out(state: &SessionState, tree: &mut Tree) -> Result<()> {
     let statement = match tree {
         Tree::Explain(explain) => return work_out(state, &mut explain.statement),
         Tree::Statement(statement) => statement,

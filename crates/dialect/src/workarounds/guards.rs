@@ -124,7 +124,7 @@ fn guard_sought(mut either: Expr, input: &DFSchema) -> Result<Transformed<Expr>>
         && !matches!(*test.expr, Expr::Case(_))
         && can_fail(&test.expr, input)?
         && !left.is_volatile()
-        && !left.exists(super::values::is_subquery)?
+        && !left.exists(crate::rewrite::is_subquery)?
     {
         *test.expr = when(left.clone().is_not_true(), std::mem::take(&mut *test.expr)).end()?;
         return Ok(Transformed::yes(either));

@@ -34,7 +34,7 @@ use datafusion::logical_expr::Operator::{
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, lit};
 use datafusion::optimizer::simplify_expressions::{ExprSimplifier, SimplifyContext};
 
-use super::overflow::is_constant;
+use crate::rewrite::is_constant;
 
 /// Whether [`without_false_identities`] may change the top of `expr`.
 pub(super) fn may_meet_an_identity(expr: &Expr) -> bool {

@@ -52,14 +52,14 @@ const TOO_LARGE: Own = Own::new(
 );
 
 /// `state` with that setting, which is right only for a statement that has been [marked](mark).
-pub(super) fn reading_decimals(state: &SessionState) -> SessionState {
+pub(crate) fn reading_decimals(state: &SessionState) -> SessionState {
     let mut state = state.clone();
     state.config_mut().options_mut().sql_parser.parse_float_as_decimal = true;
     state
 }
 
 /// To be applied to a statement just before it is planned.
-pub(super) fn mark(tree: &mut Tree) {
+pub(crate) fn mark(tree: &mut Tree) {
     match tree {
         Tree::Explain(explain) => mark(&mut explain.statement),
         Tree::Statement(statement) => _ = statement.visit(&mut Marker),

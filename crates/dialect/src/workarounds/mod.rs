@@ -5,7 +5,7 @@
 //! such block under `dialect/` on Apiary's session and on a plain one. It fails if a workaround has
 //! no block, if Apiary is wrong, or if DataFusion has become right, and then the workaround can go.
 //!
-//! [`session`](crate::session) puts the rules in their order.
+//! [`passes`](crate::passes) puts the rules in their order.
 
 mod aggregate_orders;
 mod assignment;
@@ -19,16 +19,16 @@ mod dependencies;
 mod draws;
 mod filtered_totals;
 mod frame_exclusion;
-mod frame_offsets;
+pub(crate) mod frame_offsets;
 mod guards;
 mod identities;
 mod inner_nulls;
 mod intervals;
-mod literals;
+pub(crate) mod literals;
 mod membership;
 mod microseconds;
 mod multisets;
-mod name_clashes;
+pub(crate) mod name_clashes;
 mod namesakes;
 mod nested_unions;
 mod null_keys;
@@ -68,6 +68,7 @@ mod windows;
 mod zeros;
 
 pub use casts::{KeepLossyCasts, as_cast};
+pub(crate) use coercion::choose_types;
 pub use coercion::{common_type, compared_type};
 pub use constants::with_safe_constants;
 pub use conversions::{CAST_LIKE, convert, convert_with};
@@ -88,14 +89,17 @@ pub use nullability::allow_nullable_inputs;
 pub use number_times::NumbersAreNoTimes;
 pub use offsets::SkipBeforeChoosing;
 pub use operators::Operators;
-pub use overflow::{CheckArithmetic, CheckConstants, with_checks};
+pub(crate) use overflow::with_checked_arithmetic;
+pub use overflow::{CheckConstants, with_checks};
 pub use padding::{ForgetBeforePadding, ForgetExec};
 pub use peers::WaitForPeers;
 pub use precedence::Grammar;
 pub use projections::ScreenFromProjections;
 pub use recursion::KeepFirstSightings;
+pub(crate) use short_circuits::with_guarded_operands;
 pub use short_circuits::with_short_circuits;
 pub use shortcuts::ForbidShortcuts;
+pub(crate) use sort_formulas::with_plain_keys;
 pub use sort_keys::RemoveRepeatedKeys;
 pub use sorts::{SortAfresh, leave_limits_above_windows};
 pub use struct_fields::leave_fields_in_place;
@@ -106,7 +110,8 @@ pub use tokens::respell_tokens;
 pub use totals::PushFiltersAboveTotals;
 pub use unknowns::{KeepListsApart, KeepUnknowns, keep_unknowns};
 pub use using::{PlanUsing, RemoveUsingMarks};
-pub use values::{plan_with_meanings, statement_to_plan};
+pub(crate) use values::Insertion;
+pub(crate) use varying_lists::lists_a_formula;
 pub use varying_lists::with_varying_lists;
 pub use windows::MendWindows;
 pub use zeros::{OneZero, with_one_zero};

@@ -27,59 +27,25 @@
 //! functions only when no rule is left to run: constants just before they are folded, and all the
 //! rest as the physical plan is made.
 
-use std::sync::Arc;
-
-use apiary_exec::scan::partials::PlanKeep;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use async_trait::async_trait;
-use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::execution::context::QueryPlanner;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
-use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 
 use super::casts::{as_call, is_decimal_as_double};
 use super::constants::may_mislead;
-use super::short_circuits::with_guarded_operands;
-use super::sort_formulas::with_plain_keys;
-use super::varying_lists::{lists_a_formula, with_varying_lists};
 use super::{with_one_zero, with_safe_constants};
 use crate::functions::arithmetic::{
     self, ADD, IN_RANGE, IN_RANGE_NAME, MULTIPLY, MULTIPLY_DECIMALS, NEGATE, ONE_NAN, ONE_NAN_NAME,
     SUBTRACT, WIDEN,
 };
 use crate::functions::own::{Own, Types};
-use crate::hidden_columns::with_join_keys_as_columns;
-use crate::rewrite;
-use crate::subqueries::PlanMaterialize;
-use crate::time_series::PlanOperators;
+use crate::rewrite::{self, is_constant};
 
-/// DataFusion's physical planner, after the arithmetic has been checked.
-#[derive(Debug)]
-pub struct CheckArithmetic;
-
-#[async_trait]
-impl QueryPlanner for CheckArithmetic {
-    async fn create_physical_plan(
-        &self,
-        plan: &LogicalPlan,
-        session: &dyn Session,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        let plan = plan.clone().transform_up_with_subqueries(|node| {
-            rewrite::expressions(node, |it| computes(it) || is_cast_to_double(it), with_checks)?
-                .transform_data(|it| rewrite::expressions(it, lists_a_formula, with_varying_lists))?
-                .transform_data(with_guarded_operands)?
-                .transform_data(with_join_keys_as_columns)?
-                .transform_data(|it| with_plain_keys(it, session))
-        })?;
-        let planners: Vec<Arc<dyn ExtensionPlanner + Send + Sync>> =
-            vec![Arc::new(PlanOperators), Arc::new(PlanKeep), Arc::new(PlanMaterialize)];
-        let planner = DefaultPhysicalPlanner::with_extension_planners(planners);
-        planner.create_physical_plan(&plan.data, session).await
-    }
+/// Turns all the arithmetic of `node` into calls that check it. No rule may run after this.
+pub(crate) fn with_checked_arithmetic(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    rewrite::expressions(node, |it| computes(it) || is_cast_to_double(it), with_checks)
 }
 
 /// Must come before DataFusion's rule that folds constants. It also gives them [one zero](with_one_zero),
@@ -118,24 +84,6 @@ impl OptimizerRule for CheckConstants {
         rewrite::expressions(node, may_mislead, with_safe_constants)?
             .transform_data(|node| rewrite::expressions(node, is_candidate, check))
     }
-}
-
-pub(super) fn is_constant(expr: &Expr) -> bool {
-    let varies = |it: &Expr| {
-        let is_unknown = matches!(
-            it,
-            Expr::Column(_)
-                | Expr::OuterReferenceColumn(..)
-                | Expr::AggregateFunction(_)
-                | Expr::WindowFunction(_)
-                | Expr::ScalarSubquery(_)
-                | Expr::Exists(_)
-                | Expr::InSubquery(_)
-                | Expr::SetComparison(_)
-        );
-        Ok(is_unknown || it.is_volatile_node())
-    };
-    expr.exists(varies).is_ok_and(|varies| !varies)
 }
 
 fn computes(expr: &Expr) -> bool {

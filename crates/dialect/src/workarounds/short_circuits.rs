@@ -32,7 +32,7 @@ use crate::rewrite;
 const MOST_NODES: usize = 20_000;
 
 /// `node`, with guards in all its expressions.
-pub(super) fn with_guarded_operands(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+pub(crate) fn with_guarded_operands(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     // A scan's conditions are only hints, and the filter above it has the guarded ones.
     let mut has_changed = false;
     if let LogicalPlan::TableScan(scan) = &mut node

@@ -26,7 +26,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Projection, ident};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalSortExpr};
 
 /// `node`, with such keys computed beneath it. This is for a plan that will not be optimised again.
-pub(super) fn with_plain_keys(
+pub(crate) fn with_plain_keys(
     node: LogicalPlan,
     session: &dyn Session,
 ) -> Result<Transformed<LogicalPlan>> {

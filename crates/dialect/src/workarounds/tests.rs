@@ -8,7 +8,8 @@ use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
-use super::{Grammar, query_syntax, respell, respell_tokens, statement_to_plan};
+use super::{Grammar, query_syntax, respell, respell_tokens};
+use crate::passes::statement_to_plan;
 use crate::session;
 
 const PARTITIONS: usize = 2;

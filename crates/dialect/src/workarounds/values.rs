@@ -27,62 +27,59 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::assignment::Place;
-use super::coercion::choose_types;
-use super::{frame_offsets, literals, name_clashes};
-use crate::time_zone::{Meaning, for_columns, localize};
+use crate::rewrite::is_subquery;
+use crate::time_zone::{Meaning, for_columns};
 
 /// Each such row is a query of its own.
 const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
 
-/// To be used instead of the session's own method of this name.
-pub async fn statement_to_plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
-    Ok(plan_with_meanings(state, tree).await?.0)
+/// What is left of an `INSERT` while its rows are planned by themselves.
+pub(crate) struct Insertion {
+    listed_width: Option<usize>,
+    written: Vec<Option<String>>,
 }
 
-/// As [`statement_to_plan`], with what the times among a query's columns mean.
-pub async fn plan_with_meanings(
-    state: &SessionState,
-    mut tree: Tree,
-) -> Result<(LogicalPlan, Vec<Meaning>)> {
-    let Some(source) = inserted_query(&mut tree) else {
-        return with_our_types(state, tree).await;
-    };
-    let mut query = std::mem::replace(source, nulls(1)?);
-    let listed_width = join_rows(&mut query)?;
-    let written = written_numbers(&query);
-    let alone = Tree::Statement(Box::new(Statement::Query(query)));
-    let (rows, meanings) = with_our_types(state, alone).await?;
+impl Insertion {
+    /// If `tree` is an `INSERT`, takes out the query that makes its rows.
+    pub(crate) fn take_rows(tree: &mut Tree) -> Result<Option<(Insertion, Tree)>> {
+        let Some(source) = inserted_query(tree) else { return Ok(None) };
+        let mut query = std::mem::replace(source, nulls(1)?);
+        let listed_width = join_rows(&mut query)?;
+        let insertion = Insertion { listed_width, written: written_numbers(&query) };
+        Ok(Some((insertion, Tree::Statement(Box::new(Statement::Query(query))))))
+    }
 
-    let width = listed_width.unwrap_or(rows.schema().fields().len());
-    *source = nulls(width)?;
-    let LogicalPlan::Dml(mut insert) = state.statement_to_plan(tree).await? else {
-        return internal_err!("an INSERT was planned as something else");
-    };
-    let LogicalPlan::Projection(into_table) = &*insert.input else {
-        return internal_err!("an INSERT does not put its columns in the table's order");
-    };
-    let columns = (0..width).map(|at| column_filled_by(at, into_table));
-    let columns = columns.collect::<Result<Vec<_>>>()?;
-    let rows = match for_columns((rows, &meanings), (&*insert.target, &columns), state)? {
-        LogicalPlan::Values(cells) if listed_width.is_some() => of_cells(cells, &written, &columns),
-        _ if listed_width.is_some() => internal_err!("VALUES were planned as something else"),
-        rows => of_query(rows, &written, &columns),
-    };
-    let into_table = Projection::try_new(into_table.expr.clone(), Arc::new(rows?))?;
-    insert.input = Arc::new(LogicalPlan::Projection(into_table));
-    Ok((LogicalPlan::Dml(insert), Vec::new()))
-}
-
-async fn with_our_types(
-    state: &SessionState,
-    mut tree: Tree,
-) -> Result<(LogicalPlan, Vec<Meaning>)> {
-    frame_offsets::work_out(state, &mut tree)?;
-    literals::mark(&mut tree);
-    let state = &literals::reading_decimals(state);
-    let plan = super::query_syntax::with_every_column(name_clashes::plan(state, tree).await?)?;
-    let (plan, meanings) = localize(plan, state)?;
-    Ok((choose_types(plan)?, meanings))
+    /// Plans the `tree` that the rows were taken from, now that they have a plan.
+    pub(crate) async fn plan(
+        self,
+        state: &SessionState,
+        mut tree: Tree,
+        (rows, meanings): (LogicalPlan, Vec<Meaning>),
+    ) -> Result<LogicalPlan> {
+        let Insertion { listed_width, written } = self;
+        let width = listed_width.unwrap_or(rows.schema().fields().len());
+        if let Some(source) = inserted_query(&mut tree) {
+            *source = nulls(width)?;
+        }
+        let LogicalPlan::Dml(mut insert) = state.statement_to_plan(tree).await? else {
+            return internal_err!("an INSERT was planned as something else");
+        };
+        let LogicalPlan::Projection(into_table) = &*insert.input else {
+            return internal_err!("an INSERT does not put its columns in the table's order");
+        };
+        let columns = (0..width).map(|at| column_filled_by(at, into_table));
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let rows = match for_columns((rows, &meanings), (&*insert.target, &columns), state)? {
+            LogicalPlan::Values(cells) if listed_width.is_some() => {
+                of_cells(cells, &written, &columns)
+            }
+            _ if listed_width.is_some() => internal_err!("VALUES were planned as something else"),
+            rows => of_query(rows, &written, &columns),
+        };
+        let into_table = Projection::try_new(into_table.expr.clone(), Arc::new(rows?))?;
+        insert.input = Arc::new(LogicalPlan::Projection(into_table));
+        Ok(LogicalPlan::Dml(insert))
+    }
 }
 
 fn inserted_query(tree: &mut Tree) -> Option<&mut Box<Query>> {
@@ -162,11 +159,6 @@ fn digits(number: &ast::Expr) -> Option<String> {
         }
         _ => None,
     }
-}
-
-pub(super) fn is_subquery(expr: &Expr) -> Result<bool> {
-    use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
-    Ok(matches!(expr, ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)))
 }
 
 fn of_query(

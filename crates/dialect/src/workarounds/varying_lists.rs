@@ -27,7 +27,7 @@ fn is_formula(item: &Expr) -> bool {
     item.try_as_col().is_none() && item.any_column_refs()
 }
 
-pub(super) fn lists_a_formula(expr: &Expr) -> bool {
+pub(crate) fn lists_a_formula(expr: &Expr) -> bool {
     matches!(expr, Expr::InList(test) if test.list.iter().any(is_formula))
 }
 

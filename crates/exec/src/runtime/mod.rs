@@ -307,7 +307,7 @@ impl Runner {
                 Some(Err(error)) if share.account.may_fit_now(&error, fitting) => {
                     Some(Class::Alone)
                 }
-                Some(Err(error)) if !error.may_fit_alone => return Err(error),
+                Some(Err(error)) if !error.may_fit_alone() => return Err(error),
                 Some(Err(_)) => Some(share.next_class()),
                 None => None,
             };

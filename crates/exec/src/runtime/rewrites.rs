@@ -103,7 +103,7 @@ impl State {
         self.in_use
             .iter()
             .copied()
-            .filter(|it| error.may_be_of_the_plan && is_suspect(it))
+            .filter(|it| error.may_be_of_the_plan() && is_suspect(it))
             .collect()
     }
 

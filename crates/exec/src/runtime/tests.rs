@@ -40,7 +40,7 @@ where
     let (mut permit, mut position) = runner.admit_statement(account, statement_hash(sql)).await?;
     loop {
         match attempt(permit).await {
-            Err(error) if error.is_cut_short => {}
+            Err(error) if error.is_cut_short() => {}
             outcome => return outcome,
         }
         permit = runner.admit_again(Duration::ZERO, account, position.take()).await?;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use apiary_dialect::limits::GuardExec;
-use apiary_dialect::workarounds::{self, ForgetExec};
+use apiary_dialect::passes;
+use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{Forecast, ScanExec, expected_rows};
 use apiary_planner::optimizer::series_order::UseSeriesOrder;
 use apiary_planner::optimizer::{Planning, fusion, low_memory};
@@ -272,7 +273,7 @@ pub(super) async fn plan_for_tasks(
     sizes: &Sizes,
 ) -> Result<Plan> {
     let state = planning.state;
-    let query = match workarounds::statement_to_plan(&state, statement).await? {
+    let query = match passes::statement_to_plan(&state, statement).await? {
         LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
         LogicalPlan::Explain(explain) => Arc::unwrap_or_clone(explain.plan),
         query => query,

@@ -15,9 +15,10 @@ mod tables;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use apiary_dialect::passes::statement_to_plan;
 use apiary_dialect::session::{CATALOG, PG_CATALOG};
 use apiary_dialect::time_zone::TimeZone;
-use apiary_dialect::workarounds::{Microseconds, statement_to_plan};
+use apiary_dialect::workarounds::Microseconds;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::{Account, User};
 use apiary_exec::wire::{Columns, Held};

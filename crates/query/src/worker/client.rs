@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::frames::CallHeader;
 use super::link::{Handle, Link, Reply};
-use super::{Call, Context, MOST_RERUNS, Worker};
+use super::{Call, Context, Worker};
+use crate::retry::Attempt;
 
 /// One statement's dealings with the worker, over all attempts to run it. Clones share everything.
 #[derive(Debug, Clone)]
@@ -171,7 +172,7 @@ impl Client {
             let permit = self.admit_since(arrived, queue, true).await?;
             let (position, class) = (permit.granted.position.clone(), permit.class());
             match Box::pin(attempt(permit)).await {
-                Err(error) if error.is_cut_short && class == Class::Light => {}
+                Err(error) if error.is_cut_short() && class == Class::Light => {}
                 outcome => return outcome,
             }
             self.0.state.lock().is_long = position.is_none();
@@ -188,11 +189,10 @@ impl Client {
     where
         F: Future<Output = Result<T>>,
     {
-        let (mut class, mut reruns) = (Class::Light, 0);
+        let mut next = Attempt::FIRST;
         loop {
-            match self.serve(class, sql, &attempt).await {
-                Err(error) if error.may_fit_alone && class != Class::Alone => class = Class::Alone,
-                Err(error) if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
+            match self.serve(next.class, sql, &attempt).await {
+                Err(error) => next = next.unchanged_after(&error).ok_or(error)?,
                 outcome => return outcome,
             }
         }

@@ -2,14 +2,11 @@
 
 use std::cell::Cell;
 
-use apiary_exec::error::{Error, ErrorKind};
+use apiary_exec::error::{Error, ErrorKind, Retry};
 use apiary_exec::runtime::{self, Account, Fitting};
 use serde::{Deserialize, Serialize};
 
 use super::frames::Id;
-
-/// How often a statement is run again after deaths that were not its fault.
-pub(crate) const MOST_RERUNS: usize = 8;
 
 /// How a worker ended.
 #[derive(Debug, Clone)]
@@ -99,9 +96,8 @@ impl Death {
         };
         if let Some(fitting) = culprit.better_fitting {
             account.note_fitting(fitting);
-            let mut error = Error::worker_lost(&self.cause);
-            error.may_fit_alone = true;
-            return error;
+            return Error::worker_lost(&self.cause)
+                .with_retry(Retry::WorkerLost { was_cause: true });
         }
         match culprit.offence {
             _ if !was_alone && !culprit.is_alone => Error::crowded_out(true),
@@ -131,8 +127,9 @@ mod tests {
 
     #[test]
     fn only_a_statement_that_kills_a_worker_on_an_idle_node_is_too_large() {
-        assert!(error(4, true, Offence::TooLarge).is_worker_lost);
-        assert!(error(2, false, Offence::TooLarge).may_fit_alone);
+        let innocent = Retry::WorkerLost { was_cause: false };
+        assert_eq!(error(4, true, Offence::TooLarge).retry(), Some(&innocent));
+        assert!(error(2, false, Offence::TooLarge).may_fit_alone());
         assert_eq!(error(2, true, Offence::TooLarge).kind(), ErrorKind::TooLarge);
         assert_eq!(error(2, true, Offence::CrowdedOut).kind(), ErrorKind::Overloaded);
         assert_eq!(error(2, true, Offence::Crash).kind(), ErrorKind::Internal);

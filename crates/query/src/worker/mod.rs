@@ -30,7 +30,6 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::blocking::BlockingCalls;
 pub(crate) use self::client::{Client, Permit};
-pub(crate) use self::death::MOST_RERUNS;
 pub use self::death::{Culprit, Death};
 pub(crate) use self::rows::Piece;
 pub use self::server::Retirement;

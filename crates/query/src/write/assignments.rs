@@ -8,8 +8,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use apiary_dialect::passes::statement_to_plan;
 use apiary_dialect::subqueries::has_correlation;
-use apiary_dialect::workarounds::statement_to_plan;
 use apiary_exec::error::{Error, Result};
 use apiary_planner::sql;
 use arrow::array::RecordBatch;

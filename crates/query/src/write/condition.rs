@@ -7,10 +7,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use apiary_dialect::passes::statement_to_plan;
 use apiary_dialect::subqueries::{columns_of_row, has_correlation, names_outer_query};
 use apiary_dialect::workarounds::{
-    keep_unknowns, statement_to_plan, with_checks, with_one_zero, with_safe_constants,
-    with_short_circuits, with_varying_lists,
+    keep_unknowns, with_checks, with_one_zero, with_safe_constants, with_short_circuits,
+    with_varying_lists,
 };
 use apiary_exec::error::{Error, Result};
 use apiary_exec::scan::one_nan;

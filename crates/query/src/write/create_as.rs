@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use apiary_dialect::passes::plan_with_meanings;
 use apiary_dialect::time_zone::{TimeZone, with_zones};
-use apiary_dialect::workarounds::plan_with_meanings;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::batches::without_views;
 use apiary_exec::runtime::rewrites::Rewrites;

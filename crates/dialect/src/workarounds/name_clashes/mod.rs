@@ -56,7 +56,7 @@ pub use self::casts::PlanNamedCasts;
 use super::{as_cast, outer_names, using};
 use crate::walk::VisitMut;
 
-pub(super) async fn plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
+pub(crate) async fn plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
     outputs::restore_names(plan_renamed(state, tree).await?)
 }
 

@@ -27,7 +27,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use self::counts::Countable;
 pub use self::defaults::default_as_null;
 use self::named_windows::NamedWindows;
-pub(super) use self::order_by_all::with_every_column;
+pub(crate) use self::order_by_all::with_every_column;
 pub use self::with_names::is_left_to_chance;
 use apiary_exec::error::{Error, Result};
 

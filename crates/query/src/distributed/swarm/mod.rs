@@ -242,7 +242,7 @@ impl Swarm {
             }
             // A try that is cut short is followed by another, so its id must not be seen to have failed.
             None if permit.is_fast_path() => match query.start(permit).await {
-                Err(error) if error.is_cut_short => return Err(error),
+                Err(error) if error.is_cut_short() => return Err(error),
                 rows => self.follow(request, async { rows }).await?,
             },
             None => self.follow(request, query.start(permit)).await?,

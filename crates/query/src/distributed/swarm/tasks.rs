@@ -19,7 +19,8 @@ use super::Order;
 use super::quarantine::{self, Quarantine};
 use super::tables::{PlanWithTables, References};
 use crate::distributed::{Joins, PlannedDifferently, StagedPlan, Task};
-use crate::worker::{Call, Client, Context, MOST_RERUNS, Worker};
+use crate::retry::Attempt;
+use crate::worker::{Call, Client, Context, Worker};
 
 /// A task that is too large for one node may not be for another. It is tried on two, which is enough if
 /// the second has as much memory as the node that took the query, and otherwise on more.
@@ -60,7 +61,7 @@ pub(super) async fn run_task(
             Ok(outcome) => return outcome.map_err(Fault::Node),
             Err(error) => error,
         };
-        if error.may_fit_alone {
+        if error.may_fit_alone() {
             class = permit.next_class();
         } else if account.may_fit_now(&error, fitting) {
             class = Class::Alone;
@@ -195,22 +196,22 @@ impl OpenPlan {
     /// Runs a task until a worker lives to say how it went, or the task has killed one on its own.
     async fn run_through_deaths(&self, assignment: Assignment) -> Result<Bytes, Fault> {
         let has_joins = self.staged.stages()[assignment.task.stage].has_joins;
-        let (mut effort, mut reruns) = (Effort::FIRST, 0);
+        let (mut effort, mut attempt) = (Effort::FIRST, Attempt::FIRST);
         loop {
-            match self.run_in_worker(assignment.clone(), effort).await {
+            let error = match self.run_in_worker(assignment.clone(), effort).await {
                 Ok(outcome) => return outcome,
-                Err(error) if error.may_fit_alone && effort.class != Class::Alone => {
-                    effort.class = Class::Alone
-                }
-                Err(error) if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
-                Err(error)
-                    if error.kind() == ErrorKind::TooLarge
-                        && has_joins
-                        && effort.joins == Joins::Hashed =>
-                {
-                    (effort.class, effort.joins) = (Class::Alone, Joins::Merged);
-                }
-                Err(error) => return Err(blame(error)),
+                Err(error) => error,
+            };
+            attempt.class = effort.class;
+            if let Some(next) = attempt.unchanged_after(&error) {
+                (attempt, effort.class) = (next, next.class);
+            } else if error.kind() == ErrorKind::TooLarge
+                && has_joins
+                && effort.joins == Joins::Hashed
+            {
+                (effort.class, effort.joins) = (Class::Alone, Joins::Merged);
+            } else {
+                return Err(blame(error));
             }
             effort.earlier_tries += Effort::TRIES_PER_WORKER;
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use apiary_dialect::workarounds::statement_to_plan;
+use apiary_dialect::passes::statement_to_plan;
 use apiary_lab::peers::{DuckDb, Rows};
 use apiary_lab::queries::dialect::DUCKDB_SETUP;
 use apiary_lab::queries::{random, ties};

@@ -1,0 +1,210 @@
+//! Every pass that the dialect makes over a statement, in order.
+//!
+//! 1. [`text::parse`](crate::text::parse) respells tokens and syntax, and checks limits.
+//! 2. [`statement_to_plan`] makes a logical plan, and chooses its types.
+//! 3. The [analyser](analyzer) gives that plan the meaning that it has in Postgres.
+//! 4. The [logical rules](logical_rules) optimise it. The planner crate then rewrites it to read less,
+//!    and repeats steps 3 and 4 after each change.
+//! 5. [`PhysicalPlanning`] makes operators of it.
+//! 6. The [physical rules](physical_rules) optimise those. The planner crate adds its own to them.
+
+use std::sync::Arc;
+
+use apiary_exec::scan::partials::PlanKeep;
+use async_trait::async_trait;
+use datafusion::catalog::Session;
+use datafusion::common::Result;
+use datafusion::execution::context::QueryPlanner;
+use datafusion::execution::{SessionState, SessionStateDefaults};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::planner::{ExprPlanner, RelationPlanner};
+use datafusion::optimizer::{Analyzer, AnalyzerRule, Optimizer, OptimizerRule};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
+use datafusion::sql::parser::Statement as Tree;
+
+use crate::functions::grouping_sets::NameGroupingKeys;
+use crate::hidden_columns::{OrderHiddenKeys, with_join_keys_as_columns};
+use crate::limits::{ApplyLimits, LimitCalls};
+use crate::subqueries::{
+    ChooseAlike, Decorrelate, FoldConstantTotals, MendValueSubqueries, PlanMaterialize, ShareTotals,
+};
+use crate::time_series::{
+    FillGaps, LinkPoints, PlanOperators, PlanSelectors, PushFiltersBelowAsOfJoins,
+};
+use crate::time_zone::{Meaning, localize};
+use crate::workarounds::{
+    CheckConstants, CompareByLength, DrawForEachRow, ForbidShortcuts, ForgetBeforePadding,
+    ForgetDependencies, HideDependencies, Insertion, KeepFirstSightings, KeepGuards,
+    KeepListsApart, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
+    MendWindows, NameBranches, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
+    PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RemoveRepeatedKeys, RemoveUsingMarks,
+    ScreenFromProjections, SkipBeforeChoosing, SkipFilteredTotals, SortAfresh, SpellOutUnknowns,
+    WaitForPeers, choose_types, frame_offsets, lists_a_formula, literals, name_clashes,
+    query_syntax, with_checked_arithmetic, with_guarded_operands, with_plain_keys,
+    with_varying_lists,
+};
+use crate::{functions, rewrite};
+
+/// Step 2. Use this in place of the session's own method of this name.
+pub async fn statement_to_plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
+    Ok(plan_with_meanings(state, tree).await?.0)
+}
+
+/// Like [`statement_to_plan`], and also says what the times among a query's columns mean.
+pub async fn plan_with_meanings(
+    state: &SessionState,
+    mut tree: Tree,
+) -> Result<(LogicalPlan, Vec<Meaning>)> {
+    let Some((insertion, rows)) = Insertion::take_rows(&mut tree)? else {
+        return plan_with_our_types(state, tree).await;
+    };
+    let rows = plan_with_our_types(state, rows).await?;
+    Ok((insertion.plan(state, tree, rows).await?, Vec::new()))
+}
+
+async fn plan_with_our_types(
+    state: &SessionState,
+    mut tree: Tree,
+) -> Result<(LogicalPlan, Vec<Meaning>)> {
+    frame_offsets::work_out(state, &mut tree)?;
+    literals::mark(&mut tree);
+    let state = &literals::reading_decimals(state);
+    let plan = query_syntax::with_every_column(name_clashes::plan(state, tree).await?)?;
+    let (plan, meanings) = localize(plan, state)?;
+    Ok((choose_types(plan)?, meanings))
+}
+
+/// DataFusion offers each table to these during step 2.
+pub(crate) fn relation_planners() -> Vec<Arc<dyn RelationPlanner>> {
+    vec![Arc::new(HideDependencies::default()), Arc::new(NameTableCalls), Arc::new(PlanUsing)]
+}
+
+/// DataFusion offers each expression to these during step 2.
+pub(crate) fn expression_planners() -> Vec<Arc<dyn ExprPlanner>> {
+    let ours: [Arc<dyn ExprPlanner>; _] = [
+        Arc::new(PlanNamedCasts),
+        Arc::new(PlanUsing),
+        Arc::new(PlanSelectors),
+        Arc::new(Operators),
+    ];
+    ours.into_iter().chain(SessionStateDefaults::default_expr_planners()).collect()
+}
+
+/// Whether a rule of analysis may run on a plan that has been optimised.
+#[derive(PartialEq)]
+enum Runs {
+    /// The rule reads a plan as the statement that it was made from. Once optimised, an `EXISTS` can
+    /// look like an `INTERSECT ALL`, for example.
+    Once,
+    Again,
+}
+
+fn analyzer_rules() -> Vec<(Runs, Arc<dyn AnalyzerRule + Send + Sync>)> {
+    use Runs::{Again, Once};
+    let before: [(Runs, Arc<dyn AnalyzerRule + Send + Sync>); _] = [
+        (Again, Arc::new(OrderHiddenKeys)),
+        (Once, Arc::new(RemoveUsingMarks)),
+        (Once, Arc::new(FillGaps)),
+        (Once, Arc::new(LinkPoints)),
+        (Once, Arc::new(NameGroupingKeys)),
+        (Once, Arc::new(RemoveRepeatedKeys)),
+        (Once, Arc::new(ChooseAlike)),
+        (Once, Arc::new(KeepSubqueryOrder)),
+        (Once, Arc::new(ShareTotals)),
+        (Once, Arc::new(MendValueSubqueries)),
+        (Once, Arc::new(Decorrelate)),
+        (Once, Arc::new(MendWindows)),
+        (Once, Arc::new(ForbidShortcuts)),
+        (Once, Arc::new(KeepGuards)),
+        (Again, Arc::new(KeepUnknowns)),
+    ];
+    let of_datafusion = Analyzer::new().rules.into_iter().map(|mut rule| {
+        if rule.name() == "type_coercion" {
+            rule = Arc::new(NumbersAreNoTimes(rule));
+        }
+        (Again, rule)
+    });
+    let after: [(Runs, Arc<dyn AnalyzerRule + Send + Sync>); _] = [
+        (Once, Arc::new(DrawForEachRow)),
+        (Again, Arc::new(CompareByLength)),
+        (Once, Arc::new(MatchCopies)),
+        (Again, Arc::new(SpellOutUnknowns)),
+        (Again, Arc::new(KeepLossyCasts)),
+        (Again, Arc::new(LimitCalls)),
+    ];
+    before.into_iter().chain(of_datafusion).chain(after).collect()
+}
+
+/// Step 3.
+pub(crate) fn analyzer() -> Analyzer {
+    let mut analyzer =
+        Analyzer::with_rules(analyzer_rules().into_iter().map(|(_, rule)| rule).collect());
+    analyzer.add_function_rewrite(Arc::new(functions::UseAmended));
+    analyzer
+}
+
+/// Takes out the rules that may run only once.
+pub(crate) fn keep_repeatable(analyzer: &mut Analyzer) {
+    let all = analyzer_rules();
+    let runs_once =
+        |name: &str| all.iter().any(|(runs, it)| *runs == Runs::Once && it.name() == name);
+    analyzer.rules.retain(|rule| !runs_once(rule.name()));
+}
+
+/// Step 4: DataFusion's optimiser, with some rules wrapped or replaced and some added.
+pub(crate) fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
+    let rules = Optimizer::new().rules.into_iter().map(NameBranches::around);
+    let mut rules: Vec<_> =
+        rules.map(KeepNullKeys::around).map(ForgetDependencies::around).collect();
+    let joins_totals = rules.iter().position(|it| it.name() == "scalar_subquery_to_join");
+    rules.insert(joins_totals.expect("DataFusion has that rule"), Arc::new(FoldConstantTotals));
+    rules.insert(0, Arc::new(KeepListsApart));
+    rules.insert(0, Arc::new(CheckConstants));
+    let ours = Arc::new(PushFiltersBelowAsOfJoins(Arc::new(PushFiltersAboveTotals::default())));
+    rules.iter_mut().filter(|it| it.name() == ours.name()).for_each(|it| *it = ours.clone());
+    rules.push(Arc::new(OneZero));
+    rules
+}
+
+/// Step 5: the last rewrites of expressions, and the planners of all our own operators.
+#[derive(Debug)]
+pub(crate) struct PhysicalPlanning;
+
+#[async_trait]
+impl QueryPlanner for PhysicalPlanning {
+    async fn create_physical_plan(
+        &self,
+        plan: &LogicalPlan,
+        session: &dyn Session,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let plan = plan.clone().transform_up_with_subqueries(|node| {
+            with_checked_arithmetic(node)?
+                .transform_data(|it| rewrite::expressions(it, lists_a_formula, with_varying_lists))?
+                .transform_data(with_guarded_operands)?
+                .transform_data(with_join_keys_as_columns)?
+                .transform_data(|it| with_plain_keys(it, session))
+        })?;
+        let planners: Vec<Arc<dyn ExtensionPlanner + Send + Sync>> =
+            vec![Arc::new(PlanOperators), Arc::new(PlanKeep), Arc::new(PlanMaterialize)];
+        let planner = DefaultPhysicalPlanner::with_extension_planners(planners);
+        planner.create_physical_plan(&plan.data, session).await
+    }
+}
+
+/// Step 6: DataFusion's physical optimiser, amended likewise.
+pub(crate) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    let rules = super::workarounds::sound_physical_rules().into_iter();
+    let mut rules =
+        Vec::from_iter(rules.map(ScreenFromProjections::around).map(SkipFilteredTotals::around));
+    let places_sorts = rules.iter().position(|it| it.name() == "EnsureRequirements");
+    let places_sorts = places_sorts.expect("DataFusion has that rule");
+    rules.insert(places_sorts, Arc::new(SortAfresh));
+    rules.insert(places_sorts, Arc::new(ForgetBeforePadding));
+    rules.insert(0, Arc::new(SkipBeforeChoosing));
+    rules.push(Arc::new(KeepFirstSightings));
+    rules.push(Arc::new(WaitForPeers));
+    rules.push(Arc::new(ApplyLimits));
+    rules
+}
