@@ -2,6 +2,7 @@
 
 use std::future::Future;
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -38,7 +39,10 @@ const KEY_BUSY_FOR: Duration = Duration::from_millis(1_100);
 const BUSY_ROUNDS: u32 = 15;
 
 /// A larger burst of urgent reads waits for the link more than for the store, and copies would slow it.
-const EARLY_HEDGES_AT_ONCE: usize = 48;
+const DOUBLED_READS_AT_ONCE: usize = 48;
+const EARLY_HEDGES_AT_ONCE: usize = 64;
+/// A little more than a rural link carries in one round trip.
+const WHOLE_LINK_WINDOW_BYTES: u64 = 2 << 20;
 
 /// How far [`Bucket::store_time`] may be behind.
 const STORE_TIME_WITHIN: Duration = Duration::from_secs(5);
@@ -67,7 +71,7 @@ pub struct Bucket {
 pub(crate) enum Traffic {
     Ordinary,
     Urgent,
-    Bulk(Arc<Flow>),
+    Bulk { flow: Arc<Flow>, least_window_bytes: u64 },
 }
 
 /// Whether one reply to a read is believed.
@@ -101,8 +105,11 @@ pub(crate) struct Shared {
     pub(crate) timings: Mutex<Timings>,
     pub(crate) backpressure: Backpressure,
     pub(crate) pacer: Arc<Pacer>,
-    /// A permit for each urgent read that may be copied early.
+    /// Permits for the urgent reads that may be sent twice at once, and for those that may be copied early.
+    pub(crate) doubled_reads: Semaphore,
     pub(crate) early_hedges: Semaphore,
+    /// What its unpaced reads have asked for and not yet received.
+    pub(crate) awaited_bytes: AtomicUsize,
     pub(crate) usage: Mutex<Usage>,
     identity: OnceLock<Identity>,
     evidence: Evidence,
@@ -143,10 +150,12 @@ impl Bucket {
             backend: Box::new(backend),
             backpressure: Backpressure::new(clock.env().clone()),
             pacer: Arc::new(Pacer::new(clock.env().clone())),
+            doubled_reads: Semaphore::new(DOUBLED_READS_AT_ONCE),
             early_hedges: Semaphore::new(EARLY_HEDGES_AT_ONCE),
             clock,
             runtime: Handle::current(),
             timings: Mutex::default(),
+            awaited_bytes: AtomicUsize::default(),
             usage: Mutex::default(),
             identity: OnceLock::new(),
             evidence: Evidence::default(),
@@ -176,12 +185,31 @@ impl Bucket {
     /// that this returns, with its clones, take turns with those of the others.
     #[must_use]
     pub fn bulk(&self) -> Bucket {
-        Bucket { traffic: Traffic::Bulk(Arc::default()), ..self.clone() }
+        Bucket {
+            traffic: Traffic::Bulk { flow: Arc::default(), least_window_bytes: 0 },
+            ..self.clone()
+        }
+    }
+
+    /// The same [bulk](Bucket::bulk) handle, for a few seconds of downloads that a person is waiting for. They may
+    /// keep a rural link busy, though not fill its queue, and so the site's other bulk transfers give way to them.
+    #[must_use]
+    pub fn taking_the_link(&self) -> Bucket {
+        let flow = self.flow().cloned().unwrap_or_default();
+        let traffic = Traffic::Bulk { flow, least_window_bytes: WHOLE_LINK_WINDOW_BYTES };
+        Bucket { traffic, ..self.clone() }
+    }
+
+    pub(crate) fn least_window_bytes(&self) -> u64 {
+        match self.traffic {
+            Traffic::Bulk { least_window_bytes, .. } => least_window_bytes,
+            Traffic::Ordinary | Traffic::Urgent => 0,
+        }
     }
 
     pub(crate) fn flow(&self) -> Option<&Arc<Flow>> {
         match &self.traffic {
-            Traffic::Bulk(flow) => Some(flow),
+            Traffic::Bulk { flow, .. } => Some(flow),
             Traffic::Ordinary | Traffic::Urgent => None,
         }
     }
@@ -193,7 +221,7 @@ impl Bucket {
     }
 
     /// The same bucket, for reads that a person is waiting for. On a distant store with a long tail, small
-    /// ones are sent again early, which takes about 60% more requests.
+    /// ones are sent twice and then again early, which takes about two and a half times the requests.
     #[must_use]
     pub fn urgent(&self) -> Bucket {
         Bucket { traffic: Traffic::Urgent, ..self.clone() }
@@ -325,7 +353,7 @@ impl Bucket {
 
     /// Reads as much of `range` as lies inside the object at `key`, if it exists.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Object>> {
-        if let Some(whole) = self.take_prefetched(key).await {
+        if let Some(whole) = self.prefetched_for(key, &range).await {
             let Range { start, end } = clamp(Some(range), whole.size_bytes);
             return Ok(Some(Object {
                 bytes: whole.bytes.slice(start as usize..end as usize),

@@ -63,7 +63,34 @@ impl Floor {
 
     /// The same, for a reader that a person is [waiting for](Bucket::urgent).
     pub async fn read_urgently(&self) -> Result<Slot> {
-        self.read_from(&Chain::new(self.chain.bucket.urgent(), &self.chain.prefix)).await
+        self.read_from(&self.urgent_chain()).await
+    }
+
+    /// The same, for a reader that knows nothing of a floor that has likely risen. That takes two round trips and not four.
+    pub async fn read_first(&self) -> Result<Slot> {
+        if self.mark().next > Slot::FIRST {
+            return self.read_urgently().await;
+        }
+        let (chain, first) = (self.urgent_chain(), self.chain.key(Slot::FIRST));
+        let hint_key = chain.hint_key();
+        let (hinted, has_risen) =
+            futures::try_join!(chain.bucket.get_hint::<Slot>(&hint_key), chain.bucket.has(&first))?;
+        if !has_risen {
+            return Ok(self.mark().lowest_kept);
+        }
+        if let Some(hinted) = hinted
+            && let following = chain.key(hinted.next())
+            && let Ok((Some(lowest_kept), false)) =
+                futures::try_join!(chain.read(hinted), chain.bucket.has(&following))
+        {
+            self.learn(FloorMark { next: hinted.next(), lowest_kept });
+            return Ok(self.mark().lowest_kept);
+        }
+        self.read_from(&chain).await
+    }
+
+    fn urgent_chain(&self) -> Chain<Slot> {
+        Chain::new(self.chain.bucket.urgent(), &self.chain.prefix)
     }
 
     async fn read_from(&self, chain: &Chain<Slot>) -> Result<Slot> {

@@ -6,7 +6,7 @@
 //! follows the store, a store that slows down as a whole is not sent more.
 //!
 //! There are two exceptions. A round of [urgent](crate::Bucket::urgent) reads waits for its slowest, so on a
-//! store with a long tail each is copied as soon as it has taken the median time. And an upload is
+//! store with a long tail each is [copied early](Haste). And an upload is
 //! never copied while it may be moving, since the copy would take half of its bandwidth.
 
 use std::collections::VecDeque;
@@ -43,9 +43,42 @@ const CROWDED_TIME_PER_MIB: Duration = Duration::from_secs(12);
 const UNSEEN_BYTES: Range<usize> = 128 << 10..5 << 20;
 /// A store has a long tail if one read in ten takes this many times the median.
 const LONG_TAIL: f64 = 1.5;
-/// How many copies of an urgent read are sent early.
-const EARLY_COPIES: usize = 2;
+/// A copy takes bandwidth even if it loses, so only urgent reads of up to these sizes have each kind of [`Haste`].
+const DOUBLED_READ_BYTES: usize = 32 << 10;
+const EARLY_READ_BYTES: usize = 384 << 10;
 const MIB: f64 = (1 << 20) as f64;
+
+/// How soon an urgent request is copied, on a distant store with a long tail. See `journal/a-look-up-in-three-short-rounds.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Haste {
+    /// The first copy goes as soon as the other requests of its round have left.
+    Doubled,
+    /// The first copy goes after the median time.
+    Early,
+    /// A listing costs twelve reads, and gets one copy.
+    Listing,
+}
+
+impl Haste {
+    /// The kinds that suit a request, from the quickest.
+    pub(crate) fn suiting(verb: Verb, body_bytes: usize) -> &'static [Haste] {
+        match verb {
+            Verb::Get if body_bytes <= DOUBLED_READ_BYTES => &[Haste::Doubled, Haste::Early],
+            Verb::Get if body_bytes <= EARLY_READ_BYTES => &[Haste::Early],
+            Verb::List => &[Haste::Listing],
+            _ => &[],
+        }
+    }
+
+    /// The wait before each copy, as a multiple of the median time.
+    fn waits(self) -> &'static [f64] {
+        match self {
+            Haste::Doubled => &[0.04, 0.8, 0.8],
+            Haste::Early => &[1.0, 1.0],
+            Haste::Listing => &[1.25],
+        }
+    }
+}
 
 /// The latest timings of one kind.
 #[derive(Debug, Default)]
@@ -133,11 +166,14 @@ impl Timings {
         self.reported.into_iter().chain(own()).max_by_key(|times| times.count)
     }
 
-    /// When to copy an urgent read, if that is sooner than any other.
-    pub(crate) fn early_hedge(&self) -> Option<Duration> {
-        let ReadTimes { median, ninth_decile, count } = self.reads()?;
+    /// The median time of a request with this `verb`, if urgent ones are worth copying early.
+    pub(crate) fn median_for_haste(&self, verb: Verb) -> Option<Duration> {
+        // Doubled reads are not timed, so a process that makes few others has old timings.
+        let reported = self.reported.filter(|it| it.is_reliable());
+        let ReadTimes { median, ninth_decile, count } = reported.or_else(|| self.reads())?;
+        let of_lists = self.lists.percentile(50).filter(|_| verb == Verb::List);
         let has_long_tail = count >= Window::ENOUGH && ninth_decile > median.mul_f64(LONG_TAIL);
-        (has_long_tail && median > SHORTEST_HEDGE).then_some(median)
+        (has_long_tail && median > SHORTEST_HEDGE).then(|| median.max(of_lists.unwrap_or_default()))
     }
 
     /// `body_bytes` are those that are sent, or that are asked for if that is known.
@@ -161,7 +197,7 @@ impl Timings {
             false => CROWDED_TIME_PER_MIB.mul_f64(unseen_bytes as f64 / MIB),
         };
         Schedule {
-            early_hedge_after: None,
+            haste: None,
             hedge_after: latency * patience + transfer(usual_per_mib).max(crowded),
             give_up_after: GIVE_UP_AFTER + transfer(usual_per_mib.max(FIRST_TIME_PER_MIB)) * 4,
         }
@@ -170,7 +206,8 @@ impl Timings {
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Schedule {
-    pub(crate) early_hedge_after: Option<Duration>,
+    /// With the median time of such a request.
+    pub(crate) haste: Option<(Haste, Duration)>,
     hedge_after: Duration,
     give_up_after: Duration,
 }
@@ -180,7 +217,10 @@ impl Schedule {
     fn wait_with(self, unanswered: usize) -> Duration {
         // Each unanswered copy triples the wait, so a store that hangs gets only a few.
         let usual = self.hedge_after * 3u32.pow(unanswered.saturating_sub(1) as u32);
-        self.early_hedge_after.filter(|_| unanswered <= EARLY_COPIES).unwrap_or(usual).min(usual)
+        let early = self.haste.and_then(|(haste, median)| {
+            Some(median.mul_f64(*haste.waits().get(unanswered.checked_sub(1)?)?))
+        });
+        early.unwrap_or(usual).min(usual)
     }
 }
 
@@ -196,7 +236,7 @@ pub(crate) struct Answered<T> {
 pub(crate) async fn persist<T, F>(
     env: &Env,
     schedule: Schedule,
-    slowness: impl Fn() -> Option<Duration>,
+    least_wait: impl Fn() -> Duration,
     progress: Option<&Progress>,
     mut attempt: impl FnMut() -> F,
 ) -> Result<Answered<T>>
@@ -248,8 +288,7 @@ where
                         Error::Unavailable(format!("no answer in {:.0?}", schedule.give_up_after))
                     }));
                 }
-                // On a slow store a copy would only lengthen the queue that it is slow from.
-                let unusual = (slowness().unwrap_or_default() * 3).min(SLOWEST_COPY);
+                let unusual = least_wait().min(SLOWEST_COPY);
                 if !flying.is_empty() && env.now() < last_sent + unusual {
                     next_attempt = (last_sent + unusual).min(env.now() + LONGEST_HEDGE);
                     continue;

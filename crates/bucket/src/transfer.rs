@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::oneshot;
+use tokio::sync::{SemaphorePermit, oneshot};
 
 use crate::backend::{Condition, Download, Written, clamp};
 use crate::bucket::{IfBusy, Precedence, Shared, Traffic};
+use crate::hedge::Haste;
 use crate::pacing::{Flow, Piece, Progress, Upload};
 use crate::{Bucket, Error, Object, Result, Verb, hedge};
 
@@ -17,14 +19,61 @@ use crate::{Bucket, Error, Object, Result, Verb, hedge};
 const BODY_STALL_LIMIT: Duration = Duration::from_secs(10);
 /// How often to start over when a body breaks off.
 const ROUNDS: u32 = 5;
-/// Urgent reads of more than this are not copied early, since a copy takes bandwidth even if it loses.
-const SMALL_READ_BYTES: usize = 64 << 10;
+/// An urgent read takes one more permit to be copied early for each so many bytes.
+const BYTES_PER_EARLY_HEDGE: usize = 64 << 10;
 /// How many pieces of one bulk download may have arrived while an earlier one is awaited.
 const PIECES_AHEAD: usize = 64;
 /// Nothing is ever written here. Reading it measures the delay during a bulk upload.
 const EMPTY_KEY: &str = "hints/_swarm/empty";
+/// A rural link carries this many bytes in a second, and about a tenth of that without a queue.
+const LINK_BYTES_PER_SECOND: usize = 12 << 20;
+
+/// Counts so many bytes as awaited, until it is dropped.
+struct Awaited<'a>(&'a AtomicUsize, usize);
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
 
 impl Shared {
+    fn awaiting(&self, bytes: usize) -> Awaited<'_> {
+        // A range may reach far past the end of its object.
+        let bytes = if bytes > u32::MAX as usize { 0 } else { bytes };
+        self.awaited_bytes.fetch_add(bytes, Relaxed);
+        Awaited(&self.awaited_bytes, bytes)
+    }
+
+    /// How long a request must have waited before it is copied, because the store is slow or because this
+    /// process's own reads queue at a thin link. A copy would only lengthen either queue.
+    fn least_wait_for_a_copy(&self) -> Duration {
+        let queued_bytes =
+            self.awaited_bytes.load(Relaxed).saturating_sub(LINK_BYTES_PER_SECOND / 10);
+        let at_the_link = match self.pacer.is_near() {
+            true => Duration::ZERO,
+            false => Duration::from_secs_f64(queued_bytes as f64 / LINK_BYTES_PER_SECOND as f64),
+        };
+        at_the_link
+            .min(hedge::LONGEST_HEDGE / 2)
+            .max(self.backpressure.slowness().unwrap_or_default() * 3)
+    }
+
+    /// The most haste for which an urgent request finds room. Keep the permit until it has been answered.
+    fn haste(
+        &self,
+        verb: Verb,
+        body_bytes: usize,
+    ) -> Option<((Haste, Duration), SemaphorePermit<'_>)> {
+        let median = self.timings.lock().median_for_haste(verb)?;
+        Haste::suiting(verb, body_bytes).iter().find_map(|&haste| {
+            let room =
+                if haste == Haste::Doubled { &self.doubled_reads } else { &self.early_hedges };
+            let permit = room.try_acquire_many(1 + (body_bytes / BYTES_PER_EARLY_HEDGE) as u32);
+            Some(((haste, median), permit.ok()?))
+        })
+    }
+
     fn note_answer(&self, verb: Verb, body_bytes: usize, took: Duration, is_bulk: bool) {
         let mut timings = self.timings.lock();
         // The time of a paced upload says nothing of how long another may take.
@@ -118,7 +167,7 @@ impl Bucket {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>> {
-        let pacer = &self.shared.pacer;
+        let (pacer, least) = (&self.shared.pacer, self.least_window_bytes());
         let fetch = |(start, piece): (u64, Piece)| async move {
             let part = self.download_at_once(key, Some(start..start + piece.bytes)).await;
             drop(piece);
@@ -128,14 +177,15 @@ impl Bucket {
         let is_open_ended = |it: &Range<u64>| it.end.saturating_sub(it.start) > u32::MAX.into();
         let (mut rest, mut first) = (range.clone().unwrap_or(0..i64::MAX as u64), None);
         if is_open_ended(&rest) || rest.is_empty() {
-            let piece = pacer.next_piece(flow, rest.end.saturating_sub(rest.start)).await;
+            let piece = pacer.next_piece(flow, least, rest.end.saturating_sub(rest.start)).await;
             let Some(part) = fetch((rest.start, piece)).await? else { return Ok(None) };
             rest = rest.start + part.bytes.len() as u64..rest.end.min(part.size_bytes);
             first = Some(part);
         }
         let end = rest.end;
         let pieces = stream::unfold(rest.start, |start| async move {
-            let piece = pacer.next_piece(flow, end.checked_sub(start).filter(|&it| it > 0)?).await;
+            let piece =
+                pacer.next_piece(flow, least, end.checked_sub(start).filter(|&it| it > 0)?).await;
             let next = start + piece.bytes;
             Some(((start, piece), next))
         });
@@ -172,6 +222,7 @@ impl Bucket {
     ) -> Result<Option<Object>> {
         let key: Arc<str> = key.into();
         let asked_bytes = range.as_ref().map_or(0, |it| it.end.saturating_sub(it.start) as usize);
+        let _awaited = self.flow().is_none().then(|| self.shared.awaiting(asked_bytes));
         let mut rounds_left = ROUNDS;
         loop {
             let (key, asked) = (key.clone(), range.clone());
@@ -232,28 +283,25 @@ impl Bucket {
         F: Future<Output = Result<T>> + Send,
     {
         let (shared, is_bulk) = (self.shared.clone(), self.flow().is_some());
-        let is_urgent = matches!(self.traffic, Traffic::Urgent)
-            && verb == Verb::Get
-            && body_bytes <= SMALL_READ_BYTES;
+        let is_urgent = matches!(self.traffic, Traffic::Urgent);
         let send = async move {
             // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
             let timing =
                 (verb == Verb::Get && body_bytes == 0).then(|| shared.backpressure.time_read());
             let is_near = shared.pacer.is_near();
             let mut schedule = shared.timings.lock().schedule(verb, body_bytes, is_near);
-            let early_hedge = (is_urgent && !is_near).then(|| shared.early_hedges.try_acquire());
-            if let Some(Ok(_)) = &early_hedge {
-                schedule.early_hedge_after = shared.timings.lock().early_hedge();
-            }
+            let haste = (is_urgent && !is_near).then(|| shared.haste(verb, body_bytes));
+            let (haste, _permit) = haste.flatten().unzip();
+            schedule.haste = haste;
             let counted_attempt = || {
                 let mut usage = shared.usage.lock();
                 usage.count(verb, 1);
                 usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
                 attempt(shared.clone())
             };
-            let (env, slowness) = (shared.clock.env(), || shared.backpressure.slowness());
+            let (env, least_wait) = (shared.clock.env(), || shared.least_wait_for_a_copy());
             let answer =
-                hedge::persist(env, schedule, slowness, progress.as_ref(), counted_attempt).await;
+                hedge::persist(env, schedule, least_wait, progress.as_ref(), counted_attempt).await;
             if let Some(timing) = timing {
                 timing.finish();
             }
@@ -261,7 +309,9 @@ impl Bucket {
             if verb == Verb::Get {
                 *shared.last_read.lock() = Some(env.now());
             }
-            if let Some(took) = answer.took {
+            // The quicker of two requests would make the store seem nearer than it is.
+            if let Some(took) = answer.took.filter(|_| !matches!(haste, Some((Haste::Doubled, _))))
+            {
                 shared.note_answer(verb, body_bytes, took, is_bulk);
             }
             Ok(answer.value)

@@ -163,6 +163,20 @@ async fn a_board_that_is_alone_gets_most_of_the_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_query_that_takes_the_link_has_it_at_once_and_leaves_look_ups_quick() {
+    let least_s = (40 * MB) as f64 / DOWN_BYTES_PER_S;
+    for seed in 0..3 {
+        let shed = Shed::rural(seed, 1).await;
+        let paced = shed.run("short scan", async |it| scan(&it.bulk(), 40).await).await;
+        let shed = Shed::rural(seed, 1).await;
+        let query =
+            shed.run("long query", async |it| scan(&it.bulk().taking_the_link(), 40).await).await;
+        assert!(query.took_s < 1.3 * least_s && query.took_s < paced.took_s);
+        assert!(query.look_up_ms(100) < 800);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_near_store_behind_a_wide_link_is_as_quick_in_bulk_and_is_asked_no_more() {
     let shed = Shed::new(0, 3, Profile::near(), 1_000.0).await;
     let work = async |bucket: &Bucket| {
@@ -194,15 +208,20 @@ async fn a_delay_that_giving_way_does_not_cure_holds_a_scan_up_only_for_a_while(
 }
 
 #[tokio::test(start_paused = true)]
-async fn urgent_reads_have_a_short_tail_for_under_twice_the_requests() {
+async fn urgent_reads_have_a_short_tail_for_under_three_times_the_requests() {
     let mut shed = Shed::rural(0, 1).await;
     let wait = async |it: &Bucket| it.env().sleep(Duration::from_secs(1_000)).await;
     let urgent = shed.run("urgent", wait).await;
     let requests = shed.asked.usage().gets as usize / urgent.look_ups.len();
+    let round_trip = shed.asked.round_trip();
     shed.asked = shed.boards[0].clone();
     let ordinary = shed.run("ordinary", wait).await;
     println!("{requests} requests for {}", ordinary.usage.gets as usize / ordinary.look_ups.len());
-    assert!(urgent.look_up_ms(99) < 700 && ordinary.look_up_ms(99) > 800 && requests < 70);
+    assert!(urgent.look_up_ms(99) < 520 && ordinary.look_up_ms(99) > 800 && requests < 110);
+    assert!(
+        round_trip > Duration::from_millis(80),
+        "the quicker of two was taken for the usual time"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! The way in: SQL text to an answer.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -39,6 +40,8 @@ const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A job takes more round trips than this from landing to answering, so a look for one holds for that long.
 const JOB_TAKES_ROUND_TRIPS: u32 = 6;
+/// On a distant store these last for about three seconds. A longer query can afford a round trip at its end.
+const MOST_LOOKS_FOR_A_JOB: usize = 10;
 
 /// Executes SQL on one node. Clones share everything.
 #[derive(Debug, Clone)]
@@ -293,7 +296,7 @@ impl Engine {
     }
 
     /// The outcome of `run`, and whether a recent look has found no job with the id of `request`, as one did that
-    /// began at `looked_at`. Another is made meanwhile, so that a short query need not end with a round trip for it.
+    /// began at `looked_at`. Others are made meanwhile, so that a short query need not end with a round trip for it.
     async fn watching_for_job<T>(
         &self,
         request: &Request,
@@ -303,11 +306,11 @@ impl Engine {
         let (env, holds_for) =
             (self.bucket.env(), self.bucket.round_trip() * JOB_TAKES_ROUND_TRIPS);
         let look_again = async {
-            env.sleep_until(looked_at + holds_for / 2).await;
-            let began = env.now();
-            if let Some(swarm) = &self.swarm
-                && let Ok(None) = swarm.earlier(request).await
-            {
+            for _ in 0..if self.bucket.is_near() { 1 } else { MOST_LOOKS_FOR_A_JOB } {
+                env.sleep_until(looked_at + holds_for / 2).await;
+                let began = env.now();
+                let Some(swarm) = &self.swarm else { break };
+                let Ok(None) = swarm.earlier(request).await else { break };
                 looked_at = began;
             }
             std::future::pending().await
@@ -439,9 +442,20 @@ impl Engine {
         };
         let pin = async {
             let behind_views = likely_behind_views(&self.tables, &source.needs);
-            let likely = source.needs.tables.keys().cloned().chain(behind_views);
-            let anticipate = permit.call(Anticipate(likely.collect()));
-            let (catalog, start_time) = tokio::try_join!(Box::pin(pin_tables), anticipate)?.0;
+            let likely =
+                BTreeSet::from_iter(source.needs.tables.keys().cloned().chain(behind_views));
+            let anticipate = permit.call(Anticipate(likely.iter().cloned().collect())).shared();
+            let read_ahead = async {
+                if doubts.is_some() && anticipate.clone().await.is_ok() {
+                    Box::pin(self.read_ahead(request, &likely)).await.ok();
+                }
+                std::future::pending().await
+            };
+            let (catalog, start_time) = tokio::select! {
+                biased;
+                pinned = futures::future::try_join(Box::pin(pin_tables), anticipate.clone()) => pinned?.0,
+                never = read_ahead => never,
+            };
             permit.write_out_views(&request.sql, &source, &catalog).await?;
             let session =
                 Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;

@@ -19,6 +19,7 @@ mod pg_catalog;
 mod plan;
 mod progress;
 mod query;
+mod read_ahead;
 mod request;
 mod retry;
 mod views;
@@ -44,7 +45,7 @@ pub use calls::serve_as_worker;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
 pub use engine::Engine;
 pub use packer::Packer;
-pub use pg_catalog::{Inspection, Inspector};
+pub use pg_catalog::{Inspection, Inspector, TablesSeen};
 pub use progress::{cancel, progress};
 pub use request::{Answer, Request};
 

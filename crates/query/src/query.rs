@@ -160,6 +160,12 @@ impl Query {
         }
     }
 
+    /// Its plan, if that will be run and is too small for a job.
+    pub(crate) fn into_small_plan(self) -> Option<Arc<dyn ExecutionPlan>> {
+        let is_small = self.expected_rows < MANY_ROWS || self.summaries.beat_a_swarm();
+        self.physical.into_inner().filter(|_| is_small)
+    }
+
     pub(crate) fn rewrites(&self) -> Rewrites {
         Rewrites::of(self.planning.state.config_options())
     }

@@ -249,6 +249,12 @@ impl Tables {
         Ok((Snapshot::new(state)?, doubt))
     }
 
+    /// Waits until this node knows the table as it was a few versions ago, which is a round trip before
+    /// [`Tables::likely_snapshot`] returns. It makes no request, and no answer may rest on it.
+    pub async fn until_recent_snapshot(&self, name: &TableName) -> Result<Snapshot> {
+        Snapshot::new(self.table(name).ledger.until_recent().await)
+    }
+
     /// The table at an earlier version, which is pinned at once: it may be about to leave the history.
     pub async fn snapshot_as_of(&self, name: &TableName, wanted: AsOf) -> Result<(Snapshot, Pin)> {
         let ledger = &self.table(name).ledger;

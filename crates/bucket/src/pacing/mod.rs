@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 pub(crate) use self::upload::{Progress, Upload};
@@ -97,9 +98,10 @@ impl Drop for Piece {
 
 impl Downloads {
     /// How much of `wanted_bytes` may be asked for now, if any.
-    fn next_piece_bytes(&self, wanted_bytes: u64) -> Option<u64> {
-        let longest = LONG_PIECE_BYTES.max(self.window.bytes() / PIECES_PER_WINDOW);
-        let free = self.window.bytes().saturating_sub(self.bytes_in_flight);
+    fn next_piece_bytes(&self, least_window_bytes: u64, wanted_bytes: u64) -> Option<u64> {
+        let window_bytes = self.window.bytes().max(least_window_bytes);
+        let longest = LONG_PIECE_BYTES.max(window_bytes / PIECES_PER_WINDOW);
+        let free = window_bytes.saturating_sub(self.bytes_in_flight);
         let has_room =
             self.bytes_in_flight == 0 || free >= wanted_bytes.clamp(REQUEST_BYTES, longest / 2);
         let bytes = free.clamp(SHORTEST_PIECE_BYTES, longest);
@@ -154,19 +156,28 @@ impl Pacer {
     }
 
     /// Waits until some of `wanted_bytes` may be asked for.
-    pub(crate) async fn next_piece(self: &Arc<Self>, flow: &Flow, wanted_bytes: u64) -> Piece {
+    pub(crate) async fn next_piece(
+        self: &Arc<Self>,
+        flow: &Flow,
+        least_window_bytes: u64,
+        wanted_bytes: u64,
+    ) -> Piece {
         let _first_of_flow = flow.queue.lock().await;
-        let _first_of_all = self.download_queue.lock().await;
+        // A flow with a window of its own must not queue behind those that wait for it to end.
+        let takes_turns = least_window_bytes == 0;
+        let _first_of_all =
+            OptionFuture::from(takes_turns.then(|| self.download_queue.lock())).await;
         self.downloads
             .change(|it| it.window.note_use(self.base_delay(), self.is_near(), self.env.now()));
         let not_before = self.downloads.read(|it| it.not_before);
-        if not_before > self.env.now() {
+        if takes_turns && not_before > self.env.now() {
             self.env.sleep_until(not_before).await;
         }
-        let bytes = self.downloads.until(|it| it.next_piece_bytes(wanted_bytes)).await;
+        let bytes =
+            self.downloads.until(|it| it.next_piece_bytes(least_window_bytes, wanted_bytes)).await;
         self.downloads.change(|downloads| {
             downloads.bytes_in_flight += bytes.max(REQUEST_BYTES);
-            if bytes > downloads.window.bytes() {
+            if takes_turns && bytes > downloads.window.bytes() {
                 downloads.not_before = self.env.now() + downloads.window.time_for(bytes);
             }
         });

@@ -1,7 +1,8 @@
 //! What a statement has read and fetched, and whether that makes its fetches [bulk](Bucket::bulk).
 //!
 //! No estimate decides this either. A query fetches at full speed until it has had more than a routine
-//! question needs. The tasks of a job have no such allowance, since every board of the shed has some.
+//! question needs. For a few seconds more it may keep the link busy, and then it gives way like any scan. The tasks
+//! of a job have no such allowance, since every board of the shed has some.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -13,6 +14,8 @@ use super::with_current_query;
 
 /// About a second of a rural link.
 const ALLOWANCE_BYTES: u64 = 12 << 20;
+/// Up to this, a query [takes the link](Bucket::taking_the_link).
+const WHOLE_LINK_BYTES: u64 = 96 << 20;
 
 tokio::task_local! {
     static BACKGROUND: Bucket;
@@ -39,7 +42,7 @@ impl Traffic {
 
     /// Makes all its fetches bulk.
     pub fn forgo_allowance(&self) {
-        self.fetched_bytes.fetch_max(ALLOWANCE_BYTES, Relaxed);
+        self.fetched_bytes.fetch_max(WHOLE_LINK_BYTES, Relaxed);
     }
 
     /// The bytes of data files that it has read, from the caches or the store.
@@ -56,9 +59,12 @@ impl Traffic {
     pub fn bulk_store_for(bytes: u64) -> Option<Arc<dyn ObjectStore>> {
         let bulk = with_current_query(|query| {
             let Traffic { bulk, fetched_bytes, .. } = query.account.traffic();
-            bulk.get()
-                .filter(|_| fetched_bytes.fetch_add(bytes, Relaxed) >= ALLOWANCE_BYTES)
-                .cloned()
+            let bulk = bulk.get()?;
+            match fetched_bytes.fetch_add(bytes, Relaxed) {
+                ..ALLOWANCE_BYTES => None,
+                ALLOWANCE_BYTES..WHOLE_LINK_BYTES => Some(bulk.taking_the_link()),
+                WHOLE_LINK_BYTES.. => Some(bulk.clone()),
+            }
         });
         Some(bulk.unwrap_or_else(|| BACKGROUND.try_with(Bucket::clone).ok())?.object_store())
     }

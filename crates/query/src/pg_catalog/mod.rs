@@ -59,6 +59,10 @@ pub struct Inspection {
     pub settings: BTreeMap<String, String>,
 }
 
+/// The tables as they were read for one message of a client, so that it waits for their ledgers only once.
+#[derive(Debug, Default)]
+pub struct TablesSeen(parking_lot::Mutex<ReadSnapshot>);
+
 /// Answers one connection.
 #[derive(Debug)]
 pub struct Inspector {
@@ -120,8 +124,11 @@ impl Inspector {
         let attempt = |permit: Permit| {
             let (this, sql, inspection) = (&*self, &sql, Some(inspection.clone()));
             async move {
-                let inspect =
-                    Inspect(this.prepare(sql, inspection, Aspect::Columns, &permit).await?.0);
+                let inspect = Inspect(
+                    this.prepare(sql, inspection, Aspect::Columns, &TablesSeen::default(), &permit)
+                        .await?
+                        .0,
+                );
                 let (Columns(schema), first) = permit.call(inspect).await?;
                 let stream = first.into_rows(permit.client().clone());
                 Ok(Answer { versions: BTreeMap::new(), schema, stream })
@@ -131,18 +138,30 @@ impl Inspector {
     }
 
     /// The columns that a query would answer with. It is not run.
-    pub async fn columns(&mut self, sql: String, about: Option<Inspection>) -> Result<SchemaRef> {
-        self.describe(&sql, about, Aspect::Columns).await
+    pub async fn columns(
+        &mut self,
+        sql: String,
+        about: Option<Inspection>,
+        seen: &TablesSeen,
+    ) -> Result<SchemaRef> {
+        self.describe(&sql, about, Aspect::Columns, seen).await
     }
 
     /// The type of each placeholder, such as `$1`, whose context says what it must be.
-    pub async fn parameters(&mut self, sql: String, about: Option<Inspection>) -> Result<Types> {
+    pub async fn parameters(
+        &mut self,
+        sql: String,
+        about: Option<Inspection>,
+        seen: &TablesSeen,
+    ) -> Result<Types> {
         let mut fields = Vec::new();
         if about.is_none() && sql.to_ascii_lowercase().contains("conflict") {
-            let of_clause = self.describe(&sql, None, Aspect::ConflictParameters).await?;
+            let of_clause = self.describe(&sql, None, Aspect::ConflictParameters, seen).await?;
             fields.extend_from_slice(of_clause.fields());
         }
-        fields.extend_from_slice(self.describe(&sql, about, Aspect::Parameters).await?.fields());
+        fields.extend_from_slice(
+            self.describe(&sql, about, Aspect::Parameters, seen).await?.fields(),
+        );
         Ok(fields.iter().map(|it| (it.name().clone(), it.data_type().clone())).collect())
     }
 
@@ -155,13 +174,15 @@ impl Inspector {
         sql: &str,
         about: Option<Inspection>,
         aspect: Aspect,
+        seen: &TablesSeen,
     ) -> Result<SchemaRef> {
         let attempt = |permit: Permit| {
             let about = about.clone();
             async move {
-                let (question, _pins) = match self.prepare(sql, about, aspect, &permit).await {
+                let (question, _pins) = match self.prepare(sql, about, aspect, seen, &permit).await
+                {
                     Err(error) if Inspector::leaves_to_engine(sql, &error) => {
-                        self.prepare(sql, None, aspect, &permit).await?
+                        self.prepare(sql, None, aspect, seen, &permit).await?
                     }
                     prepared => prepared?,
                 };
@@ -186,6 +207,7 @@ impl Inspector {
         sql: &str,
         inspection: Option<Inspection>,
         aspect: Aspect,
+        seen: &TablesSeen,
         permit: &Permit,
     ) -> Result<(Question, Catalog)> {
         let (source, about) = match inspection {
@@ -206,8 +228,9 @@ impl Inspector {
             },
         };
         let source = self.in_transaction(source).await?;
-        let catalog =
-            Catalog::pin(&self.tables, &source.needs, &ReadSnapshot::default(), None).await?;
+        let earlier = std::mem::take(&mut *seen.0.lock());
+        let catalog = Catalog::pin(&self.tables, &source.needs, &earlier, None).await?;
+        *seen.0.lock() = catalog.read_snapshot(None);
         permit.write_out_views(sql, &source, &catalog).await?;
         let zone = about.as_ref().and_then(|it| TimeZone::parse(it.settings.get("TimeZone")?));
         let session = Session::with(&catalog, zone.unwrap_or_default(), permit.client()).await?;

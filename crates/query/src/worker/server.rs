@@ -15,6 +15,7 @@ use apiary_exec::runtime::{Account, Permit};
 use apiary_exec::wire::{Held, Message, Object};
 use apiary_planner::catalog::Catalog;
 use apiary_planner::resources::Resources;
+use apiary_table::Snapshot;
 use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::execution::SessionState;
 use futures::FutureExt;
@@ -316,10 +317,26 @@ impl Session {
         Ok(Session { tables: Pinned::send(catalog, client).await?, time_zone, start_time: None })
     }
 
+    /// The same with some `snapshots` that nothing pins.
+    pub(crate) async fn of_snapshots(
+        snapshots: &[Snapshot],
+        time_zone: TimeZone,
+        client: &Client,
+    ) -> Result<Session> {
+        Ok(Session {
+            tables: Pinned::send_only(snapshots, client).await?,
+            time_zone,
+            start_time: None,
+        })
+    }
+
     /// In the worker: a session that has these tables, within the memory of the call's permit.
     pub(crate) fn open(&self, cx: &Context) -> Result<SessionState> {
-        let mut state =
-            cx.resources().session_with(&*cx.permit()?, apiary_planner::optimizer::add_rules);
+        self.open_within(cx, &*cx.permit()?)
+    }
+
+    pub(crate) fn open_within(&self, cx: &Context, permit: &Permit) -> Result<SessionState> {
+        let mut state = cx.resources().session_with(permit, apiary_planner::optimizer::add_rules);
         self.time_zone.apply_to(state.config_mut().options_mut());
         // Whole microseconds compare with stored times as they are.
         let start_time = self.start_time.unwrap_or(cx.store_time.trunc_subsecs(6));

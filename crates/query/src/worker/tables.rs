@@ -53,6 +53,14 @@ impl Pinned {
         Ok(pinned)
     }
 
+    pub(super) async fn send_only(snapshots: &[Snapshot], client: &Client) -> Result<Pinned> {
+        let mut pinned = Pinned::default();
+        for snapshot in snapshots {
+            pinned.named.insert(snapshot.name().to_string(), client.copy_of(snapshot).await?);
+        }
+        Ok(pinned)
+    }
+
     pub(crate) fn snapshots(&self) -> Result<Vec<Arc<Snapshot>>> {
         self.named.values().map(Held::get).collect()
     }

@@ -224,7 +224,7 @@ macro_rules! typed {
             let node = Node::start(&store());
             let mut inspector = Inspector::new(node.engine.clone(), node.tables.clone());
             let sql = format!("SELECT {} FROM (SELECT 1 AS k, 0.5e0 AS x, now() AS ts) t", $sql);
-            let found = inspector.parameters(sql, None).await.map(|mut it| it.remove("$1"));
+            let found = inspector.parameters(sql, None, &Default::default()).await.map(|mut it| it.remove("$1"));
             assert!(matches!(found, Ok(Some($kind))), "a parameter did not get its type: {found:?}");
         }
     )*};

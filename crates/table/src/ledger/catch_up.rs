@@ -154,15 +154,19 @@ impl Ledger {
         // A query that comes from now on may have been asked after a write that these GETs miss.
         *self.shared_readings.lock() = SharedReadings { upcoming: None, began_at: Some(env.now()) };
         let start = start?;
-        if let Some(prefetcher) = prefetcher
-            && let keys = start.state.likely_new_files(&seen, start.expected)
-            && !keys.is_empty()
-        {
-            prefetcher.prefetch(keys);
-        }
+        let prefetch = |keys: Vec<String>| {
+            if let Some(prefetcher) = prefetcher.as_ref().filter(|_| !keys.is_empty()) {
+                prefetcher.prefetch(keys);
+            }
+        };
+        prefetch(start.state.likely_new_files(&seen, start.expected, self.bucket.is_near()));
+        let at_start = start.state.files.clone();
         let read = self.catch_up(start, FloorCheck::Later, Care::Thorough).await;
         self.shared_readings.lock().began_at = None;
         let (state, unchecked) = read?;
+        if !self.bucket.is_near() {
+            prefetch(state.newly_merged_files(&at_start));
+        }
         let check = unchecked.map(|(start, end)| {
             let (this, state, at) = (self.clone(), state.clone(), end.asked_at);
             let check = self.bucket.spawn(async move {
@@ -178,17 +182,23 @@ impl Ledger {
         Ok((state, Doubt(check)))
     }
 
+    /// Waits until some reader has a state that is only a few versions behind the head. It makes no request.
+    pub(crate) async fn until_recent(&self) -> Arc<State> {
+        self.learnt.until(|()| self.nearby_start()).await.state
+    }
+
+    fn nearby_start(&self) -> Option<Start> {
+        let start = self.known.lock().as_ref()?.start(self.bucket.env().now());
+        (start.expected <= MOST_WORTH_READING || !start.may_skip).then_some(start)
+    }
+
     async fn start(&self) -> Result<Start> {
         let env = self.bucket.env();
-        let nearby = || {
-            let start = self.known.lock().as_ref()?.start(env.now());
-            (start.expected <= MOST_WORTH_READING || !start.may_skip).then_some(start)
-        };
-        if let Some(start) = nearby() {
+        if let Some(start) = self.nearby_start() {
             return Ok(start);
         }
         let _turn = self.skipping.lock().await;
-        if let Some(start) = nearby() {
+        if let Some(start) = self.nearby_start() {
             return Ok(start);
         }
         let known = self.known.lock().clone();
@@ -207,6 +217,12 @@ impl Ledger {
             futures::try_join!(self.start_from_list(&empty), self.last_checkpoint())?;
         if let Some(start) = listed {
             return Ok(start);
+        }
+        // A ledger this short has a checkpoint once it has been trimmed, as a small table's soon is.
+        if let Some(version) = last.filter(|&it| it == self.known_floor() && it.0 < MOST_READ_AHEAD)
+            && let Some(state) = Box::pin(self.checkpoint_if_sound(version)).await?
+        {
+            return Ok(Start { state, expected: FEW, may_skip: false });
         }
         Ok(match self.checkpoint_well_after(&empty, last).await? {
             Some(state) => Start { state, expected: MOST_READ_AHEAD, may_skip: false },
@@ -242,9 +258,10 @@ impl Ledger {
             let last = (end.0.saturating_sub(MOST_WORTH_READING)..end.0).map(Version);
             let (listed, unsound) =
                 futures::try_join!(self.state_in(list, state), try_join_all(last.map(if_unsound)))?;
-            Ok((listed, unsound.into_iter().flatten().max()))
+            Result::Ok((listed, unsound.into_iter().flatten().max()))
         };
-        let ((listed, last_unsound), floor) = futures::try_join!(listed, self.read_floor())?;
+        let floor = async { Ok(Version(Box::pin(self.floor.read_first()).await?.0)) };
+        let ((listed, last_unsound), floor) = futures::try_join!(listed, floor)?;
         Ok(listed.filter(|listed| last_unsound < Some(floor) && listed.next >= floor))
     }
 
@@ -358,6 +375,9 @@ impl Ledger {
             Some(old) if old.state.next >= state.next => Known { at: at.max(old.at), ..old },
             _ => Known { state, at, written_at },
         };
-        known.insert(newest).clone()
+        *known = Some(newest.clone());
+        drop(known);
+        self.learnt.change(|()| ());
+        newest
     }
 }

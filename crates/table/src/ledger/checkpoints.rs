@@ -19,6 +19,7 @@ const SHORTEST_INTERVAL: u64 = 100;
 const FILES_PER_SHORTEST_INTERVAL: u64 = 8_000;
 /// No table that fits in a node's memory has doubled its interval more often than this.
 const MOST_DOUBLINGS: u32 = 8;
+const UNPACED_BYTES: usize = 256 << 10;
 
 /// Delta's `_last_checkpoint`. A hint: it may be behind, or missing.
 #[derive(Serialize, Deserialize)]
@@ -67,8 +68,12 @@ impl Ledger {
     /// Writes a checkpoint of `state`, which must have passed the floor's check.
     pub(crate) async fn write_checkpoint(&self, state: Arc<State>) -> Result<()> {
         let version = state.next.previous().expect("a checkpoint is of some version");
-        let (file, size) = self.bucket.env().compute(move || state.to_checkpoint()).await?;
-        self.bucket.put(&self.table.checkpoint_key(version), file).await?;
+        let encode = move || state.to_checkpoint();
+        let (file, size) = self.bucket.env().compute_at_low_priority(encode).await?;
+        // Nobody waits for a checkpoint, and commits would wait behind a large one on the site's uplink.
+        let bucket =
+            if file.len() > UNPACED_BYTES { self.bucket.bulk() } else { self.bucket.clone() };
+        bucket.put(&self.table.checkpoint_key(version), file).await?;
         if self.last_checkpoint().await? >= Some(version) {
             return Ok(());
         }
@@ -82,7 +87,7 @@ impl Ledger {
     }
 
     pub(crate) async fn last_checkpoint(&self) -> Result<Option<Version>> {
-        let hint = self.bucket.get_hint(&self.table.last_checkpoint_key()).await?;
+        let hint = self.bucket.urgent().get_hint(&self.table.last_checkpoint_key()).await?;
         Ok(hint.map(|LastCheckpoint { version, .. }| version))
     }
 
@@ -160,7 +165,7 @@ impl Ledger {
     }
 
     /// A damaged checkpoint is passed over, since the versions say the same.
-    async fn checkpoint_if_sound(&self, version: Version) -> Result<Option<Arc<State>>> {
+    pub(super) async fn checkpoint_if_sound(&self, version: Version) -> Result<Option<Arc<State>>> {
         match self.checkpoint(version).await {
             Err(error) if error.is_damage() => {
                 tracing::warn!(%error, "passing over a checkpoint");

@@ -364,7 +364,9 @@ impl Ledger {
         // The empty slot itself shows no hole, whether it has been filled since or is only listed.
         let empty = self.table.version_key(version);
         match last.filter(|(last, key)| *last >= version && *key != empty) {
-            Some((last, key)) if self.bucket.has(&key).await.is_ok_and(|is_there| is_there) => {
+            Some((last, key))
+                if self.bucket.urgent().has(&key).await.is_ok_and(|is_there| is_there) =>
+            {
                 self.note_reach(last.next());
                 last.next()
             }
@@ -390,7 +392,7 @@ impl Ledger {
 
     fn start_listing(&self, first: Version, needed_at: Moment) -> Listing {
         let (bucket, table, now) =
-            (self.bucket.clone(), self.table.clone(), self.bucket.env().now());
+            (self.bucket.urgent(), self.table.clone(), self.bucket.env().now());
         let task = self.bucket.spawn(async move {
             // A listing that failed is a witness the fewer, and no reason to fail.
             let last = list_from(&bucket, &table, first).await.unwrap_or_default();
@@ -404,7 +406,7 @@ impl Ledger {
     /// the version has been written since, or trimmed.
     async fn account_for_empty(&self, version: Version) -> Result<Reading> {
         let key = self.table.version_key(version);
-        if self.bucket.has(&key).await? {
+        if self.bucket.urgent().has(&key).await? {
             return Ok(Reading::CutShort);
         }
         if !self.is_kept(version).await? {

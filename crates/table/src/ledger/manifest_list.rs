@@ -140,7 +140,7 @@ impl Ledger {
         let key = self.table.manifest_key(id);
         // The first reply may have been garbled on its way.
         for _ in 0..2 {
-            let Some(object) = self.bucket.get(&key).await? else { return Ok(None) };
+            let Some(object) = self.bucket.urgent().get(&key).await? else { return Ok(None) };
             if let Some(manifest) = Manifest::decode(&self.table, id, &object.bytes) {
                 return Ok(Some(Arc::new(manifest)));
             }

@@ -28,7 +28,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Floor, Moment};
+use apiary_bucket::{Bucket, Claim, Floor, Moment, Watched};
 use apiary_swarm::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -81,6 +81,8 @@ pub(crate) struct Ledger {
     pub(crate) floor: Floor,
     recent_entries: Mutex<BTreeMap<Version, Arc<Entry>>>,
     known: Mutex<Option<Known>>,
+    /// Changes whenever that does.
+    learnt: Watched<()>,
     /// The furthest that the ledger has been seen to reach, by any means, and when it last was.
     reach: Mutex<Option<(Version, Moment)>>,
     witnesses: Mutex<Witnesses>,
@@ -103,6 +105,7 @@ impl Ledger {
             table,
             recent_entries: Mutex::default(),
             known: Mutex::default(),
+            learnt: Watched::default(),
             reach: Mutex::default(),
             witnesses: Mutex::default(),
             cold_start: Default::default(),

@@ -4,6 +4,7 @@
 //! seen two of them can name the next. A wrong guess costs a GET.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::{Files, State};
 use crate::{Checksums, DataFile, TableName, Version};
@@ -12,6 +13,10 @@ use crate::{Checksums, DataFile, TableName, Version};
 const MOST_FILES: usize = 48;
 /// A sixth of a second of a shed's link.
 const MOST_BYTES: u64 = 2 << 20;
+/// Behind a thin link, a larger file is fetched only if the plan of a query has it.
+const TINY_FILE_BYTES: u64 = 64 << 10;
+/// So many bytes take less time on a thin link than a round trip for a file's footer.
+const MOST_MERGED_BYTES: u64 = 768 << 10;
 /// A younger table has no steady pace of writes to guess from.
 const FIRST_GUESSED: Version = Version(64);
 
@@ -24,13 +29,18 @@ pub trait Prefetcher: std::fmt::Debug + Send + Sync + 'static {
 impl State {
     /// The keys of the small files that the `expected` next versions are likely to add, and then of the
     /// newest that this state has and `seen` has not.
-    pub(super) fn likely_new_files(&self, seen: &Files, expected: u64) -> Vec<String> {
+    pub(super) fn likely_new_files(
+        &self,
+        seen: &Files,
+        expected: u64,
+        is_near: bool,
+    ) -> Vec<String> {
         if self.next < FIRST_GUESSED {
             return Vec::new();
         }
-        let is_read_whole = |file: &&DataFile| {
-            file.size_bytes <= Checksums::READ_WHOLE_BYTES && file.summaries().is_none()
-        };
+        let most_bytes = if is_near { Checksums::READ_WHOLE_BYTES } else { TINY_FILE_BYTES };
+        let is_read_whole =
+            |file: &&DataFile| file.size_bytes <= most_bytes && file.summaries().is_none();
         let newest =
             || self.files.added().rev().take(MOST_FILES).map(|it| &**it).filter(is_read_whole);
         let mut endings = BTreeSet::new();
@@ -52,5 +62,22 @@ impl State {
             bytes <= MOST_BYTES
         });
         within_limit.map(|(key, _)| key).collect()
+    }
+
+    /// The keys of the newest files that `seen` lacks, if a query would otherwise read their footers first and
+    /// most of their pages a round trip later.
+    pub(super) fn newly_merged_files(&self, seen: &Files) -> Vec<String> {
+        let mut room_bytes = MOST_MERGED_BYTES;
+        let is_wanted = |file: &&Arc<DataFile>| {
+            let is_wanted = (Checksums::READ_WHOLE_BYTES + 1..=room_bytes)
+                .contains(&file.size_bytes)
+                && file.summaries().is_none()
+                && !seen.contains_key(file.path());
+            room_bytes -= if is_wanted { file.size_bytes } else { 0 };
+            is_wanted
+        };
+        let newest =
+            self.files.added().rev().take(MOST_FILES).filter(|_| self.next >= FIRST_GUESSED);
+        newest.filter(is_wanted).map(|file| file.key.clone()).collect()
     }
 }

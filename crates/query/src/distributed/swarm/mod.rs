@@ -73,7 +73,7 @@ pub(crate) struct Swarm {
     admission_class: SwarmAdmissionClass,
     member: Member,
     pub(crate) jobs: Jobs,
-    spreading: Spreading,
+    pub(crate) spreading: Spreading,
     _prefetching: Task<()>,
 }
 

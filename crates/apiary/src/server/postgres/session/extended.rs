@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use apiary_query::TablesSeen;
 use arrow::datatypes::SchemaRef;
 use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Reply;
@@ -78,7 +79,7 @@ impl Session {
         if (0..values.len())
             .any(|it| types[it].is_none() && values[it].is_some() && formats.is_binary(it))
         {
-            self.infer_types(&name).await?;
+            self.infer_types(&name, &TablesSeen::default()).await?;
         }
 
         let Prepared { statement, types, promised, last_described, .. } = self.prepared(&name)?;
@@ -143,14 +144,15 @@ impl Session {
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Columns>> {
-        let types = self.infer_types(name).await?;
+        let seen = TablesSeen::default();
+        let types = self.infer_types(name, &seen).await?;
         let statement = self.prepared(name)?.statement.clone();
         let schema = match &statement.command {
             Command::Query => {
                 let sql = statement.sql(|hole| Ok(specimen(&types[hole.parameter])))?;
                 self.admit().await?;
                 let inspection = self.inspection(&statement);
-                Some(statement.names.apply(self.inspector().columns(sql, inspection).await?))
+                Some(statement.names.apply(self.inspector().columns(sql, inspection, &seen).await?))
             }
             command => self.columns_of(command)?,
         };
@@ -163,7 +165,7 @@ impl Session {
     }
 
     /// Settles the types that the client left open: as the planner sees fit, or else as text.
-    async fn infer_types(&mut self, name: &str) -> Result<Vec<Type>> {
+    async fn infer_types(&mut self, name: &str, seen: &TablesSeen) -> Result<Vec<Type>> {
         let Prepared { statement, types, .. } = self.prepared(name)?;
         let (statement, mut types) = (statement.clone(), types.clone());
         if statement.holes.iter().any(|hole| types[hole.parameter].is_none()) {
@@ -173,7 +175,7 @@ impl Session {
             })?;
             self.admit().await?;
             let inspection = self.inspection(&statement);
-            let inferred = self.inspector().parameters(sql, inspection).await?;
+            let inferred = self.inspector().parameters(sql, inspection, seen).await?;
             for hole in &statement.holes {
                 let inferred = inferred.get(&format!("${}", hole.parameter + 1));
                 let inferred = inferred.map(parameter_type).transpose()?;

@@ -1,0 +1,85 @@
+//! Fetching what a query will need while the head of the ledger is being found.
+//!
+//! A node knows its tables as they were a few versions ago one round trip before it knows the head, and those have
+//! nearly the same files. So on a distant store the query is first planned against them, and the files of that plan are
+//! opened. The plan is thrown away: this only warms the cache, and any of it may fail.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use apiary_exec::error::Result;
+use apiary_exec::runtime::Account;
+use apiary_exec::runtime::rewrites::Rewrites;
+use apiary_exec::scan::warming::open_files_of;
+use apiary_planner::optimizer::Planning;
+use apiary_planner::sql::{self, Statement, Views};
+use apiary_table::TableName;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::distributed::swarm::Spreading;
+use crate::query::Query;
+use crate::worker::{Call, Client, Context, Session};
+use crate::{Engine, Request};
+
+/// A longer statement may take more than a round trip to plan.
+const LONGEST_SQL_BYTES: usize = 4 << 10;
+/// A worker with more statements than this has no processor to spare. A dashboard's panels count twice each.
+const MOST_RUNNING_PER_THREAD: usize = 3;
+
+impl Engine {
+    /// Reads ahead for `request`, whose `tables` somebody else must be reading. Dropping this stops the planning,
+    /// but not the opening of files.
+    pub(crate) async fn read_ahead(
+        &self,
+        request: &Request,
+        tables: &BTreeSet<TableName>,
+    ) -> Result<()> {
+        let is_suitable = request.sql.len() <= LONGEST_SQL_BYTES && !request.without_summaries;
+        let is_a_job = self.swarm.as_ref().is_some_and(|it| it.spreading == Spreading::Always);
+        if self.bucket.is_near() || tables.is_empty() || is_a_job || !is_suitable {
+            return Ok(());
+        }
+        let snapshots = tables.iter().map(|table| self.tables.until_recent_snapshot(table));
+        let snapshots = try_join_all(Vec::from_iter(snapshots)).await?;
+        let client = Client::new(self.worker.clone(), Account::of(request.account.user().clone()));
+        let session = Session::of_snapshots(&snapshots, request.time_zone.clone(), &client).await?;
+        let views = sql::views_among(snapshots.iter());
+        client.call(ReadAhead { session, sql: request.sql.clone(), views }).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadAhead {
+    session: Session,
+    sql: String,
+    views: Views,
+}
+
+impl Call for ReadAhead {
+    type Reply = ();
+
+    async fn run(self, cx: Context) -> Result<()> {
+        let (ReadAhead { session, sql, views }, resources) = (self, cx.resources());
+        let (load, threads) = (resources.load(), resources.runner.compute.threads());
+        if load.queued > 0 || load.running > MOST_RUNNING_PER_THREAD * threads {
+            return Ok(());
+        }
+        let snapshots = session.tables.snapshots()?;
+        let packs = Some(resources.packs.of(snapshots.iter().map(|it| &**it).collect()).await);
+        let permit = resources.runner.admit_at_once(cx.account());
+        let mut state = session.open_within(&cx, &permit)?;
+        state.config_mut().options_mut().extensions.insert(Rewrites::default());
+        let (env, context) = (resources.bucket.env().clone(), state.task_ctx());
+        let planning = Planning { state, env, packs, facts: Arc::default(), keeper: None };
+        let plan = async move {
+            let Statement::Query(source) = sql::parse_with(&sql, &views)? else { return Ok(None) };
+            Ok(Query::plan(planning, source.tree.take()?).await?.into_small_plan())
+        };
+        if let Some(plan) = permit.run(plan).await? {
+            let open = async move { Ok(open_files_of(plan, context).await?) };
+            resources.bucket.spawn(async move { permit.run(open).await }).detach();
+        }
+        Ok(())
+    }
+}
