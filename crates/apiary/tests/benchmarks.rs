@@ -1,9 +1,12 @@
 //! The benchmarks at a tiny size, for their answers alone: no wait is looked at.
 
 use anyhow::Result;
+use apiary_lab::bench::mixed::farm::whole::{self, shed::Shed};
 use apiary_lab::bench::upkeep::{hour, small, tidy};
 use apiary_lab::bench::{capacity, fleet, headline, mixed, scaling, scans, standard};
+use apiary_lab::{Rig, RigConfig};
 use clap::Parser;
+use futures::future::try_join_all;
 
 fn args<T: Parser>(flags: &str) -> T {
     let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary"), "--rows=300000", "--threads=2"];
@@ -142,4 +145,69 @@ async fn a_fleet_answers_exactly_through_an_outage_and_the_loss_of_half_its_site
     assert_eq!(half["aftermath"]["killed"], 3);
     assert_eq!(half["failures"], serde_json::json!({}));
     Ok(())
+}
+
+/// The shards and the sheds stand for machines. Each run has new sheds, on the same cards.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tiny_whole_farm_answers_exactly_through_its_faults_and_a_restart() -> Result<()> {
+    #[derive(Parser)]
+    struct History {
+        #[command(subcommand)]
+        command: mixed::history::Command,
+    }
+    fn parse<T: Parser>(flags: String) -> T {
+        T::parse_from(["lab"].into_iter().chain(flags.split_whitespace()))
+    }
+    let (scratch, binary) = (tempfile::tempdir()?, env!("CARGO_BIN_EXE_apiary"));
+    let (dir, rows) = (scratch.path().display(), "--span=2d --dense=20s --thinned-to=2h");
+    let questions = [
+        ("look-up", "SELECT max(ts) FROM readings WHERE sensor = '{sensor}' AND ts <= '{now}'"),
+        ("routine", "SELECT field, count(*) FROM readings WHERE ts >= '{from}' GROUP BY field"),
+        ("value", "SELECT count(*) FROM metrics WHERE value > {10..90}"),
+        ("scan", "SELECT count(*) FROM readings WHERE rssi + field > {1..30}"),
+    ];
+    let corpus =
+        questions.map(|(class, sql)| format!("-- question: {class}\n-- class: {class}\n{sql};\n"));
+    std::fs::write(scratch.path().join("corpus.sql"), corpus.concat())?;
+    let history = |flags: String| parse::<History>(flags).command.run();
+    let shards = try_join_all([0, 1].map(|_| Rig::start(RigConfig::new(binary)))).await?;
+    let shards = Vec::from_iter(shards.iter().map(Rig::store_endpoint)).join(",");
+    let start_shed = async |number| {
+        let flags =
+            format!("--number={number} --boards=2 --threads=2 --profile=near --cards={dir}");
+        let shards = shards.replace("http://", "");
+        Shed::start(&parse(format!("{flags} --shards={shards} --binary={binary}"))).await
+    };
+    let play = async |sheds: &[Shed], name: &str, acts: &str| {
+        let flags = "--users=2 --scanners=1 --think=500ms --writers=6 --flush=1s --duration=2s \
+                     --lull=1s --outage=1s --stall=1s --billed-scans=1 --limit=10m";
+        let (first, second) = (sheds[0].ip(), sheds[1].ip());
+        let run = format!("--sheds={first},{second} --dir={dir} --name={name} --acts={acts}");
+        whole::run::run(&parse(format!("{run} --corpus={dir}/corpus.sql {rows} {flags}"))).await
+    };
+
+    let sheds = try_join_all([0, 1].map(&start_shed)).await?;
+    let nodes = |shed: usize| format!("--nodes=http://{}:8470", sheds[shed].ip());
+    history(format!("create {} {rows}", nodes(0))).await?;
+    let load =
+        |shed| format!("load {} --share={shed} --shares=2 --as-live=20s {rows}", nodes(shed));
+    try_join_all([0, 1].map(load).map(history)).await?;
+    let mut findings = play(&sheds, "first", "stalled-cards,outage,bill").await?;
+    drop(sheds);
+    let sheds = try_join_all([0, 1].map(&start_shed)).await?;
+    findings.extend(play(&sheds, "second", "lost-shed").await?);
+    drop(sheds);
+
+    let [(_, stall), (_, outage), (_, bill), (_, loss)] = &findings[..] else {
+        panic!("four acts")
+    };
+    for act in [stall, outage, loss] {
+        assert_eq!(act["failures"], serde_json::json!({}));
+    }
+    let mut samples = findings.iter().filter_map(|(_, act)| act["samples"].as_array()).flatten();
+    assert!(samples.any(|sample| sample["cost"]["rounds"].as_u64() > Some(0)));
+    assert_eq!(loss["machines"]["deaths"].as_array().map(Vec::len), Some(2));
+    assert!(bill["bytes_stored"]["data"].as_u64() > Some(100_000), "{bill}");
+    let transcripts = format!("{dir}/first.transcript {dir}/second.transcript");
+    history(format!("check --dir={dir} --threads=2 {rows} {transcripts}")).await
 }

@@ -194,6 +194,11 @@ impl Client {
         }
     }
 
+    /// A client that starts at each of its nodes.
+    pub fn at_each_node(&self) -> Vec<Client> {
+        (0..self.urls.len()).map(|node| self.at(node)).collect()
+    }
+
     /// The same client, starting at another of its nodes.
     pub fn at(&self, node: usize) -> Client {
         Client { first: node % self.urls.len(), ..self.clone() }

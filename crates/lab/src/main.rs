@@ -43,6 +43,9 @@ enum Command {
     Operators(mixed::operators::Args),
     Scaling(scaling::Args),
     Fleet(fleet::Args),
+    /// Runs the whole farm on separate machines
+    #[command(subcommand)]
+    WholeFarm(mixed::farm::whole::Command),
     Hour(hour::Args),
     Tidy(tidy::Args),
     Small(small::Args),
@@ -97,6 +100,7 @@ async fn main() -> Result<()> {
             Ok(())
         }
         Command::Fleet(args) => conclude(&fleet::run(&args).await?.verdict),
+        Command::WholeFarm(command) => mixed::farm::whole::run(command).await,
         Command::Small(args) => conclude(&small::run(&args).await?.verdict),
         Command::Hour(args) => {
             let report = hour::run(&args).await?;

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use apiary_lab::proxy::Bandwidth;
+use apiary_lab::proxy::{Bandwidth, Router};
 use apiary_lab::rig::{PREFIX, s3_client};
 use apiary_lab::{Cut, Match, Outage, Profile, Rig, RigConfig, Scope, Stage, Verb};
 use futures::future::join_all;
@@ -318,4 +318,40 @@ async fn a_store_can_be_made_to_ignore_put_if_absent() {
     rig.proxy().set_ignores_if_absent(true);
     claim(&store, "k").await.unwrap();
     assert_eq!(store.get(&"k".into()).await.unwrap().bytes().await.unwrap(), "mine");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sharded_bucket_decides_lists_and_deletes_as_one() {
+    let shards = join_all((0..5).map(|_| rig(Profile::DIRECT))).await;
+    let addresses =
+        Vec::from_iter(shards.iter().map(|it| it.store_endpoint().replace("http://", "")));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let store = s3_client(&format!("http://{}", listener.local_addr().unwrap())).build().unwrap();
+    let store: Store = Arc::new(PrefixStore::new(store, PREFIX));
+    tokio::spawn(Router::new(&addresses).unwrap().serve(listener));
+
+    let mut keys = Vec::from_iter((0..1_100).map(|it| format!("d/{it:04}/a&b")));
+    stream::iter(&keys)
+        .for_each_concurrent(16, async |key| claim(&store, key).await.unwrap())
+        .await;
+    assert!(matches!(claim(&store, &keys[7]).await, Err(Error::AlreadyExists { .. })));
+    assert_eq!(store.get_range(&keys[7].as_str().into(), 1..3).await.unwrap(), "in");
+    for shard in &shards {
+        assert!((150..300).contains(&list(shard.bucket(), "d").await.len()));
+    }
+    // One shard with far more than its share of a page must not make the others' keys skip its own.
+    for key in (0..500).map(|it| format!("d/0000/crowd-{it:03}")) {
+        claim(shards[0].bucket(), &key).await.unwrap();
+        keys.push(key);
+    }
+    let listed = async || Vec::from_iter(list(&store, "d").await.into_iter().map(|(key, _)| key));
+    let (spread, crowd) = (keys[..1_100].to_vec(), keys[1_100..].to_vec());
+    keys.sort();
+    assert_eq!(listed().await, keys);
+    let folders = store.list_with_delimiter(Some(&"d".into())).await.unwrap().common_prefixes;
+    assert_eq!(folders.len(), 1_100);
+
+    let spread = stream::iter(spread).map(|key| Ok(key.into())).boxed();
+    store.delete_stream(spread).try_collect::<Vec<_>>().await.unwrap();
+    assert_eq!(listed().await, crowd);
 }

@@ -80,13 +80,8 @@ impl TestbedArgs {
     }
 
     pub(super) fn node_config(&self, cache_size: ByteSize) -> Result<NodeConfig> {
-        // In the environment, so that flags given for the nodes override them.
-        let mebibytes = |size: ByteSize| format!("{}MiB", size.as_u64() >> 20);
-        Ok((self.rig.config()?.node)
-            .env("APIARY_KEEP_PARTIALS", if self.keeps_partials { "auto" } else { "never" })
-            .env("APIARY_THREADS", &self.threads.to_string())
-            .env("APIARY_MEMORY", &mebibytes(self.memory))
-            .env("APIARY_CACHE_SIZE", &mebibytes(cache_size)))
+        let config = self.rig.config()?.node.sized(self.threads, self.memory, cache_size);
+        Ok(config.env("APIARY_KEEP_PARTIALS", if self.keeps_partials { "auto" } else { "never" }))
     }
 
     fn rig_config(&self) -> Result<RigConfig> {

@@ -43,6 +43,7 @@ pub(super) struct Crowd {
 pub(super) struct Visit {
     pub(super) class: Class,
     pub(super) shape: &'static str,
+    pub(super) seat: usize,
     pub(super) sent: Millis,
     pub(super) exchanges: Vec<Exchange>,
 }
@@ -90,7 +91,7 @@ impl Desk {
         let queries = question.queries.into_iter();
         let exchanges =
             queries.map(|query| self.engine.ask(query, acknowledged.clone(), seat, limit));
-        Visit { class, shape: question.shape, sent, exchanges: join_all(exchanges).await }
+        Visit { class, shape: question.shape, seat, sent, exchanges: join_all(exchanges).await }
     }
 }
 
@@ -100,6 +101,11 @@ pub(super) trait Habits: Send + 'static {
     fn think(&self) -> Option<Duration>;
 
     fn next(&mut self, rng: &mut ChaCha8Rng, now: Millis) -> Question;
+
+    /// The seat from which the next question is asked.
+    fn seat(&self, own: usize, _rng: &mut ChaCha8Rng) -> usize {
+        own
+    }
 }
 
 /// Lets `users` ask until `closing`. Each question is waited for, however late it ends.
@@ -141,7 +147,7 @@ async fn user(
             _ => habits.next(&mut rng, desk.present.now()),
         };
         last = Some(question.clone());
-        visits.push(desk.ask(question, seat).await);
+        visits.push(desk.ask(question, habits.seat(seat, &mut rng)).await);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::request::Verb;
 
@@ -12,7 +12,7 @@ const DOLLARS_PER_MILLION_PUT_OR_LIST: f64 = 5.0;
 const DOLLARS_PER_MILLION_GET_OR_HEAD: f64 = 0.4;
 
 /// An amount of traffic. Failed requests count too, as they do on a bill.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Count {
     /// How many requests.
     pub requests: u64,
@@ -23,7 +23,7 @@ pub struct Count {
 }
 
 /// What traffic is told apart by.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Label {
     /// The sender, or none for a guest.
     pub node: Option<usize>,
@@ -37,7 +37,8 @@ pub struct Label {
 #[derive(Clone, Debug, Default)]
 pub struct Counts(pub(super) BTreeMap<Label, Count>);
 
-pub(super) fn key_class(key: &str) -> &str {
+/// The class of a key below the cluster's prefix, as in a [`Label`].
+pub fn key_class(key: &str) -> &str {
     let mut segments = key.split('/');
     match (segments.next().unwrap_or(""), segments.nth(1)) {
         ("tables", Some("_delta_log")) | ("hints", Some("manifest-list")) | ("manifests", _) => {
@@ -88,6 +89,14 @@ impl Counts {
         let millions = |a, b| (self.of(a).requests + self.of(b).requests) as f64 / 1e6;
         millions(Verb::Put, Verb::List) * DOLLARS_PER_MILLION_PUT_OR_LIST
             + millions(Verb::Get, Verb::Head) * DOLLARS_PER_MILLION_GET_OR_HEAD
+    }
+}
+
+impl FromIterator<(Label, Count)> for Counts {
+    fn from_iter<I: IntoIterator<Item = (Label, Count)>>(counts: I) -> Counts {
+        let mut all = BTreeMap::<Label, Count>::new();
+        counts.into_iter().for_each(|(label, count)| *all.entry(label).or_default() += count);
+        Counts(all)
     }
 }
 

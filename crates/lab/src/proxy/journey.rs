@@ -234,7 +234,7 @@ fn not_found(kind: NotFound) -> Response<Body> {
     reply
 }
 
-fn s3_error(status: StatusCode, code: &str) -> Response<Body> {
+pub(super) fn s3_error(status: StatusCode, code: &str) -> Response<Body> {
     let mut reply = Response::new(Body::from(format!(
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
          <Error><Code>{code}</Code><Message>Injected by the fault proxy.</Message></Error>"

@@ -31,35 +31,42 @@ pub(super) struct Listed {
 #[derive(Default)]
 pub(super) struct Catalogue(BTreeMap<String, Vec<(Duration, Option<Listed>)>>);
 
-enum Entry<'a> {
+pub(super) enum Entry<'a> {
     Object(&'a str, &'a Listed),
     Directory(&'a str),
 }
 
-impl Catalogue {
-    /// Notes that `key` was written or, with no `state`, deleted.
-    pub(super) fn record(&mut self, key: &str, now: Duration, state: Option<Listed>) {
-        let states = self.0.entry(key.to_owned()).or_default();
-        let old = states.partition_point(|(since, _)| *since + LONGEST_LAG < now);
-        states.drain(..old.saturating_sub(1));
-        states.push((now, state));
-    }
+/// What a ListObjectsV2 asks for. A continuation token is the last name of the page before.
+pub(super) struct PageQuery<'a> {
+    pub(super) prefix: &'a str,
+    pub(super) delimiter: &'a str,
+    pub(super) after: &'a str,
+    pub(super) limit: usize,
+    url_encoded: bool,
+}
 
-    /// Notes an object that the proxy did not see arrive, as having always been there.
-    pub(super) fn adopt(&mut self, key: String, state: Listed) {
-        self.0.entry(key).or_insert_with(|| vec![(Duration::ZERO, Some(state))]);
-    }
-
-    /// The body of the answer that a ListObjectsV2 with this `query` would have had at `then`.
-    pub(super) fn page(&self, query: &BTreeMap<String, String>, then: Duration) -> String {
+impl<'a> PageQuery<'a> {
+    pub(super) fn of(query: &'a BTreeMap<String, String>) -> PageQuery<'a> {
         let parameter = |name: &str| query.get(name).map_or("", String::as_str);
-        let limit = parameter("max-keys").parse().unwrap_or(PAGE_KEYS).clamp(1, PAGE_KEYS);
-        let after = parameter("continuation-token").max(parameter("start-after"));
-        let mut entries = self.entries(parameter("prefix"), parameter("delimiter"), after, then);
-        let page: Vec<Entry> = entries.by_ref().take(limit).collect();
-        let truncated = entries.next().is_some();
+        PageQuery {
+            prefix: parameter("prefix"),
+            delimiter: parameter("delimiter"),
+            after: parameter("continuation-token").max(parameter("start-after")),
+            limit: parameter("max-keys").parse().unwrap_or(PAGE_KEYS).clamp(1, PAGE_KEYS),
+            url_encoded: parameter("encoding-type") == "url",
+        }
+    }
 
-        let url_encoded = parameter("encoding-type") == "url";
+    /// The body of a page of the first of `entries`, after which `more_follow` or not.
+    pub(super) fn answer<'e>(
+        &self,
+        mut entries: impl Iterator<Item = Entry<'e>>,
+        more_follow: bool,
+    ) -> String {
+        let PageQuery { prefix, limit, url_encoded, .. } = *self;
+        let page: Vec<Entry> = entries.by_ref().take(limit).collect();
+        let truncated = more_follow || entries.next().is_some();
+
         let text = |name: &str| match url_encoded {
             true => utf8_percent_encode(name, URL_ENCODED).to_string(),
             false => escape(name).into_owned(),
@@ -67,7 +74,7 @@ impl Catalogue {
         let mut xml = format!(
             "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<ListBucketResult><Prefix>{}</Prefix>\
              <KeyCount>{}</KeyCount><MaxKeys>{limit}</MaxKeys><IsTruncated>{truncated}</IsTruncated>",
-            text(parameter("prefix")),
+            text(prefix),
             page.len(),
         );
         if url_encoded {
@@ -92,6 +99,27 @@ impl Catalogue {
             };
         }
         xml + "</ListBucketResult>"
+    }
+}
+
+impl Catalogue {
+    /// Notes that `key` was written or, with no `state`, deleted.
+    pub(super) fn record(&mut self, key: &str, now: Duration, state: Option<Listed>) {
+        let states = self.0.entry(key.to_owned()).or_default();
+        let old = states.partition_point(|(since, _)| *since + LONGEST_LAG < now);
+        states.drain(..old.saturating_sub(1));
+        states.push((now, state));
+    }
+
+    /// Notes an object that the proxy did not see arrive, as having always been there.
+    pub(super) fn adopt(&mut self, key: String, state: Listed) {
+        self.0.entry(key).or_insert_with(|| vec![(Duration::ZERO, Some(state))]);
+    }
+
+    /// The body of the answer that a ListObjectsV2 with this `query` would have had at `then`.
+    pub(super) fn page(&self, query: &BTreeMap<String, String>, then: Duration) -> String {
+        let query = PageQuery::of(query);
+        query.answer(self.entries(query.prefix, query.delimiter, query.after, then), false)
     }
 
     fn entries<'a>(

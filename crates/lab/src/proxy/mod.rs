@@ -23,6 +23,7 @@ mod listener;
 mod listing;
 mod profile;
 mod request;
+mod router;
 mod trap;
 mod trips;
 mod upstream;
@@ -40,11 +41,12 @@ use serde::Deserialize;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::watch;
 
-pub use self::counts::{Count, Counts, Label};
+pub use self::counts::{Count, Counts, Label, key_class};
 use self::journey::{Port, Site};
 use self::limits::{BusyKeys, Throttle};
 pub use self::profile::{Bandwidth, Latency, Profile};
 pub use self::request::{Exchange, Match, Scope, StoreVisit, Verb};
+pub use self::router::Router;
 use self::trap::Rules;
 pub use self::trap::{Stage, Trap, Watch};
 pub use self::trips::Trip;
@@ -279,13 +281,7 @@ impl Proxy {
 
     /// The traffic so far.
     pub fn counts(&self) -> Counts {
-        let mut all = BTreeMap::<Label, Count>::new();
-        for port in self.ports.lock().iter() {
-            for (label, count) in port.counts.lock().iter() {
-                *all.entry(label.clone()).or_default() += *count;
-            }
-        }
-        Counts(all)
+        self.ports.lock().iter().flat_map(|port| port.counts.lock().clone()).collect()
     }
 
     /// The time on the clock that stamps each [`Exchange`].

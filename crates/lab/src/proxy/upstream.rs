@@ -45,7 +45,7 @@ pub struct Target {
 
 pub(super) struct Upstream {
     pub(super) target: Target,
-    client: Client<HttpConnector, Body>,
+    relay: Relay,
     connections: Semaphore,
     catalogue: RwLock<Catalogue>,
     started: Instant,
@@ -53,11 +53,9 @@ pub(super) struct Upstream {
 
 impl Upstream {
     pub(super) fn new(target: Target) -> Upstream {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
         Upstream {
+            relay: Relay::to(target.address.to_string()),
             target,
-            client: Client::builder(TokioExecutor::new()).build(connector),
             connections: Semaphore::new(STORE_CONNECTIONS),
             catalogue: RwLock::default(),
             started: Instant::now(),
@@ -133,24 +131,38 @@ impl Upstream {
         self.catalogue.write().record(key, self.now(), state);
     }
 
-    /// The path and the headers, `Host` above all, go as they came, so the signature still holds.
-    async fn forward(
-        &self,
-        mut request: Request<Bytes>,
-        may_stream: bool,
-    ) -> Result<Response<Body>> {
-        let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
-        *request.uri_mut() = format!("http://{}{path}", self.target.address).parse()?;
-        remove_hop_headers(request.headers_mut());
-
+    async fn forward(&self, request: Request<Bytes>, may_stream: bool) -> Result<Response<Body>> {
         let _connection = self.connections.acquire().await?;
-        let (mut head, body) = self.client.request(request.map(Body::from)).await?.into_parts();
-        remove_hop_headers(&mut head.headers);
+        let (head, body) = self.relay.send(request).await?.into_parts();
         let body = match may_stream && body.size_hint().lower() >= STREAMED_BYTES {
-            true => Body::new(body),
-            false => to_bytes(Body::new(body), usize::MAX).await?.into(),
+            true => body,
+            false => to_bytes(body, usize::MAX).await?.into(),
         };
         Ok(Response::from_parts(head, body))
+    }
+}
+
+/// Passes requests on to one store.
+pub(super) struct Relay {
+    address: String,
+    client: Client<HttpConnector, Body>,
+}
+
+impl Relay {
+    pub(super) fn to(address: String) -> Relay {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        Relay { address, client: Client::builder(TokioExecutor::new()).build(connector) }
+    }
+
+    /// The path and the headers, `Host` above all, go as they came, so the signature still holds.
+    pub(super) async fn send(&self, mut request: Request<Bytes>) -> Result<Response<Body>> {
+        let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
+        *request.uri_mut() = format!("http://{}{path}", self.address).parse()?;
+        remove_hop_headers(request.headers_mut());
+        let mut reply = self.client.request(request.map(Body::from)).await?;
+        remove_hop_headers(reply.headers_mut());
+        Ok(reply.map(Body::new))
     }
 }
 
@@ -159,7 +171,7 @@ fn remove_hop_headers(headers: &mut HeaderMap) {
     headers.remove(TRANSFER_ENCODING);
 }
 
-fn listed(object: ObjectMeta) -> Listed {
+pub(super) fn listed(object: ObjectMeta) -> Listed {
     Listed {
         size_bytes: object.size,
         etag: object.e_tag.unwrap_or_default(),

@@ -36,7 +36,8 @@ impl Cage {
             xtask::run(Command::new("cc").args(flags).current_dir(dir))
         })?;
         let node_dir = fs::canonicalize(node_dir)?;
-        let shared = File::create_new(node_dir.join("cage"))?;
+        let shared = (File::options().read(true).write(true).create(true).truncate(true))
+            .open(node_dir.join("cage"))?;
         let cage = Cage { shared, node_dir, library: library.join("cage.so") };
         let (_, port) = store_endpoint.rsplit_once(':').context("the store has no port")?;
         cage.set(Field::StorePort, port.parse()?)?;

@@ -23,9 +23,11 @@ mod store;
 mod usage;
 mod yard;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -42,6 +44,7 @@ use self::store::Store;
 pub use self::store::{s3_client, s3_env};
 pub use self::usage::Usage;
 use self::yard::Yard;
+pub(crate) use self::yard::claim_address;
 use crate::client::Client;
 use crate::proxy::{Profile, Proxy, Target};
 
@@ -78,6 +81,10 @@ pub struct RigConfig {
     pub store_dir: Option<PathBuf>,
     /// An earlier rig's `store_dir`, of which the store starts as a copy.
     pub store_from: Option<PathBuf>,
+    /// Where the store is, if the rig is to start only the nodes.
+    pub store_at: Option<SocketAddr>,
+    /// How often the first nodes' memory is sampled. The later ones are looked at less often.
+    pub memory_poll: Duration,
     /// Where the store and the nodes are, if the rig is to start neither.
     pub elsewhere: Option<Elsewhere>,
 }
@@ -94,6 +101,8 @@ impl RigConfig {
             seed: 0,
             store_dir: None,
             store_from: None,
+            store_at: None,
+            memory_poll: Duration::from_millis(5),
             elsewhere: None,
         }
     }
@@ -128,8 +137,8 @@ impl Rig {
     /// Starts everything, installing the store if need be, and returns once every node serves.
     pub async fn start(config: RigConfig) -> Result<Rig> {
         let yard = Arc::new(Yard::new()?);
-        let store = match &config.elsewhere {
-            Some(elsewhere) => Store::at(elsewhere.store_at),
+        let store = match config.elsewhere.as_ref().map(|it| it.store_at).or(config.store_at) {
+            Some(address) => Store::at(address),
             None => Store::start(&yard, &config).await?,
         };
         let client = store.client()?;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -26,7 +27,6 @@ const FIRST_PORT: u16 = 18_000;
 const FIRST_POSTGRES_PORT: u16 = FIRST_PORT - MOST_NODES as u16;
 const MOST_NODES: usize = 14_000;
 const POLL: Duration = Duration::from_millis(50);
-const PEAK_POLL: Duration = Duration::from_millis(5);
 /// Generous, since a thousand nodes may be starting on a busy machine.
 const START_LIMIT: Duration = Duration::from_secs(180);
 
@@ -46,6 +46,12 @@ pub struct NodeConfig {
     pub caged: bool,
     /// Whether it also serves the Postgres protocol, at [`Node::postgres_address`].
     pub postgres: bool,
+    /// Where it serves HTTP, if not on the rig's loopback address.
+    #[serde(skip)]
+    pub listen: Option<SocketAddr>,
+    /// Where its cache and its log go, if they are to outlive the rig.
+    #[serde(skip)]
+    pub dir: Option<PathBuf>,
 }
 
 impl NodeConfig {
@@ -59,6 +65,14 @@ impl NodeConfig {
     pub fn env(mut self, name: &str, value: &str) -> NodeConfig {
         self.env.push((name.to_owned(), value.to_owned()));
         self
+    }
+
+    /// Sets its resources in the environment, so that flags given for it override them.
+    pub fn sized(self, threads: usize, memory: ByteSize, cache_size: ByteSize) -> NodeConfig {
+        let mebibytes = |size: ByteSize| format!("{}MiB", size.as_u64() >> 20);
+        self.env("APIARY_THREADS", &threads.to_string())
+            .env("APIARY_MEMORY", &mebibytes(memory))
+            .env("APIARY_CACHE_SIZE", &mebibytes(cache_size))
     }
 
     /// Sets the site.
@@ -85,6 +99,7 @@ pub struct Node {
     clock: Option<Clock>,
     cage: Option<Cage>,
     life: Mutex<Life>,
+    memory_poll: Duration,
     failed_rewrites_taken: Mutex<usize>,
     yard: Arc<Yard>,
 }
@@ -128,7 +143,7 @@ impl Node {
         proxy: &Proxy,
     ) -> Result<Node> {
         ensure!(index < MOST_NODES, "a rig has at most {MOST_NODES} nodes");
-        let dir = yard.dir().join(format!("node-{index}"));
+        let dir = config.dir.clone().unwrap_or_else(|| yard.dir().join(format!("node-{index}")));
         fs::create_dir_all(&dir)?;
         let (site, address, way_in) = match &rig.elsewhere {
             Some(there) => {
@@ -136,7 +151,7 @@ impl Node {
             }
             None => (
                 config.site.clone().unwrap_or_else(|| format!("shed-{}", index % rig.sites.max(1))),
-                yard.address(FIRST_PORT + index as u16).to_string(),
+                config.listen.unwrap_or(yard.address(FIRST_PORT + index as u16)).to_string(),
                 yard.address(0),
             ),
         };
@@ -148,6 +163,7 @@ impl Node {
             store_endpoint,
             clock: config.clock.map(|time| Clock::new(&dir, time)).transpose()?,
             life: Mutex::default(),
+            memory_poll: rig.memory_poll,
             failed_rewrites_taken: Mutex::default(),
             site,
             binary: Mutex::new(rig.elsewhere.is_none().then(|| rig.binary.clone())),
@@ -262,8 +278,10 @@ impl Node {
         }
         let process = self.yard.spawn(&mut command, &self.log_path())?;
         *life = Life {
-            // The later nodes of a large rig are looked at less often.
-            peak: Some(PeakWatch::start(process.id(), PEAK_POLL * (1 + self.index as u32 / 4))),
+            peak: Some(PeakWatch::start(
+                process.id(),
+                self.memory_poll * (1 + self.index as u32 / 4),
+            )),
             process: Some(process),
             usage: Usage::default(),
             earlier_usage: life.earlier_usage.followed_by(life.usage),
@@ -309,13 +327,27 @@ impl Node {
 
     /// The lines of its log that tell of a worker that has crashed, or that the kernel has killed.
     pub fn worker_crashes(&self) -> Vec<String> {
-        let log =
-            String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into_owned();
-        let causes = ["it has crashed with", "it was killed", "it ended with"];
-        log.lines()
-            .filter(|line| causes.iter().any(|it| line.contains(it)))
-            .map(str::to_owned)
-            .collect()
+        self.log_lines_with(&["it has crashed with", "it was killed", "it ended with"])
+    }
+
+    /// The lines of its log that have any of these `phrases`.
+    pub fn log_lines_with(&self, phrases: &[&str]) -> Vec<String> {
+        let log = fs::read(self.log_path()).unwrap_or_default();
+        let has_one = |line: &&str| phrases.iter().any(|it| line.contains(it));
+        String::from_utf8_lossy(&log).lines().filter(has_one).map(str::to_owned).collect()
+    }
+
+    /// Holds its process, its query worker and any that they start to these `cores`.
+    pub fn pin_to(&self, cores: &[usize]) -> Result<()> {
+        let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
+        for pid in self.pid().into_iter().chain(self.query_worker()) {
+            let mut taskset = Command::new("taskset");
+            taskset.args(["--all-tasks", "--cpu-list", "--pid", &cores, &pid.to_string()]);
+            // `taskset` gives up at a thread that ends meanwhile.
+            let is_pinned = (0..10).any(|_| taskset.output().is_ok_and(|it| it.status.success()));
+            ensure!(is_pinned || Usage::of(pid).is_none(), "{taskset:?} fails");
+        }
+        Ok(())
     }
 
     /// Sends a signal to that process alone. Says whether there was one.

@@ -85,7 +85,8 @@ impl Drop for Yard {
     }
 }
 
-fn claim_address() -> Result<(Ipv4Addr, TcpListener)> {
+/// A loopback address that no other rig has, for as long as the listener is kept.
+pub(crate) fn claim_address() -> Result<(Ipv4Addr, TcpListener)> {
     let claim = |_| {
         let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
         Some((ip, TcpListener::bind((ip, OWNERSHIP_PORT)).ok()?))

@@ -13,14 +13,17 @@ use tokio::time::sleep;
 
 use super::super::questions::Class;
 use super::super::waits::Waits;
+use super::super::writers::Write;
 use super::Fleet;
-use super::traffic::{Recorder, Traffic};
+use super::traffic::{Price, Recorder, Traffic};
 use crate::{Match, Verb};
 
 /// The farm's month.
-const FLUSH_EVERY: Duration = Duration::from_secs(10);
+pub(in crate::bench) const FLUSH_EVERY: Duration = Duration::from_secs(10);
 const ROUTINE_QUERIES: f64 = 3_000.0 * 30.0;
 const SCANS: f64 = 200.0 * 30.0;
+
+const DOLLARS_PER_GB_READ: f64 = 0.09;
 
 const SCANS_SAMPLED: usize = 3;
 
@@ -34,13 +37,36 @@ pub(super) struct Idle {
 }
 
 #[derive(Serialize)]
-pub(super) struct Bill {
+pub(in crate::bench) struct Bill {
     /// With the writers and nothing else.
     steady: Traffic,
     writes: BTreeMap<Class, Waits>,
-    dollars_a_routine_query: f64,
-    dollars_a_scan: f64,
+    routine_query: Price,
+    scan: Price,
+    /// For requests alone.
     monthly_dollars: f64,
+    monthly_bytes_read: f64,
+}
+
+impl Bill {
+    /// `writes` are those of the `steady` traffic.
+    pub(in crate::bench) fn of<'a>(
+        steady: Traffic,
+        writes: impl Iterator<Item = &'a Write>,
+        routine_query: Price,
+        scan: Price,
+    ) -> Bill {
+        let of_queries =
+            |part: fn(Price) -> f64| part(routine_query) * ROUTINE_QUERIES + part(scan) * SCANS;
+        Bill {
+            writes: Waits::by_group(writes.map(|it| (Class::Write, it.wait_for_acknowledgement()))),
+            monthly_dollars: steady.monthly_dollars() + of_queries(|it| it.dollars),
+            monthly_bytes_read: steady.monthly_bytes_read() + of_queries(|it| it.bytes_read),
+            routine_query,
+            scan,
+            steady,
+        }
+    }
 }
 
 impl Fleet<'_> {
@@ -72,7 +98,7 @@ impl Fleet<'_> {
         for query in questions.into_iter().flat_map(|question| question.queries) {
             self.ask(query, seats.next().unwrap_or_default()).await?;
         }
-        let routine = recorder.stop(self.rig()).await.dollars_beyond(&steady) / count as f64;
+        let routine = recorder.stop(self.rig()).await.price_beyond(&steady, count);
 
         let recorder = Recorder::start(self.rig());
         for seat in seats.take(SCANS_SAMPLED) {
@@ -80,19 +106,12 @@ impl Fleet<'_> {
             self.ask(scan, seat).await?;
             sleep(self.args.lull).await;
         }
-        let scan = recorder.stop(self.rig()).await.dollars_beyond(&steady) / SCANS_SAMPLED as f64;
+        let scan = recorder.stop(self.rig()).await.price_beyond(&steady, SCANS_SAMPLED);
 
         let writes = writers.stop().await?;
         let timed = steady_until - self.args.duration.as_millis() as i64..steady_until;
         let timed = writes.iter().filter(|write| timed.contains(&write.sent));
-        let waits = timed.map(|write| (Class::Write, write.wait_for_acknowledgement()));
-        let bill = Bill {
-            writes: Waits::by_group(waits),
-            monthly_dollars: steady.monthly_dollars() + routine * ROUTINE_QUERIES + scan * SCANS,
-            dollars_a_routine_query: routine,
-            dollars_a_scan: scan,
-            steady,
-        };
+        let bill = Bill::of(steady, timed, routine, scan);
         self.writes.extend(writes);
         Ok(bill)
     }
@@ -122,15 +141,19 @@ impl fmt::Display for Idle {
 
 impl fmt::Display for Bill {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (routine, scan) = (self.dollars_a_routine_query, self.dollars_a_scan);
+        let (routine, scan) = (self.routine_query.dollars, self.scan.dollars);
+        let [read_gb, steady_gb] =
+            [self.monthly_bytes_read, self.steady.monthly_bytes_read()].map(|it| it / 1e9);
         write!(
             formatter,
             "${:.0} a month: ${:.0} steady, ${:.0} for routine queries at ${routine:.5}, \
-             ${:.0} for scans at ${scan:.4}\n{}",
+             ${:.0} for scans at ${scan:.4}\n  {read_gb:.0} GB read a month, for ${:.0} more; \
+             {steady_gb:.0} GB of that is steady\n{}",
             self.monthly_dollars,
             self.steady.monthly_dollars(),
             routine * ROUTINE_QUERIES,
             scan * SCANS,
+            read_gb * DOLLARS_PER_GB_READ,
             self.steady,
         )?;
         self.writes.iter().try_for_each(|(class, waits)| write!(formatter, "\n  {class:9} {waits}"))

@@ -29,11 +29,14 @@ impl Start {
             let members = node.members().await.unwrap_or_default();
             members.iter().filter(|member| member.state == "alive").count() >= nodes
         };
-        let all = stream::iter(each_node(rig)).for_each_concurrent(ASKED_AT_ONCE, async |node| {
-            while !knows_all(&node).await {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-        });
+        let all = stream::iter(each_node(&rig.client())).for_each_concurrent(
+            ASKED_AT_ONCE,
+            async |node| {
+                while !knows_all(&node).await {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+            },
+        );
         let all_know_all = tokio::time::timeout(START_LIMIT, all).await.ok();
         Start {
             all_serve_s,
@@ -50,7 +53,7 @@ impl fmt::Display for Start {
 }
 
 /// The swarm at one time.
-pub(super) struct Census {
+pub(in crate::bench) struct Census {
     /// Of each node, by the metric's name and labels. A node that did not answer has none.
     metrics: Vec<BTreeMap<String, f64>>,
     expired: BTreeSet<String>,
@@ -58,7 +61,7 @@ pub(super) struct Census {
 
 /// What happened between two censuses, by the count of the nodes that answered both.
 #[derive(Serialize)]
-pub(super) struct Changes {
+pub(in crate::bench) struct Changes {
     answering: usize,
     expired: usize,
     claims: f64,
@@ -69,16 +72,16 @@ pub(super) struct Changes {
 }
 
 impl Census {
-    pub(super) async fn take(rig: &Rig) -> Census {
-        let metrics = stream::iter(each_node(rig)).map(scrape).buffered(ASKED_AT_ONCE);
+    pub(in crate::bench) async fn take(client: &Client) -> Census {
+        let metrics = stream::iter(each_node(client)).map(scrape).buffered(ASKED_AT_ONCE);
         let metrics = metrics.map(Option::unwrap_or_default).collect().await;
-        let client = rig.client().timeout(ANSWER_WITHIN);
+        let client = client.clone().timeout(ANSWER_WITHIN);
         let members = client.patiently(async |node| node.members().await).await.unwrap_or_default();
         let expired = members.into_iter().filter(|member| member.state == "expired");
         Census { metrics, expired: expired.map(|member| member.id).collect() }
     }
 
-    pub(super) fn since(&self, earlier: &Census) -> Changes {
+    pub(in crate::bench) fn since(&self, earlier: &Census) -> Changes {
         let growth = |metric: &str| -> f64 {
             let both = self.metrics.iter().zip(&earlier.metrics);
             // A counter that has fallen is that of a node that was restarted.
@@ -110,9 +113,8 @@ impl fmt::Display for Changes {
     }
 }
 
-fn each_node(rig: &Rig) -> impl Iterator<Item = Client> {
-    let client = rig.client().timeout(ANSWER_WITHIN);
-    (0..rig.nodes().len()).map(move |node| client.at(node))
+fn each_node(client: &Client) -> Vec<Client> {
+    client.clone().timeout(ANSWER_WITHIN).at_each_node()
 }
 
 async fn scrape(node: Client) -> Option<BTreeMap<String, f64>> {

@@ -4,10 +4,11 @@
 //! seen only from outside: [`traffic`] is what the proxy saw them ask of the store, and a
 //! [`census`] is what they say of themselves. Answers are checked after the last act.
 
-mod bill;
-mod census;
+pub(super) mod bill;
+pub(super) mod census;
 mod peak;
-mod traffic;
+pub(super) mod timeline;
+pub(super) mod traffic;
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -153,7 +154,10 @@ pub async fn run(args: &Args) -> Result<Report> {
     Ok(report)
 }
 
-fn announce(act: &'static str, finding: impl Display + Serialize) -> Result<(&'static str, Value)> {
+pub(super) fn announce<Name: Display>(
+    act: Name,
+    finding: impl Display + Serialize,
+) -> Result<(Name, Value)> {
     println!("== {act}\n{finding}");
     Ok((act, serde_json::to_value(finding)?))
 }

@@ -10,15 +10,13 @@ use tokio::time::sleep;
 
 use super::super::farm::{Millis, SECOND};
 use super::super::questions::Class;
-use super::super::waits::Waits;
 use super::Fleet;
 use super::census::{Census, Changes};
+use super::timeline::Timeline;
 use super::traffic::{Recorder, Traffic};
 use crate::Outage;
 
 const FLUSH_EVERY: Duration = Duration::from_secs(5);
-/// The longest waits are also given for each stretch of this length, to set beside faults.
-const STRETCH: Millis = 15 * SECOND;
 const AFTERMATH_SECONDS: usize = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,10 +28,8 @@ pub(super) enum Blow {
 
 #[derive(Serialize)]
 pub(super) struct Peak {
-    classes: BTreeMap<Class, Waits>,
-    /// The longest wait of what was sent in each stretch.
-    longest_s: BTreeMap<Class, Vec<f64>>,
-    failures: BTreeMap<String, usize>,
+    #[serde(flatten)]
+    timeline: Timeline,
     aftermath: Option<Aftermath>,
     nodes: Changes,
     traffic: Traffic,
@@ -49,17 +45,10 @@ struct Aftermath {
     busiest_second_after: u32,
 }
 
-struct Sample {
-    class: Class,
-    sent: Millis,
-    took: Duration,
-    failure: Option<String>,
-}
-
 impl Fleet<'_> {
     pub(super) async fn peak(&mut self, blow: Option<Blow>) -> Result<Peak> {
         let (args, present) = (self.args, self.desk.present.clone());
-        let before = Census::take(self.rig()).await;
+        let before = Census::take(&self.rig().client()).await;
         let (writers, recorder) = (self.start_writers(FLUSH_EVERY), Recorder::start(self.rig()));
         let away = if blow == Some(Blow::Outage) { args.outage } else { Duration::ZERO };
         let opened = present.now();
@@ -74,16 +63,7 @@ impl Fleet<'_> {
         let traffic = recorder.stop(self.rig()).await;
         let writes = writers.stop().await?;
 
-        let queries = visits.iter().map(|visit| {
-            let error = visit.exchanges.iter().find_map(|exchange| exchange.answer.as_ref().err());
-            let failure = error.map(|error| format!("{error:#}"));
-            Sample { class: visit.class, sent: visit.sent, took: visit.took(), failure }
-        });
-        let flushes = writes.iter().map(|write| {
-            let failure = write.outcome.as_ref().err().map(ToString::to_string);
-            Sample { class: Class::Write, sent: write.sent, took: write.wait, failure }
-        });
-        let samples: Vec<_> = queries.chain(flushes).collect();
+        let timeline = Timeline::of(opened, &visits, &writes);
         self.exchanges.extend(visits.into_iter().flat_map(|visit| visit.exchanges));
         self.writes.extend(writes);
 
@@ -91,23 +71,15 @@ impl Fleet<'_> {
             let second = ((at - opened) / SECOND) as usize;
             Aftermath {
                 killed,
-                cleared_s: cleared_after(at, &samples),
+                cleared_s: timeline.cleared_after(at),
                 busiest_second_before: traffic
                     .busiest_second(0..args.duration.as_secs() as usize / 3),
                 busiest_second_after: traffic.busiest_second(second..second + AFTERMATH_SECONDS),
             }
         });
-        let mut failures = BTreeMap::new();
-        for failure in samples.iter().filter_map(|sample| sample.failure.clone()) {
-            *failures.entry(failure).or_default() += 1;
-        }
-        let wait =
-            |sample: &Sample| (sample.class, sample.failure.is_none().then_some(sample.took));
         Ok(Peak {
-            classes: Waits::by_group(samples.iter().map(wait)),
-            longest_s: longest_by_stretch(opened, &samples),
-            nodes: Census::take(self.rig()).await.since(&before),
-            failures,
+            timeline,
+            nodes: Census::take(&self.rig().client()).await.since(&before),
             aftermath,
             traffic,
         })
@@ -136,38 +108,9 @@ impl Fleet<'_> {
     }
 }
 
-fn cleared_after(blow: Millis, samples: &[Sample]) -> BTreeMap<Class, f64> {
-    let mut cleared = BTreeMap::<Class, f64>::new();
-    for sample in samples.iter().filter(|sample| sample.sent <= blow) {
-        let latest = cleared.entry(sample.class).or_default();
-        *latest = latest.max(sample.took.as_secs_f64() - (blow - sample.sent) as f64 / 1e3);
-    }
-    cleared
-}
-
-fn longest_by_stretch(opened: Millis, samples: &[Sample]) -> BTreeMap<Class, Vec<f64>> {
-    let mut longest = BTreeMap::<Class, Vec<f64>>::new();
-    for sample in samples {
-        let stretches = longest.entry(sample.class).or_default();
-        let stretch = ((sample.sent - opened).max(0) / STRETCH) as usize;
-        stretches.resize(stretches.len().max(stretch + 1), 0.0);
-        stretches[stretch] = stretches[stretch].max(sample.took.as_secs_f64());
-    }
-    longest
-}
-
 impl fmt::Display for Peak {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (class, waits) in &self.classes {
-            writeln!(formatter, "  {class:9} {waits}")?;
-        }
-        writeln!(formatter, "  the longest wait in each {} s", STRETCH / SECOND)?;
-        for (class, stretches) in &self.longest_s {
-            writeln!(formatter, "  {class:9} {stretches:.1?}")?;
-        }
-        for (failure, count) in self.failures.iter().take(3) {
-            writeln!(formatter, "  {count} failed: {:.200}", failure.replace('\n', " "))?;
-        }
+        write!(formatter, "{}", self.timeline)?;
         if let Some(aftermath) = &self.aftermath {
             writeln!(formatter, "  {aftermath}")?;
         }

@@ -26,7 +26,7 @@ pub(super) struct Recorder {
 }
 
 #[derive(Serialize)]
-pub(super) struct Traffic {
+pub(in crate::bench) struct Traffic {
     pub(super) seconds: f64,
     nodes: usize,
     requests: u64,
@@ -35,7 +35,14 @@ pub(super) struct Traffic {
     /// Requests, their price and the bytes read, by verb and class of key.
     classes: BTreeMap<String, (u64, f64, u64)>,
     #[serde(flatten)]
-    rates: Rates,
+    rates: Option<Rates>,
+}
+
+/// What one query adds to the bill.
+#[derive(Clone, Copy, Serialize)]
+pub(in crate::bench) struct Price {
+    pub(super) dollars: f64,
+    pub(super) bytes_read: f64,
 }
 
 #[derive(Default, Serialize)]
@@ -77,21 +84,8 @@ impl Recorder {
     pub(super) async fn stop(self, rig: &Rig) -> Traffic {
         self.stop.cancel();
         let counts = rig.proxy().counts().since(&self.before);
-        let class = |((verb, class), _): ((crate::Verb, String), _)| {
-            let part = counts.only(|label| label.verb == verb && label.class == class);
-            let total = part.total();
-            (format!("{verb} {class}"), (total.requests, part.dollars(), total.bytes_down))
-        };
-        let classes = counts.by(|label| (label.verb, label.class.clone()));
-        Traffic {
-            seconds: (rig.proxy().now() - self.since).as_secs_f64(),
-            nodes: rig.nodes().len(),
-            requests: counts.total().requests,
-            bytes_read: counts.total().bytes_down,
-            dollars: counts.dollars(),
-            classes: classes.into_iter().map(class).collect(),
-            rates: self.rates.await.expect("counting does not panic"),
-        }
+        let traffic = Traffic::of(&counts, rig.proxy().now() - self.since, rig.nodes().len());
+        Traffic { rates: Some(self.rates.await.expect("counting does not panic")), ..traffic }
     }
 }
 
@@ -129,19 +123,54 @@ impl Busiest {
 }
 
 impl Traffic {
+    /// What so many `nodes` asked in the time that it `took`, without its busiest seconds.
+    pub(in crate::bench) fn of(counts: &Counts, took: Duration, nodes: usize) -> Traffic {
+        let class = |((verb, class), _): ((crate::Verb, String), _)| {
+            let part = counts.only(|label| label.verb == verb && label.class == class);
+            let total = part.total();
+            (format!("{verb} {class}"), (total.requests, part.dollars(), total.bytes_down))
+        };
+        let classes = counts.by(|label| (label.verb, label.class.clone()));
+        Traffic {
+            seconds: took.as_secs_f64(),
+            nodes,
+            requests: counts.total().requests,
+            bytes_read: counts.total().bytes_down,
+            dollars: counts.dollars(),
+            classes: classes.into_iter().map(class).collect(),
+            rates: None,
+        }
+    }
+
     /// What a month of this would cost.
-    pub(super) fn monthly_dollars(&self) -> f64 {
+    pub(in crate::bench) fn monthly_dollars(&self) -> f64 {
         self.dollars * MONTH_SECONDS / self.seconds
     }
 
-    /// What this cost beyond as long a time of `usual` traffic.
-    pub(super) fn dollars_beyond(&self, usual: &Traffic) -> f64 {
-        self.dollars - usual.dollars * self.seconds / usual.seconds
+    /// How much a month of this would read.
+    pub(super) fn monthly_bytes_read(&self) -> f64 {
+        self.bytes_read as f64 * MONTH_SECONDS / self.seconds
+    }
+
+    /// What each of so many `queries` in this cost, beyond as long a time of `usual` traffic.
+    pub(in crate::bench) fn price_beyond(&self, usual: &Traffic, queries: usize) -> Price {
+        let beyond = |all: f64, of_usual: f64| {
+            (all - of_usual * self.seconds / usual.seconds) / queries as f64
+        };
+        Price {
+            dollars: beyond(self.dollars, usual.dollars),
+            bytes_read: beyond(self.bytes_read as f64, usual.bytes_read as f64),
+        }
     }
 
     /// The requests of the busiest of these seconds, counted from the start of the recording.
     pub(super) fn busiest_second(&self, seconds: std::ops::Range<usize>) -> u32 {
-        let within = self.rates.by_second.iter().take(seconds.end).skip(seconds.start);
+        let within = self
+            .rates
+            .iter()
+            .flat_map(|rates| &rates.by_second)
+            .take(seconds.end)
+            .skip(seconds.start);
         within.copied().max().unwrap_or(0)
     }
 }
@@ -171,6 +200,7 @@ impl fmt::Display for Traffic {
                 write!(formatter, " {class} {:.2},", bytes as f64 / 1e6 / seconds)?;
             }
         }
+        let Some(rates) = rates else { return Ok(()) };
         write!(
             formatter,
             "\n  busiest second: {} in all; reads {}, {} and {}; writes {} and {}",

@@ -6,11 +6,12 @@
 //! that were not being asked read and wrote meanwhile, shared equally with any other jobs.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use arrow::compute::concat_batches;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
 use super::sheds::Asking;
@@ -34,7 +35,7 @@ const HOUSEKEEPING: [&str; 10] = [
 /// A node that was asked this recently can be expected to know where the ledger ends.
 const IN_USE: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Cost {
     /// Requests of the asked node that came one after another.
     pub(super) rounds: u64,
@@ -72,39 +73,69 @@ impl Least {
     }
 }
 
+/// When a node was waiting for an answer, on the clock of the trips.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Waiting {
+    pub(super) node: usize,
+    pub(super) during: Range<Duration>,
+}
+
 /// The cost of each of `askings`, in their order.
 pub(super) fn costs(askings: &[Asking], trips: &[Trip]) -> Vec<Cost> {
-    let housekeeping = HOUSEKEEPING.map(WildMatch::new);
-    let mut trips = Vec::from_iter(
-        trips.iter().filter(|trip| !housekeeping.iter().any(|keys| keys.matches(&trip.key))),
-    );
-    trips.sort_by_key(|trip| trip.began);
-    let during = |asking: &Asking| {
-        let position = |time| trips.partition_point(|trip| trip.began < time);
-        trips[position(asking.during.start)..position(asking.during.end)].iter().copied()
-    };
-    let own = |asking: &Asking| {
-        let trips = during(asking).filter(|trip| trip.node == Some(asking.node));
-        Cost::of(&Vec::from_iter(trips), asking.during.end)
-    };
-    let mut costs = Vec::from_iter(askings.iter().map(own));
-    let jobs = askings.iter().zip(&costs).filter(|(_, cost)| cost.is_a_job);
-    let jobs = Vec::from_iter(jobs.map(|(asking, _)| asking));
-
-    for (asking, cost) in askings.iter().zip(&mut costs).filter(|(_, cost)| cost.is_a_job) {
-        let overlaps = |it: &&Asking| {
-            it.during.start < asking.during.end && asking.during.start < it.during.end
-        };
-        let others = Vec::from_iter(askings.iter().filter(overlaps));
-        // The ledger's traffic is that of the writers.
-        for trip in during(asking).filter(|trip| trip.class() != "ledger") {
-            let is_waiting = |it: &&&Asking| it.during.contains(&trip.began);
-            if !others.iter().filter(is_waiting).any(|it| trip.node == Some(it.node)) {
-                cost.add_bytes(trip, jobs.iter().filter(is_waiting).count() as u64);
-            }
-        }
+    let waiting = |asking: &Asking| Waiting { node: asking.node, during: asking.during.clone() };
+    let (waits, trips) = (Vec::from_iter(askings.iter().map(waiting)), Trips::of(trips));
+    let mut costs = Vec::from_iter(waits.iter().map(|wait| trips.own_cost(wait)));
+    let jobs = Vec::from_iter((0..costs.len()).filter(|&index| costs[index].is_a_job));
+    for (&job, helpers) in jobs.iter().zip(trips.helpers_costs(&waits, &jobs)) {
+        costs[job].add_bytes_of(helpers);
     }
     costs
+}
+
+/// The trips that a query may have waited for, in the order in which they began.
+pub(super) struct Trips<'a>(Vec<&'a Trip>);
+
+impl<'a> Trips<'a> {
+    pub(super) fn of(trips: &'a [Trip]) -> Trips<'a> {
+        let housekeeping = HOUSEKEEPING.map(WildMatch::new);
+        let mut trips = Vec::from_iter(
+            trips.iter().filter(|trip| !housekeeping.iter().any(|keys| keys.matches(&trip.key))),
+        );
+        trips.sort_by_key(|trip| trip.began);
+        Trips(trips)
+    }
+
+    fn during(&self, wait: &Waiting) -> impl Iterator<Item = &'a Trip> {
+        let position = |time| self.0.partition_point(|trip| trip.began < time);
+        self.0[position(wait.during.start)..position(wait.during.end)].iter().copied()
+    }
+
+    /// What the node that waited did meanwhile.
+    pub(super) fn own_cost(&self, wait: &Waiting) -> Cost {
+        let trips = self.during(wait).filter(|trip| trip.node == Some(wait.node));
+        Cost::of(&Vec::from_iter(trips), wait.during.end)
+    }
+
+    /// The bytes that other nodes moved for each of `jobs`, which are positions in `waits`.
+    pub(super) fn helpers_costs(&self, waits: &[Waiting], jobs: &[usize]) -> Vec<Cost> {
+        let jobs = Vec::from_iter(jobs.iter().filter_map(|&job| waits.get(job)));
+        let helpers_cost = |job: &&Waiting| {
+            let overlaps = |it: &&Waiting| {
+                it.during.start < job.during.end && job.during.start < it.during.end
+            };
+            let others = Vec::from_iter(waits.iter().filter(overlaps));
+            let mut cost = Cost::default();
+            // The ledger's traffic is that of the writers.
+            for trip in self.during(job).filter(|trip| trip.class() != "ledger") {
+                let is_waiting = |it: &&&Waiting| it.during.contains(&trip.began);
+                if !others.iter().filter(is_waiting).any(|it| trip.node == Some(it.node)) {
+                    cost.add_bytes(trip, jobs.iter().filter(is_waiting).count() as u64);
+                }
+            }
+            cost
+        };
+        jobs.iter().map(helpers_cost).collect()
+    }
 }
 
 impl Cost {
@@ -137,6 +168,14 @@ impl Cost {
         let (rounds, critical_path) =
             (path.len() as u64, path.iter().rev().map(describe).collect());
         Cost { requests: requests.len() as u64, rounds, critical_path, ..cost }
+    }
+
+    pub(super) fn add_bytes_of(&mut self, helpers: Cost) {
+        self.bytes_up += helpers.bytes_up;
+        self.bytes_down += helpers.bytes_down;
+        for (class, bytes) in helpers.bytes_down_of {
+            *self.bytes_down_of.entry(class).or_default() += bytes;
+        }
     }
 
     fn add_bytes(&mut self, trip: &Trip, shared_by: u64) {
@@ -181,7 +220,8 @@ mod tests {
     }
 
     fn asking(node: usize) -> Asking {
-        let visit = Visit { class: Class::Routine, shape: "", sent: 0, exchanges: Vec::new() };
+        let visit =
+            Visit { class: Class::Routine, shape: "", seat: 0, sent: 0, exchanges: Vec::new() };
         let during = Duration::from_millis(10)..Duration::from_secs(1);
         Asking { purpose: Purpose::Probe, node, idle_for: Duration::ZERO, during, visit }
     }

@@ -28,10 +28,13 @@ pub(super) struct Deck {
     pub(super) left_out: Vec<&'static str>,
 }
 
+/// The files of the corpus that are asked.
+pub(super) fn files(held_out: bool) -> &'static [&'static str] {
+    if held_out { &["farm-held-out.sql"] } else { &["tuning.sql", "farm.sql"] }
+}
+
 pub(super) fn read(args: &Args) -> Result<Deck> {
-    let files: &[_] =
-        if args.held_out { &["farm-held-out.sql"] } else { &["tuning.sql", "farm.sql"] };
-    let mut entries = args.corpus.read_or(files)?;
+    let mut entries = args.corpus.read_or(files(args.held_out))?;
     entries.retain(|entry| entry.class != Class::Scan || args.acts.contains(&Act::Scans));
     let unkept = data::unkept_readings(&args.only_readings)?;
     for entry in &mut entries {

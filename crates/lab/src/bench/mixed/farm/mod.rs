@@ -6,6 +6,7 @@
 //! - `sheds` starts the nodes and puts questions to them. `probes`, `deck` and `scans` choose the questions.
 //! - `cost` works out each question's rounds of requests and bytes from the proxy's record.
 //! - `oracle` checks the answers, and `report` sums up and says which dimensions were true.
+//! - [`whole`] is the whole farm, on separate machines.
 
 mod cost;
 mod deck;
@@ -16,6 +17,7 @@ mod probes;
 mod report;
 mod scans;
 mod sheds;
+pub mod whole;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -214,11 +216,7 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
 
 impl Args {
     fn node_config(&self, memory: ByteSize, cache_size: ByteSize) -> Result<NodeConfig> {
-        let mebibytes = |size: ByteSize| format!("{}MiB", size.as_u64() >> 20);
-        Ok((self.rig.config()?.node)
-            .env("APIARY_THREADS", &self.threads.to_string())
-            .env("APIARY_MEMORY", &mebibytes(memory))
-            .env("APIARY_CACHE_SIZE", &mebibytes(cache_size)))
+        Ok(self.rig.config()?.node.sized(self.threads, memory, cache_size))
     }
 
     fn all_boards(&self) -> usize {

@@ -59,7 +59,7 @@ pub struct Sample {
     purpose: Purpose,
     /// The probe's name, or the spelling's.
     pub name: &'static str,
-    class: Class,
+    pub(super) class: Class,
     /// Whether it asks only about the dense hours, or for the latest rows.
     is_dense: bool,
     /// Whether its node also took writes or another question, whose requests are then in its cost.
@@ -98,7 +98,10 @@ impl Figures {
     ) -> Result<Figures> {
         let costs = record.askings.iter().zip(costs(&record.askings, &record.trips));
         let timed = costs.filter(|(asking, _)| asking.purpose != Purpose::Preparation);
-        let samples = timed.map(|(asking, cost)| Sample::of(args, record, asking, cost));
+        let samples = timed.map(|(asking, cost)| {
+            let is_writing = args.writing_boards().contains(&asking.node);
+            Sample::of(asking, cost, &record.askings, is_writing, args.dense_from())
+        });
         let samples = samples.collect::<Result<Vec<_>>>()?;
         let by_class = |keep: fn(&Sample) -> bool| {
             let corpus = samples.iter().filter(|it| it.purpose == Purpose::Corpus && keep(it));
@@ -160,9 +163,16 @@ fn writes_during(args: &Args, record: &Record, keep: impl Fn(&&Asking) -> bool) 
 }
 
 impl Sample {
-    fn of(args: &Args, record: &Record, asking: &Asking, cost: Cost) -> Result<Sample> {
+    /// `all` are the run's askings. The history has its real density from `dense_from` on.
+    pub(super) fn of(
+        asking: &Asking,
+        cost: Cost,
+        all: &[Asking],
+        is_writing: bool,
+        dense_from: Millis,
+    ) -> Result<Sample> {
         let Asking { purpose, node, idle_for, during, visit } = asking;
-        let at_once = record.askings.iter().filter(|other| {
+        let at_once = all.iter().filter(|other| {
             other.node == *node
                 && other.during.start < during.end
                 && during.start < other.during.end
@@ -175,8 +185,8 @@ impl Sample {
             purpose: *purpose,
             name: visit.shape,
             class: visit.class,
-            is_dense: visit.exchanges.iter().all(|it| it.query.span.start >= args.dense_from()),
-            is_shared: at_once.count() > 1 || args.writing_boards().contains(node),
+            is_dense: visit.exchanges.iter().all(|it| it.query.span.start >= dense_from),
+            is_shared: at_once.count() > 1 || is_writing,
             node: *node,
             idle_s: idle_for.as_secs_f64(),
             wait_s: visit.wait().map_or(f64::INFINITY, |wait| wait.as_secs_f64()),
@@ -331,11 +341,11 @@ fn median(values: impl Iterator<Item = f64>) -> f64 {
     values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(f64::NAN)
 }
 
-const COLUMNS: &str =
+pub(super) const COLUMNS: &str =
     "  n  wait s     max  idle s  rounds  least  requests   MB down     least  ledger   MB up";
 
 /// Medians of some samples, under [`COLUMNS`].
-fn row(samples: &[&Sample]) -> String {
+pub(super) fn row(samples: &[&Sample]) -> String {
     let of = |value: fn(&Sample) -> f64| median(samples.iter().map(|it| value(it)));
     let least_bytes = samples.iter().filter_map(|it| Some(it.least.bytes_down? as f64));
     let flag = |mark, has: fn(&Sample) -> bool| match samples.iter().any(|it| has(it)) {
@@ -361,16 +371,28 @@ fn row(samples: &[&Sample]) -> String {
     )
 }
 
+/// A row for each spelling of the corpus among `samples`.
+pub(super) fn write_each_question(out: &mut fmt::Formatter<'_>, samples: &[Sample]) -> fmt::Result {
+    let mut corpus = BTreeMap::<_, Vec<_>>::new();
+    for sample in samples.iter().filter(|it| it.purpose == Purpose::Corpus) {
+        corpus.entry((sample.class, sample.name)).or_default().push(sample);
+    }
+    writeln!(out, "{:46}{COLUMNS}", "each question of the corpus, medians")?;
+    for ((class, name), samples) in &corpus {
+        writeln!(out, "  {class:9} {name:34.34}{}", row(samples).trim_end())?;
+    }
+    Ok(())
+}
+
+pub(super) fn against_target(class: Class, waits: &Waits) -> String {
+    let target = if class == Class::Write { Some(WRITE_TARGET_S) } else { class.target_s() };
+    let target = target.unwrap_or(f64::INFINITY);
+    format!("target {target} s {}", if waits.tail_s() <= target { "met" } else { "MISSED" })
+}
+
 impl fmt::Display for Figures {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut corpus = BTreeMap::<_, Vec<_>>::new();
-        for sample in self.samples.iter().filter(|it| it.purpose == Purpose::Corpus) {
-            corpus.entry((sample.class, sample.name)).or_default().push(sample);
-        }
-        writeln!(out, "{:46}{COLUMNS}", "each question of the corpus, medians")?;
-        for ((class, name), samples) in &corpus {
-            writeln!(out, "  {class:9} {name:34.34}{}", row(samples).trim_end())?;
-        }
+        write_each_question(out, &self.samples)?;
         writeln!(out, "\n{:46}{COLUMNS}     aim", "probes, medians")?;
         for probe in probes::all() {
             let is_of_it = |it: &&Sample| it.purpose == Purpose::Probe && it.name == probe.name;
@@ -399,11 +421,7 @@ impl fmt::Display for Figures {
         {
             writeln!(out, "\nwaits in seconds, of {title}")?;
             for (class, waits) in classes {
-                let target =
-                    if *class == Class::Write { Some(WRITE_TARGET_S) } else { class.target_s() };
-                let target = target.unwrap_or(f64::INFINITY);
-                let verdict = if waits.tail_s() <= target { "met" } else { "MISSED" };
-                writeln!(out, "  {class:9} {waits}; target {target} s {verdict}")?;
+                writeln!(out, "  {class:9} {waits}; {}", against_target(*class, waits))?;
             }
         }
         for (failure, count) in &self.failures {

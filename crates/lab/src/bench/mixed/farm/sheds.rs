@@ -31,7 +31,7 @@ use crate::bench::users::{Desk, Visit};
 use crate::bench::writers::{Present, Write, Writers};
 use crate::proxy::Trip;
 use crate::rig::Node;
-use crate::{Counts, NodeConfig, Profile, Rig, RigConfig};
+use crate::{Client, Counts, NodeConfig, Profile, Rig, RigConfig};
 
 /// An SD card's speed. One card in ten has half of it.
 pub(super) const CARD_BYTES_PER_S: u64 = 40_000_000;
@@ -160,7 +160,7 @@ impl<'a> Sheds<'a> {
         }
         let nodes = rig.nodes();
         try_join_all(nodes.iter().map(|node| node.ready())).await?;
-        let opening = stream::iter(&nodes).map(|node| open_tables(node));
+        let opening = stream::iter(&nodes).map(|node| open_tables(node.client()));
         opening.buffer_unordered(OPENING_AT_ONCE).try_collect::<()>().await?;
         nodes.iter().try_for_each(|node| slow_card(node))?;
         rig.proxy().set_profile(args.links()?).await?;
@@ -208,14 +208,9 @@ impl<'a> Sheds<'a> {
     pub(super) async fn until_cards_are_filled(&self) -> Result<()> {
         let nodes = self.rig.nodes();
         self.rig.proxy().set_profile(self.args.wide_links()?).await?;
-        nodes.iter().try_for_each(|node| node.cage()?.slow_disk(1_000 * CARD_BYTES_PER_S))?;
-        loop {
-            let before = card_bytes(&nodes)?;
-            tokio::time::sleep(FILLED_AFTER.min(self.args.asked_every)).await;
-            if card_bytes(&nodes)? - before < FILLED_BELOW_BYTES * nodes.len() as u64 {
-                break;
-            }
-        }
+        nodes.iter().try_for_each(|node| fast_card(node))?;
+        let still_for = FILLED_AFTER.min(self.args.asked_every);
+        until_cards_stand_still(still_for, nodes.len(), async || card_bytes(&nodes)).await?;
         nodes.iter().try_for_each(|node| slow_card(node))?;
         self.rig.proxy().set_profile(self.args.links()?).await
     }
@@ -323,13 +318,13 @@ impl<'a> Sheds<'a> {
 }
 
 /// A board of the farm has been asked something before, so it has the tables open.
-async fn open_tables(node: &Node) -> Result<()> {
+pub(super) async fn open_tables(node: Client) -> Result<()> {
     for (table, series) in [("readings", "sensor"), ("metrics", "device, metric")] {
         let latest = format!(
             "SELECT DISTINCT ON ({series}) * FROM {table} WHERE ts <= '{}' ORDER BY {series}, ts DESC",
             text(HISTORY.end)
         );
-        node.client().sql_patiently(&latest).await?;
+        node.sql_patiently(&latest).await?;
     }
     Ok(())
 }
@@ -347,16 +342,41 @@ fn note_later_versions(visit: &mut Visit, writes: &[Write]) {
 }
 
 /// What has been read from the cards and written to them, since they were slowed.
-fn card_bytes(nodes: &[Arc<Node>]) -> Result<u64> {
+pub(super) fn card_bytes(nodes: &[Arc<Node>]) -> Result<u64> {
     nodes.iter().map(|node| node.cage()?.slowed_bytes()).sum()
 }
 
+/// Returns once the `bytes` of so many `cards` have hardly grown for a `time`.
+pub(super) async fn until_cards_stand_still(
+    time: Duration,
+    cards: usize,
+    bytes: impl AsyncFn() -> Result<u64>,
+) -> Result<()> {
+    loop {
+        let before = bytes().await?;
+        tokio::time::sleep(time).await;
+        if bytes().await? - before < FILLED_BELOW_BYTES * cards as u64 {
+            return Ok(());
+        }
+    }
+}
+
+/// The card keeps a limit that it never meets, so that its bytes are still counted.
+pub(super) fn fast_card(node: &Node) -> Result<()> {
+    node.cage()?.slow_disk(1_000 * CARD_BYTES_PER_S)
+}
+
 fn slow_card(node: &Node) -> Result<()> {
-    node.cage()?.slow_disk(CARD_BYTES_PER_S / if node.index() % 10 == 9 { 2 } else { 1 })
+    node.cage()?.slow_disk(card_bytes_per_s(node.index()))
+}
+
+/// The speed of the card of the farm's `board`-th board.
+pub(super) fn card_bytes_per_s(board: usize) -> u64 {
+    CARD_BYTES_PER_S / if board % 10 == 9 { 2 } else { 1 }
 }
 
 /// The processor time of all nodes and their child processes, and the largest node's peak memory.
-fn usage(rig: &Rig) -> (f64, u64) {
+pub(super) fn usage(rig: &Rig) -> (f64, u64) {
     let nodes = rig.nodes();
     let cpu_s = |node: &Arc<Node>| node.usage().cpu_seconds;
     let peak = nodes.iter().map(|node| node.usage().peak_rss_bytes).max();

@@ -1,0 +1,32 @@
+//! The whole farm, on separate machines: one for each shed, many for the store, and one for the users.
+//!
+//! - `shed` runs one shed's boards behind its link, on a bucket that is sharded over real stores.
+//! - `run` is the users' side. It reaches the `sheds`, has the `users` ask while the sensors write,
+//!   and makes faults. `report` sums up each act, and `bill` counts the month.
+//!
+//! `apiary-lab history` loads the rows beforehand, and afterwards checks the answers that a run recorded.
+
+mod bill;
+mod report;
+pub mod run;
+pub mod shed;
+mod sheds;
+mod users;
+
+use anyhow::Result;
+
+/// The parts of the run.
+#[derive(Debug, clap::Subcommand)]
+#[allow(missing_docs)]
+pub enum Command {
+    Shed(shed::Args),
+    Run(run::Args),
+}
+
+/// Runs one part.
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Shed(args) => shed::run(&args).await,
+        Command::Run(args) => run::run(&args).await.map(drop),
+    }
+}
