@@ -1,4 +1,4 @@
-//! What a primary key costs. Each scenario runs on a table without one and then on a table with one.
+//! What a primary key costs. Each scenario runs on a table with one and then on a table without.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::report::percentiles;
+use super::report::{percentiles, save};
 use super::{TABLE, WritesArgs};
 use crate::bench::scramble;
 use crate::{Batch, Client, Match, Profile, Rig, RigConfig, Verb};
@@ -27,8 +27,8 @@ const SENSORS_PER_WRITER: usize = 8;
 const WRITERS_PER_SHED: usize = 8;
 const OUTAGE_S: Range<usize> = 300..DAY_S - 300;
 const DAY_S: usize = 86_400;
-/// Yesterday's stored rows are this far apart, which still fills files of the largest size.
-const STORED_STEP_S: usize = 15;
+/// Yesterday's stored rows are this far apart, which fills files of tens of megabytes.
+const STORED_STEP_S: usize = 8;
 /// 2026-06-01.
 const YESTERDAY_S: usize = 1_780_272_000;
 const WARM_UP: Duration = Duration::from_secs(15);
@@ -56,7 +56,7 @@ pub(super) async fn beside_writers(config: &RigConfig, args: &WritesArgs) -> Res
         "{:<26} writes      s    p50    p99    max requests/write  MB up  MB down  GETs of data, upkeep's",
         "== keys"
     );
-    for is_keyed in [false, true] {
+    for is_keyed in [true, false] {
         let (trial, writers) = (&Trial::start(config, is_keyed).await?, usize::from(args.writers));
         let in_shed = WRITERS_PER_SHED.min(writers - 1);
         trial.store_yesterday(in_shed * SENSORS_PER_WRITER..writers * SENSORS_PER_WRITER).await?;
@@ -92,7 +92,10 @@ pub(super) async fn beside_writers(config: &RigConfig, args: &WritesArgs) -> Res
             let repeat = |turn| old(turn)..old(turn) + 125 * STORED_STEP_S;
             trial.report("1,000 old again", none, in_turn(15, &repeat, Rows::Repeated)).await?;
             let correct = |turn| old(2 + 9 * turn)..old(2 + 9 * turn) + 1;
-            trial.report("old corrected", none, in_turn(2, &correct, Rows::Corrected)).await?;
+            let correcting = &(1 + in_shed..3 + in_shed);
+            trial
+                .report("old corrected", correcting, in_turn(2, &correct, Rows::Corrected))
+                .await?;
 
             let backlogs = shed.iter().enumerate().map(|(writer, node)| async move {
                 let (client, mut waits) = (node.client(), Vec::new());
@@ -107,7 +110,11 @@ pub(super) async fn beside_writers(config: &RigConfig, args: &WritesArgs) -> Res
             stop.cancel();
             Ok(())
         };
+        let record = args.record.as_ref().map(|dir| (dir, rig.proxy().watch(Match::any())));
         tokio::try_join!(cases, trial.keep_writing(client, args, &stop, &waits))?;
+        if let Some((dir, mut requests)) = record {
+            save(&dir.join(if is_keyed { "key" } else { "no-key" }), &requests.drain(), rig)?;
+        }
         trial.audit().await?;
     }
     Ok(())
@@ -116,7 +123,7 @@ pub(super) async fn beside_writers(config: &RigConfig, args: &WritesArgs) -> Res
 /// Measures the memory of one node that takes ten readings of a million series, and then corrects one of each.
 pub(super) async fn of_many_series(config: &RigConfig) -> Result<()> {
     const SERIES_PER_BATCH: usize = 50_000;
-    for is_keyed in [false, true] {
+    for is_keyed in [true, false] {
         let trial = Trial::start(config, is_keyed).await?;
         trial.rig.proxy().set_profile(config.profile).await?;
         let client = trial.rig.client();

@@ -80,6 +80,8 @@ pub(super) static SCHEMAS: LazyLock<[SchemaRef; 2]> = LazyLock::new(|| {
 pub(super) struct Table {
     pub(super) name: &'static str,
     pub(super) series: [&'static str; 2],
+    /// The series column that names what sent a row.
+    pub(super) source: &'static str,
     pub(super) readings: &'static [&'static str],
 }
 
@@ -87,6 +89,7 @@ pub(super) static TABLES: [Table; 2] = [
     Table {
         name: READINGS,
         series: ["field", "sensor"],
+        source: "sensor",
         readings: &[
             "moisture",
             "soil_temp",
@@ -99,7 +102,7 @@ pub(super) static TABLES: [Table; 2] = [
             "status",
         ],
     },
-    Table { name: METRICS, series: ["device", "metric"], readings: &["value"] },
+    Table { name: METRICS, series: ["device", "metric"], source: "device", readings: &["value"] },
 ];
 
 impl Table {

@@ -21,6 +21,7 @@ use crate::bench::farm::{HISTORY, HOUR, Millis, SECOND, scramble};
 use crate::bench::mixed::data::{Piece, Series};
 use crate::bench::mixed::twin::{PLAIN_TIMES, ensure_same, text_for_judge};
 use crate::bench::questions::{Class, Query};
+use crate::bench::testbed::Versions;
 
 /// A look-up is given about so many rows from each end of its period, shared among its series.
 const ROWS_AT_AN_END: usize = 20_000;
@@ -40,14 +41,17 @@ pub(super) enum Method {
 }
 
 /// What is known of a query before it is run.
+#[derive(Clone)]
 pub(super) struct Plan {
     query: Query,
     mentions: Vec<Mention>,
+    /// Its column is also one of the answer.
     sample: Option<Sample>,
     is_look_up: bool,
 }
 
 /// One mention of a large table.
+#[derive(Clone)]
 struct Mention {
     pointer: String,
     table: &'static Table,
@@ -56,9 +60,12 @@ struct Mention {
     totals: Option<Totalled>,
     /// Whether DuckDB would hold all its rows at once.
     is_held: bool,
+    /// The condition that the totals which it reads must meet.
+    filter: String,
 }
 
-/// Some values of a series column that is also a column of the answer.
+/// Some values of a series column.
+#[derive(Clone)]
 struct Sample {
     column: &'static str,
     values: Vec<String>,
@@ -99,6 +106,7 @@ impl Plan {
                 scope,
                 totals,
                 is_held,
+                filter: "true".to_owned(),
             });
             blocks.push(block);
         }
@@ -108,6 +116,7 @@ impl Plan {
             let names = |list: &Value| items(list).iter().any(|it| is_column(it, &[column]));
             let mixes = |it: &Value| {
                 it["type"] == "LIMIT_MODIFIER"
+                    || it["subquery_type"] == "SCALAR"
                     || it["class"] == "WINDOW" && !names(&it["partitions"])
             };
             answer.batches.first().is_some_and(|it| it.column_by_name(column).is_some())
@@ -172,6 +181,53 @@ impl Plan {
         answer: &Answer,
         limit: Duration,
     ) -> Result<Result<()>> {
+        let truth = self.run(oracle, method, &answer.versions, limit).await?;
+        Ok(match self.sample.as_ref().filter(|_| method == Method::Sample) {
+            Some(sample) => {
+                ensure_same(&self.query, &sample.of(&answer.batches)?, &sample.of(&truth)?)
+            }
+            None => ensure_same(&self.query, &answer.batches, &truth),
+        })
+    }
+
+    /// Whether `method` gives what all rows do, if the history has only a few sensors or devices.
+    pub(super) async fn suits(
+        &self,
+        oracle: &Oracle,
+        method: Method,
+        versions: &Versions,
+        limit: Duration,
+    ) -> Result<bool> {
+        let mut small = self.clone();
+        for Mention { table, scope, filter, .. } in &mut small.mentions {
+            let (labels, column) = (&oracle.labels[table.name], table.source);
+            let mut chosen =
+                Vec::from_iter(scope.series.iter().step_by(scope.series.len() / 3 + 1));
+            if let Some(sample) = &self.sample {
+                let is_sampled = sample.mask(labels)?;
+                chosen.extend(scope.series.iter().find(|&&at| is_sampled.value(at)));
+            }
+            let names = texts(labels, column)?;
+            let few = Sample {
+                column,
+                values: chosen.iter().flat_map(|&&at| names[at].clone()).collect(),
+            };
+            let is_kept = few.mask(labels)?;
+            scope.series.retain(|&at| is_kept.value(at));
+            *filter = format!("{column} IN ('{}')", few.values.join("', '"));
+        }
+        let batches = small.run(oracle, Method::Rows, versions, limit).await?;
+        let right = Answer { versions: versions.clone(), batches, ..Answer::default() };
+        Ok(small.compare(oracle, method, &right, limit).await?.is_ok())
+    }
+
+    async fn run(
+        &self,
+        oracle: &Oracle,
+        method: Method,
+        versions: &Versions,
+        limit: Duration,
+    ) -> Result<Vec<RecordBatch>> {
         // A tree takes too much memory to be kept for each of a run's answers.
         let mut tree = syntax::parse(&oracle.duckdb, &text_for_judge(&self.query)).await?;
         let (mut sql, mut servers) = (String::new(), Vec::new());
@@ -180,7 +236,7 @@ impl Plan {
             let (port, server) = serve(&oracle.data, pieces, &mention.columns).await?;
             servers.push(server);
             let (table, columns) = (mention.table, mention.columns.join(", "));
-            let version = answer.versions.get(table.name).copied().unwrap_or_default();
+            let version = versions.get(table.name).copied().unwrap_or_default();
             let mut rows = format!(
                 "SELECT {PLAIN_TIMES} FROM generated_{at}
                  UNION ALL SELECT {columns} FROM held_{0} WHERE version <= {version}
@@ -191,7 +247,9 @@ impl Plan {
                 (method, &mention.totals)
             {
                 rows = format!("SELECT *, 1::DOUBLE AS weight FROM ({rows})");
-                let totals = |column| oracle.totals.within(table, *kind, column, span);
+                let totals = |column| {
+                    oracle.totals.within(table, *kind, column, span) + " AND " + &mention.filter
+                };
                 for reading in readings {
                     rows += &format!(" UNION ALL BY NAME FROM {}", totals(reading));
                 }
@@ -212,13 +270,7 @@ impl Plan {
             *node = in_place_of(node, &format!("mention_{at}"));
         }
         sql += &syntax::print(&oracle.duckdb, &tree).await?;
-        let truth = oracle.duckdb.answer(&sql, limit).await?;
-        Ok(match self.sample.as_ref().filter(|_| method == Method::Sample) {
-            Some(sample) => {
-                ensure_same(&self.query, &sample.of(&answer.batches)?, &sample.of(&truth)?)
-            }
-            None => ensure_same(&self.query, &answer.batches, &truth),
-        })
+        oracle.duckdb.answer(&sql, limit).await
     }
 
     /// The rows that `method` has generated for `mention`.

@@ -20,6 +20,7 @@ use crate::bench::farm::{DAY, HISTORY, MINUTE, Millis};
 /// Whole days that hold all rows whose clocks were right, live ones included.
 pub(super) const ALL_TIME: Range<Millis> = HISTORY.start - DAY..(HISTORY.end / DAY + 2) * DAY;
 
+#[derive(Clone)]
 pub(super) struct Scope {
     /// Positions in the table's list of series.
     pub(super) series: Vec<usize>,
@@ -90,7 +91,15 @@ pub(super) fn conditions<'a>(block: &'a Value, mention: &Value) -> (Vec<&'a Valu
         let all = joins.iter().map(|join| &join["condition"]).chain([&block["where_clause"]]);
         return (all.flat_map(terms).collect(), true);
     }
-    joins.retain(|join| is_plain(join) && join["join_type"] == "LEFT" && join["right"] == *mention);
+    let is_left = |join: &Value| is_plain(join) && join["join_type"] == "LEFT";
+    let keeps_its_rows = |join: &&Value| {
+        is_plain(join) && join["join_type"] == "INNER"
+            || is_left(join) && !has(&join["right"], |it| it == mention)
+    };
+    if joins.iter().all(keeps_its_rows) {
+        return (terms(&block["where_clause"]), false);
+    }
+    joins.retain(|join| is_left(join) && join["right"] == *mention);
     (joins.iter().flat_map(|join| terms(&join["condition"])).collect(), false)
 }
 

@@ -178,6 +178,18 @@ async fn one_row_lost_or_doubled_or_another_version_makes_an_answer_wrong() -> R
     assert_eq!(verdict.classes[AUDIT].right, BTreeMap::from([(Method::Totals, 1)]));
     assert!(verdict.ensure_right().is_err());
 
+    // A sample cannot give an answer whose rows depend on each other, and totals can.
+    let (flushes, _) = transcript::read(&[writes_in(run.scratch.path())])?;
+    let oracle = Oracle::new(&run.data, run.totals.clone(), &flushes).await?;
+    let shares = "WITH c AS (SELECT sensor, count(*) AS n FROM readings GROUP BY 1) \
+                  SELECT sensor, total - n FROM c, (SELECT sum(n) AS total FROM c)";
+    let shares = Query::plain(shares.to_owned());
+    let plan =
+        Plan::new(&oracle, shares.clone(), Class::Routine, &run.answer(&shares, RIGHT).await?)
+            .await?;
+    assert!(plan.suits(&oracle, Method::Totals, &at(7), PATIENCE).await?);
+    assert!(!plan.suits(&oracle, Method::Sample, &at(7), PATIENCE).await?);
+
     // The second answer's rows are not kept, and an audit that was not checked is no audit.
     let verdict = run.verdict(&[cases[0], cases[0]], 1).await?;
     assert!(verdict.wrong.is_empty() && verdict.ensure_right().is_err(), "{verdict}");

@@ -40,7 +40,7 @@ pub(in crate::bench::mixed) struct Verdict {
     pub(super) wrong: Vec<Finding>,
     /// The answers that a cheaper method did not agree with, and that could not be judged on all their rows.
     pub(super) in_doubt: Vec<Finding>,
-    /// For each spelling on which DuckDB failed, other than for want of time, one such error.
+    /// For each spelling with an answer left unchecked, other than for want of time, one reason.
     pub(super) failures: BTreeMap<String, String>,
 }
 
@@ -203,6 +203,13 @@ impl Job {
             Err(_) if began.elapsed() >= limit => return Outcome::Unchecked,
             Err(error) => return Outcome::Failed(error),
         };
+        // A method that does not suit the query says nothing of the answer, and all rows could take hours.
+        if let Ok(false) = self.plan.suits(oracle, self.method, &answer.versions, overtime).await {
+            return Outcome::Failed(anyhow::anyhow!(
+                "the method {:?} does not suit it",
+                self.method
+            ));
+        }
         match self.plan.compare(oracle, Method::Rows, answer, overtime).await {
             Ok(Ok(())) => Outcome::Right(Method::Rows),
             Ok(Err(fault)) => Outcome::Wrong(fault),
@@ -295,7 +302,7 @@ impl fmt::Display for Verdict {
         for (spelling, error) in &self.failures {
             writeln!(
                 out,
-                "DuckDB failed on {spelling}: {}",
+                "could not check {spelling}: {}",
                 error.lines().next().unwrap_or_default()
             )?;
         }

@@ -21,6 +21,7 @@ const EXTREMES: [&str; 8] =
     ["min", "max", "first", "last", "arg_min", "arg_max", "bool_and", "bool_or"];
 
 /// The totals that stand for the rows of one mention of a table within `span`.
+#[derive(Clone)]
 pub(super) struct Totalled {
     pub(super) kind: Kind,
     pub(super) readings: Vec<&'static str>,
@@ -90,9 +91,11 @@ impl Oracle {
                     readings.extend(table.readings.iter().filter(|it| is_column(node, &[it])));
                     needs_values |= call.is_none() && !is_after_grouping;
                 } else if node["class"].is_string()
+                    && node["type"] != "CONJUNCTION_AND"
                     && is_of_time(node, mention)
                     && !has(node, |it| is_aggregate(it) || it["class"] == "WINDOW")
                 {
+                    needs_rows |= matches!(clause, "from_table" | "where_clause");
                     let is_extreme = call.map_or(picks_rows, |it| EXTREMES.contains(&name(it)));
                     of_time.extend((!is_extreme || !is_column(node, &["ts"])).then_some(node));
                     return false;
