@@ -3,7 +3,7 @@
 use anyhow::Result;
 use apiary_lab::bench::mixed::farm::whole::{self, shed::Shed};
 use apiary_lab::bench::upkeep::{hour, small, tidy};
-use apiary_lab::bench::{capacity, fleet, headline, mixed, scaling, scans, standard};
+use apiary_lab::bench::{capacity, fleet, headline, mixed, scaling, scans, series, standard};
 use apiary_lab::{Rig, RigConfig};
 use clap::Parser;
 use futures::future::try_join_all;
@@ -210,4 +210,11 @@ async fn a_tiny_whole_farm_answers_exactly_through_its_faults_and_a_restart() ->
     assert!(bill["bytes_stored"]["data"].as_u64() > Some(100_000), "{bill}");
     let transcripts = format!("{dir}/first.transcript {dir}/second.transcript");
     history(format!("check --dir={dir} --threads=2 {rows} {transcripts}")).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_series_and_their_backfill_are_answered_exactly() -> Result<()> {
+    let flags = "--series=5000 --hours=48 --nodes=2 --profile=direct --askings=2";
+    let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary")];
+    series::run(&Parser::parse_from(common.into_iter().chain(flags.split(' ')))).await.map(drop)
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use apiary_lab::bench::upkeep::{hour, small, tidy};
 use apiary_lab::bench::{
-    self, Verdict, capacity, fleet, headline, mixed, scaling, scans, standard,
+    self, Verdict, capacity, fleet, headline, mixed, scaling, scans, series, standard,
 };
 use apiary_lab::cli::RigArgs;
 use apiary_lab::queries::trial;
@@ -42,6 +42,7 @@ enum Command {
     Scans(scans::Args),
     Operators(mixed::operators::Args),
     Scaling(scaling::Args),
+    Series(series::Args),
     Fleet(fleet::Args),
     /// Runs the whole farm on separate machines
     #[command(subcommand)]
@@ -92,6 +93,7 @@ async fn main() -> Result<()> {
         Command::Scans(args) => conclude(&scans::run(&args).await?.verdict),
         Command::Operators(args) => mixed::operators::run(&args).await.map(|it| println!("{it}")),
         Command::Scaling(args) => conclude(&scaling::run(&args).await?.verdict),
+        Command::Series(args) => series::run(&args).await.map(|it| println!("{it}")),
         Command::Answers(args) => trial::run(&args).await,
         Command::Fuzz(args) => {
             let reports = fuzz::run(&args).await?;

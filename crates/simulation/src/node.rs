@@ -69,13 +69,19 @@ impl Node {
         tables.list_at_most(4);
         tables.summarise_with(Arc::new(histograms::Builder));
         let merger = Merger::new(tables.clone(), bucket.clone(), scenario.merge_memory_bytes, 1);
+        let packer = scenario
+            .packing
+            .map(|pace| Packer::new(tables.clone(), bucket.clone(), Digests(bucket.clone()), pace));
+        let for_upkeep = packer.as_ref().map(|packer| packer.runner(merger.clone()));
         let runners: [(_, Arc<dyn Runner>); 2] = [
             (Kind::Query, Arc::new(Scanner(bucket.clone()))),
-            (Kind::Upkeep, Arc::new(merger.clone())),
+            (Kind::Upkeep, for_upkeep.unwrap_or_else(|| Arc::new(merger.clone()))),
         ];
         let jobs = Jobs::start(member.clone(), SEATS, BTreeMap::from(runners));
+        let compactor = Compactor::new(member.clone(), merger, jobs.clone());
+        let packer = packer.map(|packer| packer.beside(&compactor));
         let mut upkeep_tasks: Vec<Arc<dyn UpkeepTask>> = vec![
-            Arc::new(Compactor::new(member.clone(), merger, jobs.clone())),
+            Arc::new(compactor),
             Arc::new(Retention::new(tables.clone(), bucket.clone())),
             Arc::new(Collector(tables.clone())),
             Arc::new(KeyIndexer(tables.clone())),
@@ -86,11 +92,8 @@ impl Node {
         ];
         let partials = scenario.partials().map(|limits| Partials::new(bucket.clone(), limits));
         upkeep_tasks.extend(partials.as_ref().map(|it| Arc::new(it.expiry(tables.clone())) as _));
-        let packs = scenario.packing.map(|pace| {
-            let maker = Digests(bucket.clone());
-            upkeep_tasks.push(Arc::new(Packer::new(tables.clone(), bucket.clone(), maker, pace)));
-            Packs::new(bucket, pace)
-        });
+        upkeep_tasks.extend(packer.map(|packer| Arc::new(packer) as _));
+        let packs = scenario.packing.map(|pace| Packs::new(bucket, pace));
         let upkeep = Upkeep::start(member.clone(), tables.clone(), upkeep_tasks)
             .sweeping(member.clone(), scenario.sweep);
         let health = Mutex::new(Health::Running);

@@ -22,6 +22,7 @@ mod length_of_time;
 mod line_names;
 mod memory;
 mod name;
+mod packed_column;
 mod recovery;
 mod rewrite;
 pub mod series_copy;
@@ -34,7 +35,7 @@ mod upsert;
 mod view;
 
 pub use apiary_bucket::FORMAT;
-pub use append::{Ack, Append, MAX_ROW_BYTES};
+pub use append::{Ack, Append, MAX_ROW_BYTES, SortedAppend};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use data_file::{
@@ -57,6 +58,7 @@ pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_
 pub use line_names::{LineKey, LineNames, OlderTable};
 pub use memory::{Claim, Memory, Resident, TableRoom, TableTurn, Workspace, open_bytes};
 pub use name::TableName;
+pub use packed_column::PackedColumn;
 pub use recovery::{backup, check, repair};
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::{Snapshot, SnapshotChanges};

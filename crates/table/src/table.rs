@@ -17,6 +17,7 @@ use crate::ledger::acknowledged::Acknowledgements;
 use crate::ledger::manifest_list::MOST_LISTED_FILES;
 use crate::ledger::{Ledger, Outcome, Prefetcher};
 use crate::name::Origin;
+use crate::rewrite::Priority;
 use crate::series_copy::SeriesCopy;
 use crate::upsert::cache::RangeCache;
 use crate::upsert::ranges::KeyRanges;
@@ -158,10 +159,12 @@ impl Table {
         definition: &Definition,
         rows: u64,
         file: Bytes,
+        priority: Priority,
     ) -> Option<Summaries> {
         let (summariser, definition) = (self.common.summariser.get()?.clone(), definition.clone());
         let columns = definition.schema.fields().len();
-        self.derive((rows, columns), move || summariser.summarise(&definition, file)).await
+        self.derive((rows, columns), priority, move || summariser.summarise(&definition, file))
+            .await
     }
 
     /// Makes the copy by series of a file.
@@ -169,23 +172,25 @@ impl Table {
         &self,
         definition: &Definition,
         (file, bytes): (Arc<DataFile>, Bytes),
+        priority: Priority,
     ) -> Option<(SeriesCopy, Bytes)> {
         let (size, definition) =
             ((file.rows, definition.schema.fields().len()), definition.clone());
         let build = move || SeriesCopy::build(&Contents::check(file, bytes).ok()?, &definition);
-        self.derive(size, build).await
+        self.derive(size, priority, build).await
     }
 
     /// Does some `work` on a file of so many rows and columns, once there is room for it.
     async fn derive<T: Send + 'static>(
         &self,
         (rows, columns): (u64, usize),
+        priority: Priority,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let values = (rows as usize).saturating_mul(columns);
         let room = self.common.memory().room_to_summarise(values).await;
         // The thread holds the room, since it goes on if its caller is dropped.
-        self.ledger.bucket.env().compute_at_low_priority(move || (work(), drop(room)).0).await
+        priority.compute(self.ledger.bucket.env(), move || (work(), drop(room)).0).await
     }
 
     /// Deletes, in the background, files that never reached a commit request or that the ledger turned down.

@@ -7,6 +7,7 @@
 
 mod collection;
 mod compaction;
+mod crew;
 mod key_index;
 mod on_call;
 pub mod packs;
@@ -28,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub use collection::Collector;
-pub use compaction::{Compactor, Merger, is_in_a_cell};
+pub use compaction::{Compactor, Load, Merger, is_in_a_cell};
 pub use key_index::KeyIndexer;
 pub use on_call::OnCall;
 pub use retention::Retention;

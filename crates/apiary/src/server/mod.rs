@@ -371,7 +371,8 @@ fn assemble(
         .keeping(options.keep_partials);
     let merging_bytes = memory::for_merges(tables.memory()) as u64;
     let merger = Merger::new(tables.clone(), bucket.clone(), merging_bytes, options.threads());
-    let runner = (!options.no_upkeep).then(|| Arc::new(merger.clone()) as _);
+    let packer = engine.packer();
+    let runner = (!options.no_upkeep).then(|| packer.runner(merger.clone()));
     let quarantine = Arc::new(quarantine::Child {
         memory_bytes: options.memory,
         threads: options.threads(),
@@ -382,15 +383,17 @@ fn assemble(
     let memory = Arc::new(Memory::new(tables.memory().clone()));
     let ingest = Ingest::new(
         tables.clone(),
+        merger.clone(),
         bucket.env().clone(),
         compute.clone(),
         memory.clone(),
         options.threads(),
     );
 
-    let packer = Arc::new(engine.packer());
+    let compactor = Compactor::new(member.clone(), merger.clone(), jobs.clone());
+    let packer = Arc::new(packer.beside(&compactor));
     let upkeep_tasks: Vec<Arc<dyn UpkeepTask>> = vec![
-        Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
+        Arc::new(compactor),
         Arc::new(Retention::new(tables.clone(), bucket)),
         Arc::new(Collector(tables.clone())),
         Arc::new(KeyIndexer(tables.clone())),

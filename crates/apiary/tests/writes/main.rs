@@ -7,6 +7,7 @@ mod clocks;
 mod gateways;
 mod keys;
 mod lines;
+mod loads;
 mod r2;
 mod readers;
 mod rewrites;

@@ -1,7 +1,7 @@
 //! The benchmarks of the main job: agronomists' questions on a live table, beside DuckDB.
 //!
 //! [`standard`] serves many users while ingest goes on, and [`capacity`] ever more of them.
-//! [`mixed`] does so with data as sensors make it, and questions that others wrote.
+//! [`mixed`] does so with data as sensors make it, and questions that others wrote. [`series`] has a table of very many series.
 //! [`headline`], [`scans`] and [`scaling`] time one query at a time. All use only the public
 //! interface, so they can measure any build, and all check every answer. `docs/benchmarks.md` is the
 //! guide. From the bottom up:
@@ -30,6 +30,7 @@ mod oracle;
 mod questions;
 pub mod scaling;
 pub mod scans;
+pub mod series;
 pub(crate) mod sql_server;
 pub mod standard;
 mod stopwatch;

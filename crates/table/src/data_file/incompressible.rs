@@ -6,15 +6,19 @@
 
 use std::collections::BTreeMap;
 
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Float64Type};
 use parquet::basic::{Compression, Type};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::properties::WriterPropertiesBuilder;
 use parquet::schema::types::ColumnPath;
 
 use super::Contents;
+use crate::series_copy::numbers::scale;
 
 /// In fewer rows than this, even a rounded reading may hardly repeat.
 const LEAST_ROWS: u64 = 32 << 10;
+const LEAST_SAMPLE_ROWS: usize = 4 << 10;
 
 /// The names of such columns.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -28,6 +32,27 @@ impl Incompressible {
             large.filter_map(Contents::footer),
             files.iter().map(|it| it.file.rows).sum(),
         )
+    }
+
+    /// Those of rows that are in no file yet, going by some `batches` of them: the doubles that hardly ever
+    /// repeat, and that use their lowest bits.
+    pub fn in_sample(batches: &[RecordBatch]) -> Incompressible {
+        let Some(first) = batches.first() else { return Incompressible::default() };
+        let is_incompressible = |&(column, _): &(usize, _)| {
+            let values =
+                batches.iter().filter_map(|it| it.column(column).as_primitive_opt::<Float64Type>());
+            let mut bits = Vec::from_iter(values.flatten().flatten().map(|it| it.to_bits() as i64));
+            let is_widened = bits.iter().all(|it| it.trailing_zeros() >= u16::BITS);
+            let (count, is_rounded) = (bits.len(), scale(&mut bits, &DataType::Float64).is_some());
+            bits.sort_unstable();
+            bits.dedup();
+            count >= LEAST_SAMPLE_ROWS
+                && !is_widened
+                && !is_rounded
+                && bits.len() >= count - count / 16
+        };
+        let columns = first.schema_ref().fields().iter().enumerate().filter(is_incompressible);
+        Incompressible(columns.map(|(_, field)| field.name().clone()).collect())
     }
 
     fn of(footers: impl Iterator<Item = ParquetMetaData>, all_rows: u64) -> Incompressible {
@@ -70,7 +95,7 @@ impl Incompressible {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, Float64Array, RecordBatch};
+    use arrow::array::{ArrayRef, Float64Array};
     use parquet::arrow::ArrowWriter;
 
     use super::*;

@@ -16,8 +16,8 @@ const STATED_BY: &str = "apiary.statedBy";
 
 type Tags = BTreeMap<String, String>;
 
-/// The place in the table's layout of a file that compaction has sorted.
-#[derive(Debug, Clone, PartialEq, Eq)]
+/// The place in the table's layout of a file that compaction, or a large write, has sorted.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct SortedLayout {
     /// The stretch of time that it was cut for, in hours since 1970. Its rows all lie inside.
     pub hours: Option<Range<i64>>,
@@ -26,8 +26,8 @@ pub struct SortedLayout {
     pub slice_minutes: Option<i64>,
     /// No row in it has been through more compactions than this.
     pub level: u8,
-    /// The store's Last-Modified of a version by which all of its rows had been committed.
-    pub committed_by_ms: i64,
+    /// The store's Last-Modified of a version by which all of its rows had been committed. A write cannot know it.
+    pub committed_by_ms: Option<i64>,
     /// The time that the store had stated by then, if that is much later.
     pub stated_by_ms: Option<i64>,
 }
@@ -39,7 +39,7 @@ impl SortedLayout {
             (HOURS, self.hours.as_ref().map(|hours| format!("{hours:?}"))),
             (SLICE_MINUTES, self.slice_minutes.map(|minutes| minutes.to_string())),
             (LEVEL, Some(self.level.to_string())),
-            (COMMITTED_BY, Some(self.committed_by_ms.to_string())),
+            (COMMITTED_BY, self.committed_by_ms.map(|time_ms| time_ms.to_string())),
             (STATED_BY, self.stated_by_ms.map(|time_ms| time_ms.to_string())),
         ];
         tags.into_iter().filter_map(|(tag, value)| Some((tag.to_owned(), value?))).collect()
@@ -55,7 +55,7 @@ impl SortedLayout {
         });
         let level = tags.get(LEVEL)?.parse().ok()?;
         let slice_minutes = tags.get(SLICE_MINUTES).and_then(|minutes| minutes.parse().ok());
-        let (committed_by_ms, stated_by_ms) = (committed_by_ms(tags)?, stated_by_ms(tags));
+        let (committed_by_ms, stated_by_ms) = (committed_by_ms(tags), stated_by_ms(tags));
         Some(SortedLayout { hours, slice_minutes, level, committed_by_ms, stated_by_ms })
     }
 }

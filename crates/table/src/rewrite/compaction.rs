@@ -125,7 +125,7 @@ async fn shelve(
         hours: None,
         slice_minutes: None,
         level: levels.max().unwrap_or(0) + 1,
-        committed_by_ms,
+        committed_by_ms: Some(committed_by_ms),
         stated_by_ms: stated_by_ms.filter(|&it| dates::is_early(committed_by_ms, it)),
     })
 }
@@ -196,10 +196,8 @@ impl Compaction {
 
     /// Uploads one of its outputs.
     pub async fn add(&mut self, file: SortedFile) -> Result<()> {
-        let SortedFile { builder, hours, slice_minutes } = file;
         let definition = self.snapshot.definition();
-        let tags = SortedLayout { hours, slice_minutes, ..self.sorted_layout }.tags(definition);
-        let (upload, tally) = self.swapper.upload(builder, definition, tags).await?;
+        let (upload, tally) = file.upload(&self.swapper, definition, &self.sorted_layout).await?;
         self.uploads.push(upload);
         self.rows_out += tally;
         Ok(())
@@ -310,6 +308,18 @@ impl SortedFile {
     /// Encodes the next rows, on this thread.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
         self.builder.write(batch)
+    }
+
+    /// Uploads it with the level and the age of `layout`.
+    pub(crate) async fn upload(
+        self,
+        swapper: &Swapper,
+        definition: &Definition,
+        layout: &SortedLayout,
+    ) -> Result<(Upload, Tally)> {
+        let SortedFile { builder, hours, slice_minutes } = self;
+        let tags = SortedLayout { hours, slice_minutes, ..*layout }.tags(definition);
+        swapper.upload(builder, definition, tags).await
     }
 
     /// About how large it would be if it ended here.

@@ -148,7 +148,7 @@ impl Deletion {
             memory_bytes.min(node.limit_bytes() / MEMORY_PER_DELETE).clamp(1, 1 << 30);
         let (_claim, memory) = (node.claim(memory_bytes), Semaphore::new(memory_bytes));
         Deletion {
-            swapper: Swapper { bulk: table.ledger.bucket.bulk(), table, writer },
+            swapper: Swapper::with(table, writer),
             memory,
             memory_bytes: memory_bytes as u32,
             _claim,

@@ -26,7 +26,7 @@ pub use self::compaction::{Compaction, Input, SortedFile};
 pub use self::delete::Condition;
 pub(crate) use self::delete::{Deletion, rewriting_bytes};
 pub use self::retention::Ageing;
-use self::tally::Tally;
+pub(crate) use self::tally::Tally;
 pub(crate) use self::turns::{Party, claim_of};
 pub(crate) use self::upload::Upload;
 use crate::commit::Writer;
@@ -38,16 +38,46 @@ use crate::{
     Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Snapshot, TableName,
 };
 
+/// Whether the work on a file gives way to other threads.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Priority {
+    Usual,
+    Low,
+}
+
+impl Priority {
+    pub(crate) async fn compute<T: Send + 'static>(
+        self,
+        env: &apiary_bucket::Env,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match self {
+            Priority::Usual => env.compute(work).await,
+            Priority::Low => env.compute_at_low_priority(work).await,
+        }
+    }
+}
+
 /// One node's means of swapping files, under one lease.
-struct Swapper {
+pub(crate) struct Swapper {
     table: Arc<Table>,
     writer: Arc<Writer>,
     bulk: apiary_bucket::Bucket,
+    priority: Priority,
 }
 
 impl Swapper {
     async fn new(table: Arc<Table>) -> Result<Swapper> {
-        Ok(Swapper { writer: table.writer().await?, bulk: table.ledger.bucket.bulk(), table })
+        Ok(Swapper::with(table.clone(), table.writer().await?))
+    }
+
+    fn with(table: Arc<Table>, writer: Arc<Writer>) -> Swapper {
+        Swapper { bulk: table.ledger.bucket.bulk(), table, writer, priority: Priority::Low }
+    }
+
+    /// For a write, whose client is waiting.
+    pub(crate) fn for_a_client(table: Arc<Table>, writer: Arc<Writer>) -> Swapper {
+        Swapper { bulk: table.ledger.bucket.clone(), table, writer, priority: Priority::Usual }
     }
 
     fn node_bytes(&self) -> usize {
@@ -85,16 +115,22 @@ impl Swapper {
         let whole = (file.clone(), encoded.bytes.clone());
         // One after the other, so that they need no more memory together than apart.
         let derived = async {
-            let summaries = self.table.summarise(definition, whole.0.rows, whole.1.clone()).await;
+            let summaries = self
+                .table
+                .summarise(definition, whole.0.rows, whole.1.clone(), self.priority)
+                .await;
             match SeriesCopy::is_due(&whole.0, definition) {
-                true => (summaries, Some(self.table.copy_by_series(definition, whole).await)),
+                true => (
+                    summaries,
+                    Some(self.table.copy_by_series(definition, whole, self.priority).await),
+                ),
                 false => (summaries, None),
             }
         };
         let (key, bytes, schema) =
             (file.key.clone(), encoded.bytes.clone(), definition.stored_schema().clone());
         let tally =
-            env.compute_at_low_priority(|| Tally::of_file(Contents::check(file, bytes)?, schema));
+            self.priority.compute(env, || Tally::of_file(Contents::check(file, bytes)?, schema));
         let (tally, (summaries, copy)) = futures::join!(tally, derived);
         // The damage would be in this node's memory, and not in the bucket.
         let tally = tally.map_err(Error::internal)?;

@@ -11,8 +11,8 @@ use crate::data_file::row_hashes;
 use crate::{Contents, DataFile, Error, Result};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Tally {
-    pub(super) rows: u64,
+pub(crate) struct Tally {
+    pub(crate) rows: u64,
     /// The sum of a hash of each row. Unlike exclusive or, a sum notices a pair of extra copies.
     hashes: u64,
 }
@@ -33,7 +33,7 @@ impl Tally {
         Ok(self)
     }
 
-    pub(super) fn of(batch: &RecordBatch) -> Tally {
+    pub(crate) fn of(batch: &RecordBatch) -> Tally {
         let hashes = row_hashes(batch);
         let rows = hashes.len() as u64;
         Tally { rows, hashes: hashes.into_iter().fold(0, u64::wrapping_add) }

@@ -14,13 +14,13 @@
 mod build;
 mod hash;
 mod index;
-mod numbers;
+pub(crate) mod numbers;
 mod order;
 mod packing;
 mod pages;
 #[cfg(test)]
 mod tests;
-mod values;
+pub(crate) mod values;
 
 use std::collections::BTreeMap;
 

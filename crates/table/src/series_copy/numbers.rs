@@ -14,7 +14,7 @@ const POWERS: [f64; 10] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 const ROUNDER: f64 = (3_u64 << 51) as f64;
 
 /// The power of ten of some numbers, if they have one.
-type Exponent = Option<u8>;
+pub(crate) type Exponent = Option<u8>;
 
 /// Appends the `numbers` that stand for some values of `data_type`. A series ends at each of `ends`.
 pub(super) fn encode(
@@ -44,18 +44,29 @@ pub(super) fn decode(mut input: &[u8], count: usize, data_type: &DataType) -> Op
     for (rows, exponent) in exponents {
         let numbers = rest.split_off_mut(..rows)?;
         let Some(exponent) = exponent else { continue };
-        let power = *POWERS.get(usize::from(exponent))?;
+        POWERS.get(usize::from(exponent))?;
         match data_type {
-            DataType::Float64 => change(numbers, |it| fraction(it, power).to_bits() as i64),
-            DataType::Float32 => change(numbers, |it| bits_of_f32(fraction(it, power) as f32)),
-            _ => change(numbers, |it| it.wrapping_mul((power as u32).into())),
+            DataType::Float64 => change(numbers, |it| unscale(it, exponent, &DataType::Float64)),
+            DataType::Float32 => change(numbers, |it| unscale(it, exponent, &DataType::Float32)),
+            _ => change(numbers, |it| unscale(it, exponent, &DataType::Int64)),
         }
     }
     Some(numbers)
 }
 
+/// Undoes [`scale`] for one number.
+#[inline(always)]
+pub(crate) fn unscale(scaled: i64, exponent: u8, data_type: &DataType) -> i64 {
+    let power = POWERS[usize::from(exponent)];
+    match data_type {
+        DataType::Float64 => fraction(scaled, power).to_bits() as i64,
+        DataType::Float32 => bits_of_f32(fraction(scaled, power) as f32),
+        _ => scaled.wrapping_mul((power as u32).into()),
+    }
+}
+
 /// Scales `numbers` by the power that makes them smallest and loses nothing.
-fn scale(numbers: &mut [i64], data_type: &DataType) -> Exponent {
+pub(crate) fn scale(numbers: &mut [i64], data_type: &DataType) -> Exponent {
     match data_type {
         DataType::Float64 => {
             scale_floats(numbers, |bits| f64::from_bits(bits as u64), |it| it.to_bits() as i64)

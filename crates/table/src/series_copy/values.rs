@@ -38,7 +38,7 @@ pub(super) fn bits_of_f32(value: f32) -> i64 {
 }
 
 /// The inverse of [`numbers_of`].
-pub(super) fn array_of(numbers: Int64Array, data_type: &DataType) -> Option<ArrayRef> {
+pub(crate) fn array_of(numbers: Int64Array, data_type: &DataType) -> Option<ArrayRef> {
     Some(match data_type {
         DataType::Int64 | DataType::Float64 | DataType::Timestamp(..) => make_array(
             numbers.into_data().into_builder().data_type(data_type.clone()).build().ok()?,
@@ -65,7 +65,7 @@ pub(super) fn rank(number: i64, is_float: bool) -> i64 {
 
 /// The different strings of a column, numbered as they are met.
 #[derive(Default)]
-pub(super) struct Strings {
+pub(crate) struct Strings {
     bytes: Vec<u8>,
     ends: Vec<u32>,
     numbers: HashTable<u32>,
@@ -74,6 +74,11 @@ pub(super) struct Strings {
 impl Strings {
     /// The numbers that stand for `values`, of any type. `None` if the column cannot be copied.
     pub(super) fn number(&mut self, values: &dyn Array) -> Option<Int64Array> {
+        self.number_all(values).filter(|_| self.memory_bytes() <= MOST_STRINGS_BYTES)
+    }
+
+    /// Like [`Strings::number`], however many strings there are.
+    pub(crate) fn number_all(&mut self, values: &dyn Array) -> Option<Int64Array> {
         let strings: BinaryArray = match values.data_type() {
             DataType::Utf8 => values.as_string::<i32>().clone().into(),
             DataType::Binary => values.as_binary::<i32>().clone(),
@@ -85,9 +90,15 @@ impl Strings {
             let known = last.filter(|&(last, _)| last == string);
             i64::from(last.insert(known.unwrap_or_else(|| (string, self.intern(string)))).1)
         });
-        let numbers = Int64Array::new(numbers.collect(), values.nulls().cloned());
-        let memory_bytes = self.bytes.len() + self.ends.len() * BYTES_PER_STRING;
-        (memory_bytes <= MOST_STRINGS_BYTES).then_some(numbers)
+        Some(Int64Array::new(numbers.collect(), values.nulls().cloned()))
+    }
+
+    pub(crate) fn count(&self) -> u32 {
+        self.ends.len() as u32
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.bytes.len() + self.ends.len() * BYTES_PER_STRING
     }
 
     fn intern(&mut self, string: &[u8]) -> u32 {
@@ -103,7 +114,7 @@ impl Strings {
         number
     }
 
-    pub(super) fn get(&self, number: u32) -> &[u8] {
+    pub(crate) fn get(&self, number: u32) -> &[u8] {
         let start = number.checked_sub(1).map_or(0, |before| self.ends[before as usize]);
         &self.bytes[start as usize..self.ends[number as usize] as usize]
     }

@@ -1,5 +1,6 @@
 //! Carrying out one merge on this node, for its own planner or as a task of a job.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use apiary_bucket::Bucket;
 use apiary_swarm::jobs::{Activity, Assignment, Fault, Plan, Runner};
 use apiary_table::{
-    Claim, Compaction, DataFile, Definition, Error, ErrorKind, Result, Snapshot, TableName, Tables,
+    Claim, Compaction, DataFile, Definition, Error, Result, Snapshot, TableName, Tables,
 };
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::cut::Cut;
 use super::policy::{self, LeftOut, Merge, Sizes};
 use super::rewriter::{Effort, Rewriter};
+use crate::crew;
 
 /// A merge takes up to this part of the node's memory in inputs, and about three times that in all.
 const MEMORY_PER_MERGE: u64 = 15;
@@ -92,6 +94,16 @@ impl Merger {
         self.0.sizes
     }
 
+    pub(super) fn threads(&self) -> usize {
+        self.0.threads
+    }
+
+    /// The keys of the files that are likely to be replaced soon.
+    pub(crate) async fn passing_files(&self, snapshot: Snapshot) -> BTreeSet<String> {
+        let (sizes, now_ms) = (self.sizes(), self.bucket().store_time().timestamp_millis());
+        self.bucket().env().compute(move || policy::passing_files(&snapshot, sizes, now_ms)).await
+    }
+
     /// How many merges would begin if nothing more were written to the table.
     pub(crate) async fn pending(&self, snapshot: Snapshot) -> usize {
         let sizes = self.sizes();
@@ -109,6 +121,10 @@ impl Merger {
     async fn turn(&self, merge: &Merge) -> SemaphorePermit<'_> {
         let turns = if merge.is_heavy(self.sizes()) { &self.0.heavy } else { &self.0.light };
         turns.acquire().await.expect("the semaphore is never closed")
+    }
+
+    pub(super) async fn heavy_turn(&self) -> SemaphorePermit<'_> {
+        self.0.heavy.acquire().await.expect("the semaphore is never closed")
     }
 
     async fn run_in(
@@ -251,20 +267,11 @@ impl Plan for Job {
         if merge.inputs.len() > 1 && merge.weight_bytes > 2 * self.merger.sizes().merge_bytes {
             return Err(Fault::Node("the merge is too large for this node's --memory".into()));
         }
-        match self.merger.run_afresh(table, merge).await {
-            Ok(ending) => Ok(serde_json::to_vec(&ending).expect("an ending is plain data").into()),
-            Err(error) if error.kind() == ErrorKind::Unavailable => {
-                Err(Fault::Transient(error.to_string()))
-            }
-            Err(error) => Err(Fault::Node(error.to_string())),
-        }
+        let ending = self.merger.run_afresh(table, merge).await.map_err(crew::fault)?;
+        Ok(serde_json::to_vec(&ending).expect("an ending is plain data").into())
     }
 
-    /// The bulk transfers of a node's own process are those of its upkeep.
     async fn activity(&self) -> Option<Activity> {
-        Some(Activity {
-            transferred_bytes: self.merger.bucket().bulk_bytes(),
-            ..Activity::default()
-        })
+        Some(crew::activity(self.merger.bucket()))
     }
 }

@@ -7,11 +7,13 @@
 //! have any file.
 //!
 //! The node that tends a table does the light merges itself, as they come. Heavy ones go on beside
-//! those, so the tail of tiny files stays short meanwhile. Only a backlog of heavy merges is handed
-//! to the swarm, as a job that gives way to queries.
+//! those, so the tail of tiny files stays short meanwhile. Only a backlog is handed
+//! to the swarm, as a job that gives way to queries. A large write can be sorted [on its way in](load).
 
+mod buffer;
 mod cut;
 mod gather;
+mod load;
 mod merger;
 mod order;
 mod policy;
@@ -26,28 +28,27 @@ use std::time::Duration;
 
 use apiary_bucket::{Moment, Task};
 use apiary_swarm::Member;
-use apiary_swarm::jobs::{Jobs, Kind, Spec, Stage};
+use apiary_swarm::jobs::Jobs;
 use apiary_table::{Definition, Error, Result, Snapshot, TableName};
 use async_trait::async_trait;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+pub use self::load::Load;
 pub use self::merger::Merger;
 use self::merger::{Backlog, Ending};
 use self::policy::LeftOut;
 pub use self::span::is_in_a_cell;
+use crate::crew::Crew;
 use crate::{Round, UpkeepTask};
 
 const PACE: Duration = Duration::from_millis(500);
 /// How often to look again while merges are waiting for their time, or are under way.
 const WHILE_WAITING: Duration = Duration::from_secs(2);
 const LIGHT_MERGES_PER_ROUND: usize = 8;
-/// More heavy merges than this are worth waking the swarm for.
-const MOST_HEAVY_MERGES_HERE: usize = 2;
-/// A job ends with its slowest task, so each node is given several.
-const TASKS_PER_NODE: usize = 8;
-const MOST_TASKS: usize = 512;
+/// More light merges than this are a backlog, of which the rest are treated as heavy ones.
+const MOST_LIGHT_MERGES_HERE: usize = 4 * LIGHT_MERGES_PER_ROUND;
 const AFTER_HEAVY_FAILURE: Duration = Duration::from_secs(15);
 /// How long a damaged file is left out of merges. Somebody may put a good copy in its place.
 const AFTER_DAMAGE: Duration = Duration::from_secs(10 * 60);
@@ -63,16 +64,10 @@ const AFTER_OVERTAKING: Duration = Duration::from_secs(5 * 60);
 /// The upkeep task of compaction.
 #[derive(Debug)]
 pub struct Compactor {
-    crew: Crew,
+    pub(crate) crew: Crew,
+    pub(crate) merger: Merger,
     /// Has no entry for a table that is tidy.
     desks: Mutex<BTreeMap<TableName, Desk>>,
-}
-
-#[derive(Debug, Clone)]
-struct Crew {
-    member: Member,
-    merger: Merger,
-    jobs: Jobs,
 }
 
 /// What is remembered of a table from one round to the next. Losing it costs only repeated work.
@@ -87,14 +82,14 @@ struct Desk {
 }
 
 impl Compactor {
-    /// `jobs` must have `merger` as its runner for [`Kind::Upkeep`].
+    /// `jobs` must have `merger` as its runner for upkeep, by itself or [with a packer](crate::packs::Packer::runner).
     pub fn new(member: Member, merger: Merger, jobs: Jobs) -> Compactor {
-        Compactor { crew: Crew { member, merger, jobs }, desks: Mutex::default() }
+        Compactor { crew: Crew { member, jobs }, merger, desks: Mutex::default() }
     }
 
     /// Starts what is due, and says how soon to look again even if the table does not change.
     async fn round(&self, snapshot: &Snapshot, desk: &mut Desk) -> Result<Option<Duration>> {
-        let Crew { member, merger, .. } = &self.crew;
+        let (member, merger) = (&self.crew.member, &self.merger);
         let (bucket, env, sizes) = (member.bucket(), member.bucket().env(), merger.sizes());
         desk.damaged.retain(|_, until| env.now() < *until);
         let (table, now_ms) = (snapshot.clone(), bucket.store_time().timestamp_millis());
@@ -121,12 +116,13 @@ impl Compactor {
         let (due, is_tidy) = env.compute(plan).await;
         let (mut heavy, mut light): (Vec<_>, Vec<_>) =
             due.into_iter().partition(|it| it.is_heavy(sizes));
+        heavy.extend(light.drain(MOST_LIGHT_MERGES_HERE.min(light.len())..));
 
         if desk.heavy.is_none() && !heavy.is_empty() {
-            heavy.truncate(MOST_TASKS.min(TASKS_PER_NODE * self.crew.size()));
+            heavy.truncate(self.crew.capacity());
             desk.taken = heavy.iter().flat_map(|merge| merge.inputs.clone()).collect();
             let backlog = Backlog { table: snapshot.name().clone(), merges: heavy };
-            desk.heavy = Some(bucket.spawn(self.crew.clone().clear(backlog)));
+            desk.heavy = Some(bucket.spawn(clear(backlog, self.crew.clone(), merger.clone())));
         }
         light.truncate(LIGHT_MERGES_PER_ROUND);
         for ending in join_all(light.iter().map(|merge| merger.run(snapshot, merge))).await {
@@ -154,7 +150,7 @@ impl UpkeepTask for Compactor {
                 desk.note(ending, self.crew.member.bucket().env().now());
             }
         }
-        let at_latest = match self.crew.merger.tables().snapshot_for_upkeep(table).await {
+        let at_latest = match self.merger.tables().snapshot_for_upkeep(table).await {
             Ok(snapshot) => self.round(&snapshot, &mut desk).await,
             Err(Error::NotFound(_)) => Ok(None),
             Err(error) => Err(error),
@@ -178,49 +174,22 @@ impl Desk {
     }
 }
 
-impl Crew {
-    /// How many nodes could work on a job of this node's.
-    fn size(&self) -> usize {
-        self.member.roster().alive_of(self.member.build()).count().max(1)
-    }
-
-    /// Sees heavy merges through. Whatever is left undone is planned again.
-    async fn clear(self, backlog: Backlog) -> Vec<Ending> {
-        let is_alone = self.size() <= 1;
-        let outcome = match is_alone || backlog.merges.len() <= MOST_HEAVY_MERGES_HERE {
-            true => self.clear_here(&backlog).await,
-            false => self.clear_together(&backlog).await,
-        };
-        if let Err(error) = &outcome {
-            tracing::warn!(table = %backlog.table, %error, "merges left undone");
-            self.member.bucket().env().sleep(AFTER_HEAVY_FAILURE).await;
+/// Sees merges through. Whatever is left undone is planned again.
+async fn clear(backlog: Backlog, crew: Crew, merger: Merger) -> Vec<Ending> {
+    let Backlog { table, merges } = &backlog;
+    let outcome = match crew.is_worth_waking_for(merges.len()) {
+        true => crew.share(format!("compaction of {table}"), &backlog, merges.len()).await,
+        false => {
+            // Each merge has its turn as soon as the one before has only its commit to wait for.
+            let merges = Vec::from_iter(merges.iter().map(|it| merger.run_afresh(table, it)));
+            stream::iter(merges).buffered(2).try_collect().await
         }
-        outcome.unwrap_or_default()
+    };
+    if let Err(error) = &outcome {
+        tracing::warn!(%table, %error, "merges left undone");
+        crew.member.bucket().env().sleep(AFTER_HEAVY_FAILURE).await;
     }
-
-    /// Each merge has its turn as soon as the one before has only its commit to wait for.
-    async fn clear_here(&self, Backlog { table, merges }: &Backlog) -> Result<Vec<Ending>> {
-        let merges = Vec::from_iter(merges.iter().map(|it| self.merger.run_afresh(table, it)));
-        stream::iter(merges).buffered(2).try_collect().await
-    }
-
-    async fn clear_together(&self, backlog: &Backlog) -> Result<Vec<Ending>> {
-        let spec = Spec {
-            answer_reads_pins: false,
-            kind: Kind::Upkeep,
-            // A merge whose inputs have been replaced has nothing to do.
-            pins: Vec::new(),
-            statement: format!("compaction of {}", backlog.table),
-            plan: serde_json::to_vec(backlog).map_err(Error::internal)?.into(),
-            stages: vec![Stage {
-                affinities: vec![None; backlog.merges.len()],
-                inputs: Vec::new(),
-            }],
-        };
-        let job = self.jobs.submit_unnamed(spec).await.map_err(Error::internal)?;
-        let results = job.wait().await.map_err(Error::internal)?.into_values().flatten();
-        results.map(|result| serde_json::from_slice(&result).map_err(Error::internal)).collect()
-    }
+    outcome.unwrap_or_default()
 }
 
 fn time_column(definition: &Definition) -> Option<usize> {

@@ -86,17 +86,6 @@ impl Keyed {
         self.batch.num_rows()
     }
 
-    /// The memory that it holds, and that sorting will need for it: a position for each row, and a
-    /// copy of one column at a time.
-    pub(super) fn size_bytes(&self) -> usize {
-        let columns = self.batch.columns().iter().map(|column| column.get_array_memory_size());
-        let sorting_bytes = self.rows() * size_of::<u32>() + self.bounds.len() * 8;
-        columns.clone().sum::<usize>()
-            + columns.max().unwrap_or(0)
-            + self.groups.size()
-            + sorting_bytes
-    }
-
     /// Compares as `row` should.
     pub(super) fn key(&self, row: usize) -> (&[u8], Option<i64>) {
         (self.groups.row(self.stretch_of(row)).data(), self.time(row))

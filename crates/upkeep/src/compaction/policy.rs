@@ -11,10 +11,14 @@
 //! - A **cell** has the pieces that merges have [cut](super::cut) for it. Once the writers have
 //!   moved on, they become one file that covers the whole cell.
 //!
+//! A load is not written again for the sake of a few rows. Its large pieces stay as they are, and the late rows
+//! of neighbouring cells are merged with each other, into cells as wide as their own density calls for.
+//!
 //! At four files a second, levels 1 to 3 are reached after 4 seconds, a minute and 17 minutes.
 //!
 //! When nothing large is due, [outdated](DataFile::is_outdated) files are written again as they are,
-//! whatever their level, and so gain the summaries, copies and checksums of this build.
+//! whatever their level, and so gain the summaries, copies and checksums of this build. So are those that lack the
+//! age by which a retention goes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -48,6 +52,14 @@ const BULK_WAIT_MS: i64 = 30_000;
 /// A cell waits for bulk files to be cut, since they may have more rows for it, unless they arrived
 /// this long after its own.
 const CELL_WAIT_MS: i64 = 600_000;
+/// A load whose writes are sorted on their way in is taken to go on for this long after the last.
+const SORTED_LOAD_WAIT_MS: i64 = 15_000;
+/// Late rows do not have a settled cell written again if it is this many times their size. A cell is settled
+/// if its other pieces stay, or if it has one file, which is older than them by this much.
+const MOST_REWRITING_FOR_LATE_ROWS: u64 = 16;
+const BACKFILL_MS: i64 = 24 * 3_600_000;
+/// The late rows of two cells are merged unless more than this many cells lie between.
+const MOST_CELLS_BETWEEN_LATE_ROWS: i64 = 16;
 /// The writers have moved on from a cell once another has rows that are newer by this much.
 const MOVED_ON_MS: i64 = 60_000;
 /// Rows share a file only if they were committed within this part of the table's retention.
@@ -75,6 +87,16 @@ impl Sizes {
     /// A file this large gains nothing by being merged with its like.
     fn full_bytes(self) -> u64 {
         self.merge_bytes / 2
+    }
+
+    /// A piece of a load that is this large is not worth writing again.
+    pub(super) fn staying_bytes(self) -> u64 {
+        self.merge_bytes / 3
+    }
+
+    /// What the rows that are sorted at once may take.
+    pub(super) fn buffer_bytes(self) -> usize {
+        2 * self.merge_bytes as usize
     }
 
     /// Less than this is merged in passing, by the node that tends the table, whose tail of tiny
@@ -150,6 +172,8 @@ struct Planner<'a> {
     is_quiet: bool,
     /// When the oldest bulk file arrived, of those that have yet to be cut.
     loading_since_ms: Option<i64>,
+    /// Whether writes that were sorted on their way in are still arriving.
+    is_loading_sorted: bool,
     merges: Vec<Merge>,
 }
 
@@ -161,6 +185,16 @@ pub(super) struct LeftOut {
     /// New files whose rows may yet be corrected.
     pub(super) young: BTreeSet<String>,
     pub(super) damaged: BTreeSet<String>,
+}
+
+/// The keys of the files that are due to be merged, and of those that a load under way may add neighbours to.
+pub(super) fn passing_files(snapshot: &Snapshot, sizes: Sizes, now_ms: i64) -> BTreeSet<String> {
+    let items = Vec::from_iter(snapshot.files().map(|file| Item::of(file, snapshot)));
+    let is_loading = items.iter().any(|it| it.is_bulk(sizes) || it.is_of_sorted_load_at(now_ms));
+    let recent = items.iter().filter(|it| is_loading && !it.has_rested(now_ms, CELL_WAIT_MS));
+    let merges = plan(snapshot, sizes, i64::MAX, &LeftOut::default());
+    let merged = merges.into_iter().flat_map(|merge| merge.inputs);
+    recent.map(|item| item.file.key.clone()).chain(merged).collect()
 }
 
 /// The merges that are due at `now_ms`. No two share a file.
@@ -178,6 +212,7 @@ pub(super) fn plan(
         now_ms,
         is_quiet: false,
         loading_since_ms: None,
+        is_loading_sorted: items.iter().any(|item| item.is_of_sorted_load_at(now_ms)),
         merges: Vec::new(),
     };
     planner.is_quiet = planner.has_rested(&items, QUIET_MS);
@@ -185,17 +220,20 @@ pub(super) fn plan(
     let moved_on_ms = newest_in_a_cell.map_or(i64::MIN, |item| item.arrived_ms - MOVED_ON_MS);
 
     items.retain(|item| !left_out.damaged.contains(&item.file.key));
-    let is_outdated =
-        |it: &Item| it.file.is_outdated() || SeriesCopy::is_due(it.file, snapshot.definition());
+    let has_retention = snapshot.definition().options.retention.is_some();
+    let is_outdated = |it: &Item| {
+        it.file.is_outdated()
+            || SeriesCopy::is_due(it.file, snapshot.definition())
+            || has_retention && it.was_written_sorted()
+    };
     let outdated = Vec::from_iter(items.iter().copied().filter(is_outdated));
     items.retain(|item| item.level < LAST_LEVEL);
-    let is_bulk = |item: &Item| item.level == 0 && item.weight_bytes >= sizes.bulk_bytes();
+    let is_bulk = |item: &Item| item.is_bulk(sizes);
     planner.loading_since_ms = items.iter().find(|item| is_bulk(item)).map(|item| item.arrived_ms);
     items.retain(|item| !left_out.taken.contains(&item.file.key));
     items.retain(|item| !left_out.young.contains(&item.file.key));
     let (level_zero, sorted_layout): (Vec<_>, Vec<_>) =
         items.into_iter().partition(|item| item.level == 0);
-    let has_retention = snapshot.definition().options.retention.is_some();
     let (aged, level_zero): (Vec<_>, Vec<_>) = level_zero
         .into_iter()
         .partition(|item| has_retention && item.file.committed_by_ms().is_some());
@@ -208,18 +246,24 @@ pub(super) fn plan(
     let (mut eras, cells): (BTreeMap<_, _>, BTreeMap<_, _>) = compaction_groups(sorted_layout)
         .into_iter()
         .partition(|(compaction_group, _)| compaction_group.cell().is_none());
+    let is_substantial = |items: &[Item]| weight(items) >= sizes.substantial_bytes();
+    let last_full = cells.iter().rfind(|(_, items)| is_substantial(items)).map(|(group, _)| *group);
+    let mut strays = Vec::new();
     // A merge that is under way may have most of any cell's rows, which would leave the rest
     // looking like strays.
     for (compaction_group, items) in cells.into_iter().filter(|_| left_out.taken.is_empty()) {
         let is_closed =
             planner.is_whole(&items) && items.iter().all(|it| it.arrived_ms < moved_on_ms);
-        if is_closed && weight(&items) < sizes.substantial_bytes() {
-            let era =
-                CompactionGroup { span: compaction_group.span.map(Span::era), ..compaction_group };
-            eras.entry(era).or_default().extend(items);
+        let is_passed = planner.is_loaded(&items) && Some(compaction_group) < last_full;
+        if (is_closed || is_passed) && !is_substantial(&items) {
+            strays.extend(items);
         } else if let Some(cell) = compaction_group.cell() {
-            planner.cell(cell, items, is_closed);
+            strays.extend(planner.cell(cell, items, is_closed));
         }
+    }
+    for item in planner.late_rows(strays) {
+        let span = item.compaction_group.span.map(Span::era);
+        eras.entry(CompactionGroup { span, ..item.compaction_group }).or_default().push(item);
     }
     for (compaction_group, mut items) in eras {
         items.sort_by_key(|item| item.arrived_ms);
@@ -256,6 +300,24 @@ impl<'a> Item<'a> {
             compaction_group,
         }
     }
+
+    /// A time in the future is somebody's mistake, and is not waited for.
+    fn has_rested(&self, now_ms: i64, for_ms: i64) -> bool {
+        now_ms.abs_diff(self.arrived_ms) >= for_ms as u64
+    }
+
+    fn is_bulk(&self, sizes: Sizes) -> bool {
+        self.level == 0 && self.weight_bytes >= sizes.bulk_bytes()
+    }
+
+    /// Whether a [large write](super::load) made it, and no compaction.
+    fn was_written_sorted(&self) -> bool {
+        self.level > 0 && self.file.committed_by_ms().is_none()
+    }
+
+    fn is_of_sorted_load_at(&self, now_ms: i64) -> bool {
+        !self.has_rested(now_ms, SORTED_LOAD_WAIT_MS) && self.was_written_sorted()
+    }
 }
 
 /// Values that compress to nearly nothing still take time and memory to merge, and to scan.
@@ -291,16 +353,20 @@ fn compaction_groups(items: Vec<Item>) -> BTreeMap<CompactionGroup, Vec<Item>> {
 }
 
 impl Planner<'_> {
-    /// A time in the future is somebody's mistake, and is not waited for.
     fn has_rested(&self, items: &[Item], for_ms: i64) -> bool {
-        items.iter().all(|item| self.now_ms.abs_diff(item.arrived_ms) >= for_ms as u64)
+        items.iter().all(|item| item.has_rested(self.now_ms, for_ms))
     }
 
-    /// Whether no bulk file is likely to have more rows for the compaction group that holds `items`.
+    /// Whether no load is likely to have more rows for the compaction group that holds `items`.
     fn is_whole(&self, items: &[Item]) -> bool {
         let is_older =
             |since_ms: i64| items.iter().all(|it| since_ms - it.arrived_ms >= CELL_WAIT_MS);
         self.loading_since_ms.is_none_or(is_older)
+            && (!self.is_loading_sorted || self.has_rested(items, CELL_WAIT_MS))
+    }
+
+    fn is_loaded(&self, items: &[Item]) -> bool {
+        self.is_whole(items) && self.has_rested(items, QUIET_MS)
     }
 
     fn trickle(&mut self, items: &[Item]) {
@@ -375,15 +441,32 @@ impl Planner<'_> {
         let items = if era.is_some() { self.unless_overfull(items) } else { items };
         let first_fan_in = match self.loading_since_ms {
             Some(_) => FAN_IN_WHILE_LOADING,
+            None if self.is_loading_sorted => FAN_IN_WHILE_LOADING,
             None if self.is_quiet => FAN_IN_WHEN_QUIET[1],
             None => FAN_IN,
         };
         self.levels(&items, first_fan_in, None);
     }
 
-    fn cell(&mut self, cell: Span, items: Vec<Item>, is_closed: bool) {
-        let items = self.unless_overfull(items);
-        let is_loaded = self.is_whole(&items) && self.has_rested(&items, QUIET_MS);
+    /// Returns the pieces that are too small to have the rest written again.
+    fn cell<'i>(&mut self, cell: Span, items: Vec<Item<'i>>, is_closed: bool) -> Vec<Item<'i>> {
+        let (mut items, sizes) = (self.unless_overfull(items), self.sizes);
+        let (is_loaded, cell_bytes) = (self.is_loaded(&items), weight(&items));
+        let stays = |item: &Item| {
+            let is_large = item.level == 1 && item.weight_bytes >= sizes.staying_bytes();
+            is_large && (cell_bytes > sizes.merge_bytes || item.was_written_sorted())
+        };
+        items.retain(|item| !stays(item));
+        let is_late = |it: &Item| it.level == 1 && it.weight_bytes < sizes.substantial_bytes();
+        let (late, rest): (Vec<Item>, Vec<Item>) = items.iter().partition(|item| is_late(item));
+        let is_settled = match rest[..] {
+            [] => true,
+            [only] => late.iter().all(|it| it.arrived_ms - only.arrived_ms >= BACKFILL_MS),
+            _ => false,
+        };
+        if is_settled && weight(&late) * MOST_REWRITING_FOR_LATE_ROWS <= cell_bytes {
+            return if is_loaded { late } else { Vec::new() };
+        }
         let is_due = |item: &Item| is_closed || is_loaded && item.level <= LAST_LOADING_LEVEL;
         let (due, mut others): (Vec<_>, Vec<_>) = items.iter().partition(|item| is_due(item));
         // Small pieces wait for a full fan-in, or they would climb a level with every pause.
@@ -393,6 +476,42 @@ impl Planner<'_> {
             others = items;
         }
         self.levels(&others, FAN_IN, Some(Cut::Keep(cell)));
+        Vec::new()
+    }
+
+    /// Merges those of `strays` that loads have left in neighbouring cells, and returns the others.
+    fn late_rows<'i>(&mut self, strays: Vec<Item<'i>>) -> Vec<Item<'i>> {
+        let (mut late, mut others): (Vec<_>, Vec<_>) =
+            strays.into_iter().partition(|item| item.level == 1);
+        late.sort_by_key(|it| (it.compaction_group.retention_window, it.compaction_group.span));
+        let are_neighbours = |a: &Item, b: &Item| {
+            let (a, b) = (a.compaction_group, b.compaction_group);
+            a.retention_window == b.retention_window
+                && a.span.zip(b.span).is_some_and(|(a, b)| {
+                    let (narrower, wider) =
+                        (a.width_hours.min(b.width_hours), a.width_hours.max(b.width_hours));
+                    wider <= narrower * MOST_NESTING
+                        && b.hours().start - a.hours().end
+                            <= MOST_CELLS_BETWEEN_LATE_ROWS * narrower
+                })
+        };
+        let is_loading = self.is_loading_sorted || self.loading_since_ms.is_some();
+        for neighbours in late.chunk_by(are_neighbours) {
+            for group in self.pack(neighbours) {
+                // While a load goes on, cells are finished one by one, and their late rows wait for each other.
+                if is_loading
+                    && weight(group) < self.sizes.staying_bytes()
+                    && group.len() < MOST_INPUTS / 4
+                {
+                    continue;
+                }
+                match group.len() > 1 && weight(group) >= self.sizes.substantial_bytes() {
+                    true => self.merge(group, None),
+                    false => others.extend(group),
+                }
+            }
+        }
+        others
     }
 
     fn levels(&mut self, items: &[Item], first_fan_in: usize, cut: Option<Cut>) {
@@ -410,7 +529,9 @@ impl Planner<'_> {
     /// cells are too wide. This cuts such pieces again, and returns the other items.
     fn unless_overfull<'i>(&mut self, items: Vec<Item<'i>>) -> Vec<Item<'i>> {
         let pieces: Vec<_> = items.iter().filter(|item| item.level == 1).copied().collect();
-        if weight(&pieces) <= self.sizes.merge_bytes {
+        // The node that took a large write may have had more memory than this one.
+        let slack = if pieces.iter().all(Item::was_written_sorted) { 2 } else { 1 };
+        if weight(&pieces) <= slack * self.sizes.merge_bytes {
             return items;
         }
         let hours = pieces.iter().filter_map(|piece| self.hours(piece));

@@ -1,8 +1,7 @@
 //! The steps of one merge, and the threads that they run on.
 //!
-//! Memory allows a node only one heavy merge, so that one is spread over its cores. Several
-//! threads sort the inputs into runs. Then one thread merges the runs while another encodes the
-//! rows, and meanwhile the file before is summarised, checked and uploaded.
+//! One thread reads the inputs into a [`Sorter`]. Then one takes the rows out in order while another encodes
+//! them, and meanwhile the file before is summarised, checked and uploaded.
 //!
 //! Each step on a thread is short, since a merge that is dropped stops only between steps.
 
@@ -15,8 +14,6 @@ use apiary_bucket::Env;
 use apiary_table::{
     Compaction, Contents, Definition, Error, Incompressible, Input, Result, SortedFile,
 };
-use futures::future::try_join_all;
-use parking_lot::Mutex;
 
 use super::cut::{Census, Cut, Outputs};
 use super::order::Order;
@@ -24,17 +21,12 @@ use super::policy::{self, Sizes};
 use super::sorter::{MergedRuns, Run, Sorter};
 use super::span::Span;
 
-/// More would only make shorter runs, since they share the memory.
-const MOST_THREADS: usize = 4;
 /// How far merging may get ahead of encoding.
 const BATCHES_AHEAD: usize = 4;
-/// The runs in memory may take this many times what a merge may read. Rows that compress far better in
-/// their files than in runs need more, and are then written out in several rounds, each sorted by itself.
-const RUNS_PER_MERGE_BYTES: usize = 3;
 const LONGEST_ROW_OF_A_RUN_BYTES: usize = 16 << 10;
 
 /// The inputs that are still to be sorted, or the rest of them, each with its weight.
-type Unsorted = Mutex<VecDeque<(u64, Run)>>;
+type Unsorted = VecDeque<(u64, Run)>;
 
 pub(super) struct Rewriter<'a> {
     pub(super) env: &'a Env,
@@ -63,44 +55,40 @@ impl Rewriter<'_> {
         let incompressible = self.step(move || Incompressible::among(&contents)).await;
         let order =
             Arc::new(Order::new(self.definition.clone(), outputs).map_err(Error::internal)?);
-        let (mut runs, unsorted) = self.open(inputs)?;
+        let (mut runs, mut unsorted) = self.open(inputs)?;
         loop {
-            runs.extend(self.sort(&unsorted, &order, &incompressible).await?);
+            runs.extend(self.sort(&mut unsorted, &order, &incompressible).await?);
             let (merge_order, runs) = (order.clone(), std::mem::take(&mut runs));
-            let writer = Writer {
-                merge: self.step(|| MergedRuns::new(merge_order, runs)).await?,
-                order: order.clone(),
-                incompressible: incompressible.clone(),
-                expected_bytes: weight_bytes.min(self.sizes.merge_bytes) as usize * 9 / 8,
-                most_bytes: 2 * self.sizes.merge_bytes as usize,
-                has_helper: self.threads() > 1,
-            };
+            let rows = (self.step(|| MergedRuns::new(merge_order, runs)).await?, order.clone());
+            let writer =
+                Writer::new(rows, incompressible.clone(), weight_bytes, self.sizes, self.threads());
             self.write(writer, compaction).await?;
-            if unsorted.lock().is_empty() {
+            if unsorted.is_empty() {
                 return Ok(());
             }
         }
     }
 
-    async fn write(&self, mut writer: Writer, compaction: &mut Compaction) -> Result<()> {
-        let mut finished = None;
-        loop {
+    async fn write(&self, writer: Writer, compaction: &mut Compaction) -> Result<()> {
+        let (mut finished, mut writer) = (None, Some(writer));
+        while finished.is_some() || writer.is_some() {
             let add = async {
                 let Some(file) = finished.take() else { return Ok(()) };
                 compaction.add(file).await
             };
-            let write = self.step(|| Ok((writer.next_file()?, writer)));
+            let write = async {
+                let Some(writer) = writer.take() else { return Ok((None, None)) };
+                self.step(|| writer.next_file()).await
+            };
             ((), (finished, writer)) = futures::try_join!(add, write)?;
-            if finished.is_none() {
-                return Ok(());
-            }
         }
+        Ok(())
     }
 
     fn threads(&self) -> usize {
         match self.effort {
             Effort::Light => 1,
-            Effort::Heavy { threads } => threads.clamp(1, MOST_THREADS),
+            Effort::Heavy { threads } => threads,
         }
     }
 
@@ -137,44 +125,36 @@ impl Rewriter<'_> {
             });
             (weight_bytes, Box::new(opened_later) as Run)
         });
-        let unsorted = Mutex::new(unsorted.collect());
+        let unsorted = unsorted.collect();
         Ok((inputs.into_iter().map(open).collect::<Result<_>>()?, unsorted))
     }
 
     /// Makes runs of as much of `unsorted` as there is room for.
     async fn sort(
         &self,
-        unsorted: &Unsorted,
+        unsorted: &mut Unsorted,
         order: &Arc<Order>,
         incompressible: &Incompressible,
     ) -> Result<Vec<Run>> {
-        let most_open = self.sizes.open_files(self.definition);
-        let sorters = self.threads().min(unsorted.lock().len()).min(most_open);
-        let merge_bytes = self.sizes.merge_bytes as usize;
-        let sort_some = async |_| {
-            let most_bytes = RUNS_PER_MERGE_BYTES * merge_bytes / sorters;
-            let mut sorter =
-                Sorter::new(order.clone(), incompressible, merge_bytes / sorters.max(2));
-            while sorter.stored_bytes() <= most_bytes
-                && let Some(mut helping) = self.next_helping(unsorted)
-            {
-                let read = move || {
-                    while sorter.stored_bytes() <= most_bytes
-                        && let Some((_, input)) = helping.front_mut()
-                    {
-                        match input.next() {
-                            Some(batch) => sorter.push(batch?)?,
-                            None => drop(helping.pop_front()),
-                        }
+        let mut sorter = Sorter::new(order.clone(), incompressible, self.sizes)?;
+        while !sorter.is_full()
+            && let Some(mut helping) = self.next_helping(unsorted)
+        {
+            let read = move || {
+                while !sorter.is_full()
+                    && let Some((_, input)) = helping.front_mut()
+                {
+                    match input.next() {
+                        Some(batch) => sorter.push(&batch?)?,
+                        None => drop(helping.pop_front()),
                     }
-                    Ok::<_, Error>((sorter, helping))
-                };
-                (sorter, helping) = self.step(read).await?;
-                helping.into_iter().rev().for_each(|left| unsorted.lock().push_front(left));
-            }
-            self.step(|| sorter.finish()).await
-        };
-        Ok(try_join_all((0..sorters).map(sort_some)).await?.into_iter().flatten().collect())
+                }
+                Ok::<_, Error>((sorter, helping))
+            };
+            (sorter, helping) = self.step(read).await?;
+            helping.into_iter().rev().for_each(|left| unsorted.push_front(left));
+        }
+        self.step(|| sorter.finish()).await
     }
 
     /// Whether `input` is in order already, large enough to be worth keeping open, and has no rows so long
@@ -188,8 +168,8 @@ impl Rewriter<'_> {
     }
 
     /// Enough inputs for one step, unless none are left.
-    fn next_helping(&self, queue: &Unsorted) -> Option<VecDeque<(u64, Run)>> {
-        let (mut queue, mut helping, mut bytes) = (queue.lock(), VecDeque::new(), 0);
+    fn next_helping(&self, queue: &mut Unsorted) -> Option<Unsorted> {
+        let (mut helping, mut bytes) = (VecDeque::new(), 0);
         while bytes < self.sizes.run_bytes()
             && let Some(input @ (weight_bytes, _)) = queue.pop_front()
         {
@@ -212,7 +192,7 @@ fn take_census(inputs: Vec<Contents>, definition: &Definition, column: usize) ->
 }
 
 /// Sorted rows on their way into files, one file at a time.
-struct Writer {
+pub(super) struct Writer {
     merge: MergedRuns,
     order: Arc<Order>,
     incompressible: Incompressible,
@@ -223,9 +203,29 @@ struct Writer {
 }
 
 impl Writer {
-    fn next_file(&mut self) -> Result<Option<SortedFile>> {
-        let Writer { merge, order, incompressible, expected_bytes, most_bytes, has_helper } = self;
-        let Some(output) = merge.next_output()? else { return Ok(None) };
+    /// For rows that are expected to take about so many `bytes`.
+    pub(super) fn new(
+        (merge, order): (MergedRuns, Arc<Order>),
+        incompressible: Incompressible,
+        bytes: u64,
+        sizes: Sizes,
+        threads: usize,
+    ) -> Writer {
+        Writer {
+            merge,
+            order,
+            incompressible,
+            expected_bytes: bytes.min(sizes.merge_bytes) as usize * 9 / 8,
+            most_bytes: 2 * sizes.merge_bytes as usize,
+            has_helper: threads > 1,
+        }
+    }
+
+    /// The next file, and the writer again unless it has no rows left.
+    pub(super) fn next_file(mut self) -> Result<(Option<SortedFile>, Option<Writer>)> {
+        let Writer { merge, order, incompressible, expected_bytes, most_bytes, has_helper } =
+            &mut self;
+        let Some(output) = merge.next_output()? else { return Ok((None, None)) };
         let span = order.outputs.span(output);
         let (hours, slice_minutes) = (span.map(Span::hours), span.map(Span::slice_minutes));
         let mut file = SortedFile::with(
@@ -250,7 +250,7 @@ impl Writer {
             true => try_for_each_ahead(batches, write)?,
             false => batches.try_for_each(write)?,
         }
-        Ok(Some(file))
+        Ok((Some(file), merge.next_output()?.and(Some(self))))
     }
 }
 

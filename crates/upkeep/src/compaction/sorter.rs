@@ -1,7 +1,7 @@
 //! Sorting more rows than fit in memory, without a disk.
 //!
-//! A board's disk may be full or stalled. But sorted readings shrink tenfold as Parquet, so the
-//! runs of an ordinary merge sort are kept in memory in that form. Each is a queue of small
+//! As a rule a merge's rows all fit in one [`Buffer`]. Text that seldom repeats does not, and a board's disk may be
+//! full or stalled. So the runs of an ordinary merge sort are then kept in memory, as Parquet. Each is a queue of small
 //! segments that are freed as the merge passes them, while its output grows in their place.
 //!
 //! Nothing here relies on how well rows compress. Runs that are too many to be read side by side are
@@ -18,21 +18,28 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::basic::Compression;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
+use super::buffer::Buffer;
 use super::cut::PLACES_PER_OUTPUT;
 use super::gather::gather;
 use super::order::{Keyed, Order, in_order};
+use super::policy::Sizes;
 
+/// The runs in memory may take this many times what a merge may read. Rows that compress far better in
+/// their files than in runs need more, and are then written out in several rounds, each sorted by itself.
+const RUNS_PER_MERGE_BYTES: usize = 3;
+/// The rows of a large batch lie closer together in their buffer, so more of them are found in the processor's cache.
+const SEGMENTS_PER_BATCH: usize = 4;
 /// The merge holds one decoded segment of each run. A small node has as many runs as a large one,
 /// so its segments are smaller.
-const SEGMENTS_PER_BUFFER: usize = 40;
+const SEGMENTS_PER_MERGE: usize = 128;
 const LEAST_SEGMENT_BYTES: usize = 96 << 10;
 const MOST_SEGMENT_BYTES: usize = 384 << 10;
 /// Each column of a segment has a fixed cost, so those of a wide table are larger.
 const SEGMENT_BYTES_PER_COLUMN: usize = 2 << 10;
 /// A long value that is repeated is stored once for each segment, so a segment has this many rows unless
-/// they would take more than this part of the buffer.
+/// they would take more than this part of what a merge may read.
 const LEAST_SEGMENT_ROWS: usize = 16;
-const LONG_SEGMENTS_PER_BUFFER: usize = 8;
+const LONG_SEGMENTS_PER_MERGE: usize = 16;
 
 /// Batches that follow each other in order.
 pub(super) type Run = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
@@ -54,9 +61,8 @@ impl Stored {
 /// Turns rows into runs.
 pub(super) struct Sorter {
     order: Arc<Order>,
-    buffer: Vec<Keyed>,
-    buffered_bytes: usize,
-    most_buffered_bytes: usize,
+    sizes: Sizes,
+    buffer: Buffer,
     runs: Vec<Stored>,
     stored_bytes: usize,
     /// Those of its segments.
@@ -67,44 +73,34 @@ impl Sorter {
     pub(super) fn new(
         order: Arc<Order>,
         incompressible: &Incompressible,
-        most_buffered_bytes: usize,
-    ) -> Sorter {
+        sizes: Sizes,
+    ) -> Result<Sorter> {
         // LZ4 leaves an eighth more than zstd, but its reader has no context to set up for each column.
         let properties = (incompressible.amend(encodings(order.definition.stored_schema())))
             .set_compression(Compression::LZ4_RAW)
             .set_statistics_enabled(EnabledStatistics::None);
-        Sorter {
-            properties: properties.build(),
-            order,
-            buffer: Vec::new(),
-            buffered_bytes: 0,
-            most_buffered_bytes,
-            runs: Vec::new(),
-            stored_bytes: 0,
-        }
+        let (properties, buffer) = (properties.build(), Buffer::new(&order.definition)?);
+        Ok(Sorter { properties, order, sizes, buffer, runs: Vec::new(), stored_bytes: 0 })
     }
 
-    pub(super) fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        if batch.num_rows() > 0 {
-            let keyed = self.order.key(batch).map_err(Error::internal)?;
-            self.buffered_bytes += keyed.size_bytes();
-            self.buffer.push(keyed);
-        }
-        if self.buffered_bytes > self.most_buffered_bytes {
+    pub(super) fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.buffer.push(batch)?;
+        let (bytes, most_bytes) = (self.buffer.size_bytes(), self.sizes.buffer_bytes());
+        if bytes > most_bytes.saturating_sub(self.stored_bytes).max(most_bytes / 4) {
             self.shrink_buffer()?;
         }
         Ok(())
     }
 
-    /// What its runs take.
-    pub(super) fn stored_bytes(&self) -> usize {
-        self.stored_bytes
+    /// Whether its runs have taken all the room that they have.
+    pub(super) fn is_full(&self) -> bool {
+        self.stored_bytes > RUNS_PER_MERGE_BYTES * self.sizes.merge_bytes as usize
     }
 
     /// All its rows, as runs. If they have outgrown the buffer, that is freed for the merge.
     pub(super) fn finish(mut self) -> Result<Vec<Run>> {
         if self.runs.is_empty() {
-            return Ok(vec![Box::new(self.sort_buffer()?.into_iter().map(Ok))]);
+            return Ok(vec![run_of(self.buffer, &self.order, self.sizes)]);
         }
         self.shrink_buffer()?;
         let mut runs = std::mem::take(&mut self.runs);
@@ -124,7 +120,7 @@ impl Sorter {
         let mut bytes = 0;
         let fitting = runs.iter().take_while(|run| {
             bytes += run.open_bytes;
-            bytes <= 2 * self.most_buffered_bytes
+            bytes <= self.sizes.merge_bytes as usize
         });
         fitting.count().max(2).min(runs.len())
     }
@@ -141,8 +137,12 @@ impl Sorter {
     }
 
     fn shrink_buffer(&mut self) -> Result<()> {
-        let (segments, mut run) = (self.sort_buffer()?, Stored::default());
-        self.store(segments, &mut run)?;
+        let buffer = std::mem::replace(&mut self.buffer, Buffer::new(&self.order.definition)?);
+        let (mut run, (_, long_bytes)) =
+            (Stored::default(), segment_bytes(&self.order, self.sizes));
+        for batch in buffer.sorted(&self.order, long_bytes) {
+            self.store(self.segments(&batch?), &mut run)?;
+        }
         self.runs.push(run);
         Ok(())
     }
@@ -157,24 +157,8 @@ impl Sorter {
         Ok(())
     }
 
-    /// Empties the buffer, and returns its rows in order and in segments.
-    fn sort_buffer(&mut self) -> Result<Vec<RecordBatch>> {
-        let buffer = std::mem::take(&mut self.buffer);
-        self.buffered_bytes = 0;
-        if buffer.is_empty() {
-            return Ok(Vec::new());
-        }
-        let order = in_order(&Vec::from_iter(buffer.iter().map(|keyed| (keyed, 0..keyed.rows()))));
-        let batches = buffer.into_iter().map(|keyed| keyed.batch).collect();
-        let sorted = order.and_then(|order| gather(batches, order)).map_err(Error::internal)?;
-        Ok(self.segments(&sorted))
-    }
-
     fn segments(&self, sorted: &RecordBatch) -> Vec<RecordBatch> {
-        let usual_bytes = (self.most_buffered_bytes / SEGMENTS_PER_BUFFER)
-            .clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES)
-            .max(sorted.num_columns() * SEGMENT_BYTES_PER_COLUMN);
-        let long_bytes = usual_bytes.max(self.most_buffered_bytes / LONG_SEGMENTS_PER_BUFFER);
+        let (usual_bytes, long_bytes) = segment_bytes(&self.order, self.sizes);
         let (mut segments, mut start) = (Vec::new(), 0);
         while start < sorted.num_rows() {
             let end = first_failing(start + 1..sorted.num_rows(), |last| {
@@ -187,6 +171,21 @@ impl Sorter {
         }
         segments
     }
+}
+
+/// The rows of `buffer`, in order.
+pub(super) fn run_of(buffer: Buffer, order: &Order, sizes: Sizes) -> Run {
+    let (usual_bytes, long_bytes) = segment_bytes(order, sizes);
+    Box::new(buffer.sorted(order, long_bytes.min(SEGMENTS_PER_BATCH * usual_bytes)))
+}
+
+/// What a segment takes once it is decoded, as a rule and if its rows are long.
+fn segment_bytes(order: &Order, sizes: Sizes) -> (usize, usize) {
+    let merge_bytes = sizes.merge_bytes as usize;
+    let usual_bytes = (merge_bytes / SEGMENTS_PER_MERGE)
+        .clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES)
+        .max(order.definition.schema.fields().len() * SEGMENT_BYTES_PER_COLUMN);
+    (usual_bytes, usual_bytes.max(merge_bytes / LONG_SEGMENTS_PER_MERGE))
 }
 
 /// About what those `rows` of `batch` take by themselves.

@@ -122,3 +122,15 @@ async fn late_rows_wait_for_the_rest_of_their_load_however_long_it_is_queued() -
     assert_eq!(cut_anew, [&queued.key]);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn cells_that_a_load_left_nearly_empty_are_gathered_without_another_write() -> Result<()> {
+    let layout = Layout::new().await?;
+    for number in 0..20 {
+        layout.piece(day(number), 5).await?;
+    }
+    layout.piece(day(20), MANY_ROWS).await?;
+    let [merge] = &layout.plan(BTreeSet::new()).await?[..] else { panic!("one merge is due") };
+    assert_eq!((merge.cut, merge.inputs.len()), (Cut::Eras, 20));
+    Ok(())
+}

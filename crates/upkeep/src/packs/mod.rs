@@ -13,6 +13,7 @@
 //! [`Maker`], and is described by its [`Manifest`].
 
 mod cache;
+mod making;
 mod packer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +29,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::cache::Packs;
-pub use self::packer::{Maker, Pace, Packer, PartUploader};
+pub use self::making::{Maker, PartUploader};
+pub use self::packer::{Pace, Packer};
 
 /// Enough for a table of a quarter of a million files.
 const MOST_INDEX_BYTES: u64 = 64 << 20;

@@ -1,77 +1,36 @@
-//! Making packs, and deleting those that no longer hold, as an upkeep task of upkeep.
+//! Deciding which packs to make, and deleting those that no longer hold, as a task of upkeep.
 //!
+//! Each round makes packs of one height, the lowest that has any due. A backlog is shared with the swarm.
 //! Two nodes that do this at once overwrite each other's index. The loser's packs are then garbage.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt::Display;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment};
-use apiary_table::{DataFile, FileChecksum, Snapshot, TableName, Tables};
+use apiary_swarm::jobs::Runner;
+use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use async_trait::async_trait;
-use bytes::Bytes;
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use super::{Index, Manifest, Member, Pack, folder, index_key, part_key};
-use crate::{Round, UpkeepTask};
+use super::making::{Backlog, Maker, UpkeepRunner, Workshop};
+use super::{Index, Manifest, Member, Pack, folder, index_key};
+use crate::crew::Crew;
+use crate::{Compactor, Merger, Round, UpkeepTask};
 
 const RETRY: Duration = Duration::from_secs(60);
 /// How many graces lie between the sweeps of a table to which nothing happens.
 const GRACES_PER_IDLE_SWEEP: u32 = 12;
-/// The index is written after this many, so that a node that dies loses little.
+/// A node that works alone writes the index after this many, so that it loses little if it dies.
 const PACKS_PER_ROUND: usize = 8;
-
-/// Knows what is in summaries, and how to merge them.
-#[async_trait]
-pub trait Maker: Send + Sync + 'static {
-    /// Describes what it makes.
-    type Manifest: Manifest;
-    /// Why it could not.
-    type Error: Display + From<apiary_table::Error> + Send;
-
-    /// The files that are worth packing. Each must have a [span](Maker::span).
-    fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile>;
-
-    /// The times of the rows of `member`, if its summaries suit the table as it is now.
-    fn span(&self, snapshot: &Snapshot, member: &Member<Self::Manifest>) -> Option<Range<i64>>;
-
-    /// The manifest of a pack of `members`, which all have spans. Its `parts` are uploaded as they are made.
-    async fn merge(
-        &self,
-        snapshot: &Snapshot,
-        members: &[Member<Self::Manifest>],
-        parts: &mut PartUploader,
-    ) -> Result<Self::Manifest, Self::Error>;
-}
-
-/// Uploads the parts of one pack. They are garbage until the index names the pack.
-#[derive(Debug)]
-pub struct PartUploader {
-    bucket: Bucket,
-    stem: String,
-    checksums: Vec<Option<FileChecksum>>,
-}
-
-impl PartUploader {
-    /// Uploads the next few `parts`, which are in order of index.
-    pub async fn upload(&mut self, parts: Vec<Bytes>) -> apiary_table::Result<()> {
-        let keys = (self.checksums.len()..).map(|index| part_key(&self.stem, index));
-        self.checksums.extend(parts.iter().map(|part| FileChecksum::of(part)));
-        let uploads =
-            keys.zip(parts).map(async |(key, part)| self.bucket.bulk().put(&key, part).await);
-        try_join_all(uploads).await?;
-        Ok(())
-    }
-}
 
 /// How eagerly packs are made and deleted. No answer depends on it.
 #[derive(Debug, Clone, Copy)]
 pub struct Pace {
     /// How many files make a pack, and how many packs a larger one.
     pub fan_in: usize,
-    /// How old every file must be. While they are being cut and merged, a pack would not hold for long.
+    /// How old each file of a pack must be. While they are being cut and merged, it would not hold for long.
     pub rest: Duration,
     /// How long a pack outlives its place in the index, and how long a listing may fail to show it.
     pub grace: Duration,
@@ -86,9 +45,9 @@ impl Default for Pace {
 /// Merges the summaries of a table's settled files, so that long ranges take few requests.
 #[derive(Debug)]
 pub struct Packer<K> {
-    tables: Tables,
-    bucket: Bucket,
-    maker: K,
+    workshop: Arc<Workshop<K>>,
+    /// `None` if this node works alone, and knows nothing of compaction.
+    compaction: Option<(Crew, Merger)>,
     pace: Pace,
     swept: Mutex<BTreeMap<TableName, Moment>>,
 }
@@ -100,15 +59,18 @@ impl<K: Maker> UpkeepTask for Packer<K> {
     }
 
     async fn tend(&self, table: &TableName) -> apiary_table::Result<Round> {
-        let snapshot = match self.tables.snapshot_for_upkeep(table).await {
+        let snapshot = match self.workshop.tables.snapshot_for_upkeep(table).await {
             Err(apiary_table::Error::NotFound(_)) => None,
             snapshot => Some(snapshot?),
         };
-        let (bucket, before) = (&self.bucket, Index::read(&self.bucket, table).await?);
+        let (bucket, before) =
+            (&self.workshop.bucket, Index::read(&self.workshop.bucket, table).await?);
         let swept = self.sweep_if_due(table, &before).await?;
         let (mut after, mut again) = (Index::default(), None);
         if let Some(snapshot) = &snapshot {
-            (after, again) = self.extend(snapshot, before.sound(snapshot, &swept.missing)).await;
+            // Thousands of tables may be waiting for their index, and should take little memory meanwhile.
+            (after, again) =
+                Box::pin(self.extend(snapshot, before.sound(snapshot, &swept.missing))).await;
         }
         match &after {
             after if *after == before => {}
@@ -136,26 +98,37 @@ struct Swept {
 impl<K: Maker> Packer<K> {
     /// Has `maker` make the packs.
     pub fn new(tables: Tables, bucket: Bucket, maker: K, pace: Pace) -> Self {
-        Packer { tables, bucket, maker, pace, swept: Mutex::default() }
+        let workshop = Arc::new(Workshop { tables, bucket, maker });
+        Packer { workshop, compaction: None, pace, swept: Mutex::default() }
+    }
+
+    /// What runs this node's share of all jobs of upkeep, whether they make packs or are for `merger`.
+    pub fn runner(&self, merger: Merger) -> Arc<dyn Runner> {
+        Arc::new(UpkeepRunner(self.workshop.clone(), merger))
+    }
+
+    /// Shares backlogs with the nodes that help `compactor`, and leaves alone the files that it will replace.
+    /// The jobs of those nodes must have the [runner](Packer::runner) of their own packer.
+    #[must_use]
+    pub fn beside(self, compactor: &Compactor) -> Self {
+        Packer { compaction: Some((compactor.crew.clone(), compactor.merger.clone())), ..self }
     }
 
     /// How many packs could be made of `snapshot` now. Those may call for others.
     pub async fn pending(&self, snapshot: &Snapshot) -> apiary_table::Result<usize> {
-        let files = self.maker.settled_files(snapshot);
+        let files = self.workshop.maker.settled_files(snapshot);
         if files.len() < 2 {
             return Ok(0);
         }
-        let index = Index::read(&self.bucket, snapshot.name()).await?;
+        let index = Index::read(&self.workshop.bucket, snapshot.name()).await?;
         let row = self.lined_up(snapshot, &files, index.sound(snapshot, &BTreeSet::new()));
-        let heights: Vec<_> = row.iter().map(Member::height).collect();
-        Ok(BTreeSet::from_iter(&heights)
-            .into_iter()
-            .map(|&it| groups(&heights, it, self.pace.fan_in).len())
-            .sum())
+        Ok(self.groups_by_height(&row).iter().map(Vec::len).sum())
     }
 
     fn age(&self, time_ms: i64) -> Duration {
-        Duration::from_millis(self.bucket.store_time().timestamp_millis().abs_diff(time_ms))
+        Duration::from_millis(
+            self.workshop.bucket.store_time().timestamp_millis().abs_diff(time_ms),
+        )
     }
 
     /// Adds some of the packs that are due to `packs`, and says when to come back for the rest.
@@ -164,70 +137,85 @@ impl<K: Maker> Packer<K> {
         snapshot: &Snapshot,
         packs: Vec<Pack<K::Manifest>>,
     ) -> (Index<K::Manifest>, Option<Duration>) {
-        let files = self.maker.settled_files(snapshot);
-        if files.iter().any(|file| self.age(file.uploaded_ms()) < self.pace.rest) {
-            return (Index(packs), Some(self.pace.rest));
-        }
+        let files = self.workshop.maker.settled_files(snapshot);
         let mut row = self.lined_up(snapshot, &files, packs);
-        let (mut made, mut again, mut height) = (0, None, 0);
-        while made < PACKS_PER_ROUND
-            && again.is_none()
-            && row.iter().any(|member| member.height() >= height)
-        {
-            let heights: Vec<_> = row.iter().map(Member::height).collect();
-            let groups =
-                groups(&heights, height, self.pace.fan_in).into_iter().take(PACKS_PER_ROUND - made);
-            // From the back, so that the places of the others stay as they are.
-            for group in groups.rev() {
-                match self.pack(snapshot, &row[group.clone()]).await {
-                    Ok(pack) => {
-                        row.splice(group, [Member::Pack(pack)]);
-                        made += 1;
-                    }
-                    Err(error) => {
-                        tracing::warn!(table = %snapshot.name(), %error, "cannot pack summaries");
-                        again = Some(RETRY);
-                    }
-                }
+        let (due, is_waiting) = self.due(snapshot, &row).await;
+        let made = self.make(snapshot, &row, &due).await;
+        let again = match (made.iter().any(Option::is_some), made.is_empty()) {
+            (true, _) => Some(Duration::ZERO),
+            (false, false) => Some(RETRY),
+            (false, true) => {
+                let is_new = |file: &&DataFile| self.age(file.uploaded_ms()) < self.pace.rest;
+                (is_waiting || files.iter().any(is_new)).then_some(self.pace.rest)
             }
-            height += 1;
+        };
+        // From the back, so that the places of the others stay as they are.
+        for (group, pack) in due.into_iter().zip(made).rev() {
+            if let Some(pack) = pack {
+                let members = row.drain(group.clone()).collect();
+                row.insert(group.start, Member::Pack(Pack { members, ..pack }));
+            }
         }
         let packs = row.into_iter().filter_map(|member| match member {
             Member::Pack(pack) => Some(pack),
             Member::File(_) => None,
         });
-        (Index(packs.collect()), again.or((made >= PACKS_PER_ROUND).then_some(Duration::ZERO)))
+        (Index(packs.collect()), again)
     }
 
-    async fn pack(
+    /// The stretches of `row` to pack now, and whether others wait for a file that is new or will be replaced.
+    async fn due(
         &self,
         snapshot: &Snapshot,
-        members: &[Member<K::Manifest>],
-    ) -> Result<Pack<K::Manifest>, K::Error> {
-        let spans = members.iter().filter_map(|member| self.maker.span(snapshot, member));
-        let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        let (bucket, env) = (&self.bucket, self.bucket.env());
-        let stem = format!(
-            "{}/{:016x}{:016x}",
-            folder(snapshot.name()),
-            env.random_u64(),
-            env.random_u64()
-        );
-        let mut parts = PartUploader { bucket: bucket.bulk(), stem, checksums: Vec::new() };
-        let manifest = self.maker.merge(snapshot, members, &mut parts).await?;
-        let tail_bytes = |checksum: &Option<FileChecksum>| match checksum {
-            Some(FileChecksum::OfTail { bytes, .. }) => *bytes,
-            _ => 0,
+        row: &[Member<K::Manifest>],
+    ) -> (Vec<Range<usize>>, bool) {
+        let by_height = self.groups_by_height(row);
+        let is_any_due = by_height.iter().any(|groups| !groups.is_empty());
+        let passing = match &self.compaction {
+            Some((_, merger)) if is_any_due => merger.passing_files(snapshot.clone()).await,
+            _ => BTreeSet::new(),
         };
-        Ok(Pack {
-            stem: parts.stem,
-            made_ms: bucket.store_time().timestamp_millis(),
-            checksums: parts.checksums.iter().map(|it| it.and_then(FileChecksum::of_end)).collect(),
-            tail_bytes: parts.checksums.iter().map(tail_bytes).collect(),
-            manifest,
-            span: span.expect("a pack has members"),
-            members: members.to_vec(),
-        })
+        let will_stay = |key: &str| {
+            let age = snapshot.file(key).map(|file| self.age(file.uploaded_ms()));
+            age >= Some(self.pace.rest) && !passing.contains(key)
+        };
+        let mut ready = by_height.into_iter().map(|mut groups| {
+            groups.retain(|group| row[group.clone()].iter().flat_map(Member::files).all(will_stay));
+            groups
+        });
+        (ready.find(|groups| !groups.is_empty()).unwrap_or_default(), is_any_due)
+    }
+
+    /// The [`groups`] of `row` for each height, from the lowest.
+    fn groups_by_height(&self, row: &[Member<K::Manifest>]) -> Vec<Vec<Range<usize>>> {
+        let heights: Vec<_> = row.iter().map(Member::height).collect();
+        let groups = |&height: &usize| groups(&heights, height, self.pace.fan_in);
+        BTreeSet::from_iter(&heights).into_iter().map(groups).collect()
+    }
+
+    /// Tries to pack the first few `groups` of `row`. The packs may lack their members.
+    async fn make(
+        &self,
+        snapshot: &Snapshot,
+        row: &[Member<K::Manifest>],
+        groups: &[Range<usize>],
+    ) -> Vec<Option<Pack<K::Manifest>>> {
+        let (table, crew) = (snapshot.name(), self.compaction.as_ref().map(|(crew, _)| crew));
+        let Some(crew) = crew.filter(|crew| crew.is_worth_waking_for(groups.len())) else {
+            let mut made = Vec::new();
+            for group in groups.iter().take(PACKS_PER_ROUND) {
+                made.push(self.workshop.pack_or_warn(snapshot, &row[group.clone()]).await);
+            }
+            return made;
+        };
+        let groups = &groups[..groups.len().min(crew.capacity())];
+        let backlog = Backlog::new(table.clone(), groups.iter().map(|it| &row[it.clone()]));
+        crew.share(format!("packing of {table}"), &backlog, groups.len()).await.unwrap_or_else(
+            |error| {
+                tracing::warn!(%table, %error, "packs left unmade");
+                vec![None]
+            },
+        )
     }
 
     /// Deletes what `index` does not name. A query that was about to read it starts again.
@@ -236,7 +224,7 @@ impl<K: Maker> Packer<K> {
         table: &TableName,
         index: &Index<K::Manifest>,
     ) -> apiary_table::Result<Swept> {
-        let (bucket, env) = (&self.bucket, self.bucket.env());
+        let (bucket, env) = (&self.workshop.bucket, self.workshop.bucket.env());
         if self.swept.lock().get(table).is_some_and(|&at| env.since(at) < self.pace.grace) {
             return Ok(Swept { may_have_left_garbage: true, ..Swept::default() });
         }
@@ -266,7 +254,7 @@ impl<K: Maker> Packer<K> {
         files: &[&DataFile],
         packs: Vec<Pack<K::Manifest>>,
     ) -> Vec<Member<K::Manifest>> {
-        let start = |member: &_| self.maker.span(snapshot, member).map(|span| span.start);
+        let start = |member: &_| self.workshop.maker.span(snapshot, member).map(|span| span.start);
         let packs = packs.into_iter().map(Member::Pack).filter(|pack| start(pack).is_some());
         let packs: Vec<_> = packs.collect();
         let packed: BTreeSet<_> = packs.iter().flat_map(Member::files).collect();
@@ -325,7 +313,7 @@ impl<M: Manifest> Pack<M> {
         })
     }
 
-    fn with_all_below(&self) -> Vec<&Self> {
+    pub(super) fn with_all_below(&self) -> Vec<&Self> {
         self.packs().flat_map(Pack::with_all_below).chain([self]).collect()
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Link, Profile, SimStore};
-use apiary_swarm::jobs::{Jobs, Kind, Runner};
+use apiary_swarm::jobs::{Jobs, Kind};
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{
     Ack, Append, Condition, DataFile, Error, IdempotencyKey, Result, Snapshot, TableName, Tables,
@@ -95,7 +95,7 @@ pub(crate) struct Node {
     pub(crate) member: Member,
     pub(crate) link: Link,
     pub(crate) jobs: Jobs,
-    merger: Merger,
+    pub(crate) merger: Merger,
     upkeep: Option<Upkeep>,
 }
 
@@ -109,8 +109,9 @@ impl Node {
         let (bucket, link) = store.connect();
         let member = Member::join(bucket.clone(), MemberConfig { site: "shed".into(), heartbeat });
         let tables = Tables::new(member.clone());
+        let packer = Packer::new(tables.clone(), bucket.clone(), Blanks, Pace::default());
         let merger = Merger::new(tables.clone(), bucket, MEMORY_BYTES, 4);
-        let runners = BTreeMap::from([(Kind::Upkeep, Arc::new(merger.clone()) as Arc<dyn Runner>)]);
+        let runners = BTreeMap::from([(Kind::Upkeep, packer.runner(merger.clone()))]);
         let jobs = Jobs::start(member.clone(), 4, runners);
         Node { tables, member, link, jobs, merger, upkeep: None }
     }
@@ -127,12 +128,15 @@ impl Node {
     pub(crate) fn begin_all_upkeep(&mut self) {
         let Node { member, tables, merger, jobs, .. } = self;
         let bucket = member.bucket();
+        let compactor = Compactor::new(member.clone(), merger.clone(), jobs.clone());
+        let packer =
+            Packer::new(tables.clone(), bucket.clone(), Blanks, Pace::default()).beside(&compactor);
         let upkeep_tasks: Vec<Arc<dyn UpkeepTask>> = vec![
-            Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
+            Arc::new(compactor),
             Arc::new(Retention::new(tables.clone(), bucket.clone())),
             Arc::new(Collector(tables.clone())),
             Arc::new(KeyIndexer(tables.clone())),
-            Arc::new(Packer::new(tables.clone(), bucket.clone(), Blanks, Pace::default())),
+            Arc::new(packer),
             Arc::new(Partials::new(bucket.clone(), Limits::default()).expiry(tables.clone())),
         ];
         let upkeep = Upkeep::start(member.clone(), tables.clone(), upkeep_tasks);

@@ -15,7 +15,7 @@ use crate::farm::{
 };
 
 /// Checks that each file is as its tags say, and returns those tags with the number of its rows.
-fn check_tags(snapshot: &Snapshot, audit: &Audit) -> Vec<(SortedLayout, u64)> {
+pub(crate) fn check_tags(snapshot: &Snapshot, audit: &Audit) -> Vec<(SortedLayout, u64)> {
     let check = |file: &Arc<DataFile>| {
         let (sorted_layout, rows) =
             (file.sorted_layout(snapshot.definition())?, &audit.files[&file.key]);

@@ -8,6 +8,7 @@ mod farm;
 mod faults;
 mod footprint;
 mod layout;
+mod loads;
 mod many_tables;
 mod packs;
 mod retention;

@@ -7,7 +7,7 @@ use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
 use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer, Packs, PartUploader};
 use apiary_upkeep::partials::{Limits, Partials};
-use apiary_upkeep::{Upkeep, UpkeepTask};
+use apiary_upkeep::{Compactor, Upkeep, UpkeepTask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,47 @@ async fn a_pack_that_no_longer_suits_its_table_is_made_again() {
     sleep(seconds(1_000)).await;
     let after = parts(&store);
     assert!(before.len() == 1 && after.len() == 1 && before != after, "{before:?}, {after:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_swarm_packs_a_load_and_makes_no_pack_in_vain() {
+    let (store, mut nodes) = farm(0, Profile::near(), 4, SENSOR_DATA).await;
+    for file in 0..60 {
+        nodes[0].write(&rows(file * 10_000..(file + 1) * 10_000)).await;
+    }
+    let pace = Pace { fan_in: 2, ..Pace::default() };
+    let Node { member, tables, merger, jobs, .. } = &nodes[0];
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks, pace)
+        .beside(&Compactor::new(member.clone(), merger.clone(), jobs.clone()));
+    sleep(seconds(60)).await;
+    packer.tend(&readings()).await.unwrap();
+    assert_eq!(parts(&store), [""; 0], "all the files are about to be replaced");
+
+    nodes.iter_mut().for_each(Node::begin_upkeep);
+    nodes[0].until_tidy(seconds(120)).await;
+    sleep(seconds(60)).await;
+    let tasks_of_others = || nodes[1..].iter().map(|it| it.jobs.counts().outputs).sum::<u64>();
+    let (snapshot, merges) = (nodes[0].snapshot().await, tasks_of_others());
+    while packer.pending(&snapshot).await.unwrap() > 0 {
+        assert_eq!(packer.tend(&readings()).await.unwrap().at_latest, Some(seconds(0)));
+    }
+    assert!(tasks_of_others() > merges);
+    let packs = Packs::<MadeFor>::new(store.connect().0, pace).of(vec![&snapshot]).await;
+    let tops = &packs[&readings()].0;
+    let packed: usize = tops.iter().map(|pack| pack.files().count()).sum();
+    assert!(packed + 1 >= snapshot.files().len() && tops.iter().all(|it| it.holds_for(&snapshot)));
+    assert_eq!(parts(&store).len(), packed - tops.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_files_are_packed_while_new_ones_keep_coming() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let _upkeep = begin_packing(&nodes[0]);
+    for id in 0..40 {
+        nodes[0].write(&rows(id..id + 1)).await;
+        sleep(seconds(2)).await;
+    }
+    assert!(parts(&store).len() >= 3, "{:?}", parts(&store));
 }
 
 #[tokio::test(start_paused = true)]

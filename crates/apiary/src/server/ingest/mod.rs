@@ -3,7 +3,7 @@
 //! Most bodies are a few sensors' readings, and are decoded in one go without waiting for anything.
 //! A body that is large, or turns out to expand, queues for workspace and is then streamed into the
 //! table a batch at a time. Either way nothing is visible until the commit, so a bad last row
-//! refuses the whole.
+//! refuses the whole. A body that fills a file by itself is [sorted on its way](Load).
 
 mod points;
 mod rejected;
@@ -18,6 +18,7 @@ use apiary_query::Compute;
 use apiary_table::{
     Ack, Append, Definition, IdempotencyKey, TableName, TableRoom, TableTurn, Tables, Workspace,
 };
+use apiary_upkeep::{Load, Merger};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -38,6 +39,8 @@ const ALWAYS_ALLOWED_BYTES: usize = 256 << 20;
 const SMALL_WRITER_BYTES: usize = 4 << 20;
 /// While the store is away, each turn to open a table takes long, and those who wait are told to come back.
 const LONGEST_WAIT_TO_OPEN: Duration = Duration::from_secs(15);
+/// A smaller node has no room to sort a large body while it holds that too.
+const LEAST_SORTING_NODE_BYTES: usize = 576 << 20;
 
 fn most_decoded_bytes(body_bytes: usize) -> usize {
     ALWAYS_ALLOWED_BYTES.max(body_bytes.saturating_mul(MOST_EXPANSION))
@@ -70,8 +73,15 @@ struct Held<'a> {
     workspace: Option<Workspace>,
 }
 
+/// Where the rows of a large body go.
+enum Sink<'a, 'b> {
+    AsTheyCome(&'a mut Append),
+    Sorted(&'a mut Load<'b>),
+}
+
 pub(super) struct Ingest {
     tables: Tables,
+    merger: Merger,
     env: Env,
     compute: Compute,
     memory: Arc<Memory>,
@@ -87,6 +97,7 @@ pub(super) struct Ingest {
 impl Ingest {
     pub(super) fn new(
         tables: Tables,
+        merger: Merger,
         env: Env,
         compute: Compute,
         memory: Arc<Memory>,
@@ -97,6 +108,7 @@ impl Ingest {
         let (rows_acknowledged, lines_rejected, trimming) = Default::default();
         Ingest {
             tables,
+            merger,
             env,
             compute,
             memory,
@@ -221,7 +233,26 @@ impl Ingest {
         let writer_bytes = node.writer_bytes().max(overhead_bytes);
         let mut workspace = node.workspace(&self.env, decoder_bytes + writer_bytes).await;
         append.keep_within(node.writer_bytes());
-        let decoded_bytes = self.stream(source.clone(), limits, &mut append).await?;
+        // Only Parquet is compact enough for a body to fill a file.
+        let file_bytes = match source {
+            Source::Body(Format::Parquet, _, body)
+                if node.limit_bytes() >= LEAST_SORTING_NODE_BYTES =>
+            {
+                body.len()
+            }
+            _ => 0,
+        };
+        let decoded_bytes =
+            if let Some(mut load) = self.merger.load(&mut append, file_bytes as u64).await {
+                let bytes = self
+                    .stream(source.clone(), (table.clone(), limits), Sink::Sorted(&mut load))
+                    .await?;
+                Box::pin(load.finish()).await?;
+                bytes
+            } else {
+                self.stream(source.clone(), (table.clone(), limits), Sink::AsTheyCome(&mut append))
+                    .await?
+            };
         workspace.shrink_to(table.writer_bytes_for(decoded_bytes).min(writer_bytes));
         held.lock().workspace = Some(workspace);
         Ok(append)
@@ -271,10 +302,9 @@ impl Ingest {
     async fn stream(
         &self,
         source: Source,
-        limits: Limits,
-        append: &mut Append,
+        (table, limits): (Arc<Definition>, Limits),
+        mut sink: Sink<'_, '_>,
     ) -> Result<usize, Error> {
-        let table = append.definition().clone();
         let mut decoder = self.run(move || source.decoder(&table, limits)).await?;
         let mut decoded: Option<RecordBatch> = None;
         let mut decoded_bytes = 0;
@@ -284,7 +314,10 @@ impl Ingest {
             let push = async {
                 let Some(batch) = decoded else { return Ok(()) };
                 decoded_bytes += batch.get_array_memory_size();
-                append.push(batch).await
+                match &mut sink {
+                    Sink::AsTheyCome(append) => append.push(batch).await,
+                    Sink::Sorted(load) => Box::pin(load.push(batch)).await,
+                }
             };
             let next;
             ((next, decoder), ()) = futures::try_join!(decode, push)?;

@@ -2,12 +2,14 @@
 //!
 //! The two are told apart by loading into nodes that do no upkeep, and then starting others that do.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::{Array, RecordBatch};
+use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::Bytes;
@@ -18,7 +20,7 @@ use serde::Serialize;
 
 use super::data::{Data, Density};
 use crate::bench::dataset::Dataset;
-use crate::bench::history::row_count;
+use crate::bench::history::{row_count, to_parquet};
 use crate::bench::testbed::TestbedArgs;
 use crate::rig::Node;
 use crate::{Batch, Client, Rig, RigConfig};
@@ -39,6 +41,9 @@ pub struct Args {
     /// How they are sent
     #[arg(long, default_value = "parquet")]
     format: Format,
+    /// Joins so many parts of 500,000 rows in each request. Six fill a file
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    parts_per_request: u8,
     /// Stops once they are loaded
     #[arg(long)]
     load_only: bool,
@@ -62,6 +67,8 @@ pub struct Report {
     rows: u64,
     loading: Phase,
     tidying: Option<Phase>,
+    /// What both uploaded, by class of key.
+    uploaded_bytes: BTreeMap<String, u64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -88,7 +95,12 @@ pub async fn run(args: &Args) -> Result<Report> {
     for (_, create) in Data::TABLES {
         client.sql_patiently(create).await?;
     }
-    let parts = (0..data.parts()).map(|part| send(client.at(part), &data, part, args.format));
+    let (tables, joined) = (Data::TABLES.len(), usize::from(args.parts_per_request));
+    let firsts = (0..data.parts()).filter(|part| (part / tables).is_multiple_of(joined));
+    let parts = firsts.enumerate().map(|(request, first)| {
+        let parts = (first..data.parts()).step_by(tables).take(joined).collect();
+        send(client.at(request / tables), &data, parts, args.format)
+    });
     let parts = stream::iter(parts).buffer_unordered(testbed.total_threads());
     let rows = parts.try_fold(0, async |sum, rows| Ok(sum + rows)).await?;
     let loading = Phase::of(&loaders, rows).await?;
@@ -104,16 +116,24 @@ pub async fn run(args: &Args) -> Result<Report> {
         }
         tidying = Some(Phase::of(&nodes, rows).await?);
     }
-    let report = Report { rows, loading, tidying };
+    let by_class = rig.proxy().counts().by(|label| label.class.clone());
+    let uploaded_bytes = by_class.into_iter().map(|(class, it)| (class, it.bytes_up)).collect();
+    let report = Report { rows, loading, tidying, uploaded_bytes };
     testbed.save(&report)?;
     Ok(report)
 }
 
-/// Writes one part of the history, and returns its number of rows.
-async fn send(client: Client, data: &Arc<Data>, part: usize, format: Format) -> Result<u64> {
-    let data = data.clone();
+/// Writes some `parts` of one table's history, and returns their number of rows.
+async fn send(client: Client, data: &Arc<Data>, parts: Vec<usize>, format: Format) -> Result<u64> {
+    let (data, part) = (data.clone(), parts[0]);
     let make = move || {
-        let (table, parquet) = data.part(part)?;
+        let (mut batches, (table, _)) = (Vec::new(), Data::TABLES[part % Data::TABLES.len()]);
+        for part in parts {
+            for batch in ParquetRecordBatchReader::try_new(data.part(part)?.1, ROWS_PER_STREAM)? {
+                batches.push(batch?);
+            }
+        }
+        let parquet = to_parquet(&concat_batches(&batches[0].schema(), &batches)?)?.into();
         anyhow::Ok((table, row_count(&parquet)?, format.bodies(table, parquet)?))
     };
     let (table, rows, bodies) = tokio::task::spawn_blocking(make).await??;
@@ -206,6 +226,13 @@ impl fmt::Display for Report {
                 peak_rss_bytes >> 20,
                 *bytes as f64 / self.rows as f64,
             )?;
+        }
+        let table_bytes = self.tidying.as_ref().unwrap_or(&self.loading).bytes as f64;
+        write!(out, "\nuploaded, as a multiple of the table:")?;
+        for (class, &bytes) in
+            self.uploaded_bytes.iter().filter(|it| *it.1 as f64 > table_bytes / 200.0)
+        {
+            write!(out, " {class} {:.2}", bytes as f64 / table_bytes)?;
         }
         Ok(())
     }

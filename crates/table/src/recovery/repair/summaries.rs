@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 
 use crate::recovery::needed::{Needed, Role};
+use crate::rewrite::Priority;
 use crate::{DataFile, Result, TableName, Tables};
 
 /// Summarising takes about this many times the size of the file.
@@ -38,11 +39,12 @@ impl Tables {
         let Ok(rows) = Needed::rows(file).read(bucket, &file.key).await? else { return Ok(false) };
         let (definition, mut parts, mut copy) = (snapshot.definition(), Vec::new(), None);
         if lost.iter().any(|it| matches!(it.role, Role::Summary(..))) {
-            let summaries = table.summarise(definition, file.rows, rows.clone()).await;
+            let summaries =
+                table.summarise(definition, file.rows, rows.clone(), Priority::Low).await;
             parts.extend(summaries.into_iter().flat_map(|it| it.parts));
         }
         if lost.iter().any(|it| matches!(it.role, Role::Copy(..))) {
-            copy = table.copy_by_series(definition, (file.clone(), rows)).await;
+            copy = table.copy_by_series(definition, (file.clone(), rows), Priority::Low).await;
         }
         let originals = lost.iter().map(|summary| {
             let original = match summary.role {

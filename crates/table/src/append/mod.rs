@@ -1,5 +1,7 @@
 //! A batch of rows on its way into a table.
 
+mod sorted;
+
 use std::fmt;
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use apiary_bucket::Bucket;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 
+pub use self::sorted::SortedAppend;
 use crate::commit::commit_request::{TimeColumn, batch_bytes};
 use crate::commit::{Decision, Writer};
 use crate::data_file::{FileBuilder, conform};
@@ -180,14 +183,7 @@ impl Append {
     pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
         self.check_whole()?;
         self.is_broken = true;
-        let stored = self.definition.stored_schema();
-        let is_stored = batch.num_columns() == stored.fields().len();
-        let schema = if is_stored { stored } else { &self.definition.schema };
-        let batch = RecordBatch::try_new(schema.clone(), batch.columns().to_vec());
-        let batch = batch.and_then(|batch| conform(&batch, stored));
-        let batch = batch.map_err(|error| Error::InvalidRows(error.to_string()))?;
-        check_row_sizes(&batch)?;
-        self.rows += batch.num_rows() as u64;
+        let batch = self.admit(batch)?;
         if batch.num_rows() > 0 {
             self.pending.push(batch);
         }
@@ -201,6 +197,19 @@ impl Append {
         }
         self.is_broken = false;
         Ok(())
+    }
+
+    /// Checks and counts the rows of `batch`, and returns them with the stored columns.
+    fn admit(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
+        let stored = self.definition.stored_schema();
+        let is_stored = batch.num_columns() == stored.fields().len();
+        let schema = if is_stored { stored } else { &self.definition.schema };
+        let batch = RecordBatch::try_new(schema.clone(), batch.columns().to_vec());
+        let batch = batch.and_then(|batch| conform(&batch, stored));
+        let batch = batch.map_err(|error| Error::InvalidRows(error.to_string()))?;
+        check_row_sizes(&batch)?;
+        self.rows += batch.num_rows() as u64;
+        Ok(batch)
     }
 
     /// The pending rows, with each key once.
@@ -297,10 +306,14 @@ impl Append {
     }
 
     async fn upload(&mut self, file: FileBuilder) -> Result<()> {
-        let mut upload = Upload::of_new_rows(&self.table, &self.writer, file).await?;
+        let upload = Upload::of_new_rows(&self.table, &self.writer, file).await?;
+        self.keep(upload);
+        Ok(())
+    }
+
+    fn keep(&mut self, mut upload: Upload) {
         upload.pin.take_if(|_| !self.uploaded.is_empty());
         self.uploaded.push(upload);
-        Ok(())
     }
 
     fn check_whole(&self) -> Result<()> {

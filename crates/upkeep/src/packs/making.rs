@@ -1,0 +1,211 @@
+//! Making one pack on this node, for its own [`Packer`](super::Packer) or as a task of a job.
+//!
+//! A task only uploads parts. They are garbage until the node that posted the job lists them in the index.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_swarm::jobs::{Activity, Assignment, Fault, Plan, Runner};
+use apiary_table::{DataFile, Error, FileChecksum, Snapshot, TableName, Tables};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{Index, Manifest, Member, Pack, folder, part_key};
+use crate::Merger;
+
+/// Knows what is in summaries, and how to merge them.
+#[async_trait]
+pub trait Maker: Send + Sync + 'static {
+    /// Describes what it makes.
+    type Manifest: Manifest;
+    /// Why it could not.
+    type Error: Display + From<apiary_table::Error> + Send;
+
+    /// The files that are worth packing. Each must have a [span](Maker::span).
+    fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile>;
+
+    /// The times of the rows of `member`, if its summaries suit the table as it is now.
+    fn span(&self, snapshot: &Snapshot, member: &Member<Self::Manifest>) -> Option<Range<i64>>;
+
+    /// The manifest of a pack of `members`, which all have spans. Its `parts` are uploaded as they are made.
+    async fn merge(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<Self::Manifest>],
+        parts: &mut PartUploader,
+    ) -> Result<Self::Manifest, Self::Error>;
+}
+
+/// Uploads the parts of one pack. They are garbage until the index names the pack.
+#[derive(Debug)]
+pub struct PartUploader {
+    bucket: Bucket,
+    stem: String,
+    checksums: Vec<Option<FileChecksum>>,
+}
+
+impl PartUploader {
+    /// Uploads the next few `parts`, which are in order of index.
+    pub async fn upload(&mut self, parts: Vec<Bytes>) -> apiary_table::Result<()> {
+        let keys = (self.checksums.len()..).map(|index| part_key(&self.stem, index));
+        self.checksums.extend(parts.iter().map(|part| FileChecksum::of(part)));
+        let uploads =
+            keys.zip(parts).map(async |(key, part)| self.bucket.bulk().put(&key, part).await);
+        try_join_all(uploads).await?;
+        Ok(())
+    }
+}
+
+/// One node's means of making packs.
+#[derive(Debug)]
+pub(super) struct Workshop<K> {
+    pub(super) tables: Tables,
+    pub(super) bucket: Bucket,
+    pub(super) maker: K,
+}
+
+impl<K: Maker> Workshop<K> {
+    /// A pack of `members`, unless it cannot be made just now.
+    pub(super) async fn pack_or_warn(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<K::Manifest>],
+    ) -> Option<Pack<K::Manifest>> {
+        let (table, pack) = (snapshot.name(), self.pack(snapshot, members).await);
+        pack.inspect_err(|error| tracing::warn!(%table, %error, "cannot pack summaries")).ok()
+    }
+
+    async fn pack(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<K::Manifest>],
+    ) -> Result<Pack<K::Manifest>, K::Error> {
+        let spans = members.iter().filter_map(|member| self.maker.span(snapshot, member));
+        let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let (bucket, env) = (&self.bucket, self.bucket.env());
+        let stem = format!(
+            "{}/{:016x}{:016x}",
+            folder(snapshot.name()),
+            env.random_u64(),
+            env.random_u64()
+        );
+        let mut parts = PartUploader { bucket: bucket.bulk(), stem, checksums: Vec::new() };
+        let manifest = self.maker.merge(snapshot, members, &mut parts).await?;
+        let tail_bytes = |checksum: &Option<FileChecksum>| match checksum {
+            Some(FileChecksum::OfTail { bytes, .. }) => *bytes,
+            _ => 0,
+        };
+        Ok(Pack {
+            stem: parts.stem,
+            made_ms: bucket.store_time().timestamp_millis(),
+            checksums: parts.checksums.iter().map(|it| it.and_then(FileChecksum::of_end)).collect(),
+            tail_bytes: parts.checksums.iter().map(tail_bytes).collect(),
+            manifest,
+            span: span.expect("a pack has members"),
+            members: members.to_vec(),
+        })
+    }
+}
+
+/// The plan of a job, which has a task for each pack. A task's result is its pack without the members,
+/// or `null` if it could not be made.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Backlog {
+    table: TableName,
+    packs: Vec<Vec<Name>>,
+}
+
+/// Stands for a member, whose description may take megabytes and is in the index.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Name {
+    File(String),
+    Stem(String),
+}
+
+impl Backlog {
+    pub(super) fn new<'a, M: 'a>(
+        table: TableName,
+        groups: impl Iterator<Item = &'a [Member<M>]>,
+    ) -> Backlog {
+        let name = |member: &Member<M>| match member {
+            Member::File(key) => Name::File(key.clone()),
+            Member::Pack(pack) => Name::Stem(pack.stem.clone()),
+        };
+        Backlog { table, packs: groups.map(|it| it.iter().map(name).collect()).collect() }
+    }
+}
+
+/// Runs the jobs of packing, and leaves those of compaction to its merger.
+pub(super) struct UpkeepRunner<K>(pub(super) Arc<Workshop<K>>, pub(super) Merger);
+
+impl<K: Maker> Runner for UpkeepRunner<K> {
+    fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String> {
+        match serde_json::from_slice(&plan) {
+            Ok(backlog) => Ok(Arc::new(Job { workshop: self.0.clone(), backlog })),
+            Err(_) => self.1.open(plan),
+        }
+    }
+}
+
+struct Job<K> {
+    workshop: Arc<Workshop<K>>,
+    backlog: Backlog,
+}
+
+impl<K: Maker> Job<K> {
+    /// The members that have these `names`, if they can all still be packed.
+    async fn members(
+        &self,
+        snapshot: &Snapshot,
+        names: &[Name],
+    ) -> apiary_table::Result<Option<Vec<Member<K::Manifest>>>> {
+        let Workshop { bucket, maker, .. } = &*self.workshop;
+        let index = match names.iter().any(|name| matches!(name, Name::Stem(_))) {
+            true => Index::<K::Manifest>::read(bucket, snapshot.name()).await?,
+            false => Index::default(),
+        };
+        let packs = index.0.iter().flat_map(Pack::with_all_below);
+        let packs = BTreeMap::from_iter(packs.map(|pack| (&pack.stem, pack)));
+        let member = |name: &Name| {
+            let member = match name {
+                Name::File(key) => Member::File(key.clone()),
+                Name::Stem(stem) => Member::Pack(Pack::clone(packs.get(stem)?)),
+            };
+            let is_live = member.files().all(|key| snapshot.file(key).is_some());
+            (is_live && maker.span(snapshot, &member).is_some()).then_some(member)
+        };
+        Ok(names.iter().map(member).collect())
+    }
+
+    async fn pack(&self, names: &[Name]) -> Result<Option<Pack<K::Manifest>>, Fault> {
+        let snapshot = match self.workshop.tables.snapshot_for_upkeep(&self.backlog.table).await {
+            Err(Error::NotFound(_)) => return Ok(None),
+            snapshot => snapshot.map_err(crate::crew::fault)?,
+        };
+        let members = self.members(&snapshot, names).await.map_err(crate::crew::fault)?;
+        let Some(members) = members else { return Ok(None) };
+        // Failing the task would fail the job, and lose the packs that its other tasks have made.
+        let pack = self.workshop.pack_or_warn(&snapshot, &members).await;
+        Ok(pack.map(|pack| Pack { members: Vec::new(), ..pack }))
+    }
+}
+
+#[async_trait]
+impl<K: Maker> Plan for Job<K> {
+    async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault> {
+        let names = self.backlog.packs.get(assignment.task.index);
+        let names = names.ok_or_else(|| Fault::Node("the job has no such pack".into()))?;
+        let pack = self.pack(names).await?;
+        Ok(serde_json::to_vec(&pack).expect("a pack is plain data").into())
+    }
+
+    async fn activity(&self) -> Option<Activity> {
+        Some(crate::crew::activity(&self.workshop.bucket))
+    }
+}
