@@ -19,6 +19,7 @@ use apiary_planner::optimizer::{
 use apiary_planner::sql;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::runtime::SpawnedTask;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::LogicalPlan;
@@ -46,6 +47,7 @@ pub(crate) struct Query {
     pub(crate) logical: LogicalPlan,
     /// For this node alone. The first run takes it, because a physical plan can run only once.
     physical: Mutex<Option<Arc<dyn ExecutionPlan>>>,
+    _opening_files: Option<SpawnedTask<()>>,
     /// What its scans are expected to read.
     expected_rows: u64,
     /// Of the answer.
@@ -76,6 +78,7 @@ impl Query {
         Ok(Query {
             schema: with_zones(without_views(&physical.schema()), &meanings, &zone),
             expected_rows: apiary_exec::scan::expected_rows(&physical),
+            _opening_files: planning.open_ahead(&physical),
             physical: Mutex::new(Some(physical)),
             planning,
             logical,

@@ -29,8 +29,8 @@ pub fn in_ranges(time: Expr, times: Stretches) -> Expr {
     InRanges::function(times, Vec::new()).call(vec![time])
 }
 
-/// Whether `time` is one of those that go with `key`. The keys must differ, be in order, and be
-/// neither NULL nor floats.
+/// Whether `time` is one of those that go with `key`. The keys must differ, be in order, and not be
+/// floats. NULL is a key like any other.
 pub fn in_ranges_of_key(time: Expr, key: Expr, by_key: Vec<(ScalarValue, Stretches)>) -> Expr {
     let times = by_key.iter().flat_map(|(_, times)| times.ranges()).cloned().collect();
     InRanges::function(times, by_key).call(vec![time, key])
@@ -74,6 +74,11 @@ impl InRanges {
         })
     }
 
+    /// The times of each key. There are none if the test has no key.
+    pub(super) fn times_of_keys(&self) -> impl ExactSizeIterator<Item = &Stretches> {
+        self.by_key.iter().map(|(_, times)| times)
+    }
+
     /// The times at which the outcome may change, for some key.
     pub fn cuts(&self) -> Vec<i64> {
         let all = self.by_key.iter().map(|(_, times)| times).chain([&self.times]);
@@ -98,6 +103,8 @@ impl InRanges {
         let span = first..only(times.row_group_maxes(row_group).ok()?)?.checked_add(1)?;
         let wanted = self.by_key.iter().filter(|(_, times)| !times.within(&span).is_empty());
         let wanted: Vec<_> = wanted.map(|(key, _)| key).collect();
+        // Neither bounds nor filters say which pages have NULLs.
+        wanted.iter().all(|key| !key.is_null()).then_some(())?;
 
         let (bounds, offsets) = (footer.column_index()?, footer.offset_index()?);
         let data_type = self.by_key.first()?.0.data_type();

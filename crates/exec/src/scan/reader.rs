@@ -271,6 +271,18 @@ impl Reader {
         }
     }
 
+    /// Whether `file`, or the copy that is to be read in its place, can be opened without a request.
+    pub(super) fn is_open(&self, file: &ScanFile) -> bool {
+        match file.copy {
+            Some(_) => self.copies.contains_key(SeriesCopy::key(&file.key).as_str()),
+            None => self.files.contains_key(&file.key),
+        }
+    }
+
+    pub(super) fn open_files_capacity_bytes(&self) -> u64 {
+        self.files.capacity()
+    }
+
     /// The file, if opening it needs no request.
     pub(super) fn already_open(&self, file: &ScanFile) -> Option<Arc<OpenFile>> {
         let open = self.files.get(&file.key)?;

@@ -18,12 +18,15 @@ use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 
 use super::prune::trustworthy;
+use super::ranges::InRanges;
 use super::{Portions, Stretches};
 
 /// A sorted file is taken to have this many row groups, each a slice of its span of time, and each
 /// of those this many pages in order of series.
 const SLICES: usize = 16;
 const PAGES: usize = 8;
+/// However large a row group is, one series is taken to be in pages of no more rows than this.
+const ROWS_AROUND_A_SERIES: u64 = 16 << 10;
 
 /// All the times in `file`, by the ledger.
 pub fn span(table: &Definition, file: &DataFile) -> Option<Range<i64>> {
@@ -44,11 +47,43 @@ pub fn nulls(table: &Definition, file: &DataFile, column: &str) -> Option<u64> {
 /// About how many rows are in the row groups of `file` that `times` touches.
 pub fn rows_around(table: &Definition, file: &DataFile, times: &Stretches) -> u64 {
     let Some(span) = span(table, file) else { return file.rows };
-    let slice_minutes =
-        file.sorted_layout(table).and_then(|sorted_layout| sorted_layout.slice_minutes);
-    let slice = slice_minutes.map_or((span.end - span.start) / SLICES as i64, |it| it * 60_000_000);
-    let touched = times.within(&span).widened(slice.max(1)).within(&span).micros();
-    (file.rows as f64 * touched as f64 / (span.end - span.start) as f64).ceil() as u64
+    let slice = slice_micros(table, file, &span);
+    rows_in(file, &span, times.within(&span).widened(slice).within(&span).micros())
+}
+
+/// About how many rows are in the pages of `file` that have some series, each at its own `times`.
+pub fn rows_by_series<'a>(
+    table: &Definition,
+    file: &DataFile,
+    times: impl Iterator<Item = &'a Stretches>,
+) -> u64 {
+    let span = span(table, file).filter(|_| file.sorted_layout(table).is_some());
+    let Some(span) = span else { return file.rows };
+    let slice = slice_micros(table, file, &span);
+    let slices: u64 = times.map(|it| it.within(&span).widened(slice).micros() / slice as u64).sum();
+    slices * rows_in(file, &span, slice as u64).div_ceil(PAGES as u64).min(ROWS_AROUND_A_SERIES)
+}
+
+fn slice_micros(table: &Definition, file: &DataFile, span: &Range<i64>) -> i64 {
+    let minutes = file.sorted_layout(table).and_then(|sorted_layout| sorted_layout.slice_minutes);
+    minutes.map_or((span.end - span.start) / SLICES as i64, |it| it * 60_000_000).max(1)
+}
+
+/// The rows in so many `micros` of the `span` of `file`, if they are spread evenly.
+fn rows_in(file: &DataFile, span: &Range<i64>, micros: u64) -> u64 {
+    (file.rows as f64 * micros as f64 / (span.end - span.start) as f64).ceil() as u64
+}
+
+/// The condition of `filter` that gives each value of a series column times of its own, if it has one.
+pub(super) fn times_by_series<'a>(
+    table: &Definition,
+    filter: Option<&'a Arc<dyn PhysicalExpr>>,
+) -> Option<&'a InRanges> {
+    let is_by_series = |columns: &[&str]| {
+        matches!(columns, [time, key] if table.options.time_column.as_deref() == Some(time)
+            && table.options.series.iter().any(|it| it == key))
+    };
+    InRanges::among(filter?).find(|(_, columns)| is_by_series(columns)).map(|(test, _)| test)
 }
 
 /// About how many rows of `files` the statistics in their footers will show not to match `filter`,
@@ -64,7 +99,12 @@ pub fn rows_skipped(
         files.iter().copied().filter(|file| file.sorted_layout(table).is_some()).collect();
     let pages_read = series_named(table, filter).unwrap_or(PAGES);
     let in_time = sorted.iter().zip(rows_in_time(table, schema, &sorted, filter, portions));
-    in_time.map(|(file, read)| file.rows - read * pages_read as u64 / PAGES as u64).sum()
+    let by_series = times_by_series(table, filter);
+    let skipped = in_time.map(|(file, read)| {
+        let most = by_series.map_or(read, |it| rows_by_series(table, file, it.times_of_keys()));
+        file.rows - most.min(read * pages_read as u64 / PAGES as u64)
+    });
+    skipped.sum()
 }
 
 /// For each of some `sorted` files, about how many rows are in the row groups whose times may be wanted.

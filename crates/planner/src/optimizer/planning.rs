@@ -11,6 +11,7 @@ use apiary_exec::scan;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::error::ArrowError;
+use datafusion::common::runtime::SpawnedTask;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::SessionState;
 use datafusion::execution::memory_pool::MemoryLimit;
@@ -56,6 +57,7 @@ impl Planning {
         if self.class_of(&physical) != Class::Light {
             return Ok(None);
         }
+        let _opening = self.open_ahead(&physical);
         let physical = interval_join::wherever_it_suits(Arc::clone(&physical))?.unwrap_or(physical);
         let schema = physical.schema();
         let batches = match fusion::collect(physical, self.state.task_ctx()).await {
@@ -94,6 +96,12 @@ impl Planning {
 
     pub async fn physical(&self, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
         self.state.query_planner().create_physical_plan(plan, &self.state).await
+    }
+
+    /// Starts to open the files of `plan` if it is light, for as long as the task is kept.
+    pub fn open_ahead(&self, plan: &Arc<dyn ExecutionPlan>) -> Option<SpawnedTask<()>> {
+        let reader = self.state.config().get_extension()?;
+        (self.class_of(plan) == Class::Light).then(|| scan::open_ahead(plan, reader))?
     }
 
     pub(crate) fn class_of(&self, plan: &Arc<dyn ExecutionPlan>) -> Class {

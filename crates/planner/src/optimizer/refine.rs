@@ -44,6 +44,10 @@ impl Planning {
             refined.plan = plan;
         }
         self.pre_evaluate(&mut refined, Phase::AfterSummaries).await?;
+        let find = summaries::equality::rewrite(self, packs, &refined.plan, &mut refined.summaries);
+        if let Some(plan) = rewrites.apply_async(Rewrite::Summaries, find).await? {
+            refined.plan = plan;
+        }
         // This comes last, since it is for what nothing else could spare.
         let keep = partials::rewrite(self, packs, &refined.plan, &mut refined.summaries);
         if let Some(plan) = rewrites.apply_async(Rewrite::KeptPartials, keep).await? {

@@ -69,7 +69,7 @@ impl Band {
 }
 
 /// Every value of one column of a file or a pack is in one of these, and no two overlap. The first
-/// is the *usual* one, whose cells may have NULLs too. There are none if all its values are NULL.
+/// is the *usual* one, whose cells may have NULLs too, unless [those are apart](super::Manifest::nulls_apart). There are none if all its values are NULL.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Bands(Vec<Band>);
 
@@ -104,7 +104,7 @@ impl Bands {
     }
 
     /// All but the usual one.
-    pub(super) fn outlying(&self) -> &[Band] {
+    pub(crate) fn outlying(&self) -> &[Band] {
         self.0.get(1..).unwrap_or_default()
     }
 }

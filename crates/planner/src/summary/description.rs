@@ -23,6 +23,8 @@ struct Description {
     latest: Option<Part>,
     readings: BTreeMap<String, Reading>,
     has_latest_by_band: bool,
+    begins_with_first_row: bool,
+    nulls_apart: Vec<String>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,7 +40,7 @@ fn stored(rollup: Rollup) -> StoredRollup {
 }
 
 fn restored((granularity, dimensions, has_extreme_times, part): StoredRollup) -> Rollup {
-    Rollup { granularity, dimensions, has_extreme_times, part }
+    Rollup { granularity, dimensions, has_extreme_times, mixes_bands: false, part }
 }
 
 impl Manifest {
@@ -65,6 +67,8 @@ impl Manifest {
             latest,
             readings,
             has_latest_by_band,
+            begins_with_first_row: self.begins_with_first_row,
+            nulls_apart: self.nulls_apart,
         };
         STANDARD_NO_PAD.encode(postcard::to_stdvec(&description).expect("it is plain data"))
     }
@@ -74,7 +78,7 @@ impl Manifest {
             return serde_json::from_str(text).ok();
         }
         // A field that is added at the end then reads as false, or empty, where it is missing.
-        let bytes = [STANDARD_NO_PAD.decode(text).ok()?, vec![0]].concat();
+        let bytes = [STANDARD_NO_PAD.decode(text).ok()?, vec![0; 3]].concat();
         let Description {
             time_column,
             dimensions,
@@ -84,11 +88,15 @@ impl Manifest {
             latest,
             readings,
             has_latest_by_band,
+            begins_with_first_row,
+            nulls_apart,
         } = postcard::from_bytes(&bytes).ok()?;
         let mut manifest = Manifest {
             rollups: rollups.into_iter().map(restored).collect(),
             latest,
             has_latest_by_band,
+            begins_with_first_row,
+            nulls_apart,
             ..Manifest::empty(time_column, dimensions, unmeasured, beat)
         };
         for (column, Reading { bands, histograms }) in readings {

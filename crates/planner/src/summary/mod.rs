@@ -58,12 +58,22 @@ pub struct Manifest {
     /// Whether its latest rows include the last in each of its `bands`.
     #[serde(default)]
     pub(crate) has_latest_by_band: bool,
+    /// How many of the dimensions its latest rows are kept for, if not all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) dimensions_of_latest: Option<usize>,
+    /// Whether no cell has a time before its first row. If so, the cells of the first bucket have some
+    /// time between that row's and their own rows'. Every other cell has the start of its bucket.
+    #[serde(default)]
+    pub(crate) begins_with_first_row: bool,
     /// False if it was made by a build that had neither of the next two, or has passed through one.
     #[serde(default)]
     pub knows_values: bool,
     /// By column. Nothing is known of one that is not here, as in what older builds wrote.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) bands: BTreeMap<String, Bands>,
+    /// The columns in which the rows of a cell all have a value, or all lack one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) nulls_apart: Vec<String>,
     /// By column. Their parts come after all others, where older builds do not look.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) histograms: BTreeMap<String, Vec<Histogram>>,
@@ -122,6 +132,9 @@ pub struct Rollup {
     /// Whether it has an [`extreme_time`] for the lowest and the highest value of each column that has bands.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) has_extreme_times: bool,
+    /// Whether a cell may have values from several bands, and NULLs. Only a pack has such rollups.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) mixes_bands: bool,
     #[serde(flatten)]
     pub part: Part,
 }
@@ -150,8 +163,11 @@ impl Manifest {
             rollups: Vec::new(),
             latest: None,
             has_latest_by_band: false,
+            dimensions_of_latest: None,
+            begins_with_first_row: true,
             knows_values: true,
             bands: BTreeMap::new(),
+            nulls_apart: Vec::new(),
             histograms: BTreeMap::new(),
             shards: BTreeMap::new(),
         }
@@ -173,6 +189,12 @@ impl Manifest {
             let position = self.dimensions.iter().position(|dimension| dimension == name);
             Ok(width.max(1 + position.ok_or_else(|| format!("{name} varies from row to row"))?))
         })
+    }
+
+    /// Whether its latest rows are kept for each combination of the `needed` dimensions.
+    pub(crate) fn has_latest_by<'a>(&self, needed: impl IntoIterator<Item = &'a String>) -> bool {
+        self.width_for(needed)
+            .is_ok_and(|it| self.dimensions_of_latest.is_none_or(|kept| it <= kept))
     }
 
     pub(crate) fn rollups_with<'a>(
@@ -249,6 +271,11 @@ impl<'a> Summarised<'a> {
         }
     }
 
+    /// Whether no cell has both rows with a value in `column` and rows without, unless it mixes bands.
+    pub(crate) fn has_nulls_apart(&self, snapshot: &Snapshot, column: &String) -> bool {
+        self.manifest.nulls_apart.contains(column) || self.is_complete(snapshot, column)
+    }
+
     /// The objects of `part` that may have rows with the `wanted` values. There is at least one.
     pub(crate) fn scan(&self, part: Part, wanted: &WantedValues) -> Vec<ScanFile> {
         let Some(shards) = self.manifest.shards.get(&part.index) else {
@@ -285,7 +312,7 @@ impl Granularity {
     pub(crate) const MINUTE: Granularity = Granularity(60);
     pub(crate) const HOUR: Granularity = Granularity(3_600);
     pub(crate) const DAY: Granularity = Granularity(86_400);
-    /// One bucket for all of a pack's span. Its cells have the time at which the span's first day begins.
+    /// One bucket for all of a pack's span. Its cells have some time within that span.
     pub(crate) const SPAN: Granularity = Granularity(u32::MAX);
     /// Each divides the next. Every time zone in use is a whole number of quarters from UTC.
     pub const ALL: [Granularity; 5] = [

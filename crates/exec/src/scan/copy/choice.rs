@@ -79,6 +79,13 @@ impl Selection {
         let (table, named) = (snapshot.definition(), NamedSeries::of(self));
         let (filter, portions) = (self.filter.as_ref(), self.portions.as_deref());
         let in_time = skipping::rows_in_time(table, &self.table_schema, &entries, filter, portions);
+        // A copy cannot tell which pages have a series at one time, and Parquet can.
+        let by_series = skipping::times_by_series(table, filter);
+        let in_time = entries.iter().zip(in_time).map(|(file, rows)| {
+            let most =
+                by_series.map(|it| skipping::rows_by_series(table, file, it.times_of_keys()));
+            rows.min(most.unwrap_or(rows))
+        });
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));
         let are_together = first_named.is_some_and(|it| it.len() <= FEW_VALUES);
         let saving = |((number, copy), rows_in_time): (&(usize, SeriesCopy), u64)| {

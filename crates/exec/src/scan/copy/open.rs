@@ -76,7 +76,7 @@ impl Footer for OpenCopy {
 
 impl OpenCopy {
     /// Opens the `copy` of `file`, once however many queries ask at the same time.
-    pub(super) async fn of(
+    pub(in crate::scan) async fn of(
         file: &ScanFile,
         copy: &SeriesCopy,
         reader: &Reader,

@@ -16,7 +16,7 @@ use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::expr_rewriter::{normalize_cols, unnormalize_col};
-use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, cast,
     ident, lit, when,
@@ -170,7 +170,7 @@ fn merged_name(index: usize) -> String {
     format!("merged{{{index}}}")
 }
 
-fn is_variance(name: &str) -> bool {
+pub(super) fn is_variance(name: &str) -> bool {
     matches!(name, "var" | "var_pop" | "stddev" | "stddev_pop")
 }
 
@@ -267,6 +267,9 @@ impl Merger<'_, '_> {
                 return Ok(result);
             }
         }
+        if let Some(result) = self.of_any_row(&function)? {
+            return Ok(result);
+        }
         if let Some(filter) = &filter {
             self.steady(filter)?;
         }
@@ -292,6 +295,37 @@ impl Merger<'_, '_> {
             self.needs.refuse(format!("{} needs every row", expr.human_display()));
         }
         Ok(self.merge(Expr::AggregateFunction(function), &filter))
+    }
+
+    /// `bool_or(x < 0)`, or `count(DISTINCT sensor) FILTER (WHERE x < 0)`: an aggregate for which it matters
+    /// only whether any row of a cell passes.
+    fn of_any_row(&mut self, function: &AggregateFunction) -> Result<Option<Expr>> {
+        let (name, params) = (function.func.name(), &function.params);
+        let resolve = |expr: &Expr| self.trace.resolve(expr, self.input);
+        match (name, &params.args[..], &params.filter) {
+            _ if self.trace.is_padded || !params.order_by.is_empty() => return Ok(None),
+            ("bool_and", [test], None) => self.needs.whether_any(&resolve(test)?, false)?,
+            ("bool_or", [test], None) => self.needs.whether_any(&resolve(test)?, true)?,
+            (
+                "max",
+                [Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(low) })],
+                None,
+            ) if let [(test, high)] = &when_then_expr[..]
+                && let Some((high, low)) = high.as_literal().zip(low.as_literal())
+                && high > low =>
+            {
+                self.needs.whether_any(&resolve(test)?, true)?;
+            }
+            ("count", [counted], Some(test)) if params.distinct => {
+                let test = resolve(test)?;
+                self.steady(counted)?;
+                split_conjunction(&test)
+                    .into_iter()
+                    .try_for_each(|it| self.needs.whether_any(it, true))?;
+            }
+            _ => return Ok(None),
+        }
+        Ok(Some(self.merge(Expr::AggregateFunction(function.clone()), &params.filter)))
     }
 
     /// The aggregate `name` of a measure, or the first or last time; and the column that it is of.

@@ -110,13 +110,13 @@ impl<'a> Coverer<'a> {
         })
     }
 
-    /// Covers the files of `trace` with their latest rows. One reading that the query looks at need not be a
-    /// dimension, if it `may_go_by_bands`.
+    /// Covers the files of `trace` with their latest rows. The readings that the query looks at need not be
+    /// dimensions, if they `may_go_by_bands`.
     pub(super) fn with_latest(
         planner: &'a Planner,
         trace: &'a Trace,
         needs: &'a Needs,
-        may_go_by_bands: &dyn Fn(&String) -> bool,
+        may_go_by_bands: &dyn Fn(&[&String]) -> bool,
     ) -> Result<Cover> {
         let Cover { mut summaries, raw, report } =
             Coverer::cover(planner, trace, needs, |this, unit| {
@@ -172,7 +172,7 @@ impl<'a> Coverer<'a> {
         }
     }
 
-    fn take_latest(&mut self, unit: &Unit, may_go_by_bands: &dyn Fn(&String) -> bool) {
+    fn take_latest(&mut self, unit: &Unit, may_go_by_bands: &dyn Fn(&[&String]) -> bool) {
         let latest_of = |source: &Summarised| -> Result<Vec<ScanFile>, String> {
             self.check_columns(source, may_go_by_bands)?;
             let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
@@ -244,29 +244,42 @@ impl<'a> Coverer<'a> {
     fn check_columns(
         &self,
         source: &Summarised,
-        may_go_by_bands: &dyn Fn(&String) -> bool,
+        may_go_by_bands: &dyn Fn(&[&String]) -> bool,
     ) -> Result<(), String> {
-        let (manifest, needed) = (&source.manifest, self.needs.dimensions.iter());
-        let reading = needed.clone().find(|it| !manifest.dimensions.contains(it)).filter(|&it| {
-            let decided = self.needs.uses.get(it).zip(manifest.bands.get(it));
-            manifest.has_latest_by_band
-                && may_go_by_bands(it)
-                && decided.is_some_and(|(uses, bands)| {
-                    uses.limits.is_empty() && uses.is_decided_by(bands)
-                })
-        });
-        manifest.width_for(needed.filter(|&it| Some(it) != reading))?;
+        let manifest = &source.manifest;
+        let (readings, dimensions): (Vec<_>, Vec<_>) =
+            self.needs.dimensions.iter().partition(|&it| {
+                let decided = self.needs.uses.get(it).zip(manifest.bands.get(it));
+                !manifest.dimensions.contains(it)
+                    && decided.is_some_and(|(uses, bands)| {
+                        uses.limits.is_empty() && uses.is_decided_by(bands)
+                    })
+            });
+        match manifest.has_latest_by_band && may_go_by_bands(&readings) {
+            true => manifest.width_for(dimensions.iter().copied())?,
+            false => manifest.width_for(&self.needs.dimensions)?,
+        };
+        if !manifest.has_latest_by(dimensions) {
+            return Err("its latest rows are not kept by counters".to_owned());
+        }
         let lacking = self.needs.complete.iter().find(|it| !source.is_complete(self.snapshot, it));
         lacking.map_or(Ok(()), |column| Err(format!("{column} is NULL in some rows")))
     }
 
-    /// What `rollup` would leave of `offer`. Its buckets must not straddle the offer's edges.
+    /// What `rollup` would leave of `offer`. Its cells must not straddle the offer's edges.
     fn ragged(&self, source: &Summarised, rollup: Rollup, offer: &Offer) -> Option<Offer> {
-        if offer.left_by.is_some_and(|coarser| rollup.granularity > coarser) {
+        let Summarised { manifest, span, .. } = source;
+        let is_all_offered = manifest.begins_with_first_row
+            && offer.times.within(span).ranges() == std::slice::from_ref(span);
+        if !is_all_offered && offer.left_by.is_some_and(|coarser| rollup.granularity > coarser) {
             return None;
         }
+        // The times of its rows and of its cells.
+        let span = match manifest.begins_with_first_row {
+            true => span.clone(),
+            false => Granularity::DAY.start_of(span.start)..span.end,
+        };
         if rollup.granularity == Granularity::SPAN {
-            let span = Granularity::DAY.start_of(source.span.start)..source.span.end;
             let nothing = Offer { times: Stretches::default(), left_by: Some(Granularity::DAY) };
             return self.prober.is_clean(&span).then_some(nothing);
         }
@@ -275,7 +288,7 @@ impl<'a> Coverer<'a> {
             true => Stretches::default(),
             false => {
                 let times = offer.times.within(&source.span);
-                self.prober.ragged_before(source.span.end, rollup.granularity, &times)?
+                self.prober.ragged_within(&span, rollup.granularity, &times)?
             }
         };
         Some(Offer { times, left_by: Some(rollup.granularity) })

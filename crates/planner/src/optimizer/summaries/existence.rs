@@ -67,12 +67,23 @@ fn thin_out(planner: &Planner, plan: &LogicalPlan, join: &Join, side: usize) -> 
     let input = [&join.left, &join.right][side];
     let Some((trace, needs)) = planner.trace(input)? else { return Ok(None) };
     let columns: Vec<_> = input.schema().columns().into_iter().map(Expr::from).collect();
+    let mut by_rollups = None;
     if !columns.is_empty()
         && let distinct = Aggregate::try_new(input.clone(), columns, Vec::new())?
         && let (Some(keys), report) = aggregates::rewrite(planner, &distinct, &trace, needs)?
     {
-        return Ok(Some((with_input(plan, side, keys)?, report)));
+        by_rollups = Some((with_input(plan, side, keys)?, report));
     }
+    if by_rollups.as_ref().is_some_and(|(_, report)| !report.is_ragged()) {
+        return Ok(by_rollups);
+    }
+    let ways = by_rollups.into_iter().chain(by_last_rows(planner, plan, join, side)?);
+    Ok(ways.min_by_key(|(_, report)| report.read_rows()))
+}
+
+/// [`thin_out`] by keeping only the rows at one end of each key.
+fn by_last_rows(planner: &Planner, plan: &LogicalPlan, join: &Join, side: usize) -> Rewritten {
+    let input = [&join.left, &join.right][side];
     let Some(mut case) = Case::open(planner, input)? else { return Ok(None) };
     let keys = join.on.iter().map(|(left, right)| [left, right][side]);
     let mut terms: Vec<_> = keys.chain(join.filter.iter().flat_map(split_conjunction)).collect();

@@ -17,9 +17,10 @@
 //! ranked first, by an ordinary aggregate that summaries answer. The scan then leaves in rows of
 //! other groups too, which does no harm: the plan above picks what it would have picked among all.
 //!
-//! Over a long range, days are ranked first, and then the finer buckets within the best days.
+//! Over a long range, days are ranked first, and then the finer buckets [within](narrowing) the best days.
+//! The buckets of each series are ranked apart where that is cheap, so that only its pages are read.
 //!
-//! That is some megabytes for each group. Where a summary has the rows themselves, [`records`] are
+//! That is some requests for each group. Where a summary has the rows themselves, [`records`] are
 //! read instead.
 //!
 //! `min(ts) ... WHERE battery < 3.3` is found in the same way where there is no histogram to ask:
@@ -27,12 +28,7 @@
 
 use apiary_dialect::functions::aggregate::amend;
 use apiary_dialect::session;
-use apiary_exec::scan::Stretches;
-use apiary_exec::scan::ranges::in_ranges;
-use arrow::array::AsArray;
-use arrow::datatypes::TimestampMicrosecondType;
-use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::Result;
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
@@ -41,30 +37,21 @@ use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprFunctionExt, Filter, LogicalPlan, LogicalPlanBuilder,
     Operator, Sort, SortExpr, Window, ident, lit, when,
 };
+use futures::future::try_join_all;
 
-use super::ends::rows_at;
 use super::lineage::{Above, Trace, mentions, table_column, with_input};
+use super::narrowing::{self, MOST_SEARCHES, Searched};
 use super::needs::Needs;
 use super::readings::without_added_zero;
 use super::report::{AMPLE_SAVING, SAVING};
+use super::series_times::SeriesTimes;
 use super::{Draft, Planner, Report, Rewritten, records};
 use crate::optimizer::Planning;
-use crate::optimizer::planning::TIME_LIMIT;
 use crate::optimizer::ranked_limit::highest_allowed;
-use crate::optimizer::repeatable::{has_subquery, is_repeatable};
-use crate::summary::Granularity;
 use crate::summary::packs::Indexes;
 
-/// Bounds on the work that is done while planning.
-const MOST_SEARCHES: usize = 4;
-const MOST_BUCKETS: usize = 1 << 16;
 /// More rows of each group than this are in most of its buckets.
 const MOST_ROWS: usize = 1_000;
-/// Finer buckets leave fewer rows to read. They are worth ranking if that reads no more than one
-/// cell for this many rows.
-const ROWS_PER_CELL: u64 = 32;
-/// Fetching more cells or rows than this takes longer than the two round trips of one more ranking.
-const MOST_ROWS_AT_ONCE: u64 = 500_000;
 
 const BUCKET: &str = "bucket{}";
 const BEST: &str = "best{}";
@@ -98,48 +85,16 @@ struct Picker<'a> {
 /// `plan`, reading only the buckets that its extremes are in; `None` if it has none to look for.
 pub(super) async fn rewrite(planning: &Planning, packs: &Indexes, plan: &LogicalPlan) -> Rewritten {
     let planner = || Planner::new(&planning.state, packs, &[]);
-    // Both passes meet the operators in the same order, whatever the second does to them.
-    let (mut places, mut operators) = (0.., Vec::new());
-    plan.clone().transform_up_with_subqueries(|node| {
-        let place = places.next();
-        if operators.len() < MOST_SEARCHES
-            && let Some(picker) = Picker::of(&node)?
-            && picker.time_to_search(&planner())?.is_some()
-        {
-            operators.push((place, node.clone()));
-        }
-        Ok(Transformed::no(node))
-    })?;
-    let mut found = Vec::new();
-    for (place, node) in operators {
-        let picker = Picker::of(&node)?.expect("it was one before");
-        let search = async {
-            planning
-                .env
-                .timeout(TIME_LIMIT, picker.search(planning, packs))
-                .await
-                .unwrap_or(Ok(None))
-        };
-        let times =
-            planning.learn(&format!("extremes of {}", node.display_indent()), search).await?;
-        found.extend(times.map(|times| (place, times)));
-    }
-    if found.is_empty() {
-        return Ok(None);
-    }
-    let (mut places, mut report) = (0.., Report::default());
-    let plan = plan.clone().transform_up_with_subqueries(|node| {
-        let place = places.next();
-        let times = found.iter().find(|(it, _)| *it == place).map(|(_, times)| times);
-        let narrowed = match times.zip(Picker::of(&node)?) {
-            Some((times, picker)) => picker.only_at(planning, packs, times)?,
-            None => None,
-        };
-        let Some((narrowed, read)) = narrowed else { return Ok(Transformed::no(node)) };
-        report.add(read);
-        Ok(Transformed::yes(narrowed))
-    })?;
-    Ok(Some((plan.data, report)))
+    narrowing::rewrite(
+        planning,
+        ("extremes", plan),
+        |node| Picker::of(node)?.map_or(Ok(false), |it| Ok(it.to_search(&planner())?.is_some())),
+        |node| async move {
+            Picker::of(&node)?.expect("it was one before").search(planning, packs).await
+        },
+        |node, times| Picker::of(node)?.map_or(Ok(None), |it| it.only_at(planning, packs, times)),
+    )
+    .await
 }
 
 /// `plan` over [`records`], if its top operator picks one row of each group by a reading.
@@ -192,63 +147,35 @@ impl<'a> Picker<'a> {
     }
 
     /// Times that include those of all the wanted rows, if summaries can tell them cheaply.
-    async fn search(&self, planning: &Planning, packs: &Indexes) -> Result<Option<Stretches>> {
+    async fn search(&self, planning: &Planning, packs: &Indexes) -> Result<Option<SeriesTimes>> {
         let planner = || Planner::new(&planning.state, packs, &[]);
-        let Some(time) = self.time_to_search(&planner())? else { return Ok(None) };
-        let (saving_as_it_is, enough) = match self.wanted.iter().all(|it| it.only_key) {
-            true => (planner().draft(self.operator.clone())?.report.saving(), SAVING),
+        let Some(searched) = self.to_search(&planner())? else { return Ok(None) };
+        let (as_it_is, enough) = match self.wanted.iter().all(|it| it.only_key) {
+            true => (planner().draft(self.operator.clone())?.report, SAVING),
             false => {
                 let records = among_records(&planner(), self.plan)?;
-                (records.map_or(0, |(_, report)| report.saving()), AMPLE_SAVING)
+                // Of a few series only some pages are read, so the saving is greater than it seems.
+                let is_named = searched.trace.names_series(&planning.state)?;
+                let enough = if is_named { SAVING } else { AMPLE_SAVING };
+                (records.map(|(_, report)| report).unwrap_or_default(), enough)
             }
         };
-        if saving_as_it_is >= enough {
+        if as_it_is.saving() >= enough {
             return Ok(None);
         }
-        let mut times = Vec::new();
-        for wanted in &self.wanted {
-            let Some(found) = self.times_of(wanted, &time, planning, packs).await? else {
-                return Ok(None);
-            };
-            times.extend(found.ranges().iter().cloned());
-        }
-        let times = times.into_iter().collect();
+        // A ranking reads the ragged ends of the range too, and those may be most of the work.
+        let most_rows = if as_it_is.beat_a_swarm() { as_it_is.read_rows() / 2 } else { u64::MAX };
+        let each = self.wanted.iter().map(|it| it.times(planning, packs, &searched, most_rows));
+        let each: Option<Vec<_>> = try_join_all(Vec::from_iter(each)).await?.into_iter().collect();
+        let Some(times) = each.and_then(|it| it.into_iter().reduce(SeriesTimes::union)) else {
+            return Ok(None);
+        };
         let narrowed = self.only_at(planning, packs, &times)?;
-        Ok(narrowed.filter(|(_, report)| report.saving() >= saving_as_it_is).map(|_| times))
+        Ok(narrowed.filter(|(_, report)| report.saving() >= as_it_is.saving()).map(|_| times))
     }
 
-    /// The buckets that have the `wanted` rows. Each ranking is among the best buckets of the one before.
-    async fn times_of(
-        &self,
-        wanted: &Wanted,
-        time: &Expr,
-        planning: &Planning,
-        packs: &Indexes,
-    ) -> Result<Option<Stretches>> {
-        let (mut input, mut finer, mut found) = (self.input().clone(), &Granularity::ALL[..], None);
-        while let Some((granularity, draft)) =
-            wanted.ranking(planning, packs, (&input, time), finer)?
-            && let ranking = draft.finish(&planning.state)?
-            && let Some(buckets) = planning.rows_if_light(ranking, MOST_BUCKETS).await?
-        {
-            let starts = buckets.column(0).as_primitive::<TimestampMicrosecondType>().iter();
-            let times = starts.flatten().map(|it| it..it.saturating_add(granularity.micros()));
-            let times: &Stretches = found.insert(times.collect());
-            let left = self.only_at(planning, packs, times)?;
-            if left.is_none_or(|(_, report)| report.read_rows() <= MOST_ROWS_AT_ONCE) {
-                break;
-            }
-            finer = &finer[..finer.partition_point(|&it| it < granularity)];
-            input = LogicalPlanBuilder::from(self.input().clone())
-                .filter(in_ranges(time.clone(), times.clone()))?
-                .build()?;
-        }
-        Ok(found)
-    }
-
-    /// The column of the input that is a table's time, if a reading of that table decides which
-    /// rows are picked, and leaving others out can change nothing.
-    fn time_to_search(&self, planner: &Planner) -> Result<Option<Expr>> {
+    /// The input, if a reading of its table decides which rows are picked.
+    fn to_search(&self, planner: &Planner) -> Result<Option<Searched>> {
         let Some((trace, needs)) = planner.trace(self.input())? else { return Ok(None) };
         let resolve = |expr: &Expr| trace.resolve(expr, self.input().schema()).ok();
         let reads_a_reading = |key: Expr| {
@@ -271,26 +198,20 @@ impl<'a> Picker<'a> {
             }
             false => self.wanted.iter().all(is_by_reading),
         };
-        let input = self.input();
-        if !suits || trace.is_padded || !is_repeatable(input)? || has_subquery(input)? {
-            return Ok(None);
-        }
-        let mut columns = self.input().schema().columns().into_iter().map(Expr::from);
-        Ok(columns.find(|it| resolve(it).is_some_and(|it| needs.is_time(&it))))
+        if suits { Searched::of(planner, self.input()) } else { Ok(None) }
     }
 
     /// The plan, with only the rows at `times` coming from the table.
-    fn only_at(&self, planning: &Planning, packs: &Indexes, times: &Stretches) -> Rewritten {
+    fn only_at(&self, planning: &Planning, packs: &Indexes, times: &SeriesTimes) -> Rewritten {
         let planner = Planner::new(&planning.state, packs, &[]);
         let Some((trace, needs)) = planner.trace(self.input())? else { return Ok(None) };
         let why = "rollups find the highest or lowest values";
-        self.over(&trace, rows_at(&planning.state, (&trace, needs.time_field()), times, why)?)
+        self.over(&trace, times.rows(&planning.state, (&trace, needs.time_field()), why)?)
     }
 
     /// The plan, with `rows` in place of the scan of `trace`.
     fn over(&self, trace: &Trace, (rows, report): (LogicalPlanBuilder, Report)) -> Rewritten {
-        let columns = trace.scan.projected_schema.fields().iter().map(|it| ident(it.name()));
-        let input = trace.graft(self.input(), rows.project(columns)?.build()?, &[])?;
+        let input = trace.graft_rows(self.input(), rows)?;
         let picked = Some((with_input(self.operator, 0, input)?, report));
         match &self.above {
             Some(above) => above.on(picked),
@@ -398,8 +319,15 @@ impl Wanted {
             return Ok(None);
         };
         needs.ranked(reading, first.asc, first.nulls_first);
-        for expr in self.groups.iter().chain(&self.filter) {
-            needs.steady(&resolve(expr)?)?;
+        for group in &self.groups {
+            needs.steady(&resolve(group)?)?;
+        }
+        let filter = self.filter.as_ref().map(resolve).transpose()?;
+        for condition in filter.iter().flat_map(split_conjunction) {
+            // The rows that have no time are in cells of their own.
+            if !matches!(condition, Expr::IsNotNull(tested) if needs.is_time(tested)) {
+                needs.steady(condition)?;
+            }
         }
         let mut is_first = None;
         for SortExpr { expr, asc, .. } in others {
@@ -411,41 +339,71 @@ impl Wanted {
         Ok(Some(records::Pick { needs, is_first: is_first.unwrap_or(true) }))
     }
 
-    /// The ranking of the buckets of `input` by the finest of `granularities` that summaries make cheap.
-    fn ranking(
+    /// When these rows of `searched` are.
+    async fn times(
         &self,
         planning: &Planning,
         packs: &Indexes,
-        (input, time): (&LogicalPlan, &Expr),
-        granularities: &[Granularity],
-    ) -> Result<Option<(Granularity, Draft)>> {
-        let mut best: Option<(Granularity, Draft)> = None;
-        for &granularity in granularities.iter().rev() {
-            let ranking = self.best_buckets(planning, input, time, granularity)?;
-            let ranking = session::optimize_again(&planning.state, ranking)?;
-            let draft = Planner::new(&planning.state, packs, &[]).draft(ranking)?;
-            let costs_more = best.as_ref().is_some_and(|(_, Draft { report, .. })| {
-                draft.report.saving() < report.saving().min(ROWS_PER_CELL)
-                    || draft.report.read_rows() > report.read_rows() + MOST_ROWS_AT_ONCE
-            });
-            if draft.report.beat_a_swarm() && !costs_more {
-                best = Some((granularity, draft));
-            } else if best.is_some() || granularity < Granularity::HOUR {
-                // A short range may suit hours, and not days.
-                break;
-            }
+        searched: &Searched,
+        most_rows: u64,
+    ) -> Result<Option<SeriesTimes>> {
+        let draft = |plan| {
+            let plan = session::optimize_again(&planning.state, plan)?;
+            Planner::new(&planning.state, packs, &[]).draft(plan)
+        };
+        let key = searched.keys_among(&self.groups)?.pop();
+        let mut searched = Searched { key, ..searched.clone() };
+        let instants = self.instants(planning, &searched)?.map(draft).transpose()?;
+        if let Some(instants) = instants.filter(|it: &Draft| it.report.saving() >= AMPLE_SAVING) {
+            return searched.run(planning, instants, 1).await;
         }
-        Ok(best)
+        let ranking = |searched: &Searched, input: &LogicalPlan, bucket| {
+            draft(self.best_buckets(planning, searched, (input, bucket))?)
+        };
+        let is_named = searched.trace.names_series(&planning.state)?;
+        if searched.key.is_none() && !is_named && (self.rows > 1 || !self.groups.is_empty()) {
+            searched = searched.keyed_if_cheap(ranking, planning)?;
+        }
+        let ranking = |input: &LogicalPlan, bucket| ranking(&searched, input, bucket);
+        searched.buckets(planning, ranking, most_rows).await
     }
 
-    /// A plan for the starts of the buckets of `granularity` in which `input` may have wanted rows.
+    /// Its groups under their [names](group_name), and after them the key of `searched` unless that is
+    /// one; and the name of the key.
+    fn groups_and_key(&self, searched: &Searched) -> (Vec<Expr>, Option<Expr>) {
+        let mut groups = Vec::from_iter(self.groups.iter().map(|it| it.clone().unalias()));
+        let key = searched.key.as_ref().map(|(_, key)| key);
+        groups.extend(key.filter(|key| !groups.contains(key)).cloned());
+        let key = groups.iter().position(|it| Some(it) == key).map(group_name).map(ident);
+        (groups.into_iter().enumerate().map(|(at, it)| it.alias(group_name(at))).collect(), key)
+    }
+
+    /// A plan for the time of each group's row, if one is wanted. [`records`] may know that, though they
+    /// lack the row's other columns.
+    fn instants(&self, planning: &Planning, searched: &Searched) -> Result<Option<LogicalPlan>> {
+        if self.rows > 1 || self.keeps_ties || self.only_key || self.filter.is_some() {
+            return Ok(None);
+        }
+        let order = self.order.split_inclusive(|key| key.expr == searched.time).next();
+        let first =
+            planning.state.aggregate_functions()["first_value"].call(vec![searched.time.clone()]);
+        let first = first.order_by(order.unwrap_or_default().to_vec()).build()?;
+        let (groups, key) = self.groups_and_key(searched);
+        LogicalPlanBuilder::from(searched.plan.clone())
+            .aggregate(groups, [first.alias(BUCKET)])?
+            .project([ident(BUCKET)].into_iter().chain(key))?
+            .build()
+            .map(Some)
+    }
+
+    /// A plan for each `bucket`, and any key of `searched`, in which `input` may have wanted rows.
     fn best_buckets(
         &self,
         planning: &Planning,
-        input: &LogicalPlan,
-        time: &Expr,
-        granularity: Granularity,
+        searched: &Searched,
+        (input, bucket): (&LogicalPlan, Expr),
     ) -> Result<LogicalPlan> {
+        let (time, (groups, key)) = (&searched.time, self.groups_and_key(searched));
         let SortExpr { expr: reading, asc, nulls_first } = &self.order[0];
         let reading = || without_added_zero(reading).clone();
         let filtered = |aggregate: Expr| match &self.filter {
@@ -458,13 +416,6 @@ impl Wanted {
             filtered(count(lit(1i64)))?.alias(ROWS),
             filtered(count(reading()))?.alias(VALUES),
         ];
-        let stride = ScalarValue::new_interval_mdn(0, 0, granularity.micros() * 1_000);
-        let date_bin = &planning.state.scalar_functions()["date_bin"];
-        let bucket = date_bin.call(vec![lit(stride), time.clone()]).alias(BUCKET);
-        let name = |index: usize| format!("group{{{index}}}");
-        let groups = self.groups.iter().enumerate();
-        let groups = groups.map(|(index, it)| it.clone().unalias().alias(name(index)));
-
         let best = match nulls_first {
             true => when(ident(ROWS).eq(ident(VALUES)), ident(BEST)).end()?,
             false => ident(BEST),
@@ -479,12 +430,16 @@ impl Wanted {
             (aggregates, order) = (Vec::new(), vec![ident(BUCKET).sort(*asc, *nulls_first)]);
         }
         let rank = planning.state.window_functions()["rank"].call(Vec::new());
-        let within = (0..self.groups.len()).map(|index| ident(name(index))).collect();
+        let within = (0..self.groups.len()).map(|index| ident(group_name(index))).collect();
         LogicalPlanBuilder::from(input.clone())
-            .aggregate(groups.chain([bucket]), aggregates)?
+            .aggregate(groups.into_iter().chain([bucket.alias(BUCKET)]), aggregates)?
             .window([rank.partition_by(within).order_by(order).build()?.alias(RANK)])?
             .filter(ident(RANK).lt_eq(lit(self.rows as i64)))?
-            .aggregate([ident(BUCKET)], Vec::<Expr>::new())?
+            .aggregate([ident(BUCKET)].into_iter().chain(key), Vec::<Expr>::new())?
             .build()
     }
+}
+
+fn group_name(index: usize) -> String {
+    format!("group{{{index}}}")
 }

@@ -6,27 +6,23 @@
 //! [where to look](super::ends), or histograms may [have the rows](super::records).
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use datafusion::common::{
-    Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result, ScalarValue,
-};
+use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Sort,
-    SortExpr, ident,
+    Aggregate, BinaryExpr, Expr, Join, LogicalPlan, LogicalPlanBuilder, Operator, Sort, SortExpr,
+    ident,
 };
 
-use super::aggregates::ignores_repeats;
+use super::aggregates::{self, ignores_repeats};
 use super::cover::{Cover, Coverer};
 use super::ends::{Ends, MOST_ROWS, Search};
 use super::lineage::{Above, Trace, table_column, with_input};
 use super::needs::Needs;
-use super::readings::drops_nulls;
+use super::readings::{comparison, drops_nulls};
 use super::report::{AMPLE_SAVING, SAVING};
 use super::{Planner, Report, Rewritten, records};
-use crate::optimizer::repeatable::is_repeatable;
 use crate::summary::file_set::scan_of;
 
 /// Fewer rows than this are read sooner than they are searched.
@@ -45,6 +41,8 @@ pub(super) struct Case<'a> {
     not_null: Option<String>,
     /// That, and those whose NULLs one of the aggregates drops.
     all_not_null: BTreeSet<String>,
+    /// Conditions of single aggregates that keep a float to a valid range.
+    valid_ranges: Vec<Expr>,
     /// Whether a [`Search`] is exact, and better than what would be done otherwise.
     pub(super) may_search: bool,
     /// Whether the operator picks just one of the rows that tie, so that [`records`] may do.
@@ -100,6 +98,7 @@ impl<'a> Case<'a> {
             excused,
             all_not_null: not_null.iter().cloned().collect(),
             not_null,
+            valid_ranges: Vec::new(),
             may_search: false,
             picks_one: false,
             tie_breakers: Vec::new(),
@@ -164,10 +163,14 @@ impl<'a> Case<'a> {
         let mut not_null = BTreeSet::from_iter(self.not_null.clone());
         // A filter that several aggregates share has become one column.
         let filter = params.filter.as_ref().map(|it| self.trace.resolve(it, schema)).transpose()?;
+        let mut ranges = Vec::new();
         for filter in filter.iter().flat_map(split_conjunction) {
             match filter {
                 Expr::IsNotNull(tested) if let Some(column) = table_column(tested) => {
                     not_null.insert(column.to_owned());
+                }
+                filter if let Some(column) = self.float_in_range(filter) => {
+                    ranges.push((column.to_owned(), filter.clone()));
                 }
                 filter => self.needs.steady(filter)?,
             }
@@ -180,6 +183,14 @@ impl<'a> Case<'a> {
         let drops_rows = |it: &String| *it != self.needs.time && self.may_be_null(it);
         not_null.retain(|it| self.not_null.as_ref() == Some(it) || drops_rows(it));
         self.all_not_null.extend(not_null.iter().cloned());
+        let columns = BTreeSet::from_iter(ranges.iter().map(|(column, _)| column).chain(&not_null));
+        if columns.len() > 1 {
+            ranges.iter().try_for_each(|(_, filter)| self.needs.steady(filter))?;
+        }
+        for (column, filter) in ranges {
+            self.all_not_null.insert(column);
+            self.valid_ranges.push(filter);
+        }
         self.may_search &= not_null.iter().eq(&self.not_null);
         Ok(match (name, &arguments[..]) {
             _ if not_null.len() > 1 => None,
@@ -198,6 +209,14 @@ impl<'a> Case<'a> {
             }
             _ => None,
         })
+    }
+
+    /// The float that `filter` compares with constants, if no row passes without a value in it.
+    fn float_in_range<'e>(&self, filter: &'e Expr) -> Option<&'e str> {
+        let table = &self.needs.schema;
+        let (column, _) = comparison(filter, table)?;
+        let is_float = table.field_with_unqualified_name(column).ok()?.data_type().is_floating();
+        (is_float && drops_nulls(filter, column, table)).then_some(column)
     }
 
     /// Whether a row that passes the filters can lack a value in `column`.
@@ -221,6 +240,7 @@ impl<'a> Case<'a> {
             return Ok(None);
         }
         let mut fewer = self.latest_rows(planner)?;
+        self.valid_ranges.iter().try_for_each(|filter| self.needs.steady(filter))?;
         if self.may_search && !fewer.as_ref().is_some_and(|(_, report)| report.beat_a_swarm()) {
             let ways = fewer.into_iter().chain(self.rows_found(planner)?);
             fewer = ways.max_by_key(|(_, report)| report.saving());
@@ -242,9 +262,14 @@ impl<'a> Case<'a> {
             return Ok(None);
         }
         // The last row in each band is kept, but not the last NULL, nor the last in a band with another value.
-        let may_go_by_bands = |column: &String| {
-            self.all_not_null.iter().all(|it| it == column)
-                && applied.iter().any(|filter| drops_nulls(filter, column, &needs.schema))
+        let for_all = needs.dimensions.clone();
+        self.valid_ranges.iter().try_for_each(|filter| needs.steady(filter))?;
+        let may_go_by_bands = |readings: &[&String]| match readings {
+            &[column] if for_all.contains(column) => {
+                self.all_not_null.iter().all(|it| it == column)
+                    && applied.iter().any(|filter| drops_nulls(filter, column, &needs.schema))
+            }
+            _ => readings.iter().all(|&it| !for_all.contains(it)),
         };
         let Cover { summaries, raw, report } =
             Coverer::with_latest(planner, trace, &needs, &may_go_by_bands)?;
@@ -315,10 +340,7 @@ impl<'a> Case<'a> {
 /// `plan` over latest rows, if its top operator needs no others.
 pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
     match plan {
-        LogicalPlan::Aggregate(aggregate) => match of_aggregate(planner, plan, aggregate)? {
-            None => beside_others(planner, aggregate),
-            rewritten => Ok(rewritten),
-        },
+        LogicalPlan::Aggregate(aggregate) => of_aggregate(planner, plan, aggregate),
         LogicalPlan::Sort(sort) => of_top_rows(planner, plan, sort),
         LogicalPlan::Join(join) => of_join_with_max(planner, plan, join),
         _ => Ok(None),
@@ -343,56 +365,20 @@ fn of_aggregate(planner: &Planner, plan: &LogicalPlan, aggregate: &Aggregate) ->
     let is_all_or_nothing = !needs_rows || picks.contains(&Pick::Steady);
     case.may_search &= !is_all_or_nothing;
     if !needs_rows && !picks.contains(&Pick::Time) {
-        return Ok(None);
+        // "Which sensors were heard since 10:07?" would take the raw rows of a ragged bucket.
+        if case.excused.is_empty() || !case.needs.probes.is_empty() {
+            return Ok(None);
+        }
+        let (trace, needs) = planner.trace(&aggregate.input)?.expect("the case has a trace");
+        let Some((latest, report)) = case.close(planner, plan, 0)? else { return Ok(None) };
+        let is_better = report.beat_a_swarm() && {
+            let (_, of_rollups) = aggregates::rewrite(planner, aggregate, &trace, needs)?;
+            of_rollups.is_ragged() && report.read_rows() < of_rollups.read_rows()
+        };
+        return Ok(is_better.then_some((latest, report)));
     }
     let rewritten = case.close(planner, plan, 0)?;
     Ok(rewritten.filter(|(_, report)| !is_all_or_nothing || report.beat_a_swarm()))
-}
-
-/// A latest value beside other aggregates, such as a count. Each kind is worked out apart, from
-/// the summaries that suit it, and the two are joined on their groups.
-fn beside_others(planner: &Planner, aggregate: &Aggregate) -> Rewritten {
-    let Aggregate { input, group_expr: groups, aggr_expr, schema, .. } = aggregate;
-    let is_ordered = |(_, expr): &(usize, &Expr)| match (*expr).clone().unalias_nested().data {
-        Expr::AggregateFunction(function) => !function.params.order_by.is_empty(),
-        _ => false,
-    };
-    let (ordered, others): (Vec<_>, Vec<_>) = (groups.len()..).zip(aggr_expr).partition(is_ordered);
-    if ordered.is_empty() || others.is_empty() || matches!(groups[..], [Expr::GroupingSet(_)]) {
-        return Ok(None);
-    }
-    // Each half reads the input for itself, and both must find the same rows.
-    if !is_repeatable(input)? {
-        return Ok(None);
-    }
-    let name = |side: &str, index: usize| format!("{side}{{{index}}}");
-    let half = |side, aggregates: &[(usize, &Expr)]| {
-        let named = |(index, expr): (usize, &Expr)| expr.clone().unalias().alias(name(side, index));
-        let (groups, aggregates) =
-            (groups.iter().enumerate().map(named), aggregates.iter().copied().map(named));
-        Aggregate::try_new(Arc::clone(input), groups.collect(), aggregates.collect())
-    };
-    let latest = half("latest", &ordered)?;
-    let plan = LogicalPlan::Aggregate(latest.clone());
-    let Some((latest, report)) = of_aggregate(planner, &plan, &latest)? else { return Ok(None) };
-
-    let key = |index| (ident(name("latest", index)), ident(name("other", index)));
-    let joined = Join::try_new(
-        Arc::new(latest),
-        Arc::new(LogicalPlan::Aggregate(half("other", &others)?)),
-        (0..groups.len()).map(key).collect(),
-        None,
-        JoinType::Inner,
-        JoinConstraint::On,
-        NullEquality::NullEqualsNull,
-        false,
-    )?;
-    let columns = schema.iter().enumerate().map(|(index, (qualifier, field))| {
-        let side = if ordered.iter().any(|(it, _)| *it == index) { "latest" } else { "other" };
-        ident(name(side, index)).alias_qualified(qualifier.cloned(), field.name())
-    });
-    let projection = Projection::try_new(columns.collect(), Arc::new(LogicalPlan::Join(joined)))?;
-    Ok(Some((LogicalPlan::Projection(projection), report)))
 }
 
 /// `ORDER BY ts DESC LIMIT 100`.
@@ -417,7 +403,8 @@ fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewri
         _ => &[],
     };
     for &side in sides {
-        let (rows, maxima) = ([&join.left, &join.right][side], Above::of(plan, 1 - side));
+        let (rows, maxima) =
+            ([&join.left, &join.right][side], Above::through_filters(plan, 1 - side));
         let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, schema, .. }) =
             maxima.base
         else {

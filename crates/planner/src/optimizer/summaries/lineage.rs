@@ -172,6 +172,12 @@ impl Trace {
         self.table.snapshot.definition().options.series.iter().any(|it| it == column)
     }
 
+    /// Whether the scan's filters confine a series column to a list of values.
+    pub(super) fn names_series(&self, session: &SessionState) -> Result<bool> {
+        let named = scan::WantedValues::of(self.predicate(session)?.as_ref());
+        Ok(named.iter().any(|(column, _)| self.is_series(column)))
+    }
+
     /// How many of the table's rows are in files where `column` may be NULL.
     pub(super) fn rows_near_nulls(&self, column: &str) -> u64 {
         let (table, files) = (self.table.snapshot.definition(), self.table.snapshot.files());
@@ -255,6 +261,16 @@ impl Trace {
         resolved.data()
     }
 
+    /// The traced `plan` with some `rows`, which have at least the scan's columns, in place of the scan.
+    pub(super) fn graft_rows(
+        &self,
+        plan: &LogicalPlan,
+        rows: LogicalPlanBuilder,
+    ) -> Result<LogicalPlan> {
+        let columns = self.scan.projected_schema.fields().iter().map(|it| ident(it.name()));
+        self.graft(plan, rows.project(columns)?.build()?, &[])
+    }
+
     /// The traced `plan` with `leaf` in place of the scan. The `extra` columns of the leaf are
     /// carried to the top.
     pub(super) fn graft(
@@ -297,8 +313,19 @@ pub(super) struct Above<'a> {
 impl<'a> Above<'a> {
     /// Going down from `top` by its input number `input`.
     pub(super) fn of(top: &'a LogicalPlan, input: usize) -> Above<'a> {
+        Above::passing(top, input, |_| false)
+    }
+
+    /// Like [`Above::of`], and going through filters too.
+    pub(super) fn through_filters(top: &'a LogicalPlan, input: usize) -> Above<'a> {
+        Above::passing(top, input, |it| matches!(it, LogicalPlan::Filter(_)))
+    }
+
+    fn passing(top: &'a LogicalPlan, input: usize, also: fn(&LogicalPlan) -> bool) -> Above<'a> {
         let (mut layers, mut base) = (Vec::new(), top.inputs()[input]);
-        while let LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) = base {
+        while matches!(base, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_))
+            || also(base)
+        {
             layers.push(base);
             base = base.inputs()[0];
         }

@@ -13,10 +13,12 @@ mod bounds;
 mod cells;
 mod cover;
 mod ends;
+pub mod equality;
 mod existence;
 mod extremes;
 mod latest;
 mod lineage;
+mod narrowing;
 mod needs;
 pub mod partials;
 mod probe;
@@ -25,6 +27,8 @@ mod readings;
 mod records;
 mod report;
 mod rising;
+mod series_times;
+mod split;
 mod windows;
 
 use std::cell::RefCell;
@@ -39,6 +43,7 @@ use futures::future::try_join_all;
 
 use self::ends::{Found, Search};
 use self::lineage::{TABLE, Trace};
+use self::narrowing::MOST_SEARCHES;
 use self::needs::Needs;
 pub use self::report::{RawScan, Report};
 use crate::optimizer::Planning;
@@ -95,6 +100,10 @@ pub async fn rewrite(
 }
 
 impl Draft {
+    fn of(plan: LogicalPlan, report: Report) -> Draft {
+        Draft { plan: Transformed::yes(plan), report, wanted: Vec::new() }
+    }
+
     fn finish(self, session: &SessionState) -> Result<LogicalPlan> {
         let refresh = |node: LogicalPlan| node.recompute_schema().map(Transformed::yes);
         let plan = self.plan.data.transform_up_with_subqueries(refresh).data()?;
@@ -110,20 +119,23 @@ impl<'a> Planner<'a> {
     fn draft(self, plan: LogicalPlan) -> Result<Draft> {
         let mut report = Report::default();
         let bounded = plan.transform_up_with_subqueries(|node| bounds::add(&self, node))?;
-        // From the top, so that a join sees the aggregate below it before that is rewritten.
-        let plan = bounded.transform_data(|plan| {
-            plan.transform_down_with_subqueries(|node| {
-                Ok(self
-                    .rewrite(&node, &mut report)?
-                    .map_or(Transformed::no(node), Transformed::yes))
-            })
-        })?;
+        let plan = bounded.transform_data(|plan| self.rewrite_all(plan, &mut report))?;
         Ok(Draft { plan, report, wanted: self.wanted.into_inner() })
+    }
+
+    /// Works from the top, so that a join sees the aggregate below it before that is rewritten.
+    fn rewrite_all(
+        &self,
+        plan: LogicalPlan,
+        report: &mut Report,
+    ) -> Result<Transformed<LogicalPlan>> {
+        plan.transform_down_with_subqueries(|node| {
+            Ok(self.rewrite(&node, report)?.map_or(Transformed::no(node), Transformed::yes))
+        })
     }
 
     /// A plan for the rows that `search` has found. If it has not been run, it is noted.
     fn rows_found_by(&self, search: Search) -> Result<Option<(LogicalPlanBuilder, Report)>> {
-        const MOST_SEARCHES: usize = 4;
         if let Some((_, found)) = self.found.iter().find(|(known, _)| *known == search) {
             return search.rows(self.session, found).map(Some);
         }
@@ -148,11 +160,18 @@ impl<'a> Planner<'a> {
         }
         let LogicalPlan::Aggregate(aggregate) = plan else { return Ok(None) };
         let Some((trace, needs)) = self.trace(&aggregate.input)? else { return Ok(None) };
-        let (rewritten, covered) = match aggregates::rewrite(self, aggregate, &trace, needs)? {
-            (None, why_not) => aggregates::inlined(self, plan, aggregate)?
-                .map_or((None, why_not), |(plan, covered)| (Some(plan), covered)),
-            rewritten => rewritten,
-        };
+        let (mut rewritten, mut covered) =
+            match aggregates::rewrite(self, aggregate, &trace, needs.clone())? {
+                (None, why_not) => aggregates::inlined(self, plan, aggregate)?
+                    .map_or((None, why_not), |(plan, covered)| (Some(plan), covered)),
+                rewritten => rewritten,
+            };
+        if !covered.beat_a_swarm()
+            && let Some((parts, read)) = split::rewrite(self, aggregate, (&trace, &needs))?
+            && (rewritten.is_none() || 2 * read.read_rows() < covered.read_rows())
+        {
+            (rewritten, covered) = (Some(parts), read);
+        }
         report.add(covered);
         Ok(rewritten)
     }

@@ -50,6 +50,8 @@ pub(super) struct Needs<'a> {
     pub(super) complete: BTreeSet<String>,
     /// The reading by which one row of each group is picked, and whether its NULLs come first.
     pub(super) ranking: Option<(ExtremeTime, bool)>,
+    /// Whether cells that mix bands would say too little, although they are exact.
+    pub(super) wants_bands: bool,
     /// Why no summary will do.
     pub(super) obstacle: Option<String>,
 }
@@ -65,6 +67,7 @@ impl<'a> Needs<'a> {
             probes: Vec::new(),
             complete: BTreeSet::new(),
             ranking: None,
+            wants_bands: false,
             obstacle: None,
         }
     }
@@ -134,7 +137,16 @@ impl<'a> Needs<'a> {
         };
         let uses = self.uses_of(column);
         uses.limits.push(limit);
-        uses.minds_nulls = true;
+        (uses.is_limited, uses.minds_nulls) = (true, true);
+        self.steady(other)
+    }
+
+    /// Like [`Needs::steady`], if all that matters is whether `condition` has this `outcome` in any row of a cell.
+    pub(super) fn whether_any(&mut self, condition: &Expr, outcome: bool) -> Result<()> {
+        let Some((column, limit, other)) = readings::limit(condition, &self.schema) else {
+            return self.steady(condition);
+        };
+        self.uses_of(column).limits.push(Limit { is_upper: limit.is_upper == outcome, ..limit });
         self.steady(other)
     }
 

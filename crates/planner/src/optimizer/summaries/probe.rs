@@ -1,7 +1,7 @@
 //! Trying a query's probes on real buckets.
 //!
 //! A bucket is *clean* if every probe is equal at its two ends, and *ragged* otherwise. A file
-//! that ends within a bucket is judged only up to its end.
+//! that begins or ends within a bucket is judged only by its own part of that.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -67,14 +67,13 @@ impl Prober {
 
     /// The ragged buckets among those that `times` touches, unless they are too many to try.
     pub(super) fn ragged(&self, granularity: Granularity, times: &Stretches) -> Option<Stretches> {
-        self.ragged_before(i64::MAX, granularity, times)
+        self.ragged_within(&Stretches::ALL_TIME, granularity, times)
     }
 
-    /// The same for rows that are all before `end`. It is no help to know when they begin, since a
-    /// cell has the time at which its bucket does.
-    pub(super) fn ragged_before(
+    /// Like [`Prober::ragged`], for rows and cells whose times all lie in `span`.
+    pub(super) fn ragged_within(
         &self,
-        end: i64,
+        span: &Range<i64>,
         granularity: Granularity,
         times: &Stretches,
     ) -> Option<Stretches> {
@@ -83,8 +82,10 @@ impl Prober {
             return None;
         }
         let starts = starts_of(&buckets, granularity);
-        let lasts = starts.iter().map(|start| start.saturating_add(length).min(end) - 1).collect();
-        Some(chosen(&starts, granularity, &!&self.clean(starts.clone(), lasts)))
+        let lasts =
+            starts.iter().map(|start| start.saturating_add(length).min(span.end) - 1).collect();
+        let firsts = starts.iter().map(|&start| start.max(span.start)).collect();
+        Some(chosen(&starts, granularity, &!&self.clean(firsts, lasts)))
     }
 
     /// Those of some `clean` buckets in which `test`, whose probes these are, is false.

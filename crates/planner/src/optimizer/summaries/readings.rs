@@ -43,8 +43,11 @@ pub(super) struct Uses {
     pub(super) is_exact: bool,
     /// Otherwise, all that it compares them with, but for `limits`.
     pub(super) cuts: Vec<Cut>,
-    /// Conditions that every row must meet, and that only values on one side of some limit do.
+    /// Conditions that only values on one side of some limit meet. Every row must meet them, or else all that
+    /// count for an aggregate which ignores repeats.
     pub(super) limits: Vec<Limit>,
+    /// Whether every row must meet one of them.
+    pub(super) is_limited: bool,
     /// Whether a row without a value may count for anything, or for less than one with.
     pub(super) minds_nulls: bool,
     /// Whether the query shows the value of one row, for which no other can stand in.
@@ -75,7 +78,7 @@ pub(super) struct Limit {
 
 impl Cut {
     /// Where `x <operator> constant` changes.
-    fn all_of(operator: Operator, constant: &Expr) -> Option<Vec<Cut>> {
+    pub(super) fn all_of(operator: Operator, constant: &Expr) -> Option<Vec<Cut>> {
         use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
         let constant = match constant.as_literal()? {
             ScalarValue::Float64(float) => (*float)?,
@@ -97,7 +100,7 @@ impl Cut {
     }
 
     /// NaN is above every cut.
-    fn is_over(self, value: f64) -> bool {
+    pub(super) fn is_over(self, value: f64) -> bool {
         match self {
             Cut::JustBelow(constant) => value < constant,
             Cut::JustAbove(constant) => value <= constant,
@@ -136,7 +139,7 @@ pub(super) fn widened<'e>(expr: &'e Expr, schema: &DFSchema) -> Option<&'e Expr>
 }
 
 /// The numeric column that `expr` is, perhaps in a type that orders its values as doubles do.
-fn reading<'e>(expr: &'e Expr, table: &DFSchema) -> Option<&'e str> {
+pub(super) fn reading<'e>(expr: &'e Expr, table: &DFSchema) -> Option<&'e str> {
     let expr = without_added_zero(expr);
     match widened(expr, table) {
         Some(inner) => reading(inner, table),
@@ -228,7 +231,10 @@ impl Chooser<'_> {
         }
         match self.form_of_rollups(source, &readings) {
             Ok(form) => {
-                adequate.extend(manifest.rollups_with(dimensions).map(|it| (it, form.clone())));
+                let needs_bands = self.needs.wants_bands || !readings.is_empty();
+                let rollups =
+                    manifest.rollups_with(dimensions).filter(|it| !(needs_bands && it.mixes_bands));
+                adequate.extend(rollups.map(|it| (it, form.clone())));
             }
             Err(why) if adequate.is_empty() => return Err(why),
             Err(_) => {}
@@ -254,7 +260,7 @@ impl Chooser<'_> {
                 .all(|it| it.is_upper == *is_lowest || !may_divide(it.cut, Some(bands)));
         let leads_the_nulls = !(uses.minds_nulls || *nulls_first)
             || self.filters.iter().any(|it| drops_nulls(it, reading, &self.needs.schema))
-            || source.is_complete(self.snapshot, reading);
+            || source.has_nulls_apart(self.snapshot, reading);
         let wants_the_first = self.states.iter().eq([&State::Min(self.needs.time.clone())]);
         let is_enough = readings == [reading] && !source.manifest.unmeasured.contains(reading);
         (is_enough && wants_the_first && leads_the_values && leads_the_nulls).then_some(extreme)
@@ -310,14 +316,23 @@ impl Chooser<'_> {
             let is_upper = open.next();
             let stand_in = if is_upper == Some(false) { State::Max } else { State::Min };
             let stand_in = stand_in(column.clone());
+            // Of two conditions that some row must meet together, each may be met only where the other is NULL.
+            let minds_nulls = uses.minds_nulls || readings.len() > 1 && !uses.limits.is_empty();
             if is_upper.is_some() {
                 // The extreme passes if any row does, but says nothing of how many, or of the rest.
                 let is_enough = open.all(|it| Some(it) == is_upper)
-                    && self.states.iter().all(|it| *it == stand_in);
+                    && self.states.iter().all(|it| *it == stand_in)
+                    && (uses.is_limited
+                        || !uses.minds_nulls
+                        || self
+                            .filters
+                            .iter()
+                            .any(|it| drops_nulls(it, column, &self.needs.schema))
+                        || source.has_nulls_apart(self.snapshot, column));
                 if !is_enough || undecided.replace(column).is_some() {
                     return Err(varies());
                 }
-            } else if uses.minds_nulls && !source.is_complete(self.snapshot, column) {
+            } else if minds_nulls && !source.has_nulls_apart(self.snapshot, column) {
                 nullable.push(column);
             }
             stand_ins.insert(column.clone(), stand_in);

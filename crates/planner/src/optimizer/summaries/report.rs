@@ -70,6 +70,22 @@ impl Report {
         self.0.iter().map(|it| it.read_rows).sum()
     }
 
+    /// About how many cells are read.
+    pub(super) fn cells(&self) -> u64 {
+        let raw: u64 = self.0.iter().map(|it| it.ragged_rows + it.raw_files.1).sum();
+        self.read_rows().saturating_sub(raw)
+    }
+
+    /// Whether some scan reads no summary at all.
+    pub(super) fn has_a_raw_scan(&self) -> bool {
+        self.0.iter().any(|it| it.is_all_raw)
+    }
+
+    /// Whether raw rows are read in some ragged bucket.
+    pub(super) fn is_ragged(&self) -> bool {
+        self.0.iter().any(|it| it.ragged_rows > 0)
+    }
+
     /// Notes that so many of the rows that it was to read will not be fetched after all.
     pub(super) fn spare(&mut self, rows: u64) {
         if let Some(reading) = self.0.last_mut() {
@@ -79,6 +95,21 @@ impl Report {
 
     pub fn add(&mut self, other: Report) {
         self.0.extend(other.0);
+    }
+
+    /// Adds `other`, whose scans together with these take the place of only one.
+    pub(super) fn add_of_same_rows(&mut self, mut other: Report) {
+        other.0.iter_mut().filter(|_| !self.0.is_empty()).for_each(|it| it.raw_rows = 0);
+        self.add(other);
+    }
+
+    /// Adds `other`, whose scans were to be raw.
+    pub(super) fn add_in_place_of_raw(&mut self, other: Report) {
+        for Reading { table, .. } in &other.0 {
+            let raw = self.0.iter().position(|it| it.is_all_raw && it.table == *table);
+            raw.map(|index| self.0.remove(index));
+        }
+        self.add(other);
     }
 
     /// Forgets the files that a scan of `table` was to read raw, which were all or else some of

@@ -172,7 +172,8 @@ impl Cells {
         self.measures.iter_mut().try_for_each(|measure| measure.add_stored(&mut states, &numbers))
     }
 
-    /// Takes its cells out, in order of dimensions and time. A cell's time is the start of its bucket.
+    /// Takes its cells out, in order of dimensions and time. A cell's time is the start of its bucket,
+    /// or that of the first row of them all if that is later.
     pub(in crate::summary) fn take(&mut self, all: &Combinations) -> Result<RecordBatch> {
         let cells = std::mem::take(&mut self.cells);
         self.numbers = HashMap::new();
@@ -185,6 +186,10 @@ impl Cells {
         let keys = columns.iter().map(|key| SortColumn { values: key.clone(), options: None });
         let order = lexsort_to_indices(&Vec::from_iter(keys), None)?;
 
+        let earliest = cells.iter().filter_map(|it| it.key.bucket.and(Some(it.first_time))).min();
+        let starts = cells.iter().map(|it| it.key.bucket.and(it.key.bucket.max(earliest)));
+        columns[self.dimensions] =
+            Arc::new(Times::from_iter(starts).with_data_type(time_type.clone()));
         let first_times = times(|cell| cell.key.bucket.and(Some(cell.first_time)));
         columns.extend([
             Arc::new(Int64Array::from_iter_values(cells.iter().map(|cell| cell.rows))) as ArrayRef,

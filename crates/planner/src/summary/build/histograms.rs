@@ -153,7 +153,13 @@ impl<'a> Histograms<'a> {
             let part =
                 tally.write(self.combinations, &keys, (&field(column), bands))?.finish(parts)?;
             Ok(Histogram {
-                rollup: Rollup { granularity, dimensions, has_extreme_times: false, part },
+                rollup: Rollup {
+                    granularity,
+                    dimensions,
+                    has_extreme_times: false,
+                    mixes_bands: false,
+                    part,
+                },
                 omitted,
             })
         };

@@ -152,7 +152,8 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
     let names = |columns: &[usize]| columns.iter().map(|&column| source.name(column)).collect();
     let mut manifest = Manifest {
         has_latest_by_band: Latest::is_by_band(&source, &shape, &banding),
-        bands: banding.0.iter().map(|(it, bands)| (source.name(*it), bands.clone())).collect(),
+        nulls_apart: names(&banding.nulls_apart),
+        bands: banding.bands.iter().map(|(it, bands)| (source.name(*it), bands.clone())).collect(),
         ..Manifest::empty(
             source.name(time),
             names(&shape.dimensions),
@@ -166,7 +167,13 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
     for (&(granularity, dimensions), cells) in shape.rollups.iter().zip(rollups) {
         let has_extreme_times = shape.with_extreme_times.contains(&(granularity, dimensions));
         let part = cells.finish(&mut parts)?;
-        manifest.rollups.push(Rollup { granularity, dimensions, has_extreme_times, part });
+        manifest.rollups.push(Rollup {
+            granularity,
+            dimensions,
+            has_extreme_times,
+            mixes_bands: false,
+            part,
+        });
     }
     manifest.latest = latest.map(|it| it.finish(&mut parts)).transpose()?;
 

@@ -19,6 +19,8 @@ pub(super) struct RangeDetection {
     /// By [`Rank::step`].
     steps: Vec<Share>,
     last_step: usize,
+    /// How many runs of NULLs it has.
+    gaps: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -31,9 +33,14 @@ struct Share {
 
 /// The bands of some columns of a file.
 #[derive(Default)]
-pub(in crate::summary) struct Banding(pub(in crate::summary) Vec<(usize, Bands)>);
+pub(in crate::summary) struct Banding {
+    pub(in crate::summary) bands: Vec<(usize, Bands)>,
+    /// The columns whose NULLs are set apart as if they were a band.
+    pub(in crate::summary) nulls_apart: Vec<usize>,
+}
 
-/// The outlying bands that a row has values in, as a bit for each.
+/// The outlying bands that a row has values in, as a bit for each. After those comes a bit for each
+/// column whose NULLs are set apart.
 pub(in crate::summary) type Outliers = u32;
 
 /// The rows that have a value of one column, in one of its bands if it has any.
@@ -59,10 +66,12 @@ fn doubles(column: &ArrayRef) -> Result<Float64Array> {
 impl RangeDetection {
     pub(super) fn new(column: usize) -> RangeDetection {
         let empty = Share { band: Band(Rank(i64::MAX), Rank(i64::MIN)), rows: 0, visits: 0 };
-        RangeDetection { column, steps: vec![empty; Rank::STEPS], last_step: Rank::STEPS }
+        RangeDetection { column, steps: vec![empty; Rank::STEPS], last_step: Rank::STEPS, gaps: 0 }
     }
 
     pub(super) fn count(&mut self, batch: &RecordBatch) -> Result<()> {
+        let nulls = batch.column(self.column).nulls().map(|it| !it.inner());
+        self.gaps += nulls.map_or(0, |it| it.set_slices().count() as u64);
         for value in doubles(batch.column(self.column))?.iter().flatten() {
             let (step, rank) = (Rank::step(value), Rank::of(value));
             let share = &mut self.steps[step];
@@ -114,14 +123,24 @@ impl Banding {
         let bands = usual.into_iter().zip(outlying).map(|(usual, outlying)| {
             usual.map(|usual| Bands::around(usual, outlying)).unwrap_or_default()
         });
-        Banding(censuses.iter().map(|it| it.column).zip(bands).collect())
+        let bands = Vec::from_iter(censuses.iter().map(|it| it.column).zip(bands));
+        // A valid range drops NULLs as well as error codes, so a column that has both needs both set apart.
+        let with_codes = censuses.iter().zip(&bands).filter(|(_, it)| !it.1.outlying().is_empty());
+        let affordable = with_codes.map(|(census, _)| census).filter(|census| {
+            spent += census.gaps.min(cells);
+            (1..=rows / ROWS_PER_VISIT).contains(&census.gaps) && spent <= MOST_EXTRA_CELLS * cells
+        });
+        let bits: usize = bands.iter().map(|(_, it)| it.outlying().len()).sum();
+        let nulls_apart =
+            affordable.map(|it| it.column).take(Outliers::BITS as usize - bits).collect();
+        Banding { bands, nulls_apart }
     }
 
     /// Each band of each of so many `columns`. One that has no bands counts as having one.
     pub(in crate::summary) fn bands_of_columns(&self, columns: usize) -> Vec<BandOfColumn> {
         let mut all =
             Vec::from_iter((0..columns).map(|column| BandOfColumn { column, mask: 0, bit: 0 }));
-        for (column, bands) in &self.0 {
+        for (column, bands) in &self.bands {
             let bits = (all.len() - columns..).take(bands.outlying().len()).map(|bit| 1 << bit);
             all[*column].mask = bits.clone().sum();
             let usual = all[*column];
@@ -133,7 +152,7 @@ impl Banding {
     /// Those of each row of `batch`. Rows share a cell only if these are equal.
     pub(in crate::summary) fn outliers(&self, batch: &RecordBatch) -> Result<Vec<Outliers>> {
         let (mut outliers, mut bit) = (vec![0; batch.num_rows()], 0);
-        for (column, bands) in self.0.iter().filter(|(_, it)| !it.outlying().is_empty()) {
+        for (column, bands) in self.bands.iter().filter(|(_, it)| !it.outlying().is_empty()) {
             let (values, usual) = (doubles(batch.column(*column))?, bands.all()[0]);
             for (outliers, value) in outliers.iter_mut().zip(&values) {
                 if let Some(rank) = value.map(Rank::of).filter(|&it| !usual.contains(it)) {
@@ -142,6 +161,11 @@ impl Banding {
                 }
             }
             bit += bands.outlying().len();
+        }
+        for (bit, &column) in (bit..).zip(&self.nulls_apart) {
+            if let Some(nulls) = batch.column(column).nulls() {
+                (!nulls.inner()).set_indices().for_each(|row| outliers[row] |= 1 << bit);
+            }
         }
         Ok(outliers)
     }

@@ -57,7 +57,7 @@ impl<'a> Rollups<'a> {
     ) -> Result<Self> {
         let field = |column: usize| source.schema().field(column).clone();
         let keeps_times = !shape.with_extreme_times.is_empty();
-        let has_bands = |column: usize| banding.0.iter().any(|(it, _)| *it == column);
+        let has_bands = |column: usize| banding.bands.iter().any(|(it, _)| *it == column);
         let fields =
             Vec::from_iter(measures.iter().map(|&it| (field(it), keeps_times && has_bands(it))));
 

@@ -163,7 +163,12 @@ impl Tally {
         let time = keys.last().expect("time is a key");
         let times = |times: Times| Arc::new(times.with_data_type(time.data_type().clone())) as _;
         let mut of_cells = all.columns(self.cells.iter().map(|it| it.prefix), self.dimensions)?;
-        of_cells.push(times(self.cells.iter().map(|it| it.bucket).collect()));
+        let timed = self.cells.iter().filter(|it| it.bucket.is_some()).flat_map(Cell::iter);
+        // The first row of all is a record, so some entry has its time.
+        let earliest = timed.map(|(_, entry)| entry.first_time).min();
+        of_cells.push(times(
+            self.cells.iter().map(|it| it.bucket.and(it.bucket.max(earliest))).collect(),
+        ));
         let order = of_cells.iter().map(|it| SortColumn { values: it.clone(), options: None });
         let order = lexsort_to_indices(&Vec::from_iter(order), None)?;
 

@@ -15,7 +15,7 @@ const MOST_SOURCE_BYTES: u64 = 160 << 20;
 /// The oldest pack of a table that has a `retention` is made again each time that a file expires.
 const MOST_SOURCE_BYTES_IF_EXPIRING: u64 = 16 << 20;
 /// Each reading has histograms, so those that merging hardly shrinks have a lower limit.
-const MOST_DAILY_HISTOGRAM_BYTES: u64 = 32 << 20;
+const MOST_HISTOGRAM_BYTES: u64 = 32 << 20;
 
 /// One summary that a pack might have.
 pub(super) struct Candidate {
@@ -28,9 +28,16 @@ pub(super) struct Candidate {
 }
 
 pub(super) enum Kind {
-    Rollup { has_extreme_times: bool },
+    Rollup {
+        has_extreme_times: bool,
+    },
+    /// A rollup that [mixes bands](Rollup::mixes_bands).
+    MixedRollup,
     Latest,
-    Histogram { column: String, omitted: Omitted },
+    Histogram {
+        column: String,
+        omitted: Omitted,
+    },
 }
 
 impl Candidate {
@@ -38,6 +45,7 @@ impl Candidate {
     pub(super) fn all(
         members: &[Summarised],
         pack: &Manifest,
+        series: &[String],
         expires_next: bool,
     ) -> Vec<Candidate> {
         let spans = || members.iter().map(|member| &member.span);
@@ -53,7 +61,17 @@ impl Candidate {
         let mut all = Vec::from_iter(
             shapes(&Granularity::ALL).filter_map(|it| Candidate::rollup(members, it)),
         );
-        all.extend(Candidate::latest(members, pack.dimensions.len()));
+        // An hour of many series has every error code, and so several cells where most questions need one.
+        if pack.bands.values().any(|it| !it.outlying().is_empty()) {
+            let prefixes = (1..pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
+            let of_many = prefixes
+                .filter(|it| it.len() < series.len() && it.iter().all(|it| series.contains(it)));
+            all.extend(of_many.filter_map(|it| Candidate::mixed_rollup(members, it)));
+        }
+        all.extend(Candidate::latest(
+            members,
+            pack.dimensions_of_latest.unwrap_or(pack.dimensions.len()),
+        ));
         let columns = members[0].manifest.histograms.keys();
         for column in columns.filter(|it| !pack.dimensions.contains(it)) {
             let shapes = shapes(&Granularity::OF_HISTOGRAMS);
@@ -69,11 +87,8 @@ impl Candidate {
         members: &[Summarised],
         (granularity, dimensions): (Granularity, &[String]),
     ) -> Option<Candidate> {
-        let smallest = members.iter().map(|member| {
-            let adequate = member.manifest.rollups_with(dimensions);
-            adequate.filter(|it| it.granularity <= granularity).min_by_key(|it| it.part.rows)
-        });
-        let smallest: Vec<_> = smallest.collect::<Option<_>>()?;
+        let is_adequate = |it: &Rollup| it.granularity <= granularity && !it.mixes_bands;
+        let smallest = smallest_rollups(members, dimensions, is_adequate)?;
         let cells: u64 = smallest.iter().map(|it| it.part.rows).sum();
         let has_extreme_times = smallest.iter().all(|it| it.has_extreme_times)
             && (granularity >= Granularity::DAY || cells <= MOST_CELLS_WITH_TIMES);
@@ -87,6 +102,18 @@ impl Candidate {
             granularity,
             dimensions: dimensions.len(),
             sources: sources(members, smallest.iter().map(|it| it.part)),
+        })
+    }
+
+    fn mixed_rollup(members: &[Summarised], dimensions: &[String]) -> Option<Candidate> {
+        let granularity = Granularity::HOUR;
+        let smallest = smallest_rollups(members, dimensions, |it| it.granularity <= granularity)?;
+        let sources = sources(members, smallest.iter().map(|it| it.part));
+        Some(Candidate {
+            kind: Kind::MixedRollup,
+            granularity,
+            dimensions: dimensions.len(),
+            sources,
         })
     }
 
@@ -132,9 +159,8 @@ impl Candidate {
     /// Whether it is worth having even if it is as large as its sources, for the requests that it saves.
     pub(super) fn saves_requests(&self) -> bool {
         match (&self.kind, self.granularity) {
-            (Kind::Histogram { .. }, Granularity::HOUR) => false,
-            (Kind::Histogram { .. }, Granularity::DAY) => {
-                self.source_bytes() <= MOST_DAILY_HISTOGRAM_BYTES
+            (Kind::Histogram { .. }, Granularity::HOUR | Granularity::DAY) => {
+                self.source_bytes() <= MOST_HISTOGRAM_BYTES
             }
             _ => true,
         }
@@ -145,6 +171,10 @@ impl Candidate {
         let does_for = |it: &Rollup| it.granularity.does_for(it.part.rows, self.granularity, rows);
         match &self.kind {
             Kind::Latest => false,
+            Kind::MixedRollup => pack.rollups.iter().any(|it| {
+                it.dimensions >= self.dimensions
+                    && it.granularity.does_for(2 * it.part.rows, self.granularity, rows)
+            }),
             &Kind::Rollup { has_extreme_times } => pack
                 .rollups
                 .iter()
@@ -159,10 +189,16 @@ impl Candidate {
     /// Lists it in `pack`, as this `part`.
     pub(super) fn add_to(&self, pack: &mut Manifest, part: Part) {
         let Candidate { granularity, dimensions, .. } = *self;
-        let rollup =
-            |has_extreme_times| Rollup { granularity, dimensions, has_extreme_times, part };
+        let rollup = |has_extreme_times| Rollup {
+            granularity,
+            dimensions,
+            has_extreme_times,
+            mixes_bands: false,
+            part,
+        };
         match &self.kind {
             Kind::Latest => pack.latest = Some(part),
+            Kind::MixedRollup => pack.rollups.push(Rollup { mixes_bands: true, ..rollup(false) }),
             &Kind::Rollup { has_extreme_times } => pack.rollups.push(rollup(has_extreme_times)),
             Kind::Histogram { column, omitted } => {
                 let histogram = Histogram { rollup: rollup(false), omitted: omitted.clone() };
@@ -170,6 +206,17 @@ impl Candidate {
             }
         }
     }
+}
+
+/// For each of `members`, the smallest rollup that has these `dimensions` and `is_adequate`.
+fn smallest_rollups(
+    members: &[Summarised],
+    dimensions: &[String],
+    is_adequate: impl Fn(&Rollup) -> bool,
+) -> Option<Vec<Rollup>> {
+    let adequate =
+        members.iter().map(|it| it.manifest.rollups_with(dimensions).filter(&is_adequate));
+    adequate.map(|all| all.min_by_key(|it| it.part.rows)).collect()
 }
 
 /// The objects of one of the `parts` for each of `members`.

@@ -1,5 +1,6 @@
 //! Making the summaries of a pack, some megabytes at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use apiary_dialect::session;
@@ -35,6 +36,8 @@ const SAVING: u64 = 3;
 /// save little, or be large.
 const LEAST_FILTERED_SHARDS: usize = 4;
 const MOST_FILTERED_VALUES: usize = 1_024;
+/// A numeric dimension whose values span less than this is a flag.
+const LEAST_RANGE_OF_A_COUNTER: f64 = 8.0;
 
 /// What a pack of some members might have, before anything is read.
 pub struct MergePlan {
@@ -82,6 +85,13 @@ impl MergePlan {
             room = room.checked_sub(bands.outlying().len())?;
             Some((column.clone(), bands))
         }));
+        let mut apart = BTreeSet::from_iter(manifests().flat_map(|it| &it.nulls_apart));
+        apart.retain(|column| {
+            !manifest.unmeasured.contains(column)
+                && members.iter().all(|it| it.has_nulls_apart(snapshot, column))
+        });
+        manifest.nulls_apart = apart.into_iter().take(room).cloned().collect();
+        manifest.dimensions_of_latest = dimensions_of_latest(&manifest, members);
         let start = members.iter().map(|it| it.span.start).min().expect("a pack has members");
         let summarised = snapshot.files().filter(|file| file.summaries().is_some());
         let mut spans = summarised.filter_map(|file| skipping::span(definition, file));
@@ -89,7 +99,12 @@ impl MergePlan {
         MergePlan {
             table: transform_schema_to_view(definition.stored_schema()),
             first_day: Granularity::DAY.start_of(start),
-            candidates: Candidate::all(members, &manifest, expires_next),
+            candidates: Candidate::all(
+                members,
+                &manifest,
+                &definition.options.series,
+                expires_next,
+            ),
             manifest,
         }
     }
@@ -115,6 +130,19 @@ impl MergePlan {
         step.progress.is_done = true;
         Ok(step.objects)
     }
+}
+
+/// How many dimensions the latest rows of a `pack` of `members` are kept for, if not all. A counter that
+/// seldom ticks is among a file's last dimensions, and would leave a row for every tick of every series.
+fn dimensions_of_latest(pack: &Manifest, members: &[Summarised]) -> Option<usize> {
+    let is_counter = |name: &String| {
+        let usual = pack.bands.get(name).and_then(|bands| bands.all().first());
+        usual.is_some_and(|it| it.1.value() - it.0.value() >= LEAST_RANGE_OF_A_COUNTER)
+    };
+    let is_kept = |name: &String| members.iter().all(|it| it.manifest.has_latest_by([name]));
+    let kept = &pack.dimensions[..pack.dimensions.iter().take_while(|it| is_kept(it)).count()];
+    let width = kept.len() - kept.iter().rev().take_while(|it| is_counter(it)).count();
+    (width < pack.dimensions.len()).then_some(width)
 }
 
 struct Step<'a> {

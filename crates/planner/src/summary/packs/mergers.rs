@@ -58,6 +58,10 @@ impl Candidate {
             &Kind::Rollup { has_extreme_times } => {
                 Box::new(OfRollups::new(table, pack, (granularity, keys), has_extreme_times)?)
             }
+            Kind::MixedRollup => {
+                let banded = OfRollups::new(table, pack, (granularity, keys), false)?;
+                Box::new(OfRollups { banding: Banding::default(), ..banded })
+            }
             Kind::Histogram { column, .. } => {
                 Box::new(OfHistograms::new(table, pack, (granularity, keys), column)?)
             }
@@ -66,7 +70,8 @@ impl Candidate {
                 let keys = keys.collect::<Result<_, _>>()?;
                 let banding =
                     pack.bands.iter().map(|(it, bands)| Ok((table.index_of(it)?, bands.clone())));
-                let banding = Banding(banding.collect::<Result<_>>()?);
+                let banding =
+                    Banding { bands: banding.collect::<Result<_>>()?, ..Banding::default() };
                 Box::new(OfLatestRows { schema: table.clone(), keys, banding, batches: Vec::new() })
             }
         })
@@ -97,9 +102,14 @@ impl OfRollups {
         let banding = banded.map(|(column, bands)| {
             Ok((cells.schema().index_of(&State::Min(column.clone()).name())?, bands.clone()))
         });
+        let nulls_apart = pack
+            .nulls_apart
+            .iter()
+            .map(|it| cells.schema().index_of(&State::Min(it.clone()).name()));
+        let nulls_apart = nulls_apart.collect::<Result<_, _>>()?;
         Ok(OfRollups {
             combinations: Combinations::new(cells.schema(), &dimensions)?,
-            banding: Banding(banding.collect::<Result<_>>()?),
+            banding: Banding { bands: banding.collect::<Result<_>>()?, nulls_apart },
             cells,
         })
     }

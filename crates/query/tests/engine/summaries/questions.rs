@@ -327,6 +327,85 @@ impl Questions {
         }
     }
 
+    /// Aggregates that each look at a reading of their own.
+    pub(super) fn about_several_readings(&self) -> String {
+        let is_joined = self.below(5) == 0;
+        let test = || self.test_of(&self.pick(MEASURES), is_joined);
+        let functions = self.some(2, 3, |this| match this.below(9) {
+            4 => format!("max(CASE WHEN {} THEN 1 ELSE {} END)", test(), this.below(2) * 2),
+            0 => format!("{}({})", this.pick(&["bool_or", "bool_and"]), test()),
+            1 => format!("count(DISTINCT sensor) FILTER (WHERE {})", test()),
+            2 => format!(
+                "count(DISTINCT date_trunc('minute', ts)) FILTER (WHERE {} AND {})",
+                test(),
+                test()
+            ),
+            3 => format!(
+                "first_value(ts ORDER BY {} {}, ts)",
+                this.pick(MEASURES),
+                this.pick(&["ASC", "DESC"])
+            ),
+            _ => this.function_of(&this.pick(MEASURES), is_joined),
+        });
+        let columns =
+            Vec::from_iter(functions.iter().zip(0..).map(|(it, at)| format!("{it} AS c{at}")));
+        let key = self.pick(&["r.field", "sensor", "date_trunc('hour', ts)", "moisture", &test()]);
+        let condition = self.pick(&["true", "true", "moisture > -100", &test()]);
+        format!(
+            "SELECT {key} AS k, {} FROM {} AND {condition} GROUP BY 1",
+            columns.join(", "),
+            self.source(is_joined)
+        )
+    }
+
+    /// The rows in which a reading has the value that another query gives.
+    pub(super) fn about_equal_values(&self) -> String {
+        let (measure, key) =
+            (self.pick(&["depth", "depth", "moisture", "ticks"]), self.pick(&["field", "sensor"]));
+        let (source, extreme) =
+            (self.source(false), format!("{}({measure})", self.pick(&["min", "max"])));
+        let rows = format!("(SELECT * FROM {}) o", self.pick(&[&source, &source, "readings"]));
+        let extremes = format!("(SELECT {key} AS k, {extreme} AS x FROM {source} GROUP BY 1)");
+        match self.below(4) {
+            0 => format!("SELECT * FROM {rows} WHERE {measure} = (SELECT {extreme} FROM {source})"),
+            1 => format!("SELECT * FROM {rows} WHERE ({key}, {measure}) IN {extremes}"),
+            _ => format!(
+                "SELECT k, min(ts), count(*) FROM {rows} {} JOIN {extremes} m ON {key} = k AND {measure} = x GROUP BY 1",
+                self.pick(&["INNER", "INNER", "INNER", "RIGHT"])
+            ),
+        }
+    }
+
+    /// The last rows of some series, the last valid values, or the series that have any rows.
+    pub(super) fn about_last_rows(&self) -> String {
+        let last = |this: &Self| {
+            let measure = this.pick(MEASURES);
+            let test = this.pick(&[
+                "true",
+                "moisture > -100",
+                "moisture = -999",
+                &this.test_of(&measure, false),
+            ]);
+            format!("{}({measure}, ts) FILTER (WHERE {test})", this.pick(&["arg_max", "last"]))
+        };
+        let source = self.source(false);
+        match self.below(5) {
+            0 => format!("SELECT DISTINCT sensor, r.field FROM {source}"),
+            1 => format!(
+                "SELECT sensor, {} AS a, {} AS b FROM {source} GROUP BY 1",
+                last(self),
+                last(self)
+            ),
+            2 => format!(
+                "SELECT * FROM {source} AND {} ORDER BY ts {} LIMIT {}",
+                self.pick(&["sensor = 's3'", "sensor = 's4'", "r.field = 1"]),
+                self.pick(&["DESC", "DESC", "ASC"]),
+                self.pick(&["2", "30", "500"])
+            ),
+            _ => self.latest(),
+        }
+    }
+
     /// Error codes, the gaps beside them, the ends of the usual values, and some in their midst.
     fn constant(&self, measure: &str) -> String {
         self.pick(match measure {

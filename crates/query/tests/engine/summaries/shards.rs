@@ -58,7 +58,8 @@ async fn shards_and_whole_spans_change_no_answer_and_one_series_opens_one_shard(
     for (filter, group, is_whole) in [
         ("true", "sensor", true),
         ("ts >= '2024-10-04' AND rssi < -70", "sensor", true),
-        ("ts >= '2024-10-04T00:00:01'", "sensor", false),
+        ("ts >= '2024-10-04T00:00:01'", "sensor", true),
+        ("ts > '2024-10-04T00:00:01'", "sensor", false),
         ("ts < '2024-10-11T23:00:00'", "sensor", false),
         ("true", "sensor, date_trunc('month', ts)", true),
         ("true", "sensor, date_trunc('week', ts)", false),

@@ -96,6 +96,22 @@ async fn generated_questions_about_extremes_have_the_same_answers_with_summaries
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn generated_questions_about_several_readings_or_equal_values_have_the_same_answers() {
+    let (node, questions) = (farm().await, Questions(Env::simulated(7)));
+    let mut in_parts = 0;
+    for asked in 0..300 {
+        let sql = match asked % 4 {
+            0 => questions.about_equal_values(),
+            _ => questions.about_several_readings(),
+        };
+        let request = Request { sql, without_histograms: asked % 3 == 0, ..Request::default() };
+        let scans = check_request(&node, request).await.matches("new or small").count();
+        in_parts += usize::from(asked % 4 > 0 && scans > 1);
+    }
+    assert!(in_parts > 10, "only {in_parts} were worked out in parts");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn generated_questions_for_one_row_have_the_same_answers_from_records() {
     // Two dense days, so that an entry stands for many rows, and some rows that are new.
     let (node, questions) = (empty_farm().await, Questions(Env::simulated(5)));

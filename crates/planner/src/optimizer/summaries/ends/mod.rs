@@ -7,7 +7,9 @@
 //! For the last *n* rows, or the last that has some value, the cells' counts say which days those are
 //! in. How much of the earliest such day it takes is guessed, and the guess is checked by counting.
 //! Where it falls short, the whole day is read. Conditions that cells cannot test are left to [`widening`].
+//! The rows of named series are first looked for in the [`nearest`] stretch of time.
 
+mod nearest;
 mod widening;
 
 use std::collections::{BTreeSet, HashMap};
@@ -16,7 +18,7 @@ use std::sync::Arc;
 
 use apiary_dialect::functions::snap::snap;
 use apiary_dialect::session;
-use apiary_exec::scan::{Stretches, skipping};
+use apiary_exec::scan::Stretches;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, Int64Type, TimestampMicrosecondType};
 use datafusion::common::{Column, Result, ScalarValue};
@@ -30,10 +32,9 @@ use datafusion::logical_expr::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::cover::Reads;
 use super::lineage::{TABLE, Trace, column_of_table, table_column};
 use super::needs::Needs;
-use super::report::Tally;
+use super::series_times::{MOST_VALUES, SeriesTimes, series_among};
 use super::{Planner, Report};
 use crate::optimizer::Planning;
 use crate::summary::Granularity;
@@ -76,19 +77,21 @@ pub(super) struct Search {
     /// It drops those in which this is NULL too. Cells can count the rest, but do not know when they are.
     counted: Option<Column>,
     ends: Ends,
+    /// About the range of time that `filter` allows.
+    asked: Range<i64>,
 }
 
 /// Where the rows that a [`Search`] is for are.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Found {
-    times: Stretches,
-    /// A column, and values of it for which they may be at any time.
+    times: SeriesTimes,
+    /// A column, and values of it for which they may be at any time. The `times` are then for all series.
     whole: Option<(String, BTreeSet<String>)>,
 }
 
 impl Found {
-    fn at(times: Stretches) -> Found {
-        Found { times, whole: None }
+    fn at(times: impl Into<SeriesTimes>) -> Found {
+        Found { times: times.into(), whole: None }
     }
 }
 
@@ -135,6 +138,7 @@ impl Search {
         let dimensions = needs.dimensions.iter().map(|name| column_of_table(name));
         Ok(Search {
             time: Arc::clone(needs.time_field()),
+            asked: needs.range_allowed_by(&filters),
             counted: counted
                 .and_then(|index| filters.remove(index).column_refs().into_iter().next().cloned()),
             filter: conjunction(filters).unwrap_or(lit(true)),
@@ -146,7 +150,14 @@ impl Search {
 
     /// Where the wanted rows are, if that can be told cheaply.
     pub(super) async fn run(&self, planning: &Planning, packs: &Indexes) -> Result<Option<Found>> {
-        match self.by_rollups(planning, packs).await? {
+        let times = if !self.keys.is_empty() {
+            futures::try_join!(self.by_rollups(planning, packs), self.nearest(planning))?.0
+        } else if let Some(times) = self.nearest(planning).await? {
+            Some(times.into())
+        } else {
+            self.by_rollups(planning, packs).await?
+        };
+        match times {
             Some(times) => Ok(Some(Found::at(times))),
             None => self.by_widening(planning, packs).await,
         }
@@ -157,19 +168,42 @@ impl Search {
     }
 
     /// Times that include those of all the wanted rows.
-    async fn by_rollups(&self, planning: &Planning, packs: &Indexes) -> Result<Option<Stretches>> {
+    async fn by_rollups(
+        &self,
+        planning: &Planning,
+        packs: &Indexes,
+    ) -> Result<Option<SeriesTimes>> {
         let table = self.table()?;
         if self.ends.rows > 1 || self.counted.is_some() {
             return self.run_by_days(planning, packs, table).await;
         }
-        let groups = self.grouped(table, [])?.project([ident(FIRST), ident(LAST)])?;
+        let (column, place) = self.series().unzip();
+        let columns = [ident(FIRST), ident(LAST)].into_iter().chain(place.map(key_name).map(ident));
+        let groups = self.grouped(table, [])?.project(columns)?;
         let Some(groups) = from_rollups(planning, packs, groups, MOST_GROUPS).await? else {
             return Ok(None);
         };
         let wanted = groups.columns().iter().zip([self.ends.first, self.ends.last]);
         let wanted = wanted.filter(|(_, is_wanted)| *is_wanted);
-        let times = wanted.flat_map(|(it, _)| it.as_primitive::<TimestampMicrosecondType>());
-        Ok(Some(times.flatten().map(|time| time..time.saturating_add(1)).collect()))
+        let (column, mut instants) =
+            (column.filter(|_| groups.num_rows() <= MOST_VALUES), Vec::new());
+        for (times, _) in wanted {
+            for (row, time) in times.as_primitive::<TimestampMicrosecondType>().iter().enumerate() {
+                let value = match column {
+                    Some(_) => ScalarValue::try_from_array(groups.column(2), row)?,
+                    None => ScalarValue::Null,
+                };
+                instants.extend(
+                    time.map(|time| (SeriesTimes::text(&value), time..time.saturating_add(1))),
+                );
+            }
+        }
+        Ok(Some(SeriesTimes::new(column, instants)))
+    }
+
+    /// The last column of the series that is a key, and its place among the keys.
+    fn series(&self) -> Option<(String, usize)> {
+        series_among(&self.trace, &self.keys).pop()
     }
 
     async fn run_by_days(
@@ -177,7 +211,7 @@ impl Search {
         planning: &Planning,
         packs: &Indexes,
         table: LogicalPlanBuilder,
-    ) -> Result<Option<Stretches>> {
+    ) -> Result<Option<SeriesTimes>> {
         let wanted = i64::from(self.ends.rows);
         let so_far = Expr::from(WindowFunction::new(sum_udaf(), vec![ident(ROWS)]))
             .partition_by((0..self.keys.len()).map(|index| ident(key_name(index))).collect())
@@ -195,12 +229,16 @@ impl Search {
         let days = days.filter_map(|(day, so_far)| Some((day?, (so_far - wanted).max(0))));
         let days: Vec<_> = days.map(|(day, surplus)| (day.rows - surplus, day)).collect();
 
-        let guessed: Stretches = days.iter().map(|(rows, day)| self.guess(day, *rows)).collect();
+        let (column, place) = self.series().unzip();
+        let value = |day: &Day| SeriesTimes::text(&day.key[place?]);
+        let guesses = days.iter().map(|(rows, day)| (value(day), self.guess(day, *rows)));
+        let guessed = SeriesTimes::new(column.clone(), guesses).in_whole_stretches();
         let counted = self.count(planning, &guessed).await?;
-        let short = days.into_iter().filter(|(rows, day)| {
+        let short = days.iter().filter(|(rows, day)| {
             counted.get(&(day.key.clone(), self.end(day))).is_none_or(|found| found < rows)
         });
-        Ok(Some(short.map(|(_, day)| day.span).chain(guessed.ranges().to_vec()).collect()))
+        let short = short.map(|(_, day)| (value(day), day.span.clone()));
+        Ok(Some(guessed.union(SeriesTimes::new(column, short))))
     }
 
     /// The stretch at the wanted end of `day` that is likely to have so many of its `rows`.
@@ -215,9 +253,9 @@ impl Search {
     async fn count(
         &self,
         planning: &Planning,
-        times: &Stretches,
+        times: &SeriesTimes,
     ) -> Result<HashMap<(Vec<ScalarValue>, i64), i64>> {
-        let starts = times.ranges().iter().map(|range| range.start).collect();
+        let starts = times.of_any_series().ranges().iter().map(|range| range.start).collect();
         let stretch = snap(column_of_table(self.time.name()), starts);
         let (rows, _) = self.rows_at(&planning.state, times)?;
         let days = self.grouped(rows.alias(TABLE)?, [self.day(), stretch])?;
@@ -245,9 +283,11 @@ impl Search {
             values.iter().map(|it| ScalarValue::try_from_string(it.clone(), &data_type).map(lit));
         let is_theirs = ident(column).in_list(values.collect::<Result<_>>()?, false);
         // The rows that have no time are among the first lot.
-        let other_times = Stretches::from(Stretches::NO_TIME.end..i64::MAX).without(&found.times);
+        let other_times =
+            Stretches::from(Stretches::NO_TIME.end..i64::MAX).without(&found.times.of_any_series());
         let why = "raw, for the few series whose first or last rows were not found";
-        let (others, more) = rows_at(session, (&self.trace, &self.time), &other_times, why)?;
+        let (others, more) =
+            SeriesTimes::from(other_times).rows(session, (&self.trace, &self.time), why)?;
         report.add(more);
         let others = others.filter(is_theirs.and(ident(self.time.name()).is_not_null()))?;
         Ok((rows.union(others.build()?)?, report))
@@ -256,9 +296,9 @@ impl Search {
     fn rows_at(
         &self,
         session: &SessionState,
-        times: &Stretches,
+        times: &SeriesTimes,
     ) -> Result<(LogicalPlanBuilder, Report)> {
-        rows_at(session, (&self.trace, &self.time), times, "rollups find the first or last rows")
+        times.rows(session, (&self.trace, &self.time), "rollups find the first or last rows")
     }
 
     /// The span and count of the `rows` of each group, which `more` keys divide further.
@@ -298,30 +338,6 @@ impl Search {
         });
         days.collect()
     }
-}
-
-/// A plan that reads the rows at `times`, and those that have no time, which can sort anywhere.
-pub(super) fn rows_at(
-    session: &SessionState,
-    (trace, time): (&Trace, &FieldRef),
-    times: &Stretches,
-    why: &str,
-) -> Result<(LogicalPlanBuilder, Report)> {
-    let (table, files) = (trace.table.snapshot.definition(), trace.files(session)?);
-    let (mut reads, mut tally) = (Reads::nothing(time), Tally::of(&files));
-    for file in files {
-        let span = skipping::span(table, file);
-        let mut portion = span.map_or(Stretches::ALL_TIME.into(), |span| times.within(&span));
-        if skipping::nulls(table, file, time.name()) != Some(0) {
-            portion = portion.ranges().iter().cloned().chain([Stretches::NO_TIME]).collect();
-        }
-        let rows = skipping::rows_around(table, file, &portion);
-        tally.whole(why.into(), 1, rows);
-        if !portion.is_empty() {
-            reads.add(file.into(), portion);
-        }
-    }
-    Ok((trace.raw_rows(reads)?, tally.report(trace.name())))
 }
 
 fn key_name(index: usize) -> String {

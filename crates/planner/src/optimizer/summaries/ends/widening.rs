@@ -13,15 +13,15 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use apiary_dialect::session;
-use apiary_exec::scan::{Stretches, skipping};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
 
 use super::{Day, Found, MOST_GROUPS, SLACK, Search, from_rollups};
 use crate::optimizer::Planning;
-use crate::optimizer::summaries::lineage::{TABLE, table_column};
+use crate::optimizer::summaries::lineage::TABLE;
 use crate::optimizer::summaries::report::SAVING;
+use crate::optimizer::summaries::series_times::SeriesTimes;
 use crate::summary::packs::Indexes;
 
 /// About how many rows of a group each round reads.
@@ -88,12 +88,13 @@ impl Search {
         });
         let (mut open, mut instants) = (Vec::from_iter(open), Vec::new());
 
-        let (table, files) =
-            (self.trace.table.snapshot.definition(), self.trace.files(&planning.state)?);
+        let (files, (column, place)) = (self.trace.files(&planning.state)?, self.series().unzip());
+        let value = |end: &Open| SeriesTimes::text(&end.group.key[place?]);
         let mut affordable = files.iter().map(|file| file.rows).sum::<u64>() / SAVING;
         for rows in ROWS_TRIED {
-            let times: Stretches = open.iter().map(|end| end.stretch(rows)).collect();
-            let cost = files.iter().map(|file| skipping::rows_around(table, file, &times)).sum();
+            let stretches = open.iter().map(|end| (value(end), end.stretch(rows)));
+            let times = SeriesTimes::new(column.clone(), stretches);
+            let cost = self.rows_at(&planning.state, &times)?.1.read_rows();
             let Some(left) = affordable.checked_sub(cost).filter(|_| !open.is_empty()) else {
                 break;
             };
@@ -104,11 +105,11 @@ impl Search {
                 let (stretch, span) = (end.stretch(rows), passing.get(&end.group.key));
                 let instant = span.map(|span| if end.is_first { span.start } else { span.end - 1 });
                 let instant = instant.filter(|it| stretch.contains(it));
-                instants.extend(instant.map(|it| it..it + 1));
+                instants.extend(instant.map(|it| (value(end), it..it + 1)));
                 instant.is_none() && stretch != end.group.span
             });
         }
-        let times = instants.into_iter().collect();
+        let times = SeriesTimes::new(column.filter(|_| open.is_empty()), instants);
         Ok(match open.is_empty() {
             true => Some(Found::at(times)),
             false => self.series_of(&open).map(|whole| Found { times, whole: Some(whole) }),
@@ -119,7 +120,7 @@ impl Search {
     async fn passing(
         &self,
         planning: &Planning,
-        times: &Stretches,
+        times: &SeriesTimes,
     ) -> Result<Option<HashMap<Vec<ScalarValue>, Range<i64>>>> {
         let rows = self.rows_at(&planning.state, times)?.0.alias(TABLE)?;
         let has_value = self.counted.clone().map_or(lit(true), |it| Expr::from(it).is_not_null());
@@ -133,16 +134,9 @@ impl Search {
 
     /// The last column of the series that is a key, and its values in the `open` groups, if they are few.
     fn series_of(&self, open: &[Open]) -> Option<(String, BTreeSet<String>)> {
-        let series = &self.trace.table.snapshot.definition().options.series;
-        let place =
-            |name: &String| self.keys.iter().position(|key| table_column(key) == Some(name));
-        let (name, place) = series.iter().rev().find_map(|name| Some((name, place(name)?)))?;
-        let values = open.iter().map(|end| {
-            let value = &end.group.key[place];
-            let is_exact = value.data_type().is_string() || value.data_type().is_integer();
-            (is_exact && !value.is_null()).then(|| value.to_string())
-        });
+        let (name, place) = self.series()?;
+        let values = open.iter().map(|end| SeriesTimes::text(&end.group.key[place]));
         let values = values.collect::<Option<BTreeSet<_>>>()?;
-        (values.len() <= MOST_WHOLE_SERIES).then(|| (name.clone(), values))
+        (values.len() <= MOST_WHOLE_SERIES).then_some((name, values))
     }
 }

@@ -1,0 +1,66 @@
+//! Looking for the first or last rows of some named series where they nearly always are.
+//!
+//! ```sql
+//! SELECT * FROM readings WHERE sensor = 's1' ORDER BY ts DESC LIMIT 100
+//! ```
+//!
+//! Unless the sensor has fallen silent, those rows are in the table's last few minutes. So those minutes are
+//! read without asking any summary. If there is only one group and it has enough rows there, that is the end
+//! of the search. Otherwise the pages are in the cache by the time that the rollups have named them.
+
+use std::ops::Range;
+
+use apiary_dialect::session;
+use apiary_exec::scan::{Stretches, skipping};
+use datafusion::common::Result;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::Expr;
+
+use super::{SLACK, Search};
+use crate::optimizer::Planning;
+use crate::optimizer::summaries::lineage::{TABLE, column_of_table};
+use crate::summary::Summarised;
+
+/// How far apart the rows of a series are is judged by so many files.
+const FILES_SAMPLED: usize = 8;
+const MOST_ROWS_READ: usize = 1 << 16;
+
+impl Search {
+    /// The stretch at the wanted end of the table, if as many rows in it pass as are wanted of one group.
+    pub(super) async fn nearest(&self, planning: &Planning) -> Result<Option<Stretches>> {
+        let Some(stretch) = self.nearest_stretch(&planning.state)? else { return Ok(None) };
+        let (rows, _) = self.rows_at(&planning.state, &Stretches::from(stretch.clone()).into())?;
+        let known = self.counted.clone().map(Expr::from).into_iter();
+        let known = known.chain([column_of_table(self.time.name())]).map(Expr::is_not_null);
+        let columns = self.trace.scan.projected_schema.fields().iter();
+        let rows = (rows.alias(TABLE)?.filter(known.fold(self.filter.clone(), Expr::and))?)
+            .project(columns.map(|it| column_of_table(it.name())))?;
+        let plan = session::optimize_again(&planning.state, rows.build()?)?;
+        let rows = planning.rows_if_light(plan, MOST_ROWS_READ).await?;
+        Ok(rows.filter(|it| it.num_rows() >= self.ends.rows as usize).map(|_| stretch.into()))
+    }
+
+    /// A stretch that is open towards the wanted end, and in which an average series has rows to spare.
+    fn nearest_stretch(&self, session: &SessionState) -> Result<Option<Range<i64>>> {
+        if !self.trace.names_series(session)? || self.ends.first == self.ends.last {
+            return Ok(None);
+        }
+        // Stray dates are in small files, which have no summaries.
+        let table = self.trace.table.snapshot.definition();
+        let files = self.trace.files(session)?.into_iter().filter(|it| it.summaries().is_some());
+        let mut files =
+            Vec::from_iter(files.filter_map(|it| Some((skipping::span(table, it)?, it))));
+        files.sort_by_key(|(span, _)| if self.ends.first { span.start } else { !span.end });
+        let gaps = files.iter().take(FILES_SAMPLED).filter_map(|(span, file)| {
+            let series = Summarised::file(file, table).ok()?.manifest.latest?.rows;
+            Some(span.end.abs_diff(span.start) as f64 * series as f64 / file.rows as f64)
+        });
+        let Some(gap_micros) = gaps.reduce(f64::min) else { return Ok(None) };
+        let (span, micros) =
+            (&files[0].0, (SLACK * f64::from(self.ends.rows + 1) * gap_micros) as i64);
+        Ok(Some(match self.ends.first {
+            true => i64::MIN..span.start.max(self.asked.start).saturating_add(micros),
+            false => span.end.min(self.asked.end).saturating_sub(micros)..i64::MAX,
+        }))
+    }
+}

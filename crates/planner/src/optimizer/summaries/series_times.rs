@@ -1,0 +1,172 @@
+//! When the rows are that a search has found, and reading only those.
+//!
+//! A row group has some minutes of every series. If each of 120 fields was coldest at another time, the times
+//! alone leave 120 row groups to read. With the field beside each time, one page of each is left.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use apiary_exec::scan::ranges::{in_ranges, in_ranges_of_key};
+use apiary_exec::scan::{Stretches, skipping};
+use apiary_table::DataFile;
+use arrow::datatypes::FieldRef;
+use datafusion::catalog::TableProvider;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, ident, lit};
+use serde::{Deserialize, Serialize};
+
+use super::Report;
+use super::cover::Reads;
+use super::lineage::{Trace, table_column};
+use super::report::Tally;
+
+/// More values than this are in nearly every page.
+pub(super) const MOST_VALUES: usize = 8_192;
+const MOST_LISTED: usize = 64;
+
+/// Some times for each value of a series column, or for all rows alike.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct SeriesTimes {
+    column: Option<String>,
+    /// By the value as text. `None` is NULL, or every row if there is no `column`.
+    by_value: BTreeMap<Option<String>, Stretches>,
+}
+
+impl From<Stretches> for SeriesTimes {
+    fn from(times: Stretches) -> SeriesTimes {
+        SeriesTimes { column: None, by_value: BTreeMap::from([(None, times)]) }
+    }
+}
+
+/// The series columns among `resolved` whose values survive being text, in the order of the table's `series`.
+/// Each comes with its place in `resolved`.
+pub(super) fn series_among(trace: &Trace, resolved: &[Expr]) -> Vec<(String, usize)> {
+    let table = trace.table.snapshot.definition();
+    let found = table.options.series.iter().filter_map(|name| {
+        let data_type = table.schema.field_with_name(name).ok()?.data_type();
+        let place = resolved.iter().position(|it| table_column(it) == Some(name))?;
+        (data_type.is_string() || data_type.is_integer()).then(|| (name.clone(), place))
+    });
+    found.collect()
+}
+
+impl SeriesTimes {
+    pub(super) fn text(value: &ScalarValue) -> Option<String> {
+        (!value.is_null()).then(|| value.to_string())
+    }
+
+    /// Each of `ranges` comes with the [text](Self::text) of its value of `column`, if there is one.
+    pub(super) fn new(
+        column: Option<String>,
+        ranges: impl IntoIterator<Item = (Option<String>, Range<i64>)>,
+    ) -> SeriesTimes {
+        let mut by_value = BTreeMap::<_, Vec<_>>::new();
+        for (value, range) in ranges {
+            by_value.entry(value.filter(|_| column.is_some())).or_default().push(range);
+        }
+        let by_value = by_value.into_iter().map(|(value, it)| (value, Stretches::from_iter(it)));
+        let this = SeriesTimes { column, by_value: by_value.collect() };
+        if this.by_value.len() > MOST_VALUES { this.of_any_series().into() } else { this }
+    }
+
+    /// The same, with each series having all or none of each stretch that any has.
+    pub(super) fn in_whole_stretches(mut self) -> SeriesTimes {
+        let all = self.of_any_series();
+        let around = |range: &Range<i64>| {
+            all.ranges()[all.ranges().partition_point(|it| it.end < range.end)].clone()
+        };
+        self.by_value.values_mut().for_each(|it| *it = it.ranges().iter().map(around).collect());
+        self
+    }
+
+    pub(super) fn union(self, other: SeriesTimes) -> SeriesTimes {
+        let column = self.column.filter(|it| other.column.as_ref() == Some(it));
+        let ranges = self.by_value.iter().chain(&other.by_value).flat_map(|(value, times)| {
+            times.ranges().iter().map(|range| (value.clone(), range.clone()))
+        });
+        SeriesTimes::new(column, ranges)
+    }
+
+    pub(super) fn of_any_series(&self) -> Stretches {
+        self.by_value.values().flat_map(Stretches::ranges).cloned().collect()
+    }
+
+    /// Whether its stretches each lie in no more than a few of the files of `trace`, on average.
+    pub(super) fn is_in_few_files(&self, session: &SessionState, trace: &Trace) -> Result<bool> {
+        const FILES_PER_STRETCH: usize = 8;
+        let (table, times) = (trace.table.snapshot.definition(), self.of_any_series());
+        let spans = trace.files(session)?.into_iter().filter_map(|it| skipping::span(table, it));
+        let files = spans.filter(|span| !times.within(span).is_empty()).count();
+        Ok(files <= FILES_PER_STRETCH * times.ranges().len())
+    }
+
+    /// A condition that the rows at these times meet. `key` is its column, if it has one. If the keys are few
+    /// there is also a test against their list, which rules out shards.
+    pub(super) fn condition(
+        &self,
+        trace: &Trace,
+        time: Expr,
+        key: Option<Expr>,
+    ) -> Result<(Expr, Option<Expr>)> {
+        let Some((column, key)) = self.column.as_ref().zip(key) else {
+            return Ok((in_ranges(time, self.of_any_series()), None));
+        };
+        let data_type = trace.table.schema().field_with_name(column)?.data_type().clone();
+        let by_key = self.by_value.iter().map(|(text, times)| {
+            let value = match text {
+                Some(text) => ScalarValue::try_from_string(text.clone(), &data_type),
+                None => ScalarValue::try_new_null(&data_type),
+            };
+            Ok((value?, times.clone()))
+        });
+        let mut by_key = by_key.collect::<Result<Vec<_>>>()?;
+        by_key.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("they are of one type"));
+        let Some((least, _)) = by_key.first() else { return Ok((lit(false), None)) };
+        let list = (by_key.len() <= MOST_LISTED && !least.is_null()).then(|| {
+            key.clone().in_list(by_key.iter().map(|it| lit(it.0.clone())).collect(), false)
+        });
+        Ok((in_ranges_of_key(time, key, by_key), list))
+    }
+
+    /// A plan that reads the rows at these times, perhaps others, and those that have no time, which can
+    /// sort anywhere. `EXPLAIN` says `why`.
+    pub(super) fn rows(
+        &self,
+        session: &SessionState,
+        (trace, time): (&Trace, &FieldRef),
+        why: &str,
+    ) -> Result<(LogicalPlanBuilder, Report)> {
+        let (table, files) = (trace.table.snapshot.definition(), trace.files(session)?);
+        let (mut reads, mut tally) = (Reads::nothing(time), Tally::of(&files));
+        let lacks_times = |file: &DataFile| skipping::nulls(table, file, time.name()) != Some(0);
+        let (times, mut rows_by_series) = (self.of_any_series(), 0);
+        for &file in &files {
+            let span = skipping::span(table, file);
+            let mut portion = span.map_or(Stretches::ALL_TIME.into(), |span| times.within(&span));
+            if lacks_times(file) {
+                portion = portion.ranges().iter().cloned().chain([Stretches::NO_TIME]).collect();
+            }
+            if portion.is_empty() {
+                tally.whole(why.into(), 1, 0);
+                continue;
+            }
+            let rows = skipping::rows_around(table, file, &portion);
+            tally.whole(why.into(), 1, rows);
+            rows_by_series +=
+                skipping::rows_by_series(table, file, self.by_value.values()).min(rows);
+            reads.add(file.into(), portion);
+        }
+        let (rows, mut report) = (trace.raw_rows(reads)?, tally.report(trace.name()));
+        let is_worth_it = 2 * rows_by_series < report.read_rows();
+        match &self.column {
+            Some(column) if is_worth_it && !files.into_iter().any(lacks_times) => {
+                report.spare(report.read_rows() - rows_by_series);
+                let (condition, _) =
+                    self.condition(trace, ident(time.name()), Some(ident(column)))?;
+                Ok((rows.filter(condition)?, report))
+            }
+            _ => Ok((rows, report)),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Questions to a table that has several files an hour, as the farm has. They must be exact, and read little.
+
+use apiary_bucket::Env;
+use apiary_query::Request;
+
+use super::packs::pack;
+use super::questions::Questions;
+use super::{check, check_request, compact_in_slices, empty_farm, explain};
+use crate::Node;
+
+/// 01:00 on 24 October 2026.
+const START: i64 = 1_792_803_600;
+const SENSORS: u64 = 96;
+
+/// Nine files of 20 minutes, of which eight are packed, and a few new rows. Each sensor reads every
+/// 4 s, and all but `s3` until the end. One field is NULL. Moisture has NULLs and an error code, and `ticks`
+/// is a counter that seldom moves. No row lacks a time.
+async fn farm() -> Node {
+    let node = empty_farm().await;
+    let insert = |first: u64, steps: u64| {
+        format!(
+            "INSERT INTO readings (ts, field, sensor, mode, moisture, ticks, price, depth)
+             SELECT to_timestamp_micros(({START} + step * 4) * 1000000 + s), nullif(s % 6, 5), 's' || s, 'live',
+               CASE WHEN n % 211 = 0 THEN NULL WHEN n % 401 = 0 THEN -999
+                    ELSE round((2 * sin(step / 300e0 + s) + sin(n) / 2) * 4) / 4 END,
+               100 + s + step / 700, CAST(n * 31 % 13 / 4.0 - 1 AS DECIMAL(9, 2)),
+               CASE WHEN n % 23 > 0 THEN CAST(11 + sin(step / 500e0 + s) + sin(n) / 8 AS REAL) END
+             FROM (SELECT s, step, s + step * {SENSORS} AS n FROM generate_series(0, {SENSORS} - 1) AS sensors(s),
+               generate_series({first}, {first} + {steps} - 1) AS steps(step))
+             WHERE s <> 3 OR step < 1000"
+        )
+    };
+    for file in 0..9 {
+        node.ask(&insert(file * 300, 300)).await.unwrap();
+        let hour = START / 3_600 + file as i64 / 3;
+        compact_in_slices(&node, Some(hour..hour + 1), Some(5)).await;
+    }
+    node.ask(&insert(2_700, 3)).await.unwrap();
+    pack(&node).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn generated_questions_have_the_same_answers_where_files_begin_within_buckets() {
+    let (node, mut questions) = (farm().await, Questions(Env::simulated(6)));
+    let ways = [
+        "histogram",
+        "highest or lowest",
+        "rows with a value",
+        "first or last rows",
+        "latest rows",
+    ];
+    let mut counts = ways.map(|_| 0);
+    for asked in 0..360 {
+        let sql = match asked % 6 {
+            0 => questions.next(),
+            1 => questions.about_extremes(),
+            2 => questions.about_equal_values(),
+            3 => questions.about_last_rows(),
+            _ => questions.about_several_readings(),
+        };
+        // The generator's times lie days apart, so these ranges are added.
+        let (minutes, seconds) = (asked * 7 % 36 * 5, asked % 5 * 13);
+        let edge = format!(
+            "TIMESTAMP '2026-10-24T01:00:00' + INTERVAL '{minutes} minutes {seconds} seconds'"
+        );
+        let range = ["true".into(), format!("ts >= {edge}"), format!("ts < {edge}")];
+        let sql = sql.replace("WHERE true", &format!("WHERE {}", range[asked / 6 % 3]));
+        let plan = check_request(&node, Request { sql, ..Request::default() }).await;
+        counts
+            .iter_mut()
+            .zip(ways)
+            .for_each(|(count, way)| *count += usize::from(plan.contains(way)));
+    }
+    assert!(counts.iter().all(|&count| count >= 5), "{ways:?} were used {counts:?} times");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_whole_file_is_read_for_these_spellings() {
+    let node = farm().await;
+    let by_field = |asked: &str| format!("SELECT field, {asked} GROUP BY 1");
+    for (sql, read) in [
+        (by_field("median(moisture), median(price), avg(depth) FROM readings"), "histogram of price"),
+        (by_field("median(moisture), max(ts) FROM readings"), "histogram of moisture"),
+        (by_field("first_value(ts ORDER BY price, ts), avg(depth) FROM readings"), "histogram of price"),
+        (by_field("avg(depth), max(ts) FROM readings WHERE moisture > -100"), "packed"),
+        (by_field("bool_or(depth < 10.1), bool_and(depth > 10.2) FROM readings"), "packed"),
+        (by_field("count(DISTINCT sensor) FILTER (WHERE depth < 10) FROM readings"), "packed"),
+        (
+            by_field("arg_max(moisture, ts) FILTER (WHERE moisture > -100), arg_max(depth, ts) FROM readings"),
+            "latest rows, packed",
+        ),
+        ("SELECT DISTINCT sensor FROM readings WHERE ts > '2026-10-24T02:06:37'".into(), "latest rows, packed"),
+        ("SELECT * FROM readings WHERE depth = (SELECT max(depth) FROM readings WHERE field = 1)".into(), "rows with a value"),
+        (
+            "SELECT * FROM readings WHERE (field, depth) IN (SELECT field, min(depth) FROM readings GROUP BY 1)".into(),
+            "rows with a value",
+        ),
+    ] {
+        let plan = check_request(&node, Request { sql: sql.clone(), ..Request::default() }).await;
+        let reads_a_file = |line: &str| line.contains("raw (") && !line.contains("new or small");
+        assert!(plan.contains(read) && !plan.lines().any(reads_a_file), "{sql}\n{plan}");
+    }
+
+    // The files from 01:20 and 01:40 lie wholly in the range, although their hour does not.
+    let sql = by_field("median(moisture) FROM readings WHERE ts >= '2026-10-24T01:17:03'");
+    check(&node, &sql).await;
+    let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().concat();
+    assert!(plan.contains("table=readings, files=2,"), "{plan}");
+
+    // A pack has the latest row of each sensor, and not of each value of its counter.
+    let by_counter =
+        "SELECT DISTINCT ON (sensor, ticks) * FROM readings ORDER BY sensor, ticks, ts DESC";
+    assert!(check(&node, by_counter).await);
+    let plan = explain(&node, by_counter).await;
+    assert!(!plan.contains("latest rows, packed"), "{plan}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_that_each_series_has_at_another_time_are_read_by_series() {
+    let node = farm().await;
+    for sql in [
+        "SELECT DISTINCT ON (field) * FROM readings ORDER BY field, depth, ts",
+        "SELECT * FROM readings QUALIFY rank() OVER (PARTITION BY field ORDER BY depth DESC NULLS LAST) <= 2",
+        "SELECT * FROM readings ORDER BY depth, ts LIMIT 5",
+        "SELECT * FROM readings WHERE sensor IN ('s3', 's4')
+         QUALIFY row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) <= 9",
+    ] {
+        assert!(check(&node, sql).await, "{sql}");
+        let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().concat();
+        assert!(plan.contains("in_ranges_"), "{sql}\n{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_rows_of_a_live_sensor_need_no_summary_and_those_of_a_silent_one_are_found() {
+    let node = farm().await;
+    let last = |sensor: &str| {
+        format!("SELECT * FROM readings WHERE sensor = '{sensor}' ORDER BY ts DESC LIMIT 20")
+    };
+    for sensor in ["s4", "s3", "none"] {
+        check(&node, &last(sensor)).await;
+    }
+    // A query that met one of these would delete it.
+    let mut parts = node.store.contents("packs/");
+    parts.retain(|key, _| key.ends_with(".parquet"));
+    for key in parts.keys() {
+        node.bucket.put(key, "rubbish".into()).await.unwrap();
+    }
+    for (sensor, needs_a_pack) in [("s4", false), ("s3", true)] {
+        assert_eq!(Node::start(&node.store).ask(&last(sensor)).await.unwrap().len(), 20);
+        assert_eq!(node.store.contents("packs/").len() <= parts.len(), needs_a_pack, "{sensor}");
+    }
+}
