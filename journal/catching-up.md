@@ -65,6 +65,8 @@ A node that opens a table now reads the floor and the last 16 versions too. Read
 
 ## What is left
 
+Some of this has since been done: see [shorter rounds](a-look-up-in-three-short-rounds.md) and [old manifests](old-manifests.md).
+
 - Opening still downloads every manifest, and most of their bytes describe summaries. Those columns could be fetched on demand, but then every user of a file's entry needs a way to fail.
   Fetching manifests by range of time also needs packs that do not name each of their files.
 - A look-up fetches each new small file, some 25 after a minute, and one of over 256 KB takes two rounds more, for its footer and its pages.

@@ -173,6 +173,10 @@ impl Error {
     }
 
     pub fn panicked(panic: &(dyn Any + Send)) -> Error {
+        // A snapshot unwinds with this if it cannot fetch an old manifest.
+        if let Some(error) = panic.downcast_ref::<apiary_table::Error>() {
+            return error.clone().into();
+        }
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
         Error::of_the_plan(ErrorKind::Internal, format!("the query engine failed: {text}"))

@@ -10,6 +10,7 @@ use apiary_exec::runtime::batches::{conform, without_views};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{Class, Permit, Rows, Runner};
 use apiary_exec::scan::ScanExec;
+use apiary_planner::catalog::fetch_manifests_for;
 use apiary_planner::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
 use apiary_planner::optimizer::merge_joins::Joins;
 use apiary_planner::optimizer::summaries::Report;
@@ -65,6 +66,7 @@ impl Query {
         };
         sql::check_expansion(&logical)?;
         let logical = planning.state.optimize(&logical)?;
+        fetch_manifests_for(&logical).await?;
         // Refining runs parts of the query, and then writes their values into it.
         planning.fit_batches_to(&logical)?;
         let Refined { plan: logical, summaries } = planning.refine(logical).await?;

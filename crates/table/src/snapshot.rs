@@ -5,10 +5,12 @@ mod reference;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use apiary_bucket::Bucket;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::delta::actions::Add;
+use crate::ledger::old_manifests::RECENT_FILES;
 use crate::ledger::{Change, FileList, Files, Manifest, ManifestId, State};
 use crate::{DataFile, Definition, Error, Result, TableName, Version};
 
@@ -59,8 +61,13 @@ impl Snapshot {
 
     /// The files that hold the table's rows, each row in exactly one, in order of key.
     pub fn files(&self) -> impl ExactSizeIterator<Item = &Arc<DataFile>> {
-        let mut files = self.state.files.values();
-        (0..self.state.files.len()).map(move |_| files.next().expect("there are that many"))
+        let mut files = None;
+        (0..self.state.files.len()).map(move |_| {
+            files
+                .get_or_insert_with(|| self.files_among(|all| all))
+                .next()
+                .expect("there are that many")
+        })
     }
 
     /// The same, less those of the manifests that `choose` drops. A file may be in no manifest, and
@@ -69,8 +76,61 @@ impl Snapshot {
         &'a self,
         choose: impl FnOnce(Vec<&'a Manifest>) -> Vec<&'a Manifest>,
     ) -> impl Iterator<Item = &'a Arc<DataFile>> {
-        let files = &self.state.files;
-        files.values_among(choose(files.manifests().iter().map(|it| &**it).collect()))
+        let chosen = choose(self.manifests());
+        self.block_on_fetching(self.unfetched_among(&chosen));
+        self.state.files.values_among(chosen)
+    }
+
+    /// Whether the table is so large that the manifests of its older files are fetched only when they are needed.
+    pub fn has_old_files(&self) -> bool {
+        self.state.files.len() > RECENT_FILES
+    }
+
+    /// The files, less those older ones.
+    pub fn recent_files(&self) -> impl Iterator<Item = &Arc<DataFile>> {
+        self.files_among(|mut all| {
+            let mut files: usize = all.iter().map(|it| it.file_count()).sum();
+            all.retain(|it| {
+                files -= it.file_count();
+                files + it.file_count() <= RECENT_FILES
+            });
+            all
+        })
+    }
+
+    /// Fetches those of the manifests that `choose` keeps which this process lacks. Reading their files without
+    /// this blocks the thread while they are fetched, and unwinds with an [`Error`] if they cannot be.
+    pub fn fetch_among<'a, F: FnOnce(Vec<&'a Manifest>) -> Vec<&'a Manifest>>(
+        &'a self,
+        choose: F,
+    ) -> impl Future<Output = Result<()>> + Send + use<F> {
+        let is_whole = self.state.files.manifests().iter().all(|it| it.is_fetched());
+        let lacking =
+            if is_whole { Vec::new() } else { self.unfetched_among(&choose(self.manifests())) };
+        let state = self.state.clone();
+        async move { state.fetch(&lacking).await }
+    }
+
+    fn manifests(&self) -> Vec<&Manifest> {
+        self.state.files.manifests().iter().map(|it| &**it).collect()
+    }
+
+    fn unfetched_among(&self, chosen: &[&Manifest]) -> Vec<Arc<Manifest>> {
+        let ids = BTreeSet::from_iter(chosen.iter().filter(|it| !it.is_fetched()).map(|it| it.id));
+        self.state.files.manifests().iter().filter(|it| ids.contains(&it.id)).cloned().collect()
+    }
+
+    fn block_on_fetching(&self, lacking: Vec<Arc<Manifest>>) {
+        let Some(bucket) = lacking.iter().find_map(|it| it.bucket()).cloned() else { return };
+        let (state, (finished, outcome)) = (self.state.clone(), std::sync::mpsc::channel());
+        let _fetching =
+            bucket.spawn(async move { finished.send(state.fetch(&lacking).await).ok() });
+        let stopping =
+            |_| Err(apiary_bucket::Error::Unavailable("the node is stopping".into()).into());
+        if let Err(error) = tokio::task::block_in_place(|| outcome.recv()).unwrap_or_else(stopping)
+        {
+            std::panic::resume_unwind(Box::<Error>::new(error));
+        }
     }
 
     /// How many rows the table has.
@@ -89,7 +149,11 @@ impl Snapshot {
 
     /// The file at `key`, if it is one of them.
     pub fn file(&self, key: &str) -> Option<&Arc<DataFile>> {
-        self.state.files.get(self.name().own_file_path(key)?)
+        let (files, path) = (&self.state.files, self.name().own_file_path(key)?);
+        if let Some(lacking) = files.manifest_around(path).filter(|it| !it.is_fetched()) {
+            self.block_on_fetching(vec![lacking.clone()]);
+        }
+        files.get(path)
     }
 }
 
@@ -136,8 +200,14 @@ impl Snapshot {
 impl SnapshotChanges {
     /// `description` of `files`, for whoever has the manifests of `known`.
     fn new(description: &Description, files: &Files, known: &Files) -> SnapshotChanges {
+        let newly_changed = &files.changed_manifests() - &known.changed_manifests();
         let known = BTreeSet::from_iter(known.manifest_ids());
-        let lacking = files.manifests().iter().filter(|manifest| !known.contains(&manifest.id));
+        // The other process may know only the header of an old one, and the bucket does not keep one that has changed.
+        let is_lacking = |it: &&Arc<Manifest>| match known.contains(&it.id) {
+            true => it.bucket().is_some() && newly_changed.contains(&it.id),
+            false => it.is_fetched(),
+        };
+        let lacking = files.manifests().iter().filter(is_lacking);
         SnapshotChanges {
             description: serde_json::to_vec(description).expect("it is plain data").into(),
             manifests: lacking.map(|manifest| (manifest.id, manifest.encode())).collect(),
@@ -152,9 +222,14 @@ impl SnapshotChanges {
         Ok((description, manifests))
     }
 
-    /// The snapshot, given a copy of the `base` that it was compared with. It is only to be read.
-    pub fn apply_to(self, base: Option<&Snapshot>) -> Result<Snapshot> {
-        let (description, manifests) = self.open()?;
+    /// The snapshot, given a copy of the `base` that it was compared with. It is only to be read, and
+    /// fetches from `bucket` any old manifests that it needs.
+    pub fn apply_to(self, base: Option<&Snapshot>, bucket: &Bucket) -> Result<Snapshot> {
+        let (description, sent) = self.open()?;
+        let known = base.map(|base| base.state.files.clone()).unwrap_or_default();
+        let mut manifests =
+            description.files.unfetched_manifests(&description.table, &known, bucket);
+        manifests.extend(sent);
         description.into_snapshot(base, &manifests)
     }
 }
@@ -179,6 +254,7 @@ struct Sent {
 
 impl From<Snapshot> for Sent {
     fn from(snapshot: Snapshot) -> Sent {
+        snapshot.block_on_fetching(snapshot.unfetched_among(&snapshot.manifests()));
         Sent {
             table: snapshot.name().clone(),
             version: snapshot.version,

@@ -15,7 +15,7 @@ use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::acknowledged::Acknowledgements;
 use crate::ledger::manifest_list::MOST_LISTED_FILES;
-use crate::ledger::{Ledger, Outcome, Prefetcher};
+use crate::ledger::{Care, Ledger, Outcome, Prefetcher};
 use crate::name::Origin;
 use crate::rewrite::Priority;
 use crate::series_copy::SeriesCopy;
@@ -34,6 +34,7 @@ pub(crate) struct Common {
     pub(crate) summariser: OnceLock<Arc<dyn Summariser>>,
     pub(crate) key_sizes: OnceLock<KeySizes>,
     pub(crate) most_listed_files: OnceLock<usize>,
+    pub(crate) recent_files: OnceLock<usize>,
     pub(crate) prefetcher: OnceLock<Weak<dyn Prefetcher>>,
     pub(crate) memory: OnceLock<Arc<Memory>>,
     pub(crate) abandoned: Abandoned,
@@ -92,7 +93,9 @@ impl Table {
         common: Arc<Common>,
         closed: Option<Closed>,
     ) -> Table {
-        let ledger = Arc::new(common.acknowledgements.open(member.bucket().clone(), name));
+        let mut ledger = common.acknowledgements.open(member.bucket().clone(), name);
+        ledger.recent_files = common.recent_files.get().copied().unwrap_or(ledger.recent_files);
+        let ledger = Arc::new(ledger);
         if let Some(reach) = closed.as_ref().and_then(|closed| closed.reach) {
             ledger.note_reach(reach);
         }
@@ -122,7 +125,9 @@ impl Table {
         }
         let head_hint = match HeadHint::read_hint(&self.ledger).await? {
             Some(head_hint) => head_hint,
-            None => HeadHint::at(&self.ledger, &*self.ledger.latest().await?).await?,
+            None => {
+                HeadHint::at(&self.ledger, &*self.ledger.partial_latest(Care::Usual).await?).await?
+            }
         };
         let lease = self.member.lease();
         let write_queue = self

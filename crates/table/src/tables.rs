@@ -16,7 +16,7 @@ use crate::Summariser;
 use crate::catalog::Catalog;
 use crate::commit::commit_request::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
-use crate::ledger::{Ledger, Outcome, Prefetcher};
+use crate::ledger::{Care, Ledger, Outcome, Prefetcher};
 use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
 use crate::{
@@ -133,10 +133,12 @@ impl Tables {
         self.0.common.key_sizes.get_or_init(|| sizes);
     }
 
-    /// Has this process move entries from the manifest list to manifests beyond so many `files`, so that a
-    /// small table can stand in for a large one. Call it before any table is used.
+    /// Has this process move entries from the manifest list to manifests beyond so many `files`, and count manifests
+    /// as old beyond as many again, so that a small table can stand in for a large one.
+    /// Call it before any table is used.
     pub fn list_at_most(&self, files: usize) {
         self.0.common.most_listed_files.get_or_init(|| files);
+        self.0.common.recent_files.get_or_init(|| files);
     }
 
     /// Has [`Tables::likely_snapshot`] tell `prefetcher` of new files, while that exists. Only the first call counts.
@@ -190,12 +192,12 @@ impl Tables {
 
     /// The newest version in the ledger of this name, whether or not a table exists there now.
     pub async fn head(&self, name: &TableName) -> Result<Option<Version>> {
-        Ok(self.table(name).ledger.surely_latest().await?.next.previous())
+        Ok(self.table(name).ledger.partial_latest(Care::Thorough).await?.next.previous())
     }
 
     /// The same for fewer requests, where no answer rests on it.
     pub async fn head_for_upkeep(&self, name: &TableName) -> Result<Option<Version>> {
-        Ok(self.table(name).ledger.latest().await?.next.previous())
+        Ok(self.table(name).ledger.partial_latest(Care::Usual).await?.next.previous())
     }
 
     /// A snapshot of every table, in order of name, unless those would fill the node.
@@ -231,6 +233,12 @@ impl Tables {
         self.table(name).snapshot().await
     }
 
+    /// [`Tables::snapshot_for_upkeep`] without the table's old manifests, which are [fetched](Snapshot::fetch_among) if they
+    /// are needed. It is only to be read.
+    pub async fn partial_snapshot(&self, name: &TableName) -> Result<Snapshot> {
+        Snapshot::new(self.table(name).ledger.partial_latest(Care::Usual).await?)
+    }
+
     /// The table's history as it was last read, if it is in memory. That costs no request.
     pub fn known_history(&self, name: &TableName) -> Option<Duration> {
         Some(self.table(name).ledger.known_definition()?.options.history)
@@ -243,6 +251,7 @@ impl Tables {
     }
 
     /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
+    /// It is [partial](Tables::partial_snapshot).
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, Doubt)> {
         let prefetcher = self.0.common.prefetcher.get().and_then(Weak::upgrade);
         let (state, doubt) = self.table(name).ledger.likely_latest(prefetcher).await?;

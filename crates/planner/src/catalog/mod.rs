@@ -2,6 +2,7 @@
 
 pub mod history;
 mod listed;
+mod old_files;
 mod pruning;
 pub mod system;
 mod views;
@@ -24,13 +25,14 @@ use datafusion::logical_expr::{
     Expr, TableProviderFilterPushDown, TableScan, TableSource, TableType,
 };
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
+use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 pub use self::listed::Listed;
+pub use self::old_files::fetch_manifests_for;
 use self::system::SystemTable;
 pub use self::views::likely_behind_views;
 use apiary_exec::error::{Error, ErrorKind, Result};
@@ -306,13 +308,7 @@ impl PinnedTable {
 
     /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
     pub fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&DataFile> {
-        let pruner = filter.and_then(|filter| {
-            let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
-            // The ledger states no bounds where there is a NaN.
-            let all_columns: Vec<_> = (0..self.schema.fields().len()).collect();
-            let filter = scan::prune::trustworthy_given(filter, &self.schema, &all_columns)?;
-            builder.try_build(filter).ok()
-        });
+        let pruner = filter.and_then(|filter| self.pruner(filter));
         let files = match &self.subset {
             Some(subset) => subset.iter().map(|file| &**file).collect(),
             None => {
@@ -328,6 +324,14 @@ impl PinnedTable {
             times.as_ref().zip(span).is_none_or(|(times, span)| !times.within(&span).is_empty())
         });
         files
+    }
+
+    fn pruner(&self, filter: &Arc<dyn PhysicalExpr>) -> Option<PruningPredicate> {
+        let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
+        // The ledger states no bounds where there is a NaN.
+        let all_columns: Vec<_> = (0..self.schema.fields().len()).collect();
+        let filter = scan::prune::trustworthy_given(filter, &self.schema, &all_columns)?;
+        builder.try_build(filter).ok()
     }
 
     /// The times that `filter` lets through, if it tests them against a list of ranges.

@@ -22,7 +22,7 @@ use apiary_dialect::workarounds::Microseconds;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::{Account, User};
 use apiary_exec::wire::{Columns, Held};
-use apiary_planner::catalog::{Catalog, ReadSnapshot};
+use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Source, Statement, Write};
 use apiary_table::{Tables, Transaction};
@@ -229,7 +229,13 @@ impl Inspector {
         };
         let source = self.in_transaction(source).await?;
         let earlier = std::mem::take(&mut *seen.0.lock());
-        let catalog = Catalog::pin(&self.tables, &source.needs, &earlier, None).await?;
+        // Reading the ledgers as a query does also starts to fetch the files that it will need.
+        let (tables, needs, doubts) = (&self.tables, &source.needs, Doubts::default());
+        let likely = Catalog::pin(tables, needs, &earlier, Some(&doubts)).await;
+        let catalog = match doubts.settle().await {
+            Ok(()) => likely?,
+            Err(_) => Box::pin(Catalog::pin(tables, needs, &earlier, None)).await?,
+        };
         *seen.0.lock() = catalog.read_snapshot(None);
         permit.write_out_views(sql, &source, &catalog).await?;
         let zone = about.as_ref().and_then(|it| TimeZone::parse(it.settings.get("TimeZone")?));

@@ -88,8 +88,8 @@ pub(super) struct Update {
 impl Call for Update {
     type Reply = Held<Snapshot>;
 
-    async fn run(self, _: Context) -> Result<Held<Snapshot>> {
+    async fn run(self, cx: Context) -> Result<Held<Snapshot>> {
         let base = self.base.map(|base| base.get()).transpose()?;
-        Ok(Held::new(self.changes.apply_to(base.as_deref())?))
+        Ok(Held::new(self.changes.apply_to(base.as_deref(), &cx.resources().bucket)?))
     }
 }

@@ -70,6 +70,9 @@ impl Tables {
         let table = self.table(name);
         let (bucket, key) = (&table.ledger.bucket, name.collected_key());
         let head = table.ledger.latest().await?;
+        if let Err(error) = Box::pin(table.ledger.checkpoint_if_passed(&head)).await {
+            tracing::warn!(table = %name, %error, "cannot write a checkpoint");
+        }
         let history = head.history(table.ledger.known_floor());
         let interval = (history / ROUNDS_PER_HISTORY).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
         if let Some(last) = bucket.get_range(&key, 0..0).await?

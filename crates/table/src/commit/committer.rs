@@ -26,7 +26,7 @@ use crate::data_file::{self, FileBuilder};
 use crate::delta::actions::Add;
 use crate::idempotency::lookup::Lookup;
 use crate::idempotency::runs::Sealed;
-use crate::ledger::{Change, Damage, Entry, Stamp, State};
+use crate::ledger::{Care, Change, Damage, Entry, Manifest, Stamp, State};
 use crate::name::Origin;
 use crate::{Error, Result, TableName, Version};
 
@@ -97,7 +97,7 @@ pub(crate) async fn carry(
     mut own_commit_requests: mpsc::UnboundedReceiver<Found>,
 ) -> Result<()> {
     let asked_at = context.ledger.bucket.env().now();
-    let state = context.ledger.latest().await?;
+    let state = context.ledger.partial_latest(Care::Usual).await?;
     match Standing::of(context.lease.node(), &state) {
         Standing::Open => {}
         Standing::Unknown => context.lease.confirm().await?,
@@ -187,6 +187,7 @@ impl Committer<'_> {
             return Ok(false);
         }
 
+        self.state.fetch(&self.manifests_needed()).await?;
         let Some((mut entry, rows, commit_requests)) = self.draft().await? else {
             ledger.bucket.env().sleep(LEAST_PAUSE.max(ledger.bucket.round_trip() / 2)).await;
             return Ok(true);
@@ -203,6 +204,7 @@ impl Committer<'_> {
                 Err(error) => tracing::warn!(table = %ledger.table, %error, "cannot seal keys"),
             }
         }
+        self.state.fetch(&self.state.manifests_around(file.iter().map(|it| &it.path))).await?;
         let entry = Arc::new(entry);
         let after = Arc::new(self.state.after(&entry)?);
 
@@ -232,6 +234,22 @@ impl Committer<'_> {
         self.queue_poller.widen();
         self.context.won(Won { entry, before, after });
         Ok(!self.state.is_fenced(lease.node()))
+    }
+
+    /// The manifests by which the waiting requests are decided. Appends and swaps need only those of their own
+    /// files, unless their rows have keys.
+    fn manifests_needed(&self) -> Vec<Arc<Manifest>> {
+        let (mut paths, all) = (Vec::new(), || self.state.files.manifests().to_vec());
+        for request in self.waiting.iter().flat_map(|found| found.commit_request.requests()) {
+            paths.extend(request.files().iter().map(|file| &file.path));
+            match &request.operation {
+                _ if request.key_check.is_some() => return all(),
+                Operation::Append { .. } | Operation::Condemn(_) | Operation::Nothing => {}
+                Operation::Rewrite { remove, .. } => paths.extend(remove),
+                _ => return all(),
+            }
+        }
+        self.state.manifests_around(paths.into_iter())
     }
 
     /// The next version, its inline rows and the commit requests that it decides. `None` if they must all wait.

@@ -18,7 +18,7 @@ use super::polling_rate::PollingRate;
 use super::takeover_timer::{Advice, TakeoverTimer};
 use super::writer::Context;
 use crate::Result;
-use crate::ledger::Ledger;
+use crate::ledger::{Care, Ledger};
 
 const SLOWEST_POLL: Duration = Duration::from_secs(2);
 
@@ -28,7 +28,7 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
     let began = env.now();
     let mut placed: Option<(Slot, TakeoverTimer)> = None;
     loop {
-        let state = ledger.latest().await?;
+        let state = ledger.partial_latest(Care::Usual).await?;
         if state.is_fenced(node) {
             return Ok(());
         }

@@ -15,7 +15,7 @@ use super::head_hint::HeadHint;
 use super::polling_rate::{PollingRate, is_near, list_every};
 use super::takeover_timer::{Advice, TakeoverTimer};
 use super::writer::Context;
-use crate::ledger::{Damage, Entry, Outcome, Position};
+use crate::ledger::{Care, Damage, Entry, Outcome, Position};
 use crate::{Definition, Error, Result, Version};
 
 /// After this long away from the ledger, the head hint is likely to be ahead of us.
@@ -241,7 +241,7 @@ impl Follower<'_> {
     /// may have our commit result already, but the commit request is recent, so the commit result is not far back.
     async fn head_hint_before_commit_result(&self) -> Result<Option<HeadHint>> {
         let ledger = &self.context.ledger;
-        let (mut state, mut stride) = (ledger.latest().await?, MOST_READ_AHEAD);
+        let (mut state, mut stride) = (ledger.partial_latest(Care::Usual).await?, MOST_READ_AHEAD);
         while !self.may_skip_to(&HeadHint::of(&state, None)) {
             let earlier = Version(state.next.0.saturating_sub(stride));
             if earlier.0 < self.head_hint.next.0 + LONG_STREAK {
@@ -323,7 +323,7 @@ impl Follower<'_> {
     /// unless the commit result is in one of the next few versions that are still kept.
     async fn start_afresh(&mut self) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
-        let state = ledger.latest().await?;
+        let state = ledger.partial_latest(Care::Usual).await?;
         let from = self.head_hint.next.max(Version(ledger.floor.mark().lowest_kept().0));
         let missed = state.next.0.saturating_sub(from.0).min(MOST_READ_AHEAD);
         let in_hand = match ledger.read(from, missed).await {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
 use super::polling_rate::FEW_WRITE_QUEUES;
-use crate::ledger::{Change, Entry, Ledger, Position, Stamp, State};
+use crate::ledger::{Care, Change, Entry, Ledger, Position, Stamp, State};
 use crate::{Definition, Result, Version, compact_header};
 
 const RECENT: Duration = Duration::from_secs(1);
@@ -144,7 +144,7 @@ impl HeadHint {
     /// A version at or just behind the head, found without loading the table's state if possible.
     pub(crate) async fn recent_base_version(ledger: &Ledger) -> Result<Version> {
         if ledger.reach_within(RECENT).is_none() && HeadHint::read_hint(ledger).await?.is_none() {
-            ledger.latest().await?;
+            ledger.partial_latest(Care::Usual).await?;
         }
         Ok(ledger.reach().unwrap_or_default())
     }

@@ -127,7 +127,7 @@ impl PostCommitWork {
         }
         let ledger = self.ledger.clone();
         self.checkpointing = Some(self.ledger.bucket.spawn(async move {
-            if let Err(error) = ledger.write_checkpoint(state).await {
+            if let Err(error) = ledger.checkpoint_unless_large(state).await {
                 tracing::warn!(table = %ledger.table, %error, "cannot write a checkpoint");
             }
         }));

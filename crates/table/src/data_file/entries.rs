@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field, TimeUnit};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{DataFile, Entry};
 use crate::delta::actions::Add;
 use crate::delta::stats::{self, StatsText};
-use crate::{ColumnStats, TableName};
+use crate::{Bound, ColumnStats, TableName};
 
 const ZSTD_LEVEL: i32 = 3;
 const CHECKED: &str = "entries that match their checksum are as they were written";
@@ -188,12 +188,23 @@ impl Entries {
     /// What is known of `field` in all the files together.
     pub(crate) fn total_stats(&self, field: &Field) -> Option<&ColumnStats> {
         let columns = self.stats.get(field.name())?;
-        Some(columns.of_all.get_or_init(|| {
-            let rows = self.rows.decompress();
-            let each =
-                columns.parse(field).into_iter().chain(std::iter::repeat(Default::default()));
-            ColumnStats::total(each.zip((0..rows.ends.len()).map(|index| rows.parse(index))))
-        }))
+        Some(columns.of_all.get_or_init(|| columns.total(field, &self.rows.decompress())))
+    }
+
+    /// The first and the last time in all the files together, for each column whose bounds read as times.
+    pub(crate) fn time_bounds(&self) -> BTreeMap<String, (i64, i64)> {
+        let rows = self.rows.decompress();
+        let bounds = self.stats.iter().filter_map(|(name, columns)| {
+            columns.texts[0].decompress().joined.ends_with("Z\"").then_some(())?;
+            let field = Field::new(name, DataType::Timestamp(TimeUnit::Microsecond, None), true);
+            match columns.total(&field, &rows) {
+                ColumnStats {
+                    min: Some(Bound::Int(first)), max: Some(Bound::Int(last)), ..
+                } => Some((name.clone(), (first, last))),
+                _ => None,
+            }
+        });
+        bounds.collect()
     }
 
     /// The action of `file`, which is at `index`.
@@ -219,6 +230,11 @@ impl Entries {
 }
 
 impl StatsColumns {
+    fn total(&self, field: &Field, rows: &Texts) -> ColumnStats {
+        let each = self.parse(field).into_iter().chain(std::iter::repeat(Default::default()));
+        ColumnStats::total(each.zip((0..rows.ends.len()).map(|index| rows.parse(index))))
+    }
+
     fn parse(&self, field: &Field) -> Box<[ColumnStats]> {
         let texts = self.texts.each_ref().map(Column::decompress);
         let count = texts.iter().map(|texts| texts.ends.len()).max().unwrap_or(0);

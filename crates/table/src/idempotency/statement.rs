@@ -247,7 +247,7 @@ impl Tables {
     /// Fails if a write has this id.
     pub async fn check_id_for_query(&self, query_id: &str) -> Result<()> {
         let slot = slot_of(IdempotencyKey::for_statement(query_id, "").key.name);
-        let object = self.member().bucket().get(&slot).await?;
+        let object = self.member().bucket().urgent().get(&slot).await?;
         object.map_or(Ok(()), |object| check_is_not_of_write(&slot, &object.bytes))
     }
 

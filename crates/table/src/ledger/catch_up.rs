@@ -19,6 +19,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared, try_join_all}
 
 use super::losses::{Care, End, LONGEST_PROBED_HOLE, Reading};
 use super::manifest_list::LISTED_EVERY_VERSIONS;
+use super::old_manifests::fetch_all;
 use super::{Ledger, MOST_READ_AHEAD, Position, Prefetcher, State};
 use crate::recovery::bulk::unless_damaged;
 use crate::{Result, Version};
@@ -116,6 +117,18 @@ impl Ledger {
     }
 
     async fn read_to_end(&self, care: Care) -> Result<Arc<State>> {
+        let state = self.partial_latest(care).await?;
+        if fetch_all(state.files.manifests()).await? {
+            return Ok(state);
+        }
+        // The manifest list may name others by now.
+        self.forget_state();
+        let state = Box::pin(self.partial_latest(care)).await?;
+        state.fetch(state.files.manifests()).await.map(|()| state)
+    }
+
+    /// [`Ledger::latest`] without fetching any [old manifests](super::old_manifests).
+    pub(crate) async fn partial_latest(&self, care: Care) -> Result<Arc<State>> {
         let env = self.bucket.env();
         let is_cold = || self.known.lock().as_ref().is_none_or(|it| env.since(it.at) >= WARM_FOR);
         let turn = OptionFuture::from(is_cold().then(|| self.cold_start.lock())).await;
@@ -123,7 +136,7 @@ impl Ledger {
         Ok(self.catch_up(self.start().await?, FloorCheck::Now, care).await?.0)
     }
 
-    /// [`Ledger::surely_latest`] one round trip sooner, with the floor's check under way. Before the versions
+    /// [`Ledger::partial_latest`] one round trip sooner, with the floor's check under way. Before the versions
     /// are asked for, `prefetcher` is told of the small files that the state is likely to have gained.
     pub(crate) async fn likely_latest(
         self: &Arc<Self>,
@@ -354,6 +367,10 @@ impl Ledger {
                 return Ok(Some(End { version, asked_at, reach_before, following, asked: None }));
             };
             self.compare_stamps(state.position(), entry.follows).await;
+            if let Some(listed) = self.fetch_or_skip(state, &entry).await? {
+                *state = listed;
+                break;
+            }
             *state = Arc::new(state.after(&self.remember(entry))?);
         }
         Ok(None)

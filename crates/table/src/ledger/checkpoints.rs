@@ -19,6 +19,8 @@ const SHORTEST_INTERVAL: u64 = 100;
 const FILES_PER_SHORTEST_INTERVAL: u64 = 8_000;
 /// No table that fits in a node's memory has doubled its interval more often than this.
 const MOST_DOUBLINGS: u32 = 8;
+/// A committer writes the checkpoint of a large table only if upkeep has missed this many.
+const MOST_MISSED: u64 = 3;
 const UNPACED_BYTES: usize = 256 << 10;
 
 /// Delta's `_last_checkpoint`. A hint: it may be behind, or missing.
@@ -31,9 +33,12 @@ struct LastCheckpoint {
 impl State {
     /// Whether the committer of the version that led to this state should write a checkpoint.
     pub(crate) fn is_due_a_checkpoint(&self) -> bool {
+        self.next.0 > 1 && (self.next.0 - 1).is_multiple_of(self.checkpoint_interval())
+    }
+
+    fn checkpoint_interval(&self) -> u64 {
         let sizes = (self.files.len() as u64).div_ceil(FILES_PER_SHORTEST_INTERVAL);
-        let interval = SHORTEST_INTERVAL * sizes.next_power_of_two();
-        self.next.0 > 1 && (self.next.0 - 1).is_multiple_of(interval)
+        SHORTEST_INTERVAL * sizes.next_power_of_two()
     }
 
     /// This state as a checkpoint, and the number of actions in that.
@@ -68,6 +73,7 @@ impl Ledger {
     /// Writes a checkpoint of `state`, which must have passed the floor's check.
     pub(crate) async fn write_checkpoint(&self, state: Arc<State>) -> Result<()> {
         let version = state.next.previous().expect("a checkpoint is of some version");
+        state.fetch(state.files.manifests()).await?;
         let encode = move || state.to_checkpoint();
         let (file, size) = self.bucket.env().compute_at_low_priority(encode).await?;
         // Nobody waits for a checkpoint, and commits would wait behind a large one on the site's uplink.
@@ -78,6 +84,32 @@ impl Ledger {
             return Ok(());
         }
         self.point_to_checkpoint(version, size).await
+    }
+
+    /// The same for the committer of `state`, which leaves those of a large table to upkeep.
+    pub(crate) async fn checkpoint_unless_large(&self, state: Arc<State>) -> Result<()> {
+        if state.files.len() > self.recent_files
+            && let Some(last) = self.last_checkpoint().await?
+            && state.next.0 <= last.0 + (MOST_MISSED + 1) * state.checkpoint_interval()
+        {
+            return Ok(());
+        }
+        self.write_checkpoint(state).await
+    }
+
+    /// Writes the checkpoint of a large table, if one has fallen due between the `head` of the last call and this one.
+    pub(crate) async fn checkpoint_if_passed(&self, head: &Arc<State>) -> Result<()> {
+        let large = (head.files.len() > self.recent_files).then(|| head.clone());
+        let earlier = std::mem::replace(&mut *self.last_tended.lock(), large);
+        let (newest, interval) =
+            (head.next.previous().unwrap_or_default(), head.checkpoint_interval());
+        let due = Version(newest.0 / interval * interval);
+        let Some(earlier) = earlier.filter(|it| it.next <= due) else { return Ok(()) };
+        let replayed = self.replay(earlier.clone(), due).await;
+        match self.is_intact_after(earlier.position()).await? {
+            true => self.write_checkpoint(replayed?).await,
+            false => Ok(()),
+        }
     }
 
     /// Tells readers of the checkpoint at `version`, which has `size` actions.

@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
+use apiary_bucket::Bucket;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
-use super::manifest::{Manifest, ManifestId};
+use super::manifest::{Header, Manifest, ManifestId};
 use crate::delta::actions::Add;
 use crate::{DataFile, Error, Result, TableName};
 
@@ -62,7 +63,7 @@ impl Files {
     }
 
     pub(crate) fn len(&self) -> usize {
-        let listed: usize = self.manifests.iter().map(|manifest| manifest.len()).sum();
+        let listed: usize = self.manifests.iter().map(|manifest| manifest.file_count()).sum();
         listed - self.removed.len() + self.added.len()
     }
 
@@ -79,9 +80,20 @@ impl Files {
 
     pub(crate) fn get(&self, path: &str) -> Option<&Arc<DataFile>> {
         self.added.get(path).or_else(|| {
-            let place = self.manifests.partition_point(|manifest| manifest.last_path() < path);
-            self.manifests.get(place).filter(|_| !self.removed.contains_key(path))?.get(path)
+            self.manifest_around(path).filter(|_| !self.removed.contains_key(path))?.get(path)
         })
+    }
+
+    /// The only manifest that can have a file at `path`.
+    pub(crate) fn manifest_around(&self, path: &str) -> Option<&Arc<Manifest>> {
+        let place = self.manifests.partition_point(|manifest| manifest.last_path() < path);
+        self.manifests.get(place).filter(|manifest| manifest.spans(path))
+    }
+
+    /// The manifests among whose files some have been added or removed. They have all been fetched.
+    pub(crate) fn changed_manifests(&self) -> BTreeSet<ManifestId> {
+        let paths = self.added.keys().chain(self.removed.keys());
+        paths.filter_map(|path| Some(self.manifest_around(path)?.id)).collect()
     }
 
     pub(crate) fn contains_key(&self, path: &str) -> bool {
@@ -202,10 +214,9 @@ impl Files {
         for manifest in self.manifests.iter().map(Some).chain([None]) {
             let is_here = |it: &Arc<DataFile>| manifest.is_none_or(|m| it.path() <= m.last_path());
             let mut files = Vec::from_iter(std::iter::from_fn(|| older.next_if(is_here)));
-            if let Some(manifest) = manifest {
-                let is_its = |path: &Arc<str>| {
-                    **path <= *manifest.last_path() && manifest.get(path).is_some()
-                };
+            let unfetched = manifest.filter(|it| !it.is_fetched());
+            if let Some(manifest) = manifest.filter(|_| unfetched.is_none()) {
+                let is_its = |path: &Arc<str>| manifest.get(path).is_some();
                 if files.is_empty() && !self.removed.keys().any(is_its) {
                     manifests.push(manifest.clone());
                     continue;
@@ -214,12 +225,15 @@ impl Files {
                 files = self.merge(listed, files.into_iter()).collect();
             }
             while let Some(before) = manifests.pop_if(|before| {
-                before.len() <= 2 * files.len() && before.len() + files.len() <= MANIFEST_FILES
+                before.is_fetched()
+                    && before.file_count() <= 2 * files.len()
+                    && before.file_count() + files.len() <= MANIFEST_FILES
             }) {
                 files.splice(..0, before.files_to_read_once());
             }
             let parts = files.chunks(MANIFEST_FILES);
             manifests.extend(parts.map(|files| Arc::new(Manifest::of(table, files))));
+            manifests.extend(unfetched.cloned());
         }
         let newest = self.added.iter().rev().take(newest);
         let added = newest.map(|(path, file)| (path.clone(), file.clone())).collect();
@@ -237,6 +251,26 @@ impl Files {
             removed: self.removed.clone().into_iter().collect(),
             kept: kept.into_iter().map(|file| file.path().into()).collect(),
             added: added.into_iter().map(|file| file.add()).collect(),
+            headers: self
+                .manifests
+                .iter()
+                .filter(|it| !it.is_fetched())
+                .map(|it| it.header())
+                .collect(),
+        }
+    }
+
+    /// These files for another node, which need fetch only the manifests of about so many `recent_files`.
+    pub(crate) fn list_for_others(&self, recent_files: usize) -> FileList {
+        let (changed, mut newer_files) = (self.changed_manifests(), 0);
+        let old = self.manifests.iter().rev().filter(|manifest| {
+            newer_files += manifest.file_count();
+            (newer_files > recent_files || !manifest.is_fetched())
+                && !changed.contains(&manifest.id)
+        });
+        FileList {
+            headers: old.map(|it| it.header()).collect(),
+            ..self.list_for(&Files::default())
         }
     }
 }
@@ -249,11 +283,26 @@ pub(crate) struct FileList {
     /// The files in no manifest whose entries the receiver has.
     kept: Vec<Arc<str>>,
     added: Vec<Add>,
+    /// Of the manifests that the receiver may leave unfetched.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) headers: Vec<Header>,
 }
 
 impl FileList {
     pub(super) fn has_removed(&self) -> bool {
         !self.removed.is_empty()
+    }
+
+    /// The manifests of which this has headers and `base` has nothing. Their entries are left in `bucket`.
+    pub(crate) fn unfetched_manifests(
+        &self,
+        table: &TableName,
+        base: &Files,
+        bucket: &Bucket,
+    ) -> Vec<Arc<Manifest>> {
+        let known = BTreeSet::from_iter(base.manifest_ids());
+        let new = self.headers.iter().filter(|header| !known.contains(&header.id));
+        new.map(|header| Arc::new(Manifest::unfetched(table, header.clone(), bucket))).collect()
     }
 
     /// The files, given the `base` that this was made for, and the `manifests` that `base` lacks.
@@ -264,7 +313,7 @@ impl FileList {
         manifests: &[Arc<Manifest>],
     ) -> Result<Files> {
         let lacking = || Error::internal("a list of files names something that is not at hand");
-        let at_hand = manifests.iter().chain(&*base.manifests);
+        let at_hand = base.manifests.iter().chain(manifests);
         let at_hand = BTreeMap::from_iter(at_hand.map(|manifest| (manifest.id, manifest.clone())));
         let manifests =
             self.manifests.iter().map(|id| at_hand.get(id).cloned().ok_or_else(lacking));

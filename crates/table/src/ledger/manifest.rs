@@ -3,17 +3,21 @@
 //! A path begins with the version at which its file was written, so a manifest is a period of the table's
 //! life, and one of long ago seldom changes. It is named by the hash of its bytes. Nodes that hold the same
 //! name therefore hold the same entries, and the name is also the checksum.
+//!
+//! The [old manifests](super::old_manifests) of a large table are known by their headers until they are needed.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use arrow::datatypes::Schema;
+use apiary_bucket::Bucket;
+use arrow::datatypes::{DataType, Schema};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::files::Totals;
 use crate::data_file::Entries;
-use crate::{ColumnStats, DataFile, TableName};
+use crate::{Bound, ColumnStats, DataFile, Result, TableName};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ManifestId(#[serde(with = "hex")] [u8; 16]);
@@ -34,73 +38,196 @@ impl fmt::Display for ManifestId {
 pub struct Manifest {
     pub(crate) id: ManifestId,
     table: TableName,
-    stored: Stored,
+    extent: Extent,
+    entries: OnceLock<Arc<Entries>>,
     files: OnceLock<Vec<Arc<DataFile>>>,
+    /// Set from the start if the entries are not.
+    stats: OnceLock<Stats>,
+    /// Set if it was made from a [`Header`].
+    source: Option<Source>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Stored {
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct Extent {
     first_path: String,
     last_path: String,
     files: usize,
     totals: Totals,
+}
+
+/// What a query asks of a manifest before it wants its entries.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Stats {
+    /// The bounds of each column of times.
+    times: BTreeMap<String, (i64, i64)>,
+    has_long_values: bool,
+}
+
+/// All that is known of a manifest whose entries have not been fetched.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub(super) id: ManifestId,
+    extent: Extent,
+    stats: Stats,
+}
+
+struct Source {
+    bucket: Bucket,
+    times: BTreeMap<String, ColumnStats>,
+    /// Held by whoever fetches the entries.
+    fetching: tokio::sync::Mutex<()>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    extent: Extent,
     entries: Arc<Entries>,
 }
 
 impl Manifest {
     /// `files` are in order of path, and there is at least one.
     pub(super) fn of(table: &TableName, files: &[Arc<DataFile>]) -> Manifest {
-        let stored = Stored {
+        let extent = Extent {
             first_path: files[0].path().to_owned(),
             last_path: files[files.len() - 1].path().to_owned(),
             files: files.len(),
             totals: files.iter().map(|it| Totals::of(it)).fold(Totals::default(), Totals::plus),
-            entries: Arc::new(Entries::of(files)),
         };
-        let id = ManifestId::of(&stored.encode());
-        Manifest { id, table: table.clone(), stored, files: OnceLock::new() }
+        let stored = Stored { extent, entries: Arc::new(Entries::of(files)) };
+        Manifest::new(table, ManifestId::of(&stored.encode()), stored)
+    }
+
+    fn new(table: &TableName, id: ManifestId, Stored { extent, entries }: Stored) -> Manifest {
+        let (files, stats, source) = Default::default();
+        Manifest { id, table: table.clone(), extent, entries: entries.into(), files, stats, source }
+    }
+
+    /// A manifest whose entries are left in `bucket` until they are [fetched](Manifest::fetch).
+    pub(super) fn unfetched(table: &TableName, header: Header, bucket: &Bucket) -> Manifest {
+        let (Header { id, extent, stats }, (entries, files)) = (header, Default::default());
+        let times = stats.times.iter().map(|(name, &(first, last))| {
+            let (min, max) = (Some(Bound::Int(first)), Some(Bound::Int(last)));
+            (name.clone(), ColumnStats { min, max, null_count: None })
+        });
+        let source = Some(Source {
+            bucket: bucket.clone(),
+            times: times.collect(),
+            fetching: Default::default(),
+        });
+        Manifest { id, table: table.clone(), extent, entries, files, stats: stats.into(), source }
+    }
+
+    pub(super) fn header(&self) -> Header {
+        let stats = self.stats.get_or_init(|| Stats {
+            times: self.entries().time_bounds(),
+            has_long_values: self.entries().has_long_values(),
+        });
+        Header { id: self.id, extent: self.extent.clone(), stats: stats.clone() }
     }
 
     pub(crate) fn encode(&self) -> Bytes {
-        self.stored.encode()
+        Stored { extent: self.extent.clone(), entries: self.entries().clone() }.encode()
     }
 
     /// `None` unless `bytes` are the manifest with this `id`.
     pub(crate) fn decode(table: &TableName, id: ManifestId, bytes: &[u8]) -> Option<Manifest> {
         let stored = (ManifestId::of(bytes) == id).then(|| postcard::from_bytes(bytes).ok())??;
-        Some(Manifest { id, table: table.clone(), stored, files: OnceLock::new() })
+        Some(Manifest::new(table, id, stored))
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.stored.files
+    /// The manifest with this `id`, unless it is lost or damaged.
+    pub(super) async fn read(
+        bucket: &Bucket,
+        table: &TableName,
+        id: ManifestId,
+    ) -> Result<Option<Manifest>> {
+        let key = table.manifest_key(id);
+        // The first reply may have been garbled on its way.
+        for _ in 0..2 {
+            let Some(object) = bucket.get(&key).await? else { return Ok(None) };
+            if let Some(manifest) = Manifest::decode(table, id, &object.bytes) {
+                return Ok(Some(manifest));
+            }
+        }
+        tracing::warn!(key, "deleting a damaged manifest, so that it is written again");
+        bucket.delete(&[key]).await.ok();
+        Ok(None)
+    }
+
+    pub(crate) fn is_fetched(&self) -> bool {
+        self.entries.get().is_some()
+    }
+
+    /// Where its entries come from, if it was made without them.
+    pub(crate) fn bucket(&self) -> Option<&Bucket> {
+        self.source.as_ref().map(|source| &source.bucket)
+    }
+
+    /// Fetches its entries if need be. Returns false if they are lost or damaged.
+    pub(super) async fn fetch(&self) -> Result<bool> {
+        let Some(Source { bucket, fetching, .. }) = &self.source else { return Ok(true) };
+        let _alone = fetching.lock().await;
+        Ok(self.is_fetched()
+            || Manifest::read(bucket, &self.table, self.id)
+                .await?
+                .is_some_and(|it| self.fill_from(&it)))
+    }
+
+    /// Takes the entries of `other`, if that has the same files.
+    pub(super) fn fill_from(&self, other: &Manifest) -> bool {
+        let is_same = self.extent == other.extent;
+        if is_same {
+            self.entries.get_or_init(|| other.entries().clone());
+        }
+        is_same
+    }
+
+    fn entries(&self) -> &Arc<Entries> {
+        self.entries.get().expect("a manifest is fetched before its entries are read")
+    }
+
+    /// How many files it has.
+    pub fn file_count(&self) -> usize {
+        self.extent.files
     }
 
     /// How many rows its files have.
     pub fn rows(&self) -> u64 {
-        self.stored.totals.rows
+        self.extent.totals.rows
     }
 
     pub(super) fn totals(&self) -> Totals {
-        self.stored.totals
+        self.extent.totals
     }
 
     /// What is known of the column at `index` in the table's `schema`, in all of its files together.
     pub fn column_stats(&self, schema: &Schema, index: usize) -> &ColumnStats {
-        let known = schema.fields().get(index).and_then(|it| self.stored.entries.total_stats(it));
+        let known = schema.fields().get(index).and_then(|field| match self.entries.get() {
+            Some(entries) => entries.total_stats(field),
+            None if matches!(field.data_type(), DataType::Timestamp(..)) => {
+                self.source.as_ref()?.times.get(field.name())
+            }
+            None => None,
+        });
         known.unwrap_or(ColumnStats::UNKNOWN)
     }
 
     /// Whether any of its files has [long values](DataFile::long_values).
     pub fn has_long_values(&self) -> bool {
-        self.stored.entries.has_long_values()
+        self.stats.get().map_or_else(|| self.entries().has_long_values(), |it| it.has_long_values)
     }
 
     pub(super) fn last_path(&self) -> &str {
-        &self.stored.last_path
+        &self.extent.last_path
+    }
+
+    /// Whether `path` lies between its first and its last.
+    pub(super) fn spans(&self, path: &str) -> bool {
+        *self.extent.first_path <= *path && *path <= *self.extent.last_path
     }
 
     pub(super) fn files(&self) -> &[Arc<DataFile>] {
-        self.files.get_or_init(|| self.stored.entries.files(&self.table))
+        self.files.get_or_init(|| self.entries().files(&self.table))
     }
 
     /// The files, for whoever reads all that is known of them. What that decompresses goes with them.
@@ -110,8 +237,8 @@ impl Manifest {
     }
 
     pub(super) fn get(&self, path: &str) -> Option<&Arc<DataFile>> {
-        let files = (*self.stored.first_path <= *path).then(|| self.files())?;
-        let folder_bytes = files[0].key.len() - self.stored.first_path.len();
+        let files = self.spans(path).then(|| self.files())?;
+        let folder_bytes = files[0].key.len() - self.extent.first_path.len();
         files.get(files.binary_search_by(|file| file.key[folder_bytes..].cmp(path)).ok()?)
     }
 }
@@ -124,6 +251,6 @@ impl Stored {
 
 impl fmt::Debug for Manifest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Manifest({}, {} files)", self.id, self.len())
+        write!(formatter, "Manifest({}, {} files)", self.id, self.file_count())
     }
 }

@@ -17,6 +17,7 @@ use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::old_manifests::{fetch_all, not_shared};
 use super::{
     Care, FileList, Files, Ledger, MOST_READ_AHEAD, Manifest, ManifestId, Position, State,
 };
@@ -104,7 +105,7 @@ impl Ledger {
         if next <= known.next || next < self.known_floor() {
             return Ok(None);
         }
-        let Some(manifests) = self.load_manifests(&files.manifests, &known.files).await? else {
+        let Some(manifests) = self.load_manifests(&files, known.files.manifests()).await? else {
             return Ok(None);
         };
         let build = || {
@@ -117,45 +118,43 @@ impl Ledger {
         Ok(build().inspect_err(|error| tracing::warn!(%error, "passing over a manifest list")).ok())
     }
 
-    /// The manifests with these `ids`, unless one is lost or damaged. Those of `at_hand` are not fetched.
+    /// The manifests of `files`, unless one is lost or damaged. Those `at_hand` are not fetched again, and
+    /// those that it has headers of are not fetched at all.
     pub(crate) async fn load_manifests(
         &self,
-        ids: &[ManifestId],
-        at_hand: &Files,
+        files: &FileList,
+        at_hand: &[Arc<Manifest>],
     ) -> Result<Option<Vec<Arc<Manifest>>>> {
-        let at_hand = [&self.last_manifests.lock()[..], at_hand.manifests()].concat();
+        let at_hand = [&self.last_manifests.lock()[..], at_hand].concat();
         let at_hand = &BTreeMap::from_iter(at_hand.into_iter().map(|it| (it.id, it)));
+        let headers = &BTreeMap::from_iter(files.headers.iter().map(|it| (it.id, it)));
+        let (bucket, table) = (&self.bucket, &self.table);
         let load = |id| async move {
-            match at_hand.get(&id) {
-                Some(manifest) => Ok(Some(manifest.clone())),
-                None => self.fetch_manifest(id).await,
-            }
+            Result::Ok(match (at_hand.get(&id), headers.get(&id)) {
+                (Some(manifest), Some(_)) => Some(manifest.clone()),
+                (Some(manifest), None) => manifest.fetch().await?.then(|| manifest.clone()),
+                (None, Some(&header)) => {
+                    Some(Arc::new(Manifest::unfetched(table, header.clone(), bucket)))
+                }
+                (None, None) => Manifest::read(bucket, table, id).await?.map(Arc::new),
+            })
         };
-        let loads = stream::iter(ids.to_vec()).map(load).buffered(CONCURRENT_READS);
+        let loads = stream::iter(files.manifests.clone()).map(load).buffered(CONCURRENT_READS);
         let manifests: Option<Vec<_>> = loads.try_collect::<Vec<_>>().await?.into_iter().collect();
         Ok(manifests.inspect(|manifests| self.last_manifests.lock().clone_from(manifests)))
     }
 
-    async fn fetch_manifest(&self, id: ManifestId) -> Result<Option<Arc<Manifest>>> {
-        let key = self.table.manifest_key(id);
-        // The first reply may have been garbled on its way.
-        for _ in 0..2 {
-            let Some(object) = self.bucket.urgent().get(&key).await? else { return Ok(None) };
-            if let Some(manifest) = Manifest::decode(&self.table, id, &object.bytes) {
-                return Ok(Some(Arc::new(manifest)));
-            }
+    /// The files of `state`, as a change from the manifests that are in the bucket, if there are any.
+    pub(crate) async fn in_stored_manifests(&self, state: &State) -> Result<Option<Files>> {
+        let Some(list) = self.read_list().await? else { return Ok(None) };
+        let manifests = self.load_manifests(&list.files, state.files.manifests()).await?;
+        let stored = manifests.filter(|it| !it.is_empty()).map(Files::of_manifests);
+        let Some(stored) = stored else { return Ok(None) };
+        if !fetch_all(&not_shared(&stored, &[&state.files])).await? {
+            return Ok(None);
         }
-        tracing::warn!(key, "deleting a damaged manifest, so that it is written again");
-        self.bucket.delete(&[key]).await.ok();
-        Ok(None)
-    }
-
-    /// The same `files`, as a change from the manifests that are in the bucket, if there are any.
-    pub(crate) async fn in_stored_manifests(&self, files: &Files) -> Result<Option<Files>> {
-        let ids = self.read_list().await?.map(|list| list.files.manifests).unwrap_or_default();
-        let manifests = self.load_manifests(&ids, files).await?.filter(|it| !it.is_empty());
-        let Some(stored) = manifests.map(Files::of_manifests) else { return Ok(None) };
-        let (files, mut same) = (files.clone(), stored.clone());
+        state.fetch(&not_shared(&state.files, &[&stored])).await?;
+        let (files, mut same) = (state.files.clone(), stored.clone());
         let follow = move || {
             same.follow(&stored, &files);
             Some(same)
@@ -206,6 +205,20 @@ impl Ledger {
     }
 }
 
+/// Fetches the manifests that `follower` will read as it [follows](Files::follow) the change from `old` to `new`.
+async fn fetch_to_follow(follower: &Files, old: &Files, new: &Files) -> Result<()> {
+    let all = [follower, old, new];
+    let changed = BTreeSet::from_iter(all.iter().flat_map(|files| files.changed_manifests()));
+    for files in all {
+        let mut needed = not_shared(files, &all);
+        needed.extend(files.manifests().iter().filter(|it| changed.contains(&it.id)).cloned());
+        if !fetch_all(&needed).await? {
+            return Err(apiary_bucket::Error::Unavailable("an old manifest is gone".into()).into());
+        }
+    }
+    Ok(())
+}
+
 /// Writes one manifest list after another, and the manifests that they need.
 pub(crate) struct ListWriter {
     most_listed_files: usize,
@@ -239,11 +252,13 @@ impl ListWriter {
                 Some(last) => (last.held, last.listed),
                 // Readers have the manifests of the last list, so those are kept if possible.
                 None => {
-                    let stored = ledger.in_stored_manifests(&held).await?;
+                    let stored = ledger.in_stored_manifests(&state).await?;
                     self.stored = stored.iter().flat_map(Files::manifest_ids).collect();
                     (held.clone(), stored.unwrap_or_else(|| held.clone()))
                 }
             };
+        fetch_to_follow(&listed, &before, &held).await?;
+        let recent_files = ledger.recent_files;
         let (most, keeps_removed) = (self.most_listed_files, self.keeps_removed);
         let (key, bucket_id, floor) = (table.manifest_list_key(), bucket.id(), ledger.floor.mark());
         let encode = move || {
@@ -260,23 +275,23 @@ impl ListWriter {
                 position: state.position(),
                 pace: state.pace,
                 floor,
-                files: listed.list_for(&Files::default()),
+                files: listed.list_for_others(recent_files),
                 actions: rest.changes().map(|change| Action::from(&change)).collect(),
             };
             let json = serde_json::to_vec(&list).expect("a manifest list is plain data");
             let body = zstd::bulk::compress(&json, ZSTD_LEVEL).expect("anything compresses");
-            (listed, checksum::prepend(&key, &body))
+            (state.with_files(listed), checksum::prepend(&key, &body))
         };
         let (listed, bytes) = env.compute(encode).await;
         self.store_manifests(ledger, &listed).await?;
         bucket.put(&table.manifest_list_key(), bytes).await?;
-        self.last = Some(Written { at: env.now(), held, listed });
+        self.last = Some(Written { at: env.now(), held, listed: listed.files });
         Ok(())
     }
 
     /// They go one at a time, so as to leave room on the uplink for commits.
-    async fn store_manifests(&mut self, ledger: &Ledger, files: &Files) -> Result<()> {
-        let Ledger { bucket, table, .. } = ledger;
+    async fn store_manifests(&mut self, ledger: &Ledger, state: &State) -> Result<()> {
+        let (Ledger { bucket, table, .. }, files) = (ledger, &state.files);
         let now = bucket.env().now();
         if !self.stored.is_empty() && self.checked_at.is_none_or(|at| now - at > CHECK_EVERY) {
             let lines = bucket.list(&table.manifests_prefix()).await?;
@@ -284,10 +299,12 @@ impl ListWriter {
             self.stored.retain(|&id| keys.contains(&table.manifest_key(id)));
             self.checked_at = Some(now);
         }
-        for manifest in files.manifests().iter() {
-            if !self.stored.contains(&manifest.id) {
-                bucket.put(&table.manifest_key(manifest.id), manifest.encode()).await?;
-            }
+        let lacking = Vec::from_iter(
+            files.manifests().iter().filter(|it| !self.stored.contains(&it.id)).cloned(),
+        );
+        state.fetch(&lacking).await?;
+        for manifest in lacking {
+            bucket.put(&table.manifest_key(manifest.id), manifest.encode()).await?;
         }
         self.stored = files.manifest_ids().collect();
         *ledger.last_manifests.lock() = files.manifests().to_vec();

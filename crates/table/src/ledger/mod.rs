@@ -18,6 +18,7 @@ mod losses;
 mod manifest;
 pub(crate) mod manifest_list;
 mod new_files;
+pub(crate) mod old_manifests;
 pub(crate) mod rebase;
 mod rivals;
 mod state;
@@ -93,6 +94,10 @@ pub(crate) struct Ledger {
     shared_readings: Mutex<SharedReadings>,
     /// Those that were last loaded or written.
     last_manifests: Mutex<Vec<Arc<Manifest>>>,
+    /// The head as [`Ledger::checkpoint_if_passed`] last saw it.
+    last_tended: Mutex<Option<Arc<State>>>,
+    /// A table with more files than this has [`old_manifests`], and upkeep writes its checkpoints.
+    pub(crate) recent_files: usize,
     /// False for checks, repairs and backups, which report no losses and take no state from a hint.
     is_of_node: bool,
 }
@@ -112,6 +117,8 @@ impl Ledger {
             skipping: Default::default(),
             shared_readings: Mutex::default(),
             last_manifests: Mutex::default(),
+            last_tended: Mutex::default(),
+            recent_files: old_manifests::RECENT_FILES,
             is_of_node: false,
         }
     }
@@ -148,6 +155,7 @@ impl Ledger {
         self.forget_entries();
         self.forget_state();
         self.last_manifests.lock().clear();
+        self.last_tended.lock().take();
     }
 
     fn forget_entries(&self) {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Description, Snapshot, SnapshotChanges};
 use crate::ledger::manifest_list::MOST_LISTED_FILES;
+use crate::ledger::old_manifests::RECENT_FILES;
 use crate::ledger::{Files, Totals};
 use crate::{AsOf, Error, Result, Tables};
 
@@ -24,7 +25,7 @@ impl Tables {
     pub async fn refer_to(&self, snapshot: &Snapshot) -> Result<Bytes> {
         let (own, none) = (&snapshot.state.files, Files::default());
         let stored = match own.len() > MOST_LISTED_FILES {
-            true => self.table(snapshot.name()).ledger.in_stored_manifests(own).await?,
+            true => self.table(snapshot.name()).ledger.in_stored_manifests(&snapshot.state).await?,
             false => None,
         };
         let files = stored.as_ref().unwrap_or(own);
@@ -32,7 +33,7 @@ impl Tables {
             table: snapshot.name().clone(),
             version: snapshot.version,
             definition: Some(snapshot.definition.clone()),
-            files: files.list_for(&none),
+            files: files.list_for_others(RECENT_FILES),
         };
         let changes = SnapshotChanges::new(&description, files, stored.as_ref().unwrap_or(&none));
         let plain = postcard::to_stdvec(&Reference { changes, totals: own.totals() });
@@ -47,14 +48,12 @@ impl Tables {
             postcard::from_bytes(&plain).map_err(Error::internal)?;
         let (description, mut manifests) = changes.open()?;
         let sent = BTreeSet::from_iter(manifests.iter().map(|manifest| manifest.id));
-        let mut stored = description.files.manifests.clone();
-        stored.retain(|id| !sent.contains(id));
-        if stored.is_empty() {
+        if description.files.manifests.iter().all(|id| sent.contains(id)) {
             return description.into_snapshot(None, &manifests);
         }
         let ledger = &self.table(&description.table).ledger;
-        if let Some(stored) = ledger.load_manifests(&stored, &ledger.known_files()).await? {
-            manifests.extend(stored);
+        manifests.splice(..0, ledger.known_files().manifests().iter().cloned());
+        if let Some(manifests) = ledger.load_manifests(&description.files, &manifests).await? {
             return description.into_snapshot(None, &manifests);
         }
         // The ledger has the same files, unless the snapshot has a transaction's own writes.

@@ -230,3 +230,79 @@ async fn a_reference_is_small_and_resolves_even_without_its_manifests() -> Resul
     }
     Ok(())
 }
+
+/// A table whose every manifest is old, written by a node that has gone quiet.
+async fn old_table() -> Result<(SimStore, Node)> {
+    let (store, _, witness) = farm("1 day").await;
+    let writer = node_of_a_large_table(&store);
+    write(&writer, 0..130).await?;
+    writer.link.pause();
+    Ok((store, witness))
+}
+
+fn node_of_a_large_table(store: &SimStore) -> Node {
+    let node = Node::start(store);
+    node.tables.list_at_most(4);
+    node
+}
+
+/// The manifest that has the oldest files, which is the largest.
+fn oldest_manifest(store: &SimStore) -> String {
+    store.contents(MANIFESTS).into_iter().max_by_key(|it| it.1.len()).expect("there is one").0
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_and_committers_fetch_an_old_manifest_only_once_they_need_it() -> Result<()> {
+    let (store, witness) = old_table().await?;
+    let (node, oldest) = (node_of_a_large_table(&store), oldest_manifest(&store));
+    node.link.refuse(move |_, key| key == oldest || key.ends_with(".checkpoint.parquet"));
+    assert_eq!(ask(&node).await?.0.rows(), 130 * 100);
+    write(&node, 130..210).await?;
+    let snapshot = node.tables.partial_snapshot(&readings()).await?;
+    assert_eq!((snapshot.files().len(), snapshot.rows()), (210, 210 * 100));
+
+    node.link.heal();
+    let reader = Node::start(&store);
+    ask(&reader).await?;
+    witness.merge_files().await?;
+    assert_eq!(keys(&ask(&reader).await?.0).len(), 1);
+    snapshot.fetch_among(|all| all).await?;
+    assert_is_true(&witness, &snapshot).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_manifest_that_is_harmed_is_made_again_by_whoever_needs_it() -> Result<()> {
+    let (store, witness) = old_table().await?;
+    let oldest = oldest_manifest(&store);
+    let sound = store.contents(&oldest);
+    for harm in [None, Some("garbage".into())] {
+        store.damage(&oldest, harm);
+        let reader = Node::start(&store);
+        let snapshot = ask(&reader).await?.0;
+        let copy = snapshot.changes_since(None).apply_to(None, reader.bucket())?;
+        copy.fetch_among(|all| all).await?;
+        assert_eq!(store.contents(&oldest), sound);
+        assert_eq!(witness.read_snapshot(&copy).await?.len(), 130);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn upkeep_writes_the_checkpoints_of_a_large_table_and_a_committer_only_if_it_does_not()
+-> Result<()> {
+    let (store, _) = old_table().await?;
+    let (writer, upkeep) = (node_of_a_large_table(&store), node_of_a_large_table(&store));
+    let checkpoints = || {
+        let has = |it: &u64| {
+            !store.contents(&format!("tables/readings/_delta_log/{it:020}.checkpoint")).is_empty()
+        };
+        Vec::from_iter((0..700).step_by(100).filter(has))
+    };
+    upkeep.tables.collect(&readings()).await?;
+    write(&writer, 130..210).await?;
+    assert_eq!(checkpoints(), [100]);
+    upkeep.tables.collect(&readings()).await?;
+    write(&writer, 210..610).await?;
+    assert_eq!(checkpoints(), [100, 200, 600]);
+    Ok(())
+}

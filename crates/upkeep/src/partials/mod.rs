@@ -68,7 +68,7 @@ impl Default for Limits {
 impl Limits {
     /// The room for the partials of the table that `snapshot` is of.
     pub fn bytes_for(&self, snapshot: &Snapshot) -> u64 {
-        let table_bytes: u64 = snapshot.files().map(|file| file.size_bytes).sum();
+        let table_bytes = snapshot.size_bytes();
         self.bytes.max(table_bytes / self.one_part_in)
     }
 }

@@ -126,7 +126,7 @@ fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
             && scan.projected_schema.has_column_with_unqualified_name(name)
             && let Some(table) = PinnedTable::of(scan)
         {
-            let largest = table.snapshot.files().max_by_key(|file| file.rows);
+            let largest = table.snapshot.recent_files().max_by_key(|file| file.rows);
             file = file.take().into_iter().chain(largest.cloned()).max_by_key(|file| file.rows);
         }
         Ok(TreeNodeRecursion::Continue)

@@ -180,7 +180,8 @@ impl Trace {
 
     /// How many of the table's rows are in files where `column` may be NULL.
     pub(super) fn rows_near_nulls(&self, column: &str) -> u64 {
-        let (table, files) = (self.table.snapshot.definition(), self.table.snapshot.files());
+        let (table, files) =
+            (self.table.snapshot.definition(), self.table.files_around(&self.scan).into_iter());
         let files = files.filter(|file| scan::skipping::nulls(table, file, column) != Some(0));
         files.map(|file| file.rows).sum()
     }
@@ -196,7 +197,7 @@ impl Trace {
             ColumnStats { null_count, .. } if *null_count == Some(file.rows) => 0.0,
             _ => f64::INFINITY,
         };
-        self.table.snapshot.files().map(|it| of_file(it)).fold(0.0, f64::max)
+        self.table.files_around(&self.scan).into_iter().map(of_file).fold(0.0, f64::max)
     }
 
     /// Conditions on the table alone, which a row must meet before it gets to any join.

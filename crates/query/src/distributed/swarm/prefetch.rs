@@ -144,8 +144,9 @@ impl Prefetcher {
                 continue;
             }
             looks += 1;
-            let has_copies = |it: &Snapshot| it.files().any(|it| SeriesCopy::of(it).is_some());
-            let snapshot = match self.tables.snapshot(name).await {
+            let has_copies =
+                |it: &Snapshot| it.recent_files().any(|it| SeriesCopy::of(it).is_some());
+            let snapshot = match self.tables.partial_snapshot(name).await {
                 Ok(snapshot) => Some(snapshot).filter(has_copies),
                 Err(apiary_table::Error::NotFound(_)) => None,
                 Err(_) => continue,
@@ -160,7 +161,7 @@ impl Prefetcher {
     async fn stock_some(&mut self) -> Result<bool> {
         let mut tables = Vec::new();
         for snapshot in self.followed.values().filter_map(|it| it.snapshot.as_ref()) {
-            let homes = self.homes(snapshot.files().map(|file| file.rows).sum());
+            let homes = self.homes(snapshot.rows());
             tables.push((self.client.copy_of(snapshot).await?, homes));
         }
         let is_idle = tables.is_empty() && self.stock.is_none();

@@ -78,7 +78,7 @@ impl Allotment {
             };
             Vec::from_iter((0..place.shares).map(rank).enumerate())
         };
-        for entry in snapshot.files() {
+        for entry in snapshot.recent_files() {
             let file = ScanFile::with_copy(entry);
             let Some(copy) = &file.copy else { continue };
             let start =

@@ -90,9 +90,9 @@ impl Sizing {
     }
 }
 
-/// Half of the table's rows are in files at least as large.
+/// Half of the table's recent rows are in files at least as large.
 fn typical_file(snapshot: &Snapshot) -> Option<&DataFile> {
-    let mut files: Vec<_> = snapshot.files().map(|file| &**file).collect();
+    let mut files: Vec<_> = snapshot.recent_files().map(|file| &**file).collect();
     files.sort_by_key(|file| std::cmp::Reverse(file.rows));
     let mut left = files.iter().map(|file| file.rows).sum::<u64>() / 2;
     files.into_iter().find(|file| {

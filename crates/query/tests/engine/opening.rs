@@ -1,0 +1,80 @@
+//! What a query fetches as it opens a table, and when.
+
+use std::time::Duration;
+
+use apiary_bucket::Verb;
+use apiary_bucket::sim::Profile;
+use apiary_table::TableName;
+use futures::future::try_join_all;
+use tokio::sync::mpsc;
+
+use crate::{Node, store};
+
+const MANIFESTS: &str = "manifests/t/";
+
+async fn write_days(node: &Node, days: std::ops::Range<usize>) {
+    for day in days {
+        let time = format!("TIMESTAMP '2020-01-01' + INTERVAL '{day} days'");
+        node.ask(&format!("INSERT INTO t VALUES ({time}, {day})")).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_distant_store_the_files_of_a_query_are_opened_before_the_head_is_found() {
+    let store = store();
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    writer.ask("CREATE TABLE t (ts TIMESTAMP, n BIGINT)").await.unwrap();
+    write_days(&writer, 0..3).await;
+    let known = reader.tables.snapshot(&TableName::parse("t").unwrap()).await.unwrap();
+    write_days(&writer, 3..4).await;
+    let distant = Duration::from_millis(100);
+    store.set_profile(Profile { median: distant, p99: distant, ..Profile::default() });
+    try_join_all((0..64).map(|_| reader.bucket.get("nothing"))).await.unwrap();
+
+    let (fetched, mut fetches) = mpsc::unbounded_channel();
+    reader.link.hold_back(move |verb, key| {
+        if verb == Verb::Get && key.contains("/data/") {
+            fetched.send(key.to_owned()).ok();
+        }
+        key.contains("/_delta_log/")
+    });
+    let opened = async {
+        let key = fetches.recv().await;
+        reader.link.heal();
+        Ok(key.unwrap())
+    };
+    let ask = reader.ask("SELECT n FROM t WHERE ts >= '2020-01-03' ORDER BY n");
+    let (answer, key) = tokio::try_join!(ask, opened).unwrap();
+    assert_eq!(key, known.files().last().unwrap().key);
+    assert_eq!(answer, ["2", "3"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_fetches_an_old_manifest_only_if_it_may_have_its_rows() {
+    let store = store();
+    let writer = Node::start(&store);
+    writer.tables.list_at_most(4);
+    writer.ask("CREATE TABLE t (ts TIMESTAMP, n BIGINT)").await.unwrap();
+    let mut days = 0;
+    while store.contents("hints/t/manifest-list").is_empty() {
+        write_days(&writer, days..days + 1).await;
+        days += 1;
+    }
+    let old = store.contents(MANIFESTS);
+    assert!(!old.is_empty());
+    write_days(&writer, days..days + 1).await;
+
+    let reader = Node::start(&store);
+    reader.link.refuse(move |_, key| old.contains_key(key));
+    let last_day = format!("TIMESTAMP '2020-01-01' + INTERVAL '{days} days'");
+    let of_last_day = reader.ask(&format!("SELECT sum(n) FROM t WHERE ts >= {last_day}")).await;
+    assert_eq!(of_last_day.unwrap(), [days.to_string()]);
+    reader.link.heal();
+    let of_all = reader.ask("SELECT sum(n) FROM t").await.unwrap();
+    assert_eq!(of_all, [(0..=days).sum::<usize>().to_string()]);
+
+    // Whoever reads the files without having fetched their manifests waits for them.
+    let (other, table) = (Node::start(&store), TableName::parse("t").unwrap());
+    let partial = other.tables.partial_snapshot(&table).await.unwrap();
+    assert_eq!(partial.files().map(|file| file.rows).sum::<u64>(), days as u64 + 1);
+}
