@@ -30,7 +30,7 @@ use datafusion::sql::sqlparser::keywords::Keyword::{DISTINCT, FROM, IN, IS, NOT}
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::frame_exclusion::{excluded_by, without_current};
+use super::frame_exclusion::{excluded_by, without};
 use crate::limits::parsing;
 
 #[derive(Debug)]
@@ -78,6 +78,10 @@ fn parse_members(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Result<
 }
 
 impl Dialect for Grammar {
+    fn supports_alter_column_type_using(&self) -> bool {
+        true
+    }
+
     /// The parser also asks which dialect it has.
     fn dialect(&self) -> TypeId {
         parsing::step();
@@ -150,9 +154,9 @@ impl Dialect for Grammar {
             parser.advance_token();
             return Some(Ok(test(Box::new(left.clone()))));
         }
-        if let Some(units) = excluded_by(&parser.peek_token_ref().token) {
+        if let Some(excluded) = excluded_by(&parser.peek_token_ref().token) {
             parser.advance_token();
-            return Some(without_current(left, units));
+            return Some(without(left, excluded));
         }
         if let Some(negated) = in_before_brackets(parser) {
             return Some(parse_members(parser, Box::new(left.clone()), negated));

@@ -33,7 +33,7 @@ use datafusion::sql::sqlparser::keywords::Keyword::{
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::frame_exclusion::{CURRENT_ROW, GROUP};
+use super::frame_exclusion::{CURRENT_ROW, GROUP, TIES};
 
 /// `tokens`, which have no white space, respelled. `None` if there was no need.
 pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
@@ -71,7 +71,7 @@ pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
                 let frame = [first.clone(), tokens[end].clone()];
                 let written = match &*Vec::from_iter(words).join(" ") {
                     "EXCLUDE NO OTHERS" => frame.to_vec(),
-                    clause @ (CURRENT_ROW | GROUP) => {
+                    clause @ (CURRENT_ROW | GROUP | TIES) => {
                         [&frame[..], &[made(Token::make_word(clause, None))]].concat()
                     }
                     _ => tokens[at..=end].to_vec(),
