@@ -177,8 +177,9 @@ impl Statement {
 
 /// Where the row begins, if `tokens` are `INSERT INTO t [(columns)] VALUES (row)`, with parameters and no subquery.
 fn only_row(tokens: &[&Token]) -> Option<usize> {
-    use Keyword::{FROM, INSERT, SELECT, TABLE, VALUES, WITH};
-    let is_query = |it: &&Token| matches!(keyword(it), VALUES | SELECT | WITH | FROM | TABLE);
+    use Keyword::{FROM, INSERT, SELECT, TABLE, VALUES};
+    // `WITH` is also part of a type's name, and a query that begins with it has one of these too.
+    let is_query = |it: &&Token| matches!(keyword(it), VALUES | SELECT | FROM | TABLE);
     let is_parameter = |it: &&Token| matches!(it, Token::Placeholder(_));
     let (head, row) = tokens.split_at(tokens.iter().position(is_query)? + 1);
     let is_plain = keyword(head[0]) == INSERT
@@ -333,6 +334,14 @@ mod tests {
                 r#"select  <0> AS "?column1?" ,f(1, <0> ,2), <0>  b from t where x=any( <1[]> ) order by 1, <0> "#
             ]
         );
+    }
+
+    #[test]
+    fn an_insert_of_one_row_is_known_whatever_its_values_are_cast_to() {
+        let is_one_row = |sql| Statement::split(sql).unwrap()[0].row_offset.is_some();
+        assert!(is_one_row("INSERT INTO t (ts, n) VALUES ($1::TIMESTAMP WITH TIME ZONE, $2)"));
+        assert!(!is_one_row("INSERT INTO t VALUES ((WITH w AS (SELECT $1) TABLE w))"));
+        assert!(!is_one_row("INSERT INTO t WITH w AS (VALUES ($1)) VALUES ($1)"));
     }
 
     #[test]
