@@ -14,6 +14,7 @@ from . import (
     client_checks,
     damage_checks,
     keyed_checks,
+    materialized,
     probes,
     roster_checks,
     scene_checks,
@@ -87,6 +88,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "batches of lines overtaken": sum(op.how == "lines" and op.kind == "write" and not op.key for op in record.ops),
         "statements sent twice": len(record.trials_of("story")),
         **keyed_checks.figures(record, model),
+        **materialized.figures(record),
         "deletes": acknowledged["delete"],
         "drops": acknowledged["drop"],
         "refusals": sum(op.refused for op in record.ops),
@@ -150,6 +152,8 @@ def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
         essential += _ESSENTIAL_IN_LONG_RUN
         if any(op.how == "eras" for op in record.ops):
             essential.append("reads of packs")
+        if record.trials_of(materialized.SORT):
+            essential += materialized.figures(record)
         if any(probes.holds(op.table) for op in record.ops):
             essential += _ESSENTIAL_TO_ANALYSTS
     yield from (f"the run had no {name}" for name in essential if not counted[name])
@@ -169,7 +173,13 @@ def _slowest_store(record: Record) -> float:
     return max(map(statistics.median, times.values()), default=0)
 
 
-GUEST_CHECKS = [*client_checks.CHECKS, story_checks.statements_count_once, *keyed_checks.CHECKS, the_run_proves_something]
+GUEST_CHECKS = [
+    *client_checks.CHECKS,
+    story_checks.statements_count_once,
+    *keyed_checks.CHECKS,
+    materialized.expired_rows_count_once,
+    the_run_proves_something,
+]
 LAB_CHECKS = [
     *GUEST_CHECKS,
     *client_checks.LAB_CHECKS,

@@ -11,12 +11,13 @@ from queue import SimpleQueue
 
 from . import stories
 from .client import Call, Client
+from .column_stories import COLUMN_STORIES, MATERIALIZED_VIEW_STORIES
 from .record import STORY_TABLES, Op
 from .stage import Role, Stage
 from .swarm import Node
 from .view_stories import NOTE_VERSION, VIEW_STORIES
 
-STORIES = stories.STORIES | VIEW_STORIES
+STORIES = stories.STORIES | VIEW_STORIES | COLUMN_STORIES | MATERIALIZED_VIEW_STORIES
 HEAD_START = 0.5  # How long a client waits for a first attempt before it tries another node.
 _CLIENTS = 4
 

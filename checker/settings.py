@@ -5,7 +5,9 @@ from dataclasses import dataclass
 LONG_RUN = 300.0  # From this many seconds on, a run has time for what is slow or rare.
 
 # Clients and faults that a run can do without, as it must while some nodes are of a build that they would break.
-EXTRAS = ("resent-statements", "overtaking-lines", "gateway", "damaged-hints", "analysts", "keyed-writes")
+EXTRAS = (
+    "resent-statements", "overtaking-lines", "gateway", "damaged-hints", "analysts", "keyed-writes", "materialized-view"
+)  # fmt: skip
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,7 @@ _ALERT = re.compile(r"ALERT (IF (?:NOT )?EXISTS )?(\w+)(?: WITH \(.*?\))?")
 _NOTE_VERSION = re.compile(r'SELECT max\(version\) AS version FROM "(\w+)\$history"')
 _RESTORE = re.compile(r"RESTORE TABLE (\w+) TO VERSION \d+")
 _HISTORY = re.compile(r"history = '(\d+) hours'")
-_COLUMN = re.compile(r"(\w+)\"? (?:VARCHAR|INT)")
+_COLUMN = re.compile(r"(\w+)\"? (?:VARCHAR|INT|BIGINT)")
 
 
 class _Outcome(NamedTuple):
@@ -26,7 +26,7 @@ class _Outcome(NamedTuple):
 
 
 class Reference:
-    """A table's `history` is kept as its comment, an alert is a view, and the noted version is a copy."""
+    """A table's `history` is kept as its comment, any sort of view is a plain one, and the noted version is a copy."""
 
     def __init__(self, database: duckdb.DuckDBPyConnection) -> None:
         self._database = database
@@ -36,7 +36,7 @@ class Reference:
             database.execute(f"DROP TABLE {table}")
 
     def run(self, sql: str) -> _Outcome:
-        words = _ALERT.sub(r"VIEW \1apiary_alert_\2", sql)
+        words = _ALERT.sub(r"VIEW \1apiary_alert_\2", sql).replace("MATERIALIZED VIEW", "VIEW")
         words = _NOTE_VERSION.sub(r"CREATE OR REPLACE TABLE noted AS FROM \1", words)
         words = _RESTORE.sub(r"CREATE OR REPLACE TABLE \1 AS FROM noted", words)
         if option := _SET_HISTORY.fullmatch(sql):

@@ -11,6 +11,7 @@ from .askers import Askers
 from .client import Call, Client
 from .keyed_clients import KeyedClients
 from .lab import Lab
+from .materialized import MaterializedClients
 from .other_tables import Archive, Chronicle, Fleeting, Poisoned, Side
 from .record import Op
 from .resenders import Resenders
@@ -30,6 +31,7 @@ class Workload:
         self._chronicle = Chronicle(stage)
         self._analysts = Analysts(stage)
         self._keyed = KeyedClients(stage) if "keyed-writes" in stage.settings.extras else None
+        self._materialized = MaterializedClients(stage) if "materialized-view" in stage.settings.extras else None
         self.poisoned = Poisoned(stage)
 
     def prepare(self) -> None:
@@ -44,6 +46,8 @@ class Workload:
             self._analysts.prepare(client)
         if self._keyed:
             self._keyed.prepare()
+        if self._materialized:
+            self._materialized.prepare()
 
     def start(self) -> list[Future[None]]:
         groups = self._writers, self._askers, self._side, self._fleeting, self._archive, self._agents
@@ -58,6 +62,8 @@ class Workload:
             roles += self._analysts.roles()
         if self._keyed:
             roles += self._keyed.roles()
+        if self._materialized:
+            roles += self._materialized.roles()
         return set_going(self._stage, roles)
 
     def finish_analyses(self) -> None:

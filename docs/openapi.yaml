@@ -120,7 +120,7 @@ paths:
                       required: [name, columns, time_column, series]
                       properties:
                         name: {type: string}
-                        kind: {enum: [table, view, alert]}
+                        kind: {enum: [table, view, materialized_view, alert]}
                         columns:
                           type: array
                           items:

@@ -78,7 +78,9 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [A view is a table without rows](views.md)
 - [Alerts that nobody owns](alerts.md)
 - [Names for boards, outside the roster](named-boards.md), and packages
-- [Restoring by copying files](restore.md), and a design for figures that outlive their rows
+- [Restoring by copying files](restore.md)
+- [Changing columns by rewriting the table](changing-columns.md)
+- [A materialized view stores only what has expired](materialized-views.md)
 
 **Backups and repairs**
 - [Backing up a bucket that is in use](backups.md)

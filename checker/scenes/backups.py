@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from .. import damage, queries, rows
+from .. import damage, materialized, queries, rows
 from ..faults import Nemesis
 from ..lab import Lab
 from ..record import Trial
@@ -72,6 +72,9 @@ def _use(stage: Stage, lab: Lab, trial: Trial, bucket: str) -> None:
         visit.come_without_a_token(table)
         for name in table, f"{table}_archive", f"{table}_lines":
             visit.ask("census", name, queries.every_batch(name))
+        # A plain copy may have a view from before its table.
+        if "materialized-view" in stage.settings.extras and trial.command("restore"):
+            visit.send(materialized.question(stage))
         keyed = {
             op.batch: op
             for op in list(stage.ops)

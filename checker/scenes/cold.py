@@ -36,6 +36,9 @@ class Visit:
         op = Op("query", table, key=key, sql=sql)
         return self._send(step, op, Call.sql(op))
 
+    def send(self, op: Op) -> Op:
+        return self._send(op.how, op, Call.sql(op))
+
     def send_again(self, statement: Op) -> Op:
         op = Op(statement.kind, statement.table, key=statement.key, sql=statement.sql)
         return self._send("statement", op, Call.sql(op))

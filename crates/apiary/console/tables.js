@@ -24,7 +24,7 @@ export async function refresh(wanted, scope, news) {
   const chosen = tables.find(({ name }) => name === wanted) ?? tables[0];
   const link = ({ name, kind, rows }) => {
     const properties = { href: `#tables/${name}`, ariaCurrent: name === chosen.name };
-    return element("a", properties, name, element("span.quiet", kind === "table" ? count(rows, "row") : kind));
+    return element("a", properties, name, element("span.quiet", kind === "table" ? count(rows, "row") : kind.replace("_", " ")));
   };
   show(byId("table-names"), ...tables.map(link));
   if (!chosen) return show(byId("table"), element("p.quiet", "There are no tables yet."));

@@ -38,6 +38,7 @@ fn handlers() -> Vec<Handler> {
         handler::<swarm::TryHere>(),
         handler::<views::WriteOutViews>(),
         handler::<write::Assign>(),
+        handler::<write::CheckMaterialized>(),
         handler::<write::DescribeQuery>(),
         handler::<write::FindCandidates>(),
         handler::<write::PlanAlteration>(),

@@ -44,7 +44,8 @@ impl Engine {
         let snapshots = try_join_all(Vec::from_iter(snapshots)).await?;
         let client = Client::new(self.worker.clone(), Account::of(request.account.user().clone()));
         let session = Session::of_snapshots(&snapshots, request.time_zone.clone(), &client).await?;
-        let views = sql::views_among(snapshots.iter());
+        let names = Vec::from_iter(tables.iter().map(TableName::to_string));
+        let views = sql::views_among(names.iter().zip(&snapshots));
         client.call(ReadAhead { session, sql: request.sql.clone(), views }).await
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use apiary_dialect::time_zone::TimeZone;
 use apiary_exec::runtime::{Account, Rows};
 use apiary_planner::sql::scope::Scope;
-use apiary_table::Transaction;
+use apiary_table::{Snapshot, Transaction};
 use arrow::datatypes::SchemaRef;
 
 /// One statement to execute.
@@ -22,6 +22,8 @@ pub struct Request {
     /// If given, the statement reads this transaction's writes, and a write is held in it instead of
     /// being committed. Such a request has no `query_id`: the transaction has one for its commit.
     pub transaction: Option<Transaction>,
+    /// Outside a transaction, these are read in place of the newest versions of their tables.
+    pub snapshots: Vec<Snapshot>,
     /// The statements of a transaction that were joined into this one. They count as its text, so that the
     /// transaction is the same when it is sent again, however they are joined then.
     pub stands_for: Vec<String>,

@@ -17,7 +17,7 @@ impl Permit {
         source: &Source,
         catalog: &Catalog,
     ) -> Result<()> {
-        let views = sql::views_among(catalog.snapshots());
+        let views = sql::views_among(catalog.named.iter().map(|(name, (it, _))| (name, it)));
         if views.is_empty() {
             return Ok(());
         }

@@ -1,5 +1,8 @@
 //! What a table is: its columns and options.
 
+mod column_changes;
+mod lineage;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +13,14 @@ use arrow::datatypes::{DataType, Date32Type, Field, Schema, SchemaRef, Timestamp
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use self::column_changes::ColumnChange;
+pub(crate) use self::column_changes::Conversion;
+pub use self::lineage::ColumnNames;
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
 use crate::length_of_time::length_of_time;
 use crate::line_names::OlderRows;
+use crate::materialized::{Expiries, MISSING_ROWS, Step};
 use crate::{AlertState, Error, LineNames, Result, Version, View};
 
 /// The most columns that a table can have.
@@ -36,6 +43,8 @@ const TAGS: &str = "apiary-tags";
 const LINE_NAMES: &str = "apiary-line-names";
 /// Holds [`Definition::view`] as JSON.
 const VIEW: &str = "apiary-view";
+/// Holds [`Definition::expiries`] as JSON.
+const EXPIRIES: &str = "apiary-expiries";
 const PRIMARY_KEY: &str = "primary_key";
 const OPTIONS: [&str; 6] =
     ["time_column", "series", PRIMARY_KEY, "retention", "history", "key_retention"];
@@ -152,7 +161,7 @@ pub(crate) struct InheritedRetention {
     pub(crate) kept_for: Duration,
 }
 
-fn new_id(env: &Env) -> Uuid {
+pub(crate) fn new_id(env: &Env) -> Uuid {
     let random = u128::from(env.random_u64()) << 64 | u128::from(env.random_u64());
     uuid::Builder::from_random_bytes(random.to_be_bytes()).into_uuid()
 }
@@ -165,7 +174,8 @@ fn no_such_option(name: &str) -> Error {
 /// A change to a table that leaves its rows as they are.
 ///
 /// Columns are only ever added, at the end, and may be NULL. So whatever was written for an earlier
-/// definition, in a file, a commit request or another node's memory, fits every later one.
+/// definition, in a file, a commit request or another node's memory, fits every later one that has
+/// the same id. A [`ColumnChange`] gives the table another.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Alteration {
     /// Each as a Delta schema.
@@ -190,12 +200,18 @@ pub struct Alteration {
     pub(crate) primary_key: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     alert_state: Option<Box<AlertState>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expiry: Option<Box<Step>>,
 }
 
 impl Alteration {
     /// Gives an alert its `next` state. It fails unless the alert is still at the revision before that.
     pub fn of_alert(next: AlertState) -> Alteration {
         Alteration { alert_state: Some(Box::new(next)), ..Alteration::default() }
+    }
+
+    pub(crate) fn of_expiry(step: Step) -> Alteration {
+        Alteration { expiry: Some(Box::new(step)), ..Alteration::default() }
     }
 
     /// Adds a column, which is NULL in the rows so far.
@@ -257,7 +273,8 @@ impl Alteration {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(into = "Metadata", try_from = "Metadata")]
 pub struct Definition {
-    /// Tells this table from any that had its name before, or will after.
+    /// Tells this table from any that had its name before, or will after, and from itself with other
+    /// columns.
     pub id: Uuid,
     /// The columns. Timestamps are microseconds in UTC.
     pub schema: SchemaRef,
@@ -269,6 +286,7 @@ pub struct Definition {
     pub(crate) older_rows: Option<OlderRows>,
     stored_schema: SchemaRef,
     view: Option<Arc<View>>,
+    expiries: Option<Arc<Expiries>>,
     metadata: Metadata,
 }
 
@@ -294,11 +312,6 @@ impl Definition {
         })
     }
 
-    /// Another table that is defined alike.
-    pub(crate) fn anew(&self, env: &Env) -> Result<Definition> {
-        Definition::try_from(Metadata { id: new_id(env), ..self.metadata() })
-    }
-
     /// The same table, with a series that later rows may add to, and whose columns are its tags.
     pub(crate) fn with_inferred_series(mut self, names: LineNames) -> Result<Definition> {
         self.metadata.configuration.insert(INFERRED_SERIES.to_owned(), "true".to_owned());
@@ -313,9 +326,48 @@ impl Definition {
     }
 
     pub(crate) fn with_view(&self, view: &View) -> Result<Definition> {
-        let (mut metadata, view) = (self.metadata(), serde_json::to_string(view));
-        metadata.configuration.insert(VIEW.to_owned(), view.expect("it is plain data"));
+        self.with_property(VIEW, view)
+    }
+
+    pub(crate) fn without_view(&self) -> Result<Definition> {
+        let mut metadata = self.metadata();
+        metadata.configuration.remove(VIEW);
         Definition::try_from(metadata)
+    }
+
+    /// Present once the table has had a materialized view.
+    pub(crate) fn expiries(&self) -> Option<&Expiries> {
+        self.expiries.as_deref()
+    }
+
+    pub(crate) fn with_expiries(&self, expiries: &Expiries) -> Result<Definition> {
+        self.with_property(EXPIRIES, expiries)
+    }
+
+    fn with_property(&self, name: &str, value: &impl Serialize) -> Result<Definition> {
+        let (mut metadata, json) = (self.metadata(), serde_json::to_string(value));
+        metadata.configuration.insert(name.to_owned(), json.expect("it is plain data"));
+        Definition::try_from(metadata)
+    }
+
+    /// A materialized view after `alteration`, which may only set some options.
+    fn with_options_of_view(&self, view: &View, alteration: &Alteration) -> Result<Definition> {
+        let mut options = alteration.options.clone();
+        let missing_rows = options.remove(MISSING_ROWS).flatten();
+        if (Alteration { options: BTreeMap::new(), ..alteration.clone() }) != Alteration::default()
+            || options.keys().any(|name| !View::OPTIONS.contains(&name.as_str()))
+            || missing_rows.as_ref().is_some_and(|it| it != "ignore")
+        {
+            return Err(Error::InvalidDefinition(format!(
+                "a materialized view can only SET retention, history and {MISSING_ROWS} = 'ignore'"
+            )));
+        }
+        let figures =
+            self.without_view()?.altered(&Alteration { options, ..Default::default() })?;
+        let ignores_missing = missing_rows.is_some();
+        figures
+            .with_view(view)?
+            .with_materialized(|it| it.progress.ignores_missing |= ignores_missing)
     }
 
     /// The columns that lines have used as tags, in order of name. They only ever grow. `None` for a
@@ -358,7 +410,11 @@ impl Definition {
     /// The same table after `alteration`.
     pub(crate) fn altered(&self, alteration: &Alteration) -> Result<Definition> {
         match (self.view(), &alteration.alert_state) {
+            _ if let Some(step) = &alteration.expiry => return step.apply_to(self),
             (None, None) => {}
+            (Some(view), None) if view.materialized.is_some() => {
+                return self.with_options_of_view(view, alteration);
+            }
             (Some(view), Some(next)) => return self.with_view(&view.in_state(next)?),
             _ => {
                 return Err(Error::InvalidDefinition(
@@ -508,7 +564,9 @@ impl TryFrom<Metadata> for Definition {
         };
         let names = metadata.configuration.get(LINE_NAMES).and_then(|it| LineNames::decode(it));
         let view = metadata.configuration.get(VIEW).map(|view| serde_json::from_str(view));
+        let expiries = metadata.configuration.get(EXPIRIES).map(|it| serde_json::from_str(it));
         Ok(Definition {
+            expiries: expiries.transpose().map_err(Error::internal)?,
             view: view.transpose().map_err(Error::internal)?,
             id: metadata.id,
             schema,

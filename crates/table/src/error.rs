@@ -67,6 +67,9 @@ pub enum Error {
     /// Another change got in first, and what this one was built on is gone.
     #[error("table {0} was changed meanwhile; nothing was applied")]
     Conflicted(TableName),
+    /// A column was renamed, dropped or given another type while a write was under way.
+    #[error("the columns of table {0} were changed meanwhile; nothing was applied")]
+    ColumnsChanged(TableName),
     /// Another writer has changed or deleted a row that a transaction has changed or deleted too.
     #[error(
         "could not serialize access to table {0}: another writer changed the same rows; nothing was applied to it"
@@ -159,6 +162,7 @@ impl Error {
             Error::Overloaded(_)
             | Error::TooManyToList
             | Error::Conflicted(_)
+            | Error::ColumnsChanged(_)
             | Error::RowsChanged(_)
             | Error::Condemned(_) => ErrorKind::Overloaded,
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,

@@ -20,6 +20,7 @@ mod idempotency;
 mod ledger;
 mod length_of_time;
 mod line_names;
+mod materialized;
 mod memory;
 mod name;
 mod packed_column;
@@ -44,8 +45,8 @@ pub use data_file::{
     encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN, TableOptions,
-    check_columns, check_definition, is_banned_in_column_name,
+    Alteration, ColumnChange, ColumnNames, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
+    NANOS_COLUMN, TableOptions, check_columns, check_definition, is_banned_in_column_name,
 };
 pub use delta::schema::declared_with_time_zone;
 pub use delta::stats::{Bound, ColumnStats};
@@ -56,6 +57,8 @@ pub use ledger::acknowledged::Acknowledged;
 pub use ledger::{AsOf, Commit, Doubt, Manifest, Prefetcher, Version, history};
 pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};
+pub use materialized::expiry::Aggregator;
+pub use materialized::{EXPIRY_COLUMN, Materialized};
 pub use memory::{Claim, Memory, Resident, TableRoom, TableTurn, Workspace, open_bytes};
 pub use name::TableName;
 pub use packed_column::PackedColumn;

@@ -24,7 +24,7 @@ pub enum LineKey {
     Measurement,
 }
 
-/// The names that lines have used in one table. Entries are only ever added.
+/// The names that lines have used in one table. Lines only ever add entries.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LineNames {
     /// The first bucket that was named. Its rows have NULL in the column for [`LineKey::Bucket`].
@@ -35,6 +35,9 @@ pub struct LineNames {
     pub older: Option<OlderTable>,
     /// By the name of the column.
     pub columns: BTreeMap<String, LineKey>,
+    /// More keys for the columns that have been renamed, so that sensors may send the old name or the new.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aliases: Vec<(String, LineKey)>,
 }
 
 /// A table as it was when its names began to be recorded. It may have had lines in format 1.
@@ -110,6 +113,29 @@ impl LineNames {
         });
         Some(OlderRows { origins: origins.collect(), last_micros })
             .filter(|it| !it.origins.is_empty())
+    }
+
+    pub(crate) fn rename_column(&mut self, old: &str, new: &str) {
+        let Some(key) = self.columns.remove(old) else { return };
+        self.columns.insert(new.to_owned(), key.clone());
+        for (column, _) in self.aliases.iter_mut().filter(|(column, _)| column == old) {
+            new.clone_into(column);
+        }
+        let mut alias = key;
+        alias.spelling().into_iter().for_each(|spelling| new.clone_into(spelling));
+        let mut keys = self.columns.values().chain(self.aliases.iter().map(|(_, key)| key));
+        if old != new && !keys.any(|key| *key == alias) {
+            self.aliases.push((new.to_owned(), alias));
+        }
+    }
+
+    /// Forgets the column that has this name and `place`. A line that still has its key makes it again.
+    pub(crate) fn drop_column(&mut self, name: &str, place: usize) {
+        self.columns.remove(name);
+        self.aliases.retain(|(column, _)| column != name);
+        if let Some(older) = self.older.as_mut().filter(|older| place < older.columns) {
+            older.columns -= 1;
+        }
     }
 
     /// These names and `more`. Fails if they disagree, which means that another node came first.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use apiary_bucket::{Moment, Watched};
 use apiary_swarm::Member;
 use bytes::Bytes;
+use uuid::Uuid;
 
 use crate::commit::abandoned::Abandoned;
 use crate::commit::{Decision, HeadHint, OwnWriteQueue, Writer};
@@ -241,6 +242,23 @@ impl Table {
         };
         table.ledger.forget_all();
         Some(Closed { write_queue, reach: table.ledger.reach() })
+    }
+
+    /// As [`Table::acknowledge`], for a request to the table that had `id`. If that has only had its columns
+    /// changed, the client may try again.
+    pub(crate) async fn acknowledge_for(
+        &self,
+        id: Uuid,
+        decision: &Decision,
+        rows: u64,
+    ) -> Result<Ack> {
+        if decision.outcome == Outcome::TableGone
+            && let changed @ Error::ColumnsChanged(_) =
+                Box::pin(self.ledger.latest()).await?.why_not(id)
+        {
+            return Err(changed);
+        }
+        self.acknowledge(decision, rows)
     }
 
     /// What the client that sent `rows` rows is told.

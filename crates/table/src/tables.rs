@@ -333,6 +333,11 @@ impl Tables {
         }
     }
 
+    /// A view's ledger is seldom read, but a table may now take its name. If this fails upkeep finds out later.
+    pub(crate) async fn announce_end_of_view(&self) {
+        self.0.catalog.stir().await.ok();
+    }
+
     /// Enters `name` in the catalog. Names stay there for good, but only tables that exist count
     /// against the limit. Telling which those are is slow, so it is done only once it matters, and a
     /// count that found no room holds for `full_for`.
@@ -398,6 +403,9 @@ impl Tables {
             return Err(Error::NotFound(name.clone()));
         }
         state.definition.iter().try_for_each(|it| it.require(TableKind::Table, name))?;
+        if let Some(table) = &state.definition {
+            self.check_materialized_views(name, table, None).await?;
+        }
         self.define(name, Operation::Drop { table: state.table_id() }, state.table_id(), key).await
     }
 
@@ -438,7 +446,7 @@ impl Tables {
         let key = key.map(|key| key.for_changing(name, id)).transpose()?;
         let request = Request { is_statement, ..Request::new(key, operation) };
         let decision = table.writer().await?.submit(request).await?;
-        Ok(table.acknowledge(&decision, 0)?.version)
+        Ok(table.acknowledge_for(id, &decision, 0).await?.version)
     }
 
     /// Begins a write to the table of which `snapshot` is a version.
@@ -492,11 +500,14 @@ impl Tables {
                     let was_gone = decision
                         .table_when_sent
                         .as_ref()
-                        .is_none_or(|table| table.id != last_seen.id);
-                    if decision.outcome == Outcome::Applied || !was_gone {
+                        .is_none_or(|table| !table.continues(last_seen.id));
+                    if let Err(Error::ColumnsChanged(_)) = ack {
+                        self.snapshot(name).await?.definition().clone()
+                    } else if decision.outcome == Outcome::Applied || !was_gone {
                         return Ok((ack?, decision.outcome != Outcome::Applied));
+                    } else {
+                        decision.table_when_sent.ok_or_else(|| Error::NotFound(name.clone()))?
                     }
-                    decision.table_when_sent.ok_or_else(|| Error::NotFound(name.clone()))?
                 }
                 Err(unfit) => match self.snapshot(name).await?.definition() {
                     current if *current == last_seen => return Err(unfit),

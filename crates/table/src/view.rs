@@ -1,7 +1,8 @@
 //! Views and alerts: saved queries.
 //!
 //! Each is the [`Definition`] of a table that never has rows. Its name's ledger thus gives it all that a
-//! table has: atomic changes, statement ids, transactions, backups, checks and repairs.
+//! table has: atomic changes, statement ids, transactions, backups, checks and repairs. Only a
+//! [materialized](crate::materialized) view has files.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -13,7 +14,9 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use crate::{Definition, Error, MOST_COLUMNS, Result, TableName};
+use crate::{
+    ColumnNames, Definition, Error, MOST_COLUMNS, Materialized, Result, Snapshot, TableName, Tables,
+};
 
 /// The only column that other Delta readers see. With the real columns, they would answer from no rows.
 const PLACEHOLDER_COLUMN: &str = "this_view_needs_apiary";
@@ -22,12 +25,14 @@ const ALERT_PREFIX: &str = "apiary_alert_";
 
 /// What a name stands for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 pub enum TableKind {
     /// Stored rows.
     Table,
     /// A saved query.
     View,
+    /// A view that still counts the rows that have expired.
+    MaterializedView,
     /// A view that the swarm evaluates regularly.
     Alert,
 }
@@ -37,6 +42,7 @@ impl fmt::Display for TableKind {
         formatter.write_str(match self {
             TableKind::Table => "a table",
             TableKind::View => "a view",
+            TableKind::MaterializedView => "a materialized view",
             TableKind::Alert => "an alert",
         })
     }
@@ -53,8 +59,13 @@ pub struct View {
     pub reads: Vec<String>,
     /// The name and Arrow type of each column, as they were when it was made.
     pub columns: Vec<(String, String)>,
+    /// What the text calls the columns of each table, by the table's name.
+    #[serde(default)]
+    pub column_names: BTreeMap<String, ColumnNames>,
     /// Present if it is an alert.
     pub alert: Option<Alert>,
+    /// Present if it is materialized.
+    pub materialized: Option<Materialized>,
 }
 
 /// When a view is evaluated, and who is told if it has rows.
@@ -120,6 +131,9 @@ impl Alert {
 }
 
 impl View {
+    /// The options of a materialized view, which apply to its figures.
+    pub const OPTIONS: [&str; 2] = ["retention", "history"];
+
     /// The same alert in the `next` state, unless another change has come first.
     pub(crate) fn in_state(&self, next: &AlertState) -> Result<View> {
         let mut view = self.clone();
@@ -128,6 +142,18 @@ impl View {
             _ => return Err(Error::InvalidDefinition("the alert has changed meanwhile".into())),
         }
         Ok(view)
+    }
+}
+
+impl Tables {
+    /// Whether a version has followed `snapshot`, for one request. It may miss one that has since been trimmed
+    /// from the ledger, so use it only on a snapshot that was the newest well within the table's history.
+    pub async fn has_version_after(&self, snapshot: &Snapshot) -> Result<bool> {
+        Ok(self
+            .member()
+            .bucket()
+            .has(&snapshot.name().version_key(snapshot.version().next()))
+            .await?)
     }
 }
 
@@ -147,6 +173,7 @@ impl Definition {
     pub fn kind(&self) -> TableKind {
         match self.view() {
             None => TableKind::Table,
+            Some(View { materialized: Some(_), .. }) => TableKind::MaterializedView,
             Some(View { alert: None, .. }) => TableKind::View,
             Some(_) => TableKind::Alert,
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
-use apiary_table::{DataFile, Error, Result, TableName, Tables};
+use apiary_table::{Aggregator, DataFile, Error, Result, TableName, Tables};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
@@ -24,6 +24,7 @@ const IF_OVERDUE: Duration = Duration::from_secs(1);
 pub struct Retention {
     tables: Tables,
     bucket: Bucket,
+    aggregator: Option<Arc<dyn Aggregator>>,
     /// The tables whose doubtful dates this node has logged.
     warned: Mutex<BTreeSet<TableName>>,
 }
@@ -31,7 +32,13 @@ pub struct Retention {
 impl Retention {
     /// For the `tables` in `bucket`.
     pub fn new(tables: Tables, bucket: Bucket) -> Retention {
-        Retention { tables, bucket, warned: Mutex::default() }
+        Retention { tables, bucket, aggregator: None, warned: Mutex::default() }
+    }
+
+    /// Without an `aggregator`, the rows of a table that has a materialized view are kept.
+    #[must_use]
+    pub fn aggregating_with(self, aggregator: Arc<dyn Aggregator>) -> Retention {
+        Retention { aggregator: Some(aggregator), ..self }
     }
 }
 
@@ -61,7 +68,7 @@ impl UpkeepTask for Retention {
             );
         }
         if first_ms.is_some_and(|first_ms| first_ms <= now_ms) {
-            match self.tables.expire(&snapshot).await {
+            match self.tables.expire_with(&snapshot, self.aggregator.as_deref()).await {
                 Ok(_) | Err(Error::Conflicted(_) | Error::NotFound(_)) => {}
                 Err(error) => return Err(error),
             }

@@ -12,7 +12,8 @@
 //! done for one in case something has happened is *stretched* in proportion to the number of tables, so
 //! that together they cost what [`UNSTRETCHED_TABLES`] would. A write need not wait to be found that way,
 //! because one node knows of it for nothing: the one that won the version. It acts as second in line
-//! until a report shows that somebody has seen that version.
+//! until a report shows that somebody has seen that version. Views are stretched much further, since they
+//! are hardly ever written. The catalog gains an entry when one is dropped, as a table may then take its name.
 //!
 //! Once a dropped table has nothing left to collect, the first in line reports that it is *gone*, and the
 //! upkeep owners stop following it. They look again if they win a version, if the catalog gains an entry, as it
@@ -51,6 +52,7 @@ const BUSY_IF_DUE_WITHIN: Duration = Duration::from_secs(60);
 const QUIET_AFTER: Duration = Duration::from_secs(60);
 const LONGEST_BEGINNING: Duration = Duration::from_secs(2);
 const UNSTRETCHED_TABLES: usize = 4;
+const STRETCH_OF_A_VIEW: u32 = 32;
 /// A dropped table is gone once its ledger has stood still for this long, and no upkeep task waits for anything.
 const GONE_AFTER: Duration = Duration::from_secs(5 * 60);
 const TEND_THE_GONE_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -131,7 +133,12 @@ impl UpkeepOwner {
 
     /// How many times further apart the looks at a quiet table are.
     fn stretch(&self) -> u32 {
-        self.table_count.load(Ordering::Relaxed).div_ceil(UNSTRETCHED_TABLES) as u32
+        let stretch = self.table_count.load(Ordering::Relaxed).div_ceil(UNSTRETCHED_TABLES) as u32;
+        if self.is_view() { stretch * STRETCH_OF_A_VIEW } else { stretch }
+    }
+
+    fn is_view(&self) -> bool {
+        self.tables.known_definition(&self.table).is_some_and(|it| it.view().is_some())
     }
 
     async fn head(&self) -> Result<Option<Version>> {
@@ -352,6 +359,7 @@ impl UpkeepOwner {
         let (mut changed, mut history) = (env.now(), None);
         loop {
             let won = self.last_won.read(|&won| won);
+            let catalog = self.catalog_changes.read(|&changes| changes);
             match self.head().await {
                 Ok(head) if head == progress.read(|progress| progress.head) => {}
                 Ok(head) => {
@@ -373,6 +381,7 @@ impl UpkeepOwner {
                     biased;
                     () = self.until_won_after(won) => {}
                     () = progress.until(is_busy) => {}
+                    () = self.catalog_changes.until(|&it| (it > catalog).then_some(())), if self.is_view() => {}
                     () = env.sleep(env.jitter(SLOWEST_LEDGER_POLL * (self.stretch() - 1))) => {}
                 }
             }

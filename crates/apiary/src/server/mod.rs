@@ -394,7 +394,7 @@ fn assemble(
     let packer = Arc::new(packer.beside(&compactor));
     let upkeep_tasks: Vec<Arc<dyn UpkeepTask>> = vec![
         Arc::new(compactor),
-        Arc::new(Retention::new(tables.clone(), bucket)),
+        Arc::new(Retention::new(tables.clone(), bucket).aggregating_with(Arc::new(engine.clone()))),
         Arc::new(Collector(tables.clone())),
         Arc::new(KeyIndexer(tables.clone())),
         Arc::new(OnCall::new(member.clone(), tables.clone(), scanning_nodes)),

@@ -1,11 +1,13 @@
-//! Running a farm without a server: packages, boards, `apiary doctor`, views and alerts, with real processes.
+//! Running a farm without a server: packages, boards, `apiary doctor`, views, alerts and changes of columns, with real processes.
 
 // These tests run real processes, so they keep real time.
 #![allow(clippy::disallowed_methods)]
 
 mod alerts;
 mod boards;
+mod columns;
 mod doctor;
+mod materialized_views;
 mod packages;
 mod views;
 

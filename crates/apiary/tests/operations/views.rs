@@ -6,7 +6,7 @@ use tokio::process::Command;
 
 use crate::{PATIENCE, apiary, ask, node, output, start};
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+pub(crate) const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const READINGS: &str = "CREATE TABLE readings WITH (time_column = 'ts', series = 'field') AS \
     SELECT to_timestamp_seconds(value) AS ts, value % 2 AS field, CAST(value % 10 AS DOUBLE) AS moisture \
     FROM range(72000)";

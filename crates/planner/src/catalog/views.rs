@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use futures::future::OptionFuture;
 
 use super::{Catalog, Doubts, ReadSnapshot, system};
-use crate::sql::{MOST_NESTED_VIEWS, Needs, Place, origin_of_webhook};
+use crate::sql::{FIGURES_SUFFIX, MOST_NESTED_VIEWS, Needs, Place, origin_of_webhook};
 
 impl Catalog {
     /// Each snapshot of a table's present has every write that was acknowledged before this call.
@@ -24,6 +24,7 @@ impl Catalog {
     ) -> Result<Catalog> {
         // A view seldom changes. Reading its tables beside it, and not after, saves it a round trip.
         let likely = likely_behind_views(tables, needs).into_iter();
+        let likely = likely.filter(|name| !needs.held.contains_key(name));
         let likely = likely.map(|name| (name, Place(Location::empty())));
         let likely = Needs { tables: likely.collect(), ..Needs::default() };
         let guess = (!likely.tables.is_empty() && needs.transaction.is_none())
@@ -70,16 +71,41 @@ impl Catalog {
                 catalog.listed = pinned.listed;
             }
         }
+        Box::pin(catalog.add_figures()).await?;
         for table in system {
             catalog.system.insert(table, Box::pin(system::read(table, tables)).await?);
         }
         Ok(catalog)
     }
+
+    /// Names the figures of each materialized view, once they are known to go with the rows of its table.
+    async fn add_figures(&mut self) -> Result<()> {
+        let mut figures = Vec::new();
+        for view in self.snapshots() {
+            let materialized = view.definition().materialized();
+            let Some(table) = materialized.and_then(|it| self.snapshot(&it.table)) else {
+                continue;
+            };
+            if view.check_figures_for(table.definition()).is_err() {
+                // An expiry may have come between the two readings. It cannot if the view is read second.
+                let table = self.tables.snapshot(table.name()).await?;
+                self.tables.snapshot(view.name()).await?.check_figures_for(table.definition())?;
+                return Err(Error::outlasted(format!("{} changed while it was read", view.name())));
+            }
+            let name = format!("{}{FIGURES_SUFFIX}", view.name());
+            figures.push((name, (view.figures()?, self.tables.pin(view))));
+        }
+        self.named.extend(figures);
+        Ok(())
+    }
 }
 
-/// Has `more` read what the transaction of `needs` has written, if it has one.
+/// Has `more` read what the transaction of `needs` has written, or else the snapshots that `needs` was given.
 async fn see_held_writes(more: &mut Needs, needs: &Needs) -> Result<()> {
-    let Some(transaction) = &needs.transaction else { return Ok(()) };
+    let Some(transaction) = &needs.transaction else {
+        more.held.clone_from(&needs.held);
+        return Ok(());
+    };
     if more.information_schema {
         more.held = transaction.redefined();
     }
@@ -118,6 +144,18 @@ pub(super) fn create_statement(snapshot: &Snapshot, view: &View) -> String {
         [] => String::new(),
         names => format!(" ({})", Vec::from_iter(names.iter().map(|it| quoted(it))).join(", ")),
     };
+    if view.materialized.is_some() {
+        let options = &snapshot.definition().options;
+        let retention =
+            options.retention.map(|it| format!("retention = '{}', ", format_length_of_time(it)));
+        return format!(
+            "CREATE MATERIALIZED VIEW {}{aliases} WITH ({}history = '{}') AS {}",
+            quoted(snapshot.name().as_str()),
+            retention.unwrap_or_default(),
+            format_length_of_time(options.history),
+            view.query
+        );
+    }
     let Some((alert, name)) = view.alert.as_ref().zip(Alert::name_in(snapshot.name())) else {
         return format!(
             "CREATE VIEW {}{aliases} AS {}",

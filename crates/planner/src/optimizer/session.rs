@@ -10,6 +10,7 @@ use super::series_order::{
 };
 use super::window_limits::LimitWindows;
 use crate::catalog::PinnedTable;
+use crate::summary::variance::merged_m2;
 
 /// Adds them to the [dialect's session](apiary_dialect::session::builder), and tells that how columns were declared.
 pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
@@ -17,6 +18,8 @@ pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         Some(PinnedTable::of_source(table)?.snapshot.definition().has_time_zone(column))
     });
     builder.config().as_mut().expect("the dialect sets it").set_extension(Arc::new(declarations));
+    // The SQL that a materialized view stands for calls it by name.
+    builder.aggregate_functions().get_or_insert_default().push(merged_m2());
     let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;
     let hides_orders = rules.iter().position(|it| it.name() == "sort_afresh");
     rules.insert(

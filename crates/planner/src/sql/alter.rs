@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use apiary_exec::error::{Error, Result};
-use apiary_table::{Alteration, Definition, TableName};
+use apiary_table::{Alteration, ColumnChange, Definition, TableName};
+use arrow::datatypes::DataType;
 use datafusion::execution::SessionState;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
-    self, AlterColumnOperation, AlterTableOperation, TableConstraint, TimezoneInfo,
+    self, AlterColumnOperation, AlterTableOperation, ColumnDef, TableConstraint,
 };
 
 use super::create::{Columns, CreateTable, read_options};
@@ -18,10 +19,10 @@ use super::{Mention, primary_key};
 pub struct AlterTable {
     pub table: TableName,
     pub if_exists: bool,
+    /// These are made first, in order.
+    changes: Vec<Change>,
     /// Each with whether it is to be left out if the table has a column of its name.
     columns: Vec<(Columns, bool)>,
-    /// Timestamp columns that are declared anew, each with whether as `TIMESTAMPTZ`.
-    time_zones: Vec<(String, bool)>,
     options: BTreeMap<String, String>,
     /// The columns of a primary key to add. There is then no other change.
     pub new_key: Option<Vec<String>>,
@@ -29,13 +30,32 @@ pub struct AlterTable {
     drops_key: Option<bool>,
 }
 
+/// What is done to a column that the table has.
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Change {
+    Rename(String, String),
+    Drop {
+        name: String,
+        if_exists: bool,
+    },
+    /// The column as it would be declared with its new type.
+    SetType(Columns),
+}
+
+/// What an `ALTER TABLE` comes to.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub struct TableChanges {
+    /// If there are any, every file is rewritten.
+    pub columns: Vec<ColumnChange>,
+    pub alteration: Alteration,
+}
+
 impl AlterTable {
     pub(super) fn check(alter: &ast::AlterTable) -> Result<AlterTable> {
         let refusal = || {
             Error::unsupported(
-                "ALTER TABLE can only ADD COLUMN name type, SET (option = 'value'), ADD or DROP \
-                 PRIMARY KEY, and \
-                 ALTER COLUMN name TYPE between TIMESTAMP and TIMESTAMPTZ",
+                "ALTER TABLE can only ADD COLUMN name type, DROP COLUMN name, RENAME COLUMN name TO name, \
+                 ALTER COLUMN name TYPE type, SET (option = 'value'), and ADD or DROP PRIMARY KEY",
             )
         };
         // No table inherits from another, so ONLY always holds.
@@ -53,7 +73,14 @@ impl AlterTable {
             return Err(refusal());
         }
         let (mut columns, mut options) = (Vec::new(), BTreeMap::new());
-        let mut time_zones = Vec::new();
+        let mut changes = Vec::new();
+        let folded = |name: &ast::Ident| IdentNormalizer::default().normalize(name.clone());
+        // A column is declared the same way here as in a new table.
+        let declared = |column: ColumnDef| {
+            CreateTable::check(
+                &CreateTableBuilder::new(alter.name.clone()).columns(vec![column]).build(),
+            )
+        };
         let (mut new_key, mut drops_key) = (None, None);
         for operation in operations {
             match operation {
@@ -82,28 +109,34 @@ impl AlterTable {
                     column_position: None,
                     column_keyword: _,
                 } => {
-                    // A column is declared the same way here as in a new table.
-                    let alone = CreateTableBuilder::new(alter.name.clone())
-                        .columns(vec![column_def.clone()]);
-                    let alone = CreateTable::check(&alone.build())?;
+                    let alone = declared(column_def.clone())?;
                     if !alone.options.is_empty() {
                         return Err(Error::unsupported("a new column cannot be the primary key"));
                     }
                     columns.push((alone.columns, *if_not_exists));
                 }
-                AlterTableOperation::AlterColumn {
-                    column_name,
-                    op:
-                        AlterColumnOperation::SetDataType {
-                            data_type: ast::DataType::Timestamp(None | Some(6), zone),
-                            using: None,
-                            had_set: _,
-                        },
+                AlterTableOperation::RenameColumn { old_column_name, new_column_name } => {
+                    changes.push(Change::Rename(folded(old_column_name), folded(new_column_name)));
+                }
+                // A view finds its columns each time that it is read, so CASCADE drops none.
+                AlterTableOperation::DropColumn {
+                    column_names,
+                    if_exists,
+                    has_column_keyword: _,
+                    drop_behavior: _,
                 } => {
-                    let column = IdentNormalizer::default().normalize(column_name.clone());
-                    let has_time_zone =
-                        matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
-                    time_zones.push((column, has_time_zone));
+                    let drop = |name| Change::Drop { name: folded(name), if_exists: *if_exists };
+                    changes.extend(column_names.iter().map(drop));
+                }
+                AlterTableOperation::AlterColumn {
+                    column_name: name,
+                    op: AlterColumnOperation::SetDataType { data_type, using, had_set: _ },
+                } if !matches!(data_type, ast::DataType::Timestamp(Some(digits), _) if *digits != 6)
+                    && using.iter().all(|it| is_only_a_cast(it, name, data_type)) =>
+                {
+                    let (name, data_type) = (name.clone(), data_type.clone());
+                    let column = declared(ColumnDef { name, data_type, options: Vec::new() })?;
+                    changes.push(Change::SetType(column.columns));
                 }
                 AlterTableOperation::SetOptionsParens { options: set }
                 | AlterTableOperation::SetTblProperties { table_properties: set } => {
@@ -116,7 +149,7 @@ impl AlterTable {
             table: Mention::of(&alter.name)?.name,
             if_exists: alter.if_exists,
             columns,
-            time_zones,
+            changes,
             options,
             new_key,
             drops_key,
@@ -124,19 +157,48 @@ impl AlterTable {
     }
 
     /// What it changes in the table `now`.
-    pub async fn alteration(self, now: &Definition, state: SessionState) -> Result<Alteration> {
-        let mut alteration = Alteration::default();
+    pub async fn changes(self, now: &Definition, state: SessionState) -> Result<TableChanges> {
+        let TableChanges { mut columns, mut alteration } = TableChanges::default();
+        let types =
+            now.schema.fields().iter().map(|it| (it.name().clone(), it.data_type().clone()));
+        let mut types = BTreeMap::from_iter(types);
+        for change in self.changes {
+            match change {
+                Change::Rename(old, new) => {
+                    let data_type = types.remove(&old);
+                    types.extend(data_type.map(|it| (new.clone(), it)));
+                    columns.push(ColumnChange::Rename(old, new));
+                }
+                Change::Drop { name, if_exists } => {
+                    let is_wanted = types.remove(&name).is_some() || !if_exists;
+                    columns.extend(is_wanted.then_some(ColumnChange::Drop(name)));
+                }
+                Change::SetType(column) => {
+                    let column = column.schema(state.clone()).await?.field(0).clone();
+                    let (name, new) = (column.name(), column.data_type());
+                    match (types.insert(name.clone(), new.clone()), new) {
+                        (Some(DataType::Timestamp(..)), DataType::Timestamp(_, zone)) => {
+                            alteration = alteration.set_has_time_zone(name, zone.is_some());
+                        }
+                        (Some(DataType::Date32), DataType::Timestamp(_, Some(_))) => {
+                            return Err(Error::unsupported(
+                                "a DATE can become a TIMESTAMP, at midnight in UTC",
+                            ));
+                        }
+                        (Some(old), _) if old == *new || old.is_string() && new.is_string() => {}
+                        _ => columns.push(ColumnChange::set_type(&column)?),
+                    }
+                }
+            }
+        }
         for (column, if_not_exists) in self.columns {
             for field in column.schema(state.clone()).await?.fields() {
                 alteration = match if_not_exists {
                     false => alteration.add_column(field)?,
-                    true if now.schema.fields().find(field.name()).is_some() => alteration,
+                    true if types.contains_key(field.name()) => alteration,
                     true => alteration.add_column_if_absent(field)?,
                 };
             }
-        }
-        for (column, has_time_zone) in &self.time_zones {
-            alteration = alteration.set_has_time_zone(column, *has_time_zone);
         }
         for (name, value) in &self.options {
             alteration =
@@ -148,6 +210,12 @@ impl AlterTable {
             }
             alteration = alteration.set_option(primary_key::OPTION, None);
         }
-        Ok(alteration)
+        Ok(TableChanges { columns, alteration })
     }
+}
+
+/// Whether `using` says no more than `ALTER COLUMN column TYPE data_type` does by itself.
+fn is_only_a_cast(using: &ast::Expr, column: &ast::Ident, data_type: &ast::DataType) -> bool {
+    matches!(using, ast::Expr::Cast { expr, data_type: to, format: None, .. }
+        if to == data_type && **expr == ast::Expr::Identifier(column.clone()))
 }

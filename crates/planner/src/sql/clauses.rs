@@ -459,7 +459,7 @@ fn call(call: &Function) -> Verdict {
     }
 }
 
-static AGGREGATES: LazyLock<HashSet<String>> = LazyLock::new(|| {
+pub(super) static AGGREGATES: LazyLock<HashSet<String>> = LazyLock::new(|| {
     let all = functions::aggregate::all();
     all.iter().flat_map(|it| [it.aliases(), &[it.name().to_owned()]].concat()).collect()
 });

@@ -1,14 +1,14 @@
-//! The statements that give a query a name: `CREATE TABLE`, `VIEW` and `ALERT ... AS query`, and
-//! `DROP VIEW` and `DROP ALERT`.
+//! The statements that give a query a name: `CREATE TABLE`, `[MATERIALIZED] VIEW` and `ALERT ... AS query`,
+//! and those that drop a view or an alert.
 //!
-//! The three share one header, which is read here. The query after it is parsed as any other is.
+//! They share one header, which is read here. The query after it is parsed as any other is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use apiary_dialect::workarounds::{Grammar, respell};
 use apiary_exec::error::{Error, Result};
-use apiary_table::{Alert, TableKind, TableName, length_of_time};
+use apiary_table::{Alert, TableKind, TableName, View, length_of_time};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast;
@@ -49,6 +49,7 @@ pub enum IfExists {
 pub enum Created {
     Table { options: BTreeMap<String, String> },
     View { query: String, alert: Option<Box<Alert>> },
+    MaterializedView { query: String, options: BTreeMap<String, String> },
 }
 
 impl Created {
@@ -57,6 +58,7 @@ impl Created {
             Created::Table { .. } => TableKind::Table,
             Created::View { alert: None, .. } => TableKind::View,
             Created::View { .. } => TableKind::Alert,
+            Created::MaterializedView { .. } => TableKind::MaterializedView,
         }
     }
 }
@@ -71,7 +73,7 @@ pub fn header_of_create_as<'a>(
     if tokens.next_if(|(_, it)| is_word(it, "or")).is_some() {
         tokens.next_if(|(_, it)| is_word(it, "replace"))?;
     }
-    let (kind, mut depth) = (kind_named(tokens.next()?.1)?, 0);
+    let (kind, mut depth) = (take_kind(&mut tokens.by_ref().map(|(_, token)| token))?, 0);
     let (at, _) = tokens.find(|(_, token)| {
         depth += i32::from(**token == Token::LParen) - i32::from(**token == Token::RParen);
         depth == 0 && is_word(token, "as")
@@ -79,7 +81,11 @@ pub fn header_of_create_as<'a>(
     Some((kind, at + 1))
 }
 
-fn kind_named(token: &Token) -> Option<TableKind> {
+fn take_kind<'a>(tokens: &mut impl Iterator<Item = &'a Token>) -> Option<TableKind> {
+    let token = tokens.next()?;
+    if is_word(token, "materialized") {
+        return is_word(tokens.next()?, "view").then_some(TableKind::MaterializedView);
+    }
     let kinds =
         [("table", TableKind::Table), ("view", TableKind::View), ("alert", TableKind::Alert)];
     kinds.into_iter().find(|(word, _)| is_word(token, word)).map(|(_, kind)| kind)
@@ -89,21 +95,35 @@ pub(super) fn is_word(token: &Token, word: &str) -> bool {
     matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word))
 }
 
+/// The `ALTER TABLE` that an `ALTER MATERIALIZED VIEW` stands for, if `sql` is one.
+pub(super) fn as_alter_table(sql: &str, tokens: &[TokenWithSpan]) -> Option<String> {
+    let mut words = tokens.iter().map(|it| &it.token);
+    (is_word(words.next()?, "alter") && take_kind(&mut words)? == TableKind::MaterializedView)
+        .then(|| format!("ALTER TABLE {}", &sql[offset(sql, tokens[2].span.end)..]))
+}
+
 /// The statement, if it is one of this module's.
 pub(super) fn parse(sql: &str, tokens: &[TokenWithSpan], views: &Views) -> Result<Option<Write>> {
     let length = tokens.iter().rposition(|it| it.token != Token::SemiColon).map_or(0, |at| at + 1);
     let tokens = &tokens[..length];
-    if let [verb, noun, rest @ ..] = tokens
-        && is_word(&verb.token, "drop")
-        && let Some(kind @ (TableKind::View | TableKind::Alert)) = kind_named(&noun.token)
-    {
-        return parse_drop(kind, rest).map(Some);
+    let mut words = tokens.iter().map(|it| &it.token);
+    match words.next().zip(take_kind(&mut words)) {
+        Some((verb, kind)) if is_word(verb, "drop") && kind != TableKind::Table => {
+            return parse_drop(kind, &tokens[length - words.len()..]).map(Some);
+        }
+        Some((verb, TableKind::MaterializedView)) if is_word(verb, "refresh") => {
+            return Err(Error::unsupported(
+                "a materialized view is always current, and needs no REFRESH",
+            ));
+        }
+        _ => {}
     }
     let Some((kind, length)) = header_of_create_as(tokens.iter().map(|it| &it.token)) else {
         return Ok(None);
     };
     let mut header = Parser::new(&Grammar).with_tokens_with_locations(tokens[1..length].to_vec());
     let or_replace = header.parse_keywords(&[Keyword::OR, Keyword::REPLACE]);
+    _ = header.parse_keyword(Keyword::MATERIALIZED);
     header.next_token();
     let if_exists = match header.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]) {
         true if or_replace => {
@@ -128,6 +148,19 @@ pub(super) fn parse(sql: &str, tokens: &[TokenWithSpan], views: &Views) -> Resul
         }
         TableKind::View if !options.is_empty() => {
             return Err(Error::unsupported("a view has no options"));
+        }
+        TableKind::MaterializedView if or_replace => {
+            return Err(Error::unsupported(
+                "a materialized view cannot be replaced, since its figures of expired rows would be lost; drop it first",
+            ));
+        }
+        TableKind::MaterializedView if options.keys().any(|it| !View::OPTIONS.contains(&&**it)) => {
+            return Err(Error::invalid(
+                "the options of a materialized view are retention and history",
+            ));
+        }
+        TableKind::MaterializedView => {
+            Created::MaterializedView { query: sql[start..end].trim().to_owned(), options }
         }
         _ => Created::View {
             query: sql[start..end].trim().to_owned(),

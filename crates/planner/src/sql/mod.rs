@@ -10,6 +10,7 @@ mod create;
 mod create_as;
 mod delete;
 mod limits;
+mod materialized;
 mod on_conflict;
 mod past;
 mod primary_key;
@@ -31,9 +32,10 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
-pub use self::alter::AlterTable;
+pub use self::alter::{AlterTable, TableChanges};
 pub use self::create::{Columns, CreateTable};
 pub use self::create_as::{CreateAs, Created, IfExists, header_of_create_as, origin_of_webhook};
+pub use self::materialized::{FIGURES_SUFFIX, Split};
 pub use self::on_conflict::{OnConflict, Target};
 pub use self::past::Past;
 use self::survey::{Named, resolve};
@@ -206,6 +208,9 @@ impl Mention {
         match resolve(name)? {
             Named::Table(mention) => Ok(mention),
             Named::Past { at, .. } => Err(Error::invalid("a table's past is read-only").at(at)),
+            Named::Figures(view) => {
+                Err(Error::invalid("the figures of a view are read-only").at(view.at))
+            }
             Named::System(_) => Err(Error::invalid("the schema system is read-only")),
             Named::InformationSchema => Err(Error::invalid("information_schema is read-only")),
         }
@@ -221,7 +226,8 @@ pub fn parse(sql: &str) -> Result<Statement> {
 pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
     let tokens = tokens_within_limits(&Grammar, sql)?;
     let first_words = first_words(&tokens);
-    if let Some(query) = past::describe_history(&tokens) {
+    if let Some(query) = past::describe_history(&tokens).or(create_as::as_alter_table(sql, &tokens))
+    {
         return parse(&query);
     }
 

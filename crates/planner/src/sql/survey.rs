@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{self, ObjectName, Query, Spanned, TableFac
 use datafusion::sql::sqlparser::tokenizer::Location;
 
 use super::system::{self, SystemTable};
-use super::{Mention, Needs, Past, clauses, limits};
+use super::{FIGURES_SUFFIX, Mention, Needs, Past, clauses, limits};
 
 /// A `WITH` query is planned again wherever it is named, so thirty that each name the last one
 /// twice make a billion. Planning cannot be interrupted, and so must be bounded beforehand.
@@ -22,7 +22,13 @@ const MAX_RELATIONS: usize = 512;
 
 pub(super) enum Named {
     Table(Mention),
-    Past { name: String, past: Past, at: Location },
+    Past {
+        name: String,
+        past: Past,
+        at: Location,
+    },
+    /// Of this materialized view.
+    Figures(Mention),
     InformationSchema,
     System(SystemTable),
 }
@@ -33,6 +39,9 @@ pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
     match (&*full.catalog, &*full.schema) {
         (CATALOG, "information_schema") if &*full.table == "df_settings" => {
             Err(Error::unsupported("a node's settings cannot be read or changed in SQL").at(at))
+        }
+        (CATALOG, SCHEMA) if let Some(view) = full.table.strip_suffix(FIGURES_SUFFIX) => {
+            Ok(Named::Figures(Mention { name: TableName::parse(view)?, at }))
         }
         (CATALOG, SCHEMA) => {
             let named = Past::parse(&full.table).and_then(|past| match past {
@@ -60,7 +69,7 @@ pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
 impl Needs {
     pub(super) fn add(&mut self, named: Named) {
         match named {
-            Named::Table(Mention { name, at }) => {
+            Named::Table(Mention { name, at }) | Named::Figures(Mention { name, at }) => {
                 _ = self.tables.entry(name).or_insert(super::Place(at))
             }
             Named::Past { name, past, at } => {

@@ -19,7 +19,7 @@ use apiary_dialect::session::SCHEMA;
 use apiary_dialect::walk::VisitMut;
 use apiary_dialect::workarounds::query_syntax;
 use apiary_exec::error::{Error, Result};
-use apiary_table::{Snapshot, View};
+use apiary_table::{Materialized, Snapshot, View};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
@@ -28,18 +28,37 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::survey::{Named, WithNames, resolve};
-use super::{limits, past};
+use super::{Split, limits, past};
 
 /// How many views may lie one within another. It also ends a cycle that two racing statements have made.
 pub(crate) const MOST_NESTED_VIEWS: usize = 16;
 
 /// The views that a statement reads, directly or through others, by name.
-pub type Views = BTreeMap<String, View>;
+pub type Views = BTreeMap<String, BoundView>;
 
-/// The views among `snapshots`.
-pub fn views_among<'a>(snapshots: impl IntoIterator<Item = &'a Snapshot>) -> Views {
-    let view = |it: &Snapshot| Some((it.name().to_string(), it.definition().view()?.clone()));
-    snapshots.into_iter().filter_map(view).collect()
+/// A view, with what it must know of its tables as one statement sees them.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct BoundView {
+    view: View,
+    /// What the view calls the columns of each table in which some have been renamed since it was made.
+    aliases: BTreeMap<String, Vec<String>>,
+    /// From [`Materialized::last_expiry_for`].
+    last_expiry: Option<u64>,
+}
+
+/// The views among `snapshots`, which go by the names that a statement uses.
+pub fn views_among<'a>(snapshots: impl IntoIterator<Item = (&'a String, &'a Snapshot)>) -> Views {
+    let all =
+        BTreeMap::from_iter(snapshots.into_iter().map(|(name, it)| (&**name, it.definition())));
+    let bind = |view: &View| {
+        let aliases = view.column_names.iter().filter_map(|(table, names)| {
+            Some((table.clone(), names.aliases_for(all.get(&**table)?)?))
+        });
+        let last_expiry = |it: &Materialized| it.last_expiry_for(all.get(it.table.as_str())?);
+        let last_expiry = view.materialized.as_ref().and_then(last_expiry);
+        BoundView { view: view.clone(), aliases: aliases.collect(), last_expiry }
+    };
+    all.iter().filter_map(|(&name, it)| Some((name.to_owned(), bind(it.view()?)))).collect()
 }
 
 pub(super) fn write_out(tree: &mut Tree, views: &Views) -> Result<()> {
@@ -51,8 +70,13 @@ pub(super) fn write_out(tree: &mut Tree, views: &Views) -> Result<()> {
     if let Some((name, _)) = table_written_by(statement).and_then(|name| find(views, name)) {
         return Err(Error::invalid(format!("{name} is a view, whose rows cannot be changed")));
     }
-    let mut writer =
-        Writer { views, with_names: WithNames::default(), depth: 0, text_bytes: &mut 0 };
+    let mut writer = Writer {
+        views,
+        within: None,
+        with_names: WithNames::default(),
+        depth: 0,
+        text_bytes: &mut 0,
+    };
     statement.visit(&mut writer).break_value().map_or(Ok(()), Err)
 }
 
@@ -70,7 +94,7 @@ fn table_written_by(statement: &ast::Statement) -> Option<&ObjectName> {
     }
 }
 
-fn find<'a>(views: &'a Views, name: &ObjectName) -> Option<(&'a String, &'a View)> {
+fn find<'a>(views: &'a Views, name: &ObjectName) -> Option<(&'a String, &'a BoundView)> {
     let Ok(Named::Table(table)) = resolve(name) else { return None };
     views.get_key_value(table.name.as_str())
 }
@@ -149,6 +173,8 @@ fn subquery(subquery: Box<Query>, alias: TableAlias) -> TableFactor {
 /// Visits one text: the statement's own, or a view's.
 struct Writer<'a> {
     views: &'a Views,
+    /// The view whose text this is.
+    within: Option<&'a BoundView>,
     with_names: WithNames<()>,
     /// How many views enclose this text.
     depth: usize,
@@ -158,7 +184,8 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     /// The list of columns keeps those that a table has gained since out of a `SELECT *`.
-    fn rows_of(&mut self, name: &str, view: &View) -> Result<Box<Query>> {
+    fn rows_of(&mut self, name: &str, bound: &BoundView) -> Result<Box<Query>> {
+        let view = &bound.view;
         *self.text_bytes += view.query.len();
         if self.depth >= MOST_NESTED_VIEWS {
             return Err(Error::invalid(format!(
@@ -169,10 +196,20 @@ impl Writer<'_> {
         }
         let mut query = parse_query(&view.query)?;
         let (views, depth, with_names) = (self.views, self.depth + 1, WithNames::default());
-        let mut inner = Writer { views, with_names, depth, text_bytes: self.text_bytes };
+        let mut inner =
+            Writer { views, within: Some(bound), with_names, depth, text_bytes: self.text_bytes };
         query.visit(&mut inner).break_value().map_or(Ok(()), Err)?;
 
-        let relation = subquery(query, alias(quoted(name), &view.aliases));
+        let mut aliases = view.aliases.clone();
+        if let Some(Materialized { gives_figures, aggregate_types, .. }) = &view.materialized {
+            let split = Split::of(query)?;
+            if *gives_figures {
+                return split.figures();
+            }
+            query = split.rows(name, bound.last_expiry, aggregate_types)?;
+            aliases = view.columns.iter().map(|(column, _)| column.clone()).collect();
+        }
+        let relation = subquery(query, alias(quoted(name), &aliases));
         let mut rows =
             query_syntax::rows_of(vec![TableWithJoins { relation, joins: Vec::new() }], None);
         if let SetExpr::Select(select) = &mut *rows.body {
@@ -219,14 +256,19 @@ impl VisitorMut for Writer<'_> {
                 Ok(rows) => *factor = subquery(rows, given),
                 Err(error) => return ControlFlow::Break(error),
             }
-        } else if self.depth > 0
-            && let [ObjectNamePart::Identifier(table)] = &name.0[..]
-        {
-            // A `WITH` query of the enclosing statement must not take the place of the view's table.
-            if matches!(resolve(name), Ok(Named::Table(_))) {
-                given.get_or_insert_with(|| alias(table.clone(), &[]));
+        } else if let Some(BoundView { aliases, .. }) = self.within {
+            if let Ok(Named::Table(table)) = resolve(name)
+                && (name.0.len() == 1 || aliases.contains_key(table.name.as_str()))
+            {
+                let name = table.name.as_str();
+                let as_then = alias(quoted(name), aliases.get(name).map_or(&[], Vec::as_slice));
+                let given = given.get_or_insert_with(|| as_then.clone());
+                given.columns.extend(as_then.columns.into_iter().skip(given.columns.len()));
             }
-            name.0.insert(0, ObjectNamePart::Identifier(Ident::new(SCHEMA)));
+            // A `WITH` query of the enclosing statement must not take the place of the view's table.
+            if name.0.len() == 1 {
+                name.0.insert(0, ObjectNamePart::Identifier(Ident::new(SCHEMA)));
+            }
         }
         ControlFlow::Continue(())
     }

@@ -64,7 +64,7 @@ pub(super) async fn snapshots_in(state: &SessionState, sql: &str) -> Result<Snap
             snapshots.insert(name, snapshot.clone());
         }
     }
-    let statement = parse(sql, &views_among(snapshots.values()))?;
+    let statement = parse(sql, &views_among(&snapshots))?;
     for reference in state.resolve_table_references(&statement)? {
         if reference.schema().is_some_and(|schema| schema != session::SCHEMA) {
             return not_impl_err!("other nodes cannot read {reference}");
@@ -131,7 +131,7 @@ impl QuerySpec {
         // Only the steps that are not run again would look at the clock.
         let (env, facts) = (Env::system(), Arc::new(Facts::Recalling(self.notes.clone())));
         let planning = Planning { state, env, packs: self.packs()?, facts, keeper: None };
-        let statement = parse(&self.sql, &views_among(snapshots.values()))?;
+        let statement = parse(&self.sql, &views_among(snapshots))?;
         Ok((plan_for_tasks(planning, statement, sizes).await?, context))
     }
 

@@ -2,25 +2,26 @@
 
 use std::sync::Arc;
 
-use apiary_exec::error::Result;
+use apiary_exec::error::{Error, Result};
 use apiary_exec::wire::Json;
-use apiary_planner::sql::AlterTable;
-use apiary_table::{Ack, Alteration, Definition, Error as TableError, IdempotencyKey, Transaction};
+use apiary_planner::sql::{AlterTable, TableChanges};
+use apiary_table::{Ack, Definition, Error as TableError, IdempotencyKey, Snapshot, TableKind};
 use serde::{Deserialize, Serialize};
 
 use super::defined;
 use crate::engine::Engine;
+use crate::request::Request;
 use crate::worker::{Call, Context, Permit, Session};
 
 impl Engine {
     pub(super) async fn alter_table(
         &self,
-        transaction: Option<&Transaction>,
+        request: &Request,
         alter: AlterTable,
         key: Option<IdempotencyKey>,
         permit: Permit,
     ) -> Result<Option<Ack>> {
-        let if_exists = alter.if_exists;
+        let (transaction, if_exists) = (request.transaction.as_ref(), alter.if_exists);
         let snapshot = match transaction {
             Some(transaction) => transaction.view_of_columns(&alter.table).await,
             None => self.tables.snapshot(&alter.table).await,
@@ -37,8 +38,13 @@ impl Engine {
             }
         } else {
             let definition = Json(Arc::clone(snapshot.definition()));
-            let Json(alteration) = permit.call(PlanAlteration { alter, definition }).await?;
+            let Json(changes) = permit.call(PlanAlteration { alter, definition }).await?;
             drop(permit);
+            if !changes.columns.is_empty() {
+                return self.change_columns(request, &snapshot, changes, key).await;
+            }
+            let alteration = changes.alteration;
+            self.tables.check_alteration(&snapshot, &alteration).await?;
             match transaction {
                 Some(transaction) => transaction.alter(&snapshot, alteration).map(|()| None),
                 None => self.tables.alter(&snapshot, alteration, key).await.map(Some),
@@ -47,6 +53,28 @@ impl Engine {
         match outcome {
             Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => Ok(None),
             outcome => defined(outcome),
+        }
+    }
+
+    async fn change_columns(
+        &self,
+        request: &Request,
+        table: &Snapshot,
+        TableChanges { columns, alteration }: TableChanges,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Option<Ack>> {
+        table.definition().require(TableKind::Table, table.name())?;
+        if request.transaction.is_some() {
+            return Err(Error::unsupported(
+                "a column cannot be renamed, dropped or given another type inside a transaction; turn on autocommit",
+            ));
+        }
+        let rewrite = Box::pin(async {
+            defined(self.tables.change_columns(table, &columns, &alteration, key).await.map(Some))
+        });
+        match &self.swarm {
+            Some(swarm) => swarm.follow_work(request, rewrite).await,
+            None => rewrite.await,
         }
     }
 }
@@ -58,12 +86,10 @@ pub(crate) struct PlanAlteration {
 }
 
 impl Call for PlanAlteration {
-    type Reply = Json<Alteration>;
+    type Reply = Json<TableChanges>;
 
-    async fn run(self, cx: Context) -> Result<Json<Alteration>> {
+    async fn run(self, cx: Context) -> Result<Json<TableChanges>> {
         let state = Session::default().open(&cx)?;
-        cx.run(async move { self.alter.alteration(&self.definition.0, state).await })
-            .await
-            .map(Json)
+        cx.run(async move { self.alter.changes(&self.definition.0, state).await }).await.map(Json)
     }
 }

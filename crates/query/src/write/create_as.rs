@@ -1,4 +1,4 @@
-//! `CREATE TABLE`, `VIEW` and `ALERT ... AS query`.
+//! `CREATE TABLE`, `[MATERIALIZED] VIEW` and `ALERT ... AS query`.
 //!
 //! Each is held in a transaction, its sender's or else one of its own. So one version drops the old table,
 //! creates the new one and gives it all its rows.
@@ -12,10 +12,11 @@ use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::batches::without_views;
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_exec::wire::{Columns, Held};
-use apiary_planner::sql::{self, CreateAs, Created, IfExists, Source};
+use apiary_planner::catalog::Catalog;
+use apiary_planner::sql::{self, CreateAs, Created, IfExists, Needs, Source};
 use apiary_table::{
-    Ack, Alert, Error as TableError, IdempotencyKey, Snapshot, TableKind, TableName, Transaction,
-    Version, View, declared_with_time_zone,
+    Ack, Alert, ColumnNames, Error as TableError, IdempotencyKey, Snapshot, TableKind, TableName,
+    Transaction, Version, View, declared_with_time_zone,
 };
 use arrow::array::RecordBatch;
 use arrow::compute::{CastOptions, cast_with_options};
@@ -25,6 +26,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
 use super::Versions;
+use super::materialized_view::Layout;
 use crate::engine::Engine;
 use crate::request::{Answer, Request};
 use crate::worker::{Call, Context, Permit, Session};
@@ -77,11 +79,20 @@ impl Engine {
                 }
                 let alert =
                     alert.map(|it| checked_alert(*it, &columns, old.as_ref())).transpose()?;
-                let columns =
-                    columns.iter().map(|it| (it.name().clone(), it.data_type().to_string()));
-                let (columns, reads) = (columns.collect(), source.needs.reads());
-                let view = View { query, aliases, reads, columns, alert };
+                let view =
+                    View { alert, ..view_of(query, aliases, &columns, &source.needs, &catalog) };
                 transaction.create_view(&name, &view, or_replace).await.map(|()| 0)
+            }
+            Created::MaterializedView { query, options } => {
+                let Layout { materialized, figures, options } =
+                    Layout::plan(&query, &source.needs, &catalog, options, &permit).await?;
+                drop(permit);
+                let view = view_of(query, aliases, &columns, &source.needs, &catalog);
+                let view = View { materialized: Some(materialized), ..view };
+                transaction
+                    .create_materialized_view(&name, &view, &figures, &options)
+                    .await
+                    .map(|()| 0)
             }
         };
         let outcome = match (rows, &request.transaction) {
@@ -158,6 +169,33 @@ impl Engine {
     }
 }
 
+fn view_of(
+    query: String,
+    aliases: Vec<String>,
+    columns: &[FieldRef],
+    needs: &Needs,
+    catalog: &Catalog,
+) -> View {
+    // Leaving out the columns that it cannot depend on only keeps the definition small.
+    let text = query.to_lowercase().replace("\"\"", "\"");
+    let may_use = |name: &str| {
+        text.contains(&name.to_lowercase())
+            || text.contains("natural")
+            || columns.iter().any(|it| it.name() == name)
+    };
+    let tables = needs.tables.keys().filter_map(|name| catalog.snapshot(name));
+    let names = |it: &Snapshot| (it.name().to_string(), ColumnNames::of(it.definition(), may_use));
+    View {
+        column_names: tables.filter(|it| it.definition().view().is_none()).map(names).collect(),
+        columns: columns.iter().map(|it| (it.name().clone(), it.data_type().to_string())).collect(),
+        reads: needs.reads(),
+        query,
+        aliases,
+        alert: None,
+        materialized: None,
+    }
+}
+
 fn renamed(columns: &Schema, aliases: &[String]) -> Result<Vec<FieldRef>> {
     let mut columns = columns.fields().to_vec();
     if aliases.len() > columns.len() {
@@ -187,7 +225,7 @@ fn checked_alert(mut alert: Alert, columns: &[FieldRef], old: Option<&Snapshot>)
 }
 
 /// The column of a table that holds a query's `column`. As in Postgres, it may be NULL.
-fn stored_column(column: &FieldRef) -> Field {
+pub(super) fn stored_column(column: &FieldRef) -> Field {
     fn stored(data_type: &DataType) -> DataType {
         match data_type {
             DataType::Null => DataType::Utf8,
@@ -203,7 +241,7 @@ fn stored_column(column: &FieldRef) -> Field {
     declared_with_time_zone(field, TimeZone::printer_for(column).is_some())
 }
 
-fn as_stored(rows: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {
+pub(super) fn as_stored(rows: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {
     if rows.num_columns() != table.fields().len() {
         let message = "the query's tables changed their columns meanwhile; nothing was applied";
         return Err(Error::new(ErrorKind::Conflict, message));
@@ -218,8 +256,8 @@ fn as_stored(rows: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {
 /// Plans a query for its columns. The instants that follow a session's time zone are marked with one.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DescribeQuery {
-    session: Session,
-    tree: Held<Tree>,
+    pub(super) session: Session,
+    pub(super) tree: Held<Tree>,
 }
 
 impl Call for DescribeQuery {

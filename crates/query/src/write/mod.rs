@@ -9,6 +9,7 @@ mod delete;
 mod drop;
 mod insert;
 mod matches;
+mod materialized_view;
 mod on_conflict;
 mod remote;
 pub(crate) mod transaction;
@@ -26,6 +27,7 @@ pub(crate) use self::alter::PlanAlteration;
 pub(crate) use self::create::PlanColumns;
 pub(crate) use self::create_as::DescribeQuery;
 pub(crate) use self::delete::PlanCondition;
+pub(crate) use self::materialized_view::CheckMaterialized;
 pub(crate) use self::on_conflict::{PlanConflictUpdate, ResolveConflicts};
 pub(crate) use self::remote::{FindCandidates, TestRows};
 pub(crate) use self::update::{Assign, PlanUpdate};
@@ -103,7 +105,9 @@ impl Engine {
                         None => update.await,
                     }
                 }
-                Write::AlterTable(alter) => self.alter_table(transaction, alter, key, permit).await,
+                Write::AlterTable(alter) => {
+                    Box::pin(self.alter_table(request, alter, key, permit)).await
+                }
                 Write::CreateTable(create) => {
                     self.create_table(transaction, create, key, permit).await
                 }

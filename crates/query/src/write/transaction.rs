@@ -26,6 +26,9 @@ impl Request {
             if !needs.held.is_empty() {
                 rewrites.forgo(Rewrite::KeptPartials);
             }
+        } else if let Some(source) = statement.source_mut() {
+            let given = self.snapshots.iter().map(|it| (it.name().clone(), Some(it.clone())));
+            source.needs.held.extend(given);
         }
         Ok(statement)
     }

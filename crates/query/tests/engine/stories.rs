@@ -32,6 +32,7 @@ stories![
     buckets_follow_the_wall_clock,
     a_statement_sent_twice,
     rows_are_deleted_and_columns_added,
+    columns_are_changed,
     rows_are_updated,
     one_row_for_each_key,
     a_value_is_stored_as_it_was_sent,

@@ -27,9 +27,13 @@ impl Node {
         Ok(rows.iter().map(|row| row.join(" ")).collect())
     }
 
-    /// Merges all the files of `t`, which has neither a time column nor a series.
     async fn compact_all(&self) {
-        let snapshot = self.tables.snapshot(&t()).await.unwrap();
+        self.compact_all_of(&t()).await;
+    }
+
+    /// Merges all the files of a table that has neither a time column nor a series.
+    pub(crate) async fn compact_all_of(&self, table: &TableName) {
+        let snapshot = self.tables.snapshot(table).await.unwrap();
         let (definition, inputs) =
             (snapshot.definition(), Vec::from_iter(snapshot.files().cloned()));
         if inputs.is_empty() {

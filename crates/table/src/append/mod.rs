@@ -256,11 +256,12 @@ impl Append {
         key: Option<IdempotencyKey>,
     ) -> Result<(Decision, Result<Ack>)> {
         let is_statement = key.is_some_and(|key| key.is_of_statement());
-        let key = key.map(|key| key.for_changing(self.name(), self.definition.id)).transpose()?;
-        let former_key = self.former_key.map(|key| key.scoped(self.definition.id));
+        let key = key.map(|key| key.for_appending(self.name(), &self.definition)).transpose()?;
+        let former_key = self.former_key.map(|key| key.scoped(self.definition.first_id()));
+        let id = self.definition.id;
         let (table, identity) = (self.table.clone(), Identity { key, former_key, is_statement });
         let (decision, rows) = self.finish().await?.commit(identity).await?;
-        let ack = table.acknowledge(&decision, rows).map_err(|error| match error {
+        let ack = table.acknowledge_for(id, &decision, rows).await.map_err(|error| match error {
             Error::NotFound(name) => Error::Dropped(name),
             other => other,
         });

@@ -255,6 +255,7 @@ impl Committer<'_> {
     /// The next version, its inline rows and the commit requests that it decides. `None` if they must all wait.
     async fn draft(&mut self) -> Result<Option<(Entry, Vec<RecordBatch>, Vec<Found>)>> {
         let Context { ledger, lease, .. } = self.context;
+        super::column_change::complete(self.context, &self.state, &mut self.waiting).await;
         let requests = self.waiting.iter().flat_map(|found| found.commit_request.requests());
         let names: BTreeSet<_> = requests.flat_map(|request| request.key_names()).collect();
         let used_keys = self.keys.find(&self.state, &names).await;

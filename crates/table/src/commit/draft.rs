@@ -332,6 +332,8 @@ impl<'a> Draft<'a> {
             // The conflict rule. Of two rewrites that share a file, only the first finds it live.
             (Operation::Rewrite { table, reason, remove, .. }, Some(live)) if live.id == *table => {
                 let is_called_for = match reason {
+                    // Rows that a materialized view may count leave only as its module describes.
+                    Reason::Retention(_) if live.expiries().is_some() => remove.is_empty(),
                     Reason::Retention(age) => live.options.retention == Some(*age),
                     Reason::Compaction | Reason::Delete | Reason::Correction => true,
                 };

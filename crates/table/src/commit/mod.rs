@@ -32,6 +32,7 @@
 //! at the same time are committed in no particular order.
 
 pub(crate) mod abandoned;
+mod column_change;
 pub(crate) mod commit_request;
 mod committer;
 mod draft;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::definition::Conversion;
 use crate::delta::actions::Add;
 use crate::ledger::{Change, OperationName, Outcome, State};
 use crate::{Definition, Version};
@@ -39,11 +40,48 @@ pub(crate) enum Redefinition {
         before: Arc<Definition>,
         after: Arc<Definition>,
     },
+    /// As `Alter`, and each file of the table gives way to a converted copy.
+    ChangeColumns {
+        before: Arc<Definition>,
+        after: Arc<Definition>,
+        /// For each added file, the path of the one that it is a copy of.
+        originals: Vec<String>,
+    },
     /// Drops the table if there is one, and creates this one if it is given.
     Replace(Option<Arc<Definition>>),
 }
 
 impl Transact {
+    /// Swaps all of a table's files, the `originals`, for their `copies`.
+    pub(crate) fn changing_columns(
+        Conversion { before, after, .. }: &Conversion,
+        originals: Vec<String>,
+        copies: Vec<Add>,
+    ) -> Transact {
+        let (table, remove) = (before.id, originals.iter().cloned().collect());
+        let (before, after) = (before.clone(), after.clone());
+        let redefinition = Redefinition::ChangeColumns { before, after, originals };
+        Transact {
+            removes_all: true,
+            add: copies,
+            ..Transact::removing(table, redefinition, remove)
+        }
+    }
+
+    /// The last step of an [expiry](crate::materialized).
+    pub(crate) fn expiring(
+        before: Arc<Definition>,
+        after: Arc<Definition>,
+        remove: BTreeSet<String>,
+    ) -> Transact {
+        Transact::removing(before.id, Redefinition::Alter { before, after }, remove)
+    }
+
+    fn removing(table: Uuid, redefinition: Redefinition, remove: BTreeSet<String>) -> Transact {
+        let (removes_all, keep_only, add, has_new_rows, rows) = Default::default();
+        Transact { table, redefinition, remove, removes_all, keep_only, add, has_new_rows, rows }
+    }
+
     /// Whether it brings new rows under the primary key that the table has now, if it has one.
     pub(super) fn needs_key_check(&self) -> bool {
         match &self.redefinition {
@@ -51,22 +89,25 @@ impl Transact {
             Redefinition::Alter { after, .. } => {
                 self.has_new_rows && !after.options.primary_key.is_empty()
             }
-            Redefinition::Replace(_) => false,
+            Redefinition::ChangeColumns { .. } | Redefinition::Replace(_) => false,
         }
     }
 
     /// What becomes of it in the version after `state`.
     pub(super) fn judge(&self, state: &State) -> Outcome {
         let is_as_seen = match &self.redefinition {
-            Redefinition::Alter { before, .. } => state.definition.as_ref() == Some(before),
+            Redefinition::Alter { before, .. } | Redefinition::ChangeColumns { before, .. } => {
+                state.definition.as_ref() == Some(before)
+            }
             Redefinition::Keep => state.definition.is_some(),
-            Redefinition::Replace(_) => !self.removes_all || state.files.len() == self.remove.len(),
+            Redefinition::Replace(_) => true,
         };
         let is_live = |path: &String| state.files.contains_key(path.as_str());
         if !self.table.is_nil() && state.table_id() != self.table {
             Outcome::TableGone
         } else if state.table_id() == self.table
             && is_as_seen
+            && (!self.removes_all || state.files.len() == self.remove.len())
             && self.remove.iter().chain(self.keep_only.iter().flatten()).all(is_live)
         {
             Outcome::Applied
@@ -85,8 +126,12 @@ impl Transact {
         }
         match &self.redefinition {
             Redefinition::Keep => {}
-            Redefinition::Alter { after, .. } => {
+            Redefinition::Alter { before, after } if before.id == after.id => {
                 changes.insert(0, Change::Define(Some(after.clone())));
+            }
+            // In this order a repair does not take the removed files for ones that could stand in for the new.
+            Redefinition::Alter { after, .. } | Redefinition::ChangeColumns { after, .. } => {
+                changes.push(Change::Define(Some(after.clone())));
             }
             Redefinition::Replace(successor) => {
                 changes = state.files.keys().map(|path| remove(path.to_string())).collect();
@@ -106,11 +151,16 @@ impl Transact {
     }
 
     pub(super) fn operation_name(&self) -> OperationName {
-        match self.redefinition {
+        match &self.redefinition {
             _ if self.keep_only.is_some() => OperationName::Restore,
             Redefinition::Keep if self.has_new_rows => OperationName::Update,
             Redefinition::Keep => OperationName::Delete,
-            Redefinition::Alter { .. } => OperationName::Alter,
+            Redefinition::Alter { before, after }
+                if before.expiries() != after.expiries() && !self.remove.is_empty() =>
+            {
+                OperationName::Expire
+            }
+            Redefinition::Alter { .. } | Redefinition::ChangeColumns { .. } => OperationName::Alter,
             Redefinition::Replace(Some(_)) => OperationName::Create,
             Redefinition::Replace(None) => OperationName::Drop,
         }

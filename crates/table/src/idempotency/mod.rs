@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 pub use self::sizes::KeySizes;
-use crate::{Error, Result, TableName, Version};
+use crate::{Definition, Error, Result, TableName, Version};
 
 /// The key of a statement is remembered for this long, even if its table's `key_retention` is shorter.
 pub(crate) const STATEMENTS_KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
@@ -66,6 +66,12 @@ impl IdempotencyKey {
             Some(meant_for) if meant_for != table => Err(Error::Dropped(name.clone())),
             _ => Ok(self.scoped(table)),
         }
+    }
+
+    /// The key for adding rows to `table`, which is the same whatever has become of its columns.
+    pub(crate) fn for_appending(self, name: &TableName, table: &Definition) -> Result<Key> {
+        let meant_for = self.meant_for.filter(|&id| !table.continues(id));
+        IdempotencyKey { meant_for, ..self }.for_changing(name, table.first_id())
     }
 
     /// The key as the ledger knows it, for a change to the table with this id.

@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::lookup::Lookup;
-use super::{IdempotencyKey, Key, KeyName, digest, notes};
+use super::{IdempotencyKey, Key, KeyName, UsedKey, digest, notes};
 use crate::commit::commit_request::Request;
 use crate::ledger::Outcome;
 use crate::table::Table;
@@ -202,6 +202,7 @@ impl Tables {
         attempt: impl FnOnce(IdempotencyKey) -> F,
     ) -> std::result::Result<Option<Ack>, E> {
         let (table, key) = (self.table(&statement.table), statement.key.key);
+        let mut now = None;
         let found = match statement.if_absent {
             IfAbsent::Create => None,
             IfAbsent::Skip | IfAbsent::Refuse => {
@@ -209,6 +210,7 @@ impl Tables {
                 if state.next == Version(0) {
                     notes::leave(&table.ledger.bucket, key.name).await?;
                 }
+                now = state.definition.clone();
                 Some((state.table_id(), state.next.previous()))
             }
         };
@@ -230,6 +232,9 @@ impl Tables {
             Route::NoTable if has_ledger => return Err(Error::RefusedBefore.into()),
             Route::NoTable => return Err(Error::NotFound(statement.table.clone()).into()),
         }
+        // The table has another id if its columns have been changed since the first attempt.
+        let meant_for =
+            meant_for.map(|id| now.filter(|it| it.continues(id)).map_or(id, |it| it.id));
         let refusal = match attempt(IdempotencyKey { meant_for, ..statement.key }).await {
             Ok(None) => None,
             // Without a ledger this is a CREATE whose own text is at fault, so no attempt can succeed.
@@ -242,6 +247,21 @@ impl Tables {
             ((Verdict::Refused, _), Some(refusal)) if !refusal.is_key_reused() => Err(refusal),
             ((Verdict::Refused, _), _) => Err(Error::RefusedBefore.into()),
         }
+    }
+
+    /// What the batch with this `key` was told, if it was committed and the table's columns have been changed
+    /// since. Its rows may then no longer fit, but a refusal would say that it had not been applied.
+    pub async fn ack_under_earlier_columns(
+        &self,
+        name: &TableName,
+        key: IdempotencyKey,
+    ) -> Result<Option<Ack>> {
+        let Some(table) = self.known_definition(name).filter(|it| it.first_id() != it.id) else {
+            return Ok(None);
+        };
+        let key = key.for_appending(name, &table)?;
+        let used = self.table(name).use_of(key).await?.filter(|used| used.key == key);
+        Ok(used.map(|UsedKey { version, rows, .. }| Ack { version, rows }))
     }
 
     /// Fails if a write has this id.
@@ -329,7 +349,8 @@ impl Table {
         }
     }
 
-    async fn standing(&self, key: Key) -> Result<Standing> {
+    /// How the name of `key` has been used, if it has.
+    async fn use_of(&self, key: Key) -> Result<Option<UsedKey>> {
         let mut keys = Lookup::new(self.ledger.bucket.clone(), self.common.key_sizes());
         let mut state = self.ledger.surely_latest().await?;
         let used = loop {
@@ -345,7 +366,11 @@ impl Table {
                 used => break used?,
             }
         };
-        Ok(match used.get(&key.name) {
+        Ok(used.get(&key.name).copied())
+    }
+
+    async fn standing(&self, key: Key) -> Result<Standing> {
+        Ok(match self.use_of(key).await? {
             Some(used) if used.key == key => Standing::Done,
             Some(used) if used.key == cancellation_of(key) => Standing::Cancelled,
             Some(_) => Standing::Refused,

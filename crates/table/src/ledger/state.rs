@@ -97,6 +97,14 @@ impl State {
         self.definition.as_ref().map_or(Uuid::nil(), |table| table.id)
     }
 
+    /// The error for a write to the table that had `id`. It may be sent again if only the columns have changed.
+    pub(crate) fn why_not(&self, id: Uuid) -> Error {
+        match self.definition.as_ref().is_some_and(|table| table.continues(id)) {
+            true => Error::ColumnsChanged(self.table.clone()),
+            false => Error::Dropped(self.table.clone()),
+        }
+    }
+
     pub(crate) fn write_queue(&self, node: NodeId) -> WriteQueue {
         self.write_queues.get(&node).copied().unwrap_or_default()
     }

@@ -18,7 +18,7 @@ use arrow::array::{Array, BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, not, prep_null_mask_filter};
 use futures::channel::mpsc::Sender;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
@@ -49,7 +49,7 @@ pub trait Condition: Send + Sync + 'static {
 
 /// The means of copying some files of a table without some of their rows.
 pub(crate) struct Deletion {
-    swapper: Swapper,
+    pub(super) swapper: Swapper,
     /// In bytes, for the files that are being worked on.
     memory: Semaphore,
     memory_bytes: u32,
@@ -107,7 +107,7 @@ impl Tables {
                 let (newer, replanned) = replan().await?;
                 restarts.fetch_add(1, Ordering::Relaxed);
                 if newer.definition().id != snapshot.definition().id {
-                    return Err(Error::Dropped(snapshot.name().clone()).into());
+                    return Err(newer.state().why_not(snapshot.definition().id).into());
                 }
                 if !Arc::ptr_eq(&replanned, &condition) {
                     condition = replanned;
@@ -269,6 +269,16 @@ impl Deletion {
         self.swapper.swap(snapshot, Reason::Delete, remove.into_iter(), uploads, key).await
     }
 
+    /// Waits for the memory to copy `file`.
+    pub(super) async fn room_for(
+        &self,
+        file: &DataFile,
+        definition: &Definition,
+    ) -> Option<SemaphorePermit<'_>> {
+        let bytes = rewriting_bytes(file, definition).min(self.memory_bytes as usize);
+        self.memory.acquire_many(bytes as u32).await.ok()
+    }
+
     async fn judge(
         &self,
         file: &Arc<DataFile>,
@@ -276,8 +286,7 @@ impl Deletion {
         condition: Arc<dyn Condition>,
         deleted: Option<Sender<RecordBatch>>,
     ) -> Result<(String, Fate)> {
-        let bytes = rewriting_bytes(file, definition).min(self.memory_bytes as usize);
-        let memory = self.memory.acquire_many(bytes as u32).await;
+        let memory = self.room_for(file, definition).await;
         let contents = self.swapper.fetch(file).await?;
         let (row_bytes, node_bytes) = (contents.long_values_bytes(), self.swapper.node_bytes());
         Handling::Read.check(file, row_bytes, node_bytes)?;
@@ -285,7 +294,7 @@ impl Deletion {
         let is_too_wide = Handling::Rewrite.check(file, row_bytes, node_bytes).is_err();
         let _memory = if is_too_wide {
             drop(memory);
-            self.memory.acquire_many(self.memory_bytes).await
+            self.memory.acquire_many(self.memory_bytes).await.ok()
         } else {
             memory
         };

@@ -9,6 +9,7 @@
 //!
 //! What is uploaded is first decoded again, and its [tally] checked against the rows that were read.
 
+mod columns;
 mod compaction;
 mod delete;
 mod restore;
@@ -172,6 +173,10 @@ impl Swapper {
             let operation = Operation::Rewrite { table, reason, remove, add, rows_removed };
             Ok(Request { is_statement, ..Request::new(key, operation) })
         };
-        self.table.acknowledge(&Upload::offer(uploads, &self.writer, request).await?, rows_removed)
+        let decision = Upload::offer(uploads, &self.writer, request).await?;
+        match self.table.acknowledge_for(table, &decision, rows_removed).await {
+            Err(Error::ColumnsChanged(name)) => Err(Error::Conflicted(name)),
+            outcome => outcome,
+        }
     }
 }

@@ -18,7 +18,8 @@ use crate::delta::actions::Add;
 use crate::ledger::State;
 use crate::series_copy::{self, SeriesCopy};
 use crate::{
-    Ack, AsOf, Contents, DataFile, Error, IdempotencyKey, Result, Snapshot, TableName, Tables,
+    Ack, AsOf, Contents, DataFile, Definition, Error, IdempotencyKey, Materialized, Result,
+    Snapshot, TableName, Tables,
 };
 
 const CONCURRENT_FILES: usize = 8;
@@ -26,8 +27,9 @@ const CONCURRENT_FILES: usize = 8;
 impl Tables {
     /// Gives a table the rows that it had `as_of` then, and says how many those are.
     ///
-    /// A table that has existed ever since keeps its present columns, options and idempotency keys. One that has
-    /// been dropped or replaced is made anew, as it was defined then.
+    /// A table that has existed ever since keeps its idempotency keys, and its present columns and options unless
+    /// a column has been [changed](crate::ColumnChange). One that has been dropped or replaced is made anew, as it
+    /// was defined then.
     pub async fn restore(
         &self,
         name: &TableName,
@@ -39,7 +41,8 @@ impl Tables {
         let persist = async {
             loop {
                 let latest = swapper.table.ledger.surely_latest().await?;
-                match swapper.restore(&old, &latest, &mut copies, key).await {
+                let redefinition = self.redefinition_for(&old, &latest).await?;
+                match swapper.restore(&old, &latest, redefinition, &mut copies, key).await {
                     Err(Error::Conflicted(_) | Error::NotFound(_)) => {}
                     outcome => return outcome,
                 }
@@ -57,6 +60,35 @@ impl Tables {
         }
         outcome
     }
+
+    /// What becomes of the definition in `latest` if the table is given the rows of `old`.
+    async fn redefinition_for(&self, old: &Snapshot, latest: &State) -> Result<Redefinition> {
+        let (name, then, env) = (old.name(), old.definition(), self.member().bucket().env());
+        let Some(now) = latest.definition.as_ref().filter(|it| it.first_id() == then.first_id())
+        else {
+            if let Some(now) = &latest.definition {
+                now.require(then.kind(), name)?;
+                self.check_materialized_views(name, now, None).await?;
+            }
+            return Ok(Redefinition::Replace(Some(Arc::new(then.anew(env)?))));
+        };
+        let primary_key = &now.options.primary_key;
+        let after = if let Some(Materialized { table, .. }) = now.materialized() {
+            return Err(Error::InvalidDefinition(format!(
+                "the materialized view {name} follows its table; restore {table} instead"
+            )));
+        } else if now.id != then.id {
+            now.taken_back_to(then, env)?
+        } else if !primary_key.is_empty() && *primary_key != then.options.primary_key {
+            return Err(Error::InvalidDefinition(format!(
+                "the rows of that version may break the primary key that {name} has now; drop the key first"
+            )));
+        } else {
+            Definition::clone(now)
+        };
+        let after = Arc::new(self.with_expiries_of(old, now, after).await?);
+        Ok(Redefinition::Alter { before: now.clone(), after })
+    }
 }
 
 impl Swapper {
@@ -65,25 +97,11 @@ impl Swapper {
         &self,
         old: &Snapshot,
         latest: &State,
+        redefinition: Redefinition,
         copies: &mut BTreeMap<String, Upload>,
         key: Option<IdempotencyKey>,
     ) -> Result<Ack> {
-        let (name, then) = (old.name(), old.definition());
-        let redefinition = match &latest.definition {
-            Some(now) if now.id == then.id => {
-                let primary_key = &now.options.primary_key;
-                if !primary_key.is_empty() && *primary_key != then.options.primary_key {
-                    return Err(Error::InvalidDefinition(format!(
-                        "the rows of that version may break the primary key that {name} has now; drop the key first"
-                    )));
-                }
-                Redefinition::Alter { before: now.clone(), after: now.clone() }
-            }
-            now => {
-                now.iter().try_for_each(|now| now.require(then.kind(), name))?;
-                Redefinition::Replace(Some(Arc::new(then.anew(self.table.ledger.bucket.env())?)))
-            }
-        };
+        let name = old.name();
         let (kept, lost): (Vec<_>, Vec<_>) =
             old.files().cloned().partition(|it| latest.files.contains_key(it.path()));
         let uncopied =

@@ -14,7 +14,7 @@ use super::Swapper;
 use super::turns::Party;
 use crate::commit::commit_request::Reason;
 use crate::ledger::dates;
-use crate::{DataFile, Result, Snapshot, Tables};
+use crate::{Aggregator, DataFile, Result, Snapshot, Tables};
 
 /// Stores give Last-Modified in whole seconds.
 const GRAIN_MS: i64 = 1_000;
@@ -92,6 +92,15 @@ impl Tables {
     /// If there are none, it commits an empty version, so that a later snapshot of an idle table
     /// shows that time has passed. Call it only when something is thought to be due.
     pub async fn expire(&self, snapshot: &Snapshot) -> Result<u64> {
+        self.expire_with(snapshot, None).await
+    }
+
+    /// As [`Tables::expire`]. It takes an `aggregator` if the table has a materialized view.
+    pub async fn expire_with(
+        &self,
+        snapshot: &Snapshot,
+        aggregator: Option<&dyn Aggregator>,
+    ) -> Result<u64> {
         let retention = snapshot.definition().options.retention.unwrap_or(Duration::MAX);
         let swapper = Swapper::new(self.table(snapshot.name())).await?;
         let now = swapper.table.ledger.time_reached_by(snapshot.version()).await?;
@@ -104,6 +113,9 @@ impl Tables {
             .collect();
         if !expired.is_empty() {
             swapper.table.give_way_to(Party::Delete).await;
+            if let Some(seen) = snapshot.definition().expiries() {
+                return Box::pin(self.expire_into_views(snapshot, seen, expired, aggregator)).await;
+            }
         }
         let reason = Reason::Retention(retention);
         Ok(swapper.swap(snapshot, reason, expired.into_iter(), Vec::new(), None).await?.rows)

@@ -10,7 +10,9 @@ use crate::commit::commit_request::{Operation, Request};
 use crate::commit::transact::{Redefinition, Transact};
 use crate::ledger::{Outcome, State};
 use crate::rewrite::Party;
-use crate::{Ack, Error, IdempotencyKey, IfAbsent, Result, Statement, TableKind, TableName};
+use crate::{
+    Ack, Definition, Error, IdempotencyKey, IfAbsent, Result, Statement, TableKind, TableName,
+};
 
 /// A commit that has been overtaken so often fails, and its client is told to try again later.
 const MOST_LOSSES: usize = 100;
@@ -151,13 +153,28 @@ impl Transaction {
         if is_turned_down && !offered.is_empty() {
             self.with_uploads(&held, |paths| paths.extend(offered.into_iter().cloned()));
         }
-        let ack = table.acknowledge(&decision?, rows).map_err(|error| match error {
-            Error::NotFound(name) if held.replaces_any => Error::Conflicted(name),
+        let ack = table.acknowledge_for(held.found, &decision?, rows).await;
+        let ack = ack.map_err(|error| match error {
+            Error::NotFound(name) | Error::ColumnsChanged(name) if held.replaces_any => {
+                Error::Conflicted(name)
+            }
             Error::NotFound(name) => Error::Dropped(name),
             other => other,
         })?;
+        // An expiry that is under way has not seen the view. If this fails, the view may lose those rows, as if
+        // they had expired just before it was made.
+        let materialized = held.definition.as_ref().and_then(|it| it.materialized());
+        if let Some(view) = materialized.filter(|_| held.is_anew()) {
+            Box::pin(self.0.tables.register(&held.name, &view.table)).await.ok();
+        }
+        let is_view =
+            |it: &Option<Arc<Definition>>| it.as_ref().is_some_and(|it| it.view().is_some());
+        let ends_a_view =
+            latest.is_some_and(|it| is_view(&it.definition)) && !is_view(&held.definition);
         if held.found.is_nil() || held.definition.is_some_and(|it| it.kind() == TableKind::Alert) {
             self.0.tables.announce_creation(&table).await;
+        } else if ends_a_view {
+            self.0.tables.announce_end_of_view().await;
         }
         Ok(Some(ack))
     }

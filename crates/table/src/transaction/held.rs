@@ -123,7 +123,7 @@ impl Held {
             }
             // It has created a table and dropped it again, which leaves nothing to commit.
             (_, None) if self.found.is_nil() => {}
-            _ => return Err(Error::Dropped(name.clone())),
+            _ => return Err(latest.why_not(self.found)),
         }
         if let (false, Some(live), Some(seen)) =
             (self.is_anew(), &latest.definition, &self.definition)

@@ -198,6 +198,7 @@ impl Transaction {
     pub async fn drop_of_kind(&self, name: &TableName, kind: TableKind) -> Result<()> {
         let found = self.view_of_columns(name).await?;
         found.definition().require(kind, name)?;
+        self.check_may_drop(name, found.definition()).await?;
         let mut held = self.held_for(&found);
         held.redefine(None);
         self.keep_write(held)

@@ -11,7 +11,8 @@ use futures::TryStreamExt;
 use super::Transaction;
 use super::held::Held;
 use crate::ledger::State;
-use crate::{Definition, Error, Result, TableName, Version, View, history};
+use crate::materialized::{Step, check_none_breaks};
+use crate::{Alteration, Definition, Error, Result, TableName, Version, View, history};
 
 /// The versions that leave a table's rows as they were.
 const KEEP_ROWS: [&str; 2] = ["HOUSEKEEPING", "OPTIMIZE"];
@@ -44,9 +45,42 @@ impl Transaction {
         }
     }
 
+    /// Holds the creation of a materialized view, whose `figures` have these columns and `options`.
+    pub async fn create_materialized_view(
+        &self,
+        name: &TableName,
+        view: &View,
+        figures: &Schema,
+        options: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        let tables = &self.0.tables;
+        let definition = Definition::new(figures, options, tables.member().bucket().env())?;
+        let table = view.materialized.as_ref().map(|it| &it.table);
+        let table = table.ok_or_else(|| Error::internal("the view is not materialized"))?;
+        // The table must know of the view before that exists. No harm is done if it never does.
+        match self.held(table).filter(|held| held.is_anew()) {
+            Some(held) => {
+                let step = Step::Register(name.clone());
+                self.alter(&held.without_rows()?, Alteration::of_expiry(step))?;
+            }
+            None => tables.register(name, table).await?,
+        }
+        self.define(name, definition.with_view(view)?, false).await
+    }
+
+    /// Fails if a materialized view reads the `table`, unless this transaction has dropped the view.
+    pub(super) async fn check_may_drop(&self, name: &TableName, table: &Definition) -> Result<()> {
+        let mut views = self.0.tables.materialized_views(name, table).await?;
+        views.retain(|view| self.held(view.name()).is_none_or(|held| !held.is_anew()));
+        check_none_breaks(&views, name, None)
+    }
+
     async fn replaced_by(&self, name: &TableName, definition: Definition) -> Result<Held> {
         let mut held = self.held_or_latest(name).await?;
-        held.definition.iter().try_for_each(|old| old.require(definition.kind(), name))?;
+        if let Some(old) = &held.definition {
+            old.require(definition.kind(), name)?;
+            self.check_may_drop(name, old).await?;
+        }
         self.0.tables.enter(name, Duration::ZERO).await?;
         held.redefine(Some(Arc::new(definition)));
         Ok(Held { replaces_any: true, ..held })

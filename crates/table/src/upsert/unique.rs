@@ -116,7 +116,7 @@ impl Conversion<'_> {
         let (env, id) = (table.ledger.bucket.env(), first.definition().id);
         let (began, snapshot) = (env.now(), Snapshot::new(table.ledger.surely_latest().await?)?);
         if snapshot.definition().id != id {
-            return Err(Error::Dropped(first.name().clone()));
+            return Err(snapshot.state().why_not(id));
         }
         let operation = Operation::Alter { table: id, alteration: self.alteration.clone() };
         let is_statement = self.key.is_some_and(|key| key.is_of_statement());

@@ -3,6 +3,7 @@
 mod ageing;
 mod alter;
 mod audit;
+mod columns;
 mod delete;
 mod farm;
 mod faults;

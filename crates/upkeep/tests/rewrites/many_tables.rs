@@ -2,7 +2,7 @@
 
 use apiary_bucket::Usage;
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{Append, Error, TableName};
+use apiary_table::{Append, Error, TableKind, TableName, View};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -74,6 +74,38 @@ async fn a_quiet_table_is_tidied_soon_after_a_write_whichever_node_takes_it() {
     for (table, node) in written() {
         let snapshot = node.tables.snapshot(&name(table)).await.unwrap();
         assert!(snapshot.files().len() < 5, "t{table} has {} files", snapshot.files().len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_costs_next_to_nothing_and_a_table_that_takes_its_name_is_tidied() {
+    let (store, nodes) = bucket_of(1, "1 day").await;
+    sleep(seconds(2 * DAY)).await;
+    let without = usage_over(&store, DAY / 2).await;
+    let (query, aliases, reads, columns, column_names) = Default::default();
+    let view =
+        View { query, aliases, reads, columns, column_names, alert: None, materialized: None };
+    for table in 1..4 {
+        let transaction = nodes[0].tables.transaction();
+        transaction.create_view(&name(table), &view, false).await.unwrap();
+        transaction.commit(&name(table)).await.unwrap();
+    }
+    sleep(seconds(600)).await;
+    let with_three = usage_over(&store, DAY / 2).await;
+    assert!(with_three.dollars() < 1.03 * without.dollars(), "{with_three:?} {without:?}");
+
+    for (table, node) in (1..4).zip(&nodes) {
+        let transaction = node.tables.transaction();
+        transaction.drop_of_kind(&name(table), TableKind::View).await.unwrap();
+        transaction.create(&name(table), &rows(0..0).schema(), &[].into(), false).await.unwrap();
+        transaction.commit(&name(table)).await.unwrap();
+        for id in 0..20 {
+            write(node, table, id).await;
+        }
+    }
+    sleep(seconds(120)).await;
+    for table in 1..4 {
+        assert!(nodes[0].tables.snapshot(&name(table)).await.unwrap().files().len() < 5);
     }
 }
 

@@ -112,8 +112,9 @@ async fn run(engine: &Engine, view: &Snapshot, alert: &Alert) -> apiary_query::R
     let order = if key.is_empty() { String::new() } else { format!("ORDER BY {}", key.join(", ")) };
     let sql = format!("SELECT * FROM \"{}\" {order} LIMIT {MOST_ROWS}", view.name());
     let account = Account::of(User::named("alerts"));
+    let (snapshots, scope) = (vec![view.clone()], Scope::Read);
     let mut answer =
-        engine.execute(Request { sql, scope: Scope::Read, account, ..Request::default() }).await?;
+        engine.execute(Request { sql, snapshots, scope, account, ..Request::default() }).await?;
     let (mut found, mut room_bytes) = (Found::default(), MOST_BYTES_SHOWN);
     while let Some(batch) = answer.stream.try_next().await? {
         found.count += batch.num_rows();

@@ -23,6 +23,7 @@ use apiary_swarm::{Node, NodeId};
 use apiary_table::{
     Alert, AlertState, Alteration, Error as TableError, Snapshot, TableName, Tables,
 };
+use parking_lot::Mutex;
 
 const EVALUATORS: usize = 3;
 /// The others' period is longer by this much. It leaves half of the promised minute for the work itself.
@@ -33,6 +34,8 @@ const FIRST_RETRY: Duration = Duration::from_secs(2);
 const SLOWEST_RETRY: Duration = Duration::from_secs(30);
 /// A name without an alert is read this seldom in the end. Making it again also changes the catalog.
 const SLOWEST_LOOK_AT_DROPPED: Duration = Duration::from_secs(60 * 60);
+/// In between, one request shows that an alert is as it was. Its ledger keeps each version for a day.
+const READ_LEDGER_EVERY: Duration = Duration::from_secs(60 * 60);
 /// While so many notices wait for the webhook, further changes are not recorded.
 const MOST_UNDELIVERED: usize = 16;
 
@@ -49,7 +52,11 @@ pub(super) fn start(tables: Tables, engine: Engine) -> Task<()> {
             for name in names.iter().filter(|name| Alert::name_in(name).is_some()) {
                 if evaluators(name, &nodes).contains(&this_node) {
                     let (tables, engine, view) = (tables.clone(), engine.clone(), name.clone());
-                    let start = || bucket.spawn(Evaluator { tables, engine, view }.run());
+                    let start = || {
+                        bucket.spawn(
+                            Evaluator { tables, engine, view, last_read: Mutex::default() }.run(),
+                        )
+                    };
                     running.insert(name.clone(), before.remove(name).unwrap_or_else(start));
                 }
             }
@@ -82,6 +89,7 @@ struct Evaluator {
     tables: Tables,
     engine: Engine,
     view: TableName,
+    last_read: Mutex<Option<(Snapshot, Moment)>>,
 }
 
 impl Evaluator {
@@ -137,7 +145,7 @@ impl Evaluator {
     ) -> Result<Option<Duration>> {
         loop {
             let began = self.env().now();
-            let snapshot = match self.tables.snapshot_for_upkeep(&self.view).await {
+            let snapshot = match self.snapshot().await {
                 Err(TableError::NotFound(_)) => return Ok(None),
                 snapshot => snapshot?,
             };
@@ -173,9 +181,20 @@ impl Evaluator {
         }
     }
 
+    async fn snapshot(&self) -> Result<Snapshot, TableError> {
+        let (now, last_read) = (self.env().now(), self.last_read.lock().take());
+        let (snapshot, read_at) = match last_read.filter(|(_, at)| now - *at < READ_LEDGER_EVERY) {
+            Some(last) if !self.tables.has_version_after(&last.0).await? => last,
+            _ => (self.tables.snapshot_for_upkeep(&self.view).await?, now),
+        };
+        *self.last_read.lock() = Some((snapshot.clone(), read_at));
+        Ok(snapshot)
+    }
+
     /// Gives the alert its `next` state, and returns true, unless it has changed since `snapshot`.
     async fn commit(&self, snapshot: &Snapshot, next: AlertState) -> Result<bool> {
         let change = Alteration::of_alert(AlertState { revision: next.revision + 1, ..next });
+        self.last_read.lock().take();
         match self.tables.alter(snapshot, change, None).await {
             Ok(_) => Ok(true),
             Err(

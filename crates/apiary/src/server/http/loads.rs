@@ -52,5 +52,5 @@ async fn read(node: &Node, names: Names, body: Body) -> Result<(String, LoadReco
     let (body, _reservation) = receive(node, Scope::Write, body, MOST_BYTES).await?;
     let record = serde_json::from_slice(&body).map_err(|problem| invalid(problem.to_string()))?;
     let table = node.tables.snapshot(&TableName::parse(&name)?).await?;
-    Ok((format!("loads/{}/{}/{hash}", table.name(), table.definition().id), record))
+    Ok((format!("loads/{}/{}/{hash}", table.name(), table.definition().first_id()), record))
 }

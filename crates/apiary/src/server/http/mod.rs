@@ -196,7 +196,8 @@ async fn table(
 
 async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
     let describe = |table: Snapshot| {
-        let (schema, options) = (table.definition().visible_schema(), &table.definition().options);
+        let schema = table.definition().visible_schema();
+        let options = table.definition().view().is_none().then(|| &table.definition().options);
         let column =
             |it: &FieldRef| json!({ "name": it.name(), "type": it.data_type().to_string() });
         json!({
@@ -207,8 +208,8 @@ async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
             "rows": table.rows(),
             "bytes": table.size_bytes(),
             "columns": schema.fields().iter().map(column).collect::<Vec<_>>(),
-            "time_column": options.time_column,
-            "series": options.series,
+            "time_column": options.and_then(|it| it.time_column.as_ref()),
+            "series": options.map_or(&[][..], |it| &it.series),
             "lines": table.definition().line_names().map(|names| {
                 json!({ "bucket": names.bucket, "measurement": names.measurement })
             }),

@@ -73,6 +73,7 @@ pub(super) async fn run(
     let listed = query_id.as_ref().map(|id| front.running.enter(id, &sql, front.env.now()));
     let account = Account::of(User::named(peer.ip()));
     let request = Request {
+        snapshots: Vec::new(),
         stands_for: Vec::new(),
         sql,
         time_zone: Default::default(),

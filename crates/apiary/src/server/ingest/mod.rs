@@ -162,7 +162,12 @@ impl Ingest {
         let _turn = self.open(table, 0).await?;
         let (source, reservation) =
             (Source::Body(format, csv.into(), body), Mutex::new(reservation));
-        let (ack, _) = self.append(table, &source, |_| {}, key, &reservation).await?;
+        let ack = match (self.append(table, &source, |_| {}, key, &reservation).await, key) {
+            (Err(unfit @ Error::Rows(_)), Some(key)) => {
+                self.tables.ack_under_earlier_columns(table, key).await?.ok_or(unfit)?
+            }
+            (outcome, _) => outcome?.0,
+        };
         self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
         Ok(ack)
     }

@@ -219,6 +219,7 @@ impl Ingest {
                         | TableError::InvalidRows(_)
                         | TableError::NotFound(_)
                         | TableError::Dropped(_)
+                        | TableError::ColumnsChanged(_)
                         | TableError::Conflicted(_),
                     )
                     | Error::Rows(_),

@@ -6,7 +6,7 @@
 //! rewritten during the one before, so the passes get shorter until one finds all that it needs.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -116,8 +116,16 @@ impl Archive {
 
         let mut manifest = Manifest { settings, ..Manifest::default() };
         let names = Catalog::new(copier.careful.clone()).names().await?;
-        for name in names.iter() {
-            let table = copier.table(name, &mut manifest.objects).await?;
+        // A materialized view must be no older than the copy of its table, or it would lack figures.
+        let mut waiting = VecDeque::from_iter(names.iter().map(|name| (name, true)));
+        while let Some((name, may_wait)) = waiting.pop_front() {
+            let ledger = Ledger::new(copier.careful.clone(), name.clone());
+            let state = ledger.surely_latest().await?;
+            if may_wait && state.definition.as_ref().is_some_and(|it| it.materialized().is_some()) {
+                waiting.push_back((name, false));
+                continue;
+            }
+            let table = copier.table(&ledger, state, &mut manifest.objects).await?;
             manifest.tables.insert(name.clone(), table);
         }
         manifest.statements =
@@ -202,14 +210,14 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    /// Copies one version of a table, and adds its objects to `objects`.
+    /// Copies one version of a table, `state` or a later one, and adds its objects to `objects`.
     async fn table(
         &self,
-        name: &TableName,
+        ledger: &Ledger,
+        mut state: Arc<State>,
         objects: &mut BTreeMap<String, Stored>,
     ) -> Result<Option<TableSummary>> {
-        let ledger = Ledger::new(self.careful.clone(), name.clone());
-        let mut state = ledger.surely_latest().await?;
+        let name = &ledger.table;
         for _ in 0..MOST_PASSES {
             let needed = Needed::by(&state);
             let copy = async |object: &Needed| self.secure(object).await;

@@ -329,7 +329,15 @@ impl Replay {
             }
         }
         (self.state.next, self.is_exact) = (entry.version.next(), false);
-        if entry.operation_name >= OperationName::Create {
+        // A change of columns also leaves none of the earlier files.
+        let has_new_id = |change: &Change| {
+            matches!(change, Change::Define(Some(table))
+                if table.id != self.state.table_id() && table.continues(self.state.table_id()))
+        };
+        let removes = rewrites.iter().any(|it| !it.inputs.is_empty());
+        if entry.operation_name >= OperationName::Create
+            || removes && entry.changes.iter().skip(1).any(has_new_id)
+        {
             self.table_since = entry.version;
         }
         for change in &entry.changes {
@@ -354,7 +362,8 @@ impl Replay {
         let is_delete = matches!(
             entry.operation_name,
             OperationName::Delete | OperationName::Update | OperationName::Alter
-        ) && rewrite.changes_rows;
+        ) && rewrite.changes_rows
+            && self.table_since != entry.version;
         let mut left_out = RowChange::of(rewrite, entry);
         let has_new_rows = rewrite.changes_rows && left_out.has_new_rows;
         left_out.inputs.retain(|path| !is_admitted || !self.state.files.contains_key(path));

@@ -335,7 +335,7 @@ impl TakeBack {
 }
 
 /// Those of `files` that can be read with the table's columns. The others are set aside: since they were given
-/// up, the table has gained a column with the name of one of theirs and another type.
+/// up, the table has gained a column with the name of one of theirs and another type, or has had its columns changed.
 async fn fitting(
     ledger: &Ledger,
     loss: &Loss,
@@ -348,9 +348,14 @@ async fn fitting(
     for add in files {
         let contents = contents_again(loss, ledger, &add).await?;
         let file = LostFile::of(&contents.file, None);
+        let names = contents.footer().map(|it| it.file_metadata().schema_descr_ptr());
+        let names = names.iter().flat_map(|it| it.columns()).map(|column| column.name());
+        let mut names = names.filter(|&name| name != crate::NANOS_COLUMN).enumerate();
+        let has_its_names = table.first_id() == table.id
+            || names.all(|(place, name)| table.schema.index_of(name).ok() == Some(place));
         match contents.batches(table.stored_schema().clone())?.next() {
-            Some(Err(_)) => report.set_aside.push(SetAside { file, overlap: Overlap::Unknown }),
-            _ => fitting.push(add),
+            None | Some(Ok(_)) if has_its_names => fitting.push(add),
+            _ => report.set_aside.push(SetAside { file, overlap: Overlap::Unknown }),
         }
     }
     Ok(fitting)

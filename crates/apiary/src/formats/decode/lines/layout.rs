@@ -100,7 +100,7 @@ impl Layout {
             lacks_time_option: false,
             primary_key,
         };
-        for (column, key) in names.columns {
+        for (column, key) in names.aliases.into_iter().chain(names.columns) {
             let column = layout.by_folded_name.get(&*folded(&column));
             layout.enter(&key, *column.ok_or_else(|| Flaw::new("the table lacks a column"))?);
         }
@@ -146,7 +146,7 @@ impl Layout {
             self.origins.each_ref().map(|it| it.first.clone().filter(|_| it.is_first_new));
         let named = |(key, at): &(LineKey, usize)| (self.columns[*at].name().clone(), key.clone());
         let columns = self.new_keys.iter().map(named).collect();
-        LineNames { bucket, measurement, older: None, columns }
+        LineNames { bucket, measurement, columns, ..LineNames::default() }
     }
 
     /// What an existing table must undergo to take these lines. It is as `older` says now, which is recorded if

@@ -73,12 +73,18 @@ impl Command {
                 return match header_of_create_as(tokens.iter().copied()) {
                     Some((TableKind::Table, _)) => write("SELECT", true),
                     Some((TableKind::View, _)) => write("CREATE VIEW", false),
+                    Some((TableKind::MaterializedView, _)) => {
+                        write("CREATE MATERIALIZED VIEW", false)
+                    }
                     Some((TableKind::Alert, _)) => write("CREATE ALERT", false),
                     None => write("CREATE TABLE", false),
                 };
             }
             Some("drop") if words.get(1) == Some(&"view") => return write("DROP VIEW", false),
             Some("drop") if words.get(1) == Some(&"alert") => return write("DROP ALERT", false),
+            Some("drop") if words.get(1) == Some(&"materialized") => {
+                return write("DROP MATERIALIZED VIEW", false);
+            }
             Some("truncate") => return write("TRUNCATE TABLE", false),
             Some("restore") => return write("RESTORE", true),
             Some("alter") => return write("ALTER TABLE", false),

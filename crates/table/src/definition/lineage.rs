@@ -1,0 +1,124 @@
+//! What a table remembers of the definitions from which it was made.
+//!
+//! A table gets a new id when its columns are [changed](super::column_changes), so that the ledger turns down
+//! whatever was prepared for the old ones. It is still the same table to its writers, whose idempotency keys go
+//! by its first id, and to its views, which know each column by a number that no rename changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use apiary_bucket::Env;
+use arrow::datatypes::FieldRef;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::{Definition, new_id};
+use crate::Result;
+use crate::delta::actions::Metadata;
+
+/// Holds a [`Lineage`] as JSON. A table that has had only one id lacks it.
+const LINEAGE: &str = "apiary-lineage";
+const MOST_EARLIER_IDS: usize = 32;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Lineage {
+    /// The id that `CREATE` gave. It outlasts a drop that is undone.
+    origin: Uuid,
+    /// The ids that the table has had since it last came to exist: the first, and the most recent.
+    earlier_ids: Vec<Uuid>,
+    /// Columns are numbered in order from 0, leaving out these.
+    pub(super) dropped_columns: BTreeSet<u32>,
+}
+
+impl Lineage {
+    pub(super) fn record_in(&self, metadata: &mut Metadata) {
+        let json = serde_json::to_string(self).expect("it is plain data");
+        metadata.configuration.insert(LINEAGE.to_owned(), json);
+    }
+}
+
+/// The names that some columns of a table had when a view of it was made.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ColumnNames {
+    pub(crate) origin: Uuid,
+    by_number: BTreeMap<u32, String>,
+}
+
+impl ColumnNames {
+    /// Those of the columns of `table` that `is_used`.
+    pub fn of(table: &Definition, is_used: impl Fn(&str) -> bool) -> ColumnNames {
+        let used = table.numbered_columns().filter(|(_, column)| is_used(column.name()));
+        let by_number = used.map(|(number, column)| (number, column.name().clone())).collect();
+        ColumnNames { origin: table.origin(), by_number }
+    }
+
+    /// What the view calls each column of `table`, if that is the same table and some have been renamed.
+    pub fn aliases_for(&self, table: &Definition) -> Option<Vec<String>> {
+        let columns = Vec::from_iter(
+            table.numbered_columns().map(|(number, it)| (self.by_number.get(&number), it.name())),
+        );
+        let is_renamed = columns.iter().any(|(then, now)| then.is_some_and(|then| then != *now));
+        let taken = BTreeSet::from_iter(columns.iter().filter_map(|(then, _)| *then));
+        let alias = |&(then, now): &(Option<&String>, &String)| match then {
+            Some(then) => then.clone(),
+            None if taken.contains(now) => format!("{now} (another column)"),
+            None => now.clone(),
+        };
+        (is_renamed && self.origin == table.origin()).then(|| columns.iter().map(alias).collect())
+    }
+}
+
+impl Definition {
+    fn lineage(&self) -> Lineage {
+        let stored = self.metadata.configuration.get(LINEAGE);
+        let stored = stored.and_then(|json| serde_json::from_str(json).ok());
+        stored.unwrap_or_else(|| Lineage { origin: self.id, ..Lineage::default() })
+    }
+
+    /// The lineage of the same table under its next id.
+    pub(super) fn next_lineage(&self) -> Lineage {
+        let mut lineage = self.lineage();
+        if lineage.earlier_ids.len() == MOST_EARLIER_IDS {
+            lineage.earlier_ids.remove(1);
+        }
+        lineage.earlier_ids.push(self.id);
+        lineage
+    }
+
+    pub(crate) fn origin(&self) -> Uuid {
+        self.lineage().origin
+    }
+
+    /// The id that the table had before any of its columns was renamed, dropped or given another type.
+    pub fn first_id(&self) -> Uuid {
+        self.lineage().earlier_ids.first().copied().unwrap_or(self.id)
+    }
+
+    /// Whether this is the table that had `id`, and has not been dropped since.
+    pub(crate) fn continues(&self, id: Uuid) -> bool {
+        self.id == id || self.lineage().earlier_ids.contains(&id)
+    }
+
+    pub(crate) fn numbered_columns(&self) -> impl Iterator<Item = (u32, &FieldRef)> {
+        let dropped = self.lineage().dropped_columns;
+        (0..).filter(move |number| !dropped.contains(number)).zip(self.schema.fields())
+    }
+
+    /// Another table that is defined alike.
+    pub(crate) fn anew(&self, env: &Env) -> Result<Definition> {
+        let mut metadata = Metadata { id: new_id(env), ..self.metadata() };
+        Lineage { earlier_ids: Vec::new(), ..self.lineage() }.record_in(&mut metadata);
+        Definition::try_from(metadata)
+    }
+
+    /// The same table with the columns and options that it had in the `earlier` definition.
+    pub(crate) fn taken_back_to(&self, earlier: &Definition, env: &Env) -> Result<Definition> {
+        let next_number = |it: &Definition| {
+            (it.schema.fields().len() + it.lineage().dropped_columns.len()) as u32
+        };
+        let mut dropped_columns = earlier.lineage().dropped_columns;
+        dropped_columns.extend(next_number(earlier)..next_number(self));
+        let mut metadata = Metadata { id: new_id(env), ..earlier.metadata() };
+        Lineage { dropped_columns, ..self.next_lineage() }.record_in(&mut metadata);
+        Definition::try_from(metadata)
+    }
+}

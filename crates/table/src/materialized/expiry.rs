@@ -1,0 +1,144 @@
+//! One attempt at expiring files of a table that has had materialized views: the [three steps](super).
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::datatypes::Int64Type;
+use async_trait::async_trait;
+
+use super::{Expiries, Step};
+use crate::commit::commit_request::{Operation, Request};
+use crate::commit::transact::Transact;
+use crate::ledger::{Change, State};
+use crate::{
+    Alteration, Append, Bound, Condition, DataFile, Error, Result, Snapshot, Tables, Workspace,
+};
+
+/// The rest are left to the next attempt, so that a failure wastes little.
+const MOST_FILES: usize = 64;
+
+/// Runs the queries of materialized views, which this crate cannot.
+#[async_trait]
+pub trait Aggregator: Debug + Send + Sync {
+    /// Pushes what `view` gives if its table is `table`, with `expiry` as one more column. Returns the memory
+    /// that `figures` needs until it is finished.
+    async fn aggregate(
+        &self,
+        view: Snapshot,
+        table: Snapshot,
+        expiry: u64,
+        figures: &mut Append,
+    ) -> Result<Option<Workspace>>;
+}
+
+impl Tables {
+    /// Removes some of the `expired` files of `table`, once its views have their figures. Returns how many rows they had.
+    pub(crate) async fn expire_into_views(
+        &self,
+        table: &Snapshot,
+        seen: &Expiries,
+        mut expired: Vec<&Arc<DataFile>>,
+        aggregator: Option<&dyn Aggregator>,
+    ) -> Result<u64> {
+        let _pin = self.pin(table);
+        expired.truncate(MOST_FILES);
+        let rows = with_only(table, &expired)?;
+        let views = self.materialized_views(table.name(), table.definition()).await?;
+        views.iter().try_for_each(|view| view.check_figures_for(table.definition()))?;
+        // A view is ahead of a table that has come back from a backup or a drop.
+        let attempts = views.iter().filter_map(|it| it.definition().materialized());
+        let number = attempts.map(|it| it.progress.last).fold(seen.begun, u64::max) + 1;
+
+        let mut expected = seen.clone();
+        if !views.is_empty() {
+            let aggregator =
+                aggregator.ok_or_else(|| Error::internal("this node runs no queries"))?;
+            let begin = Alteration::of_expiry(Step::Begin { seen: seen.clone(), number });
+            self.alter(table, begin, None).await.map_err(|it| as_conflict(it, table))?;
+            expected = seen.begun(number);
+            for view in &views {
+                let add = self.add_figures(view, &rows, (seen.committed, number), aggregator);
+                add.await.map_err(|it| as_conflict(it, table))?;
+            }
+        }
+
+        let before = self.snapshot(table.name()).await?.definition().clone();
+        if before.expiries() != Some(&expected)
+            || before.options.retention != table.definition().options.retention
+        {
+            return Err(Error::Conflicted(table.name().clone()));
+        }
+        let mut after = Expiries { begun: number, committed: number, kept: number, ..expected };
+        let origin = |view: &Snapshot| (view.name().clone(), Some(view.definition().origin()));
+        after.views.extend(views.iter().map(origin));
+        let after = Arc::new(before.with_expiries(&after)?);
+        let remove = expired.iter().map(|file| file.path().to_owned()).collect();
+        let operation = Operation::Transact(Transact::expiring(before, after, remove));
+        let table = self.table(table.name());
+        let decision = table.writer().await?.submit(Request::new(None, operation)).await?;
+        Ok(table.acknowledge(&decision, rows.rows())?.rows)
+    }
+
+    async fn add_figures(
+        &self,
+        view: &Snapshot,
+        rows: &Snapshot,
+        (committed, number): (u64, u64),
+        aggregator: &dyn Aggregator,
+    ) -> Result<()> {
+        let Some(seen) = view.definition().materialized().map(|it| it.progress.clone()) else {
+            return Err(Error::internal("only a materialized view has figures"));
+        };
+        let transaction = self.transaction();
+        if seen.last > committed {
+            transaction.delete(view, Arc::new(Above(committed as i64)), usize::MAX, None).await?;
+        }
+        let step = Step::AddFigures { seen, committed, number };
+        transaction.alter(view, Alteration::of_expiry(step))?;
+        let mut figures = transaction.append(&view.figures()?).await?;
+        let query = view.definition().with_materialized(|it| it.gives_figures = true)?;
+        let workspace = aggregator
+            .aggregate(view.defined_as(query)?, rows.clone(), number, &mut figures)
+            .await?;
+        transaction.insert(view, figures).await?;
+        drop(workspace);
+        transaction.commit_with_key(view.name(), None).await.map(drop)
+    }
+}
+
+/// A [`Step`] that has been overtaken fails as any unfit alteration does.
+fn as_conflict(error: Error, table: &Snapshot) -> Error {
+    match error {
+        Error::InvalidDefinition(_) | Error::RowsChanged(_) | Error::Dropped(_) => {
+            Error::Conflicted(table.name().clone())
+        }
+        other => other,
+    }
+}
+
+fn with_only(table: &Snapshot, files: &[&Arc<DataFile>]) -> Result<Snapshot> {
+    let mut state = State::empty(table.name().clone());
+    (state.next, state.definition) = (table.version().next(), Some(table.definition().clone()));
+    files.iter().try_for_each(|file| state.apply(Change::AddFile(file.add())))?;
+    Snapshot::new(Arc::new(state))
+}
+
+/// Matches the figures of the attempts after this one.
+struct Above(i64);
+
+impl Condition for Above {
+    fn candidates(&self, view: &Snapshot) -> Vec<Arc<DataFile>> {
+        let schema = &view.definition().schema;
+        let is_earlier = |file: &DataFile| {
+            let last = &file.column_stats(schema, schema.fields().len() - 1).max;
+            matches!(last, Some(Bound::Int(last)) if *last <= self.0)
+        };
+        view.files().filter(|file| !is_earlier(file)).cloned().collect()
+    }
+
+    fn test(&self, rows: &RecordBatch) -> Result<BooleanArray> {
+        let numbers = rows.column(rows.num_columns() - 1).as_primitive::<Int64Type>();
+        Ok(BooleanArray::from_unary(numbers, |number| number > self.0))
+    }
+}

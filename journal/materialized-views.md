@@ -1,0 +1,39 @@
+# A materialized view stores only what has expired
+
+## The problem
+
+Hourly figures should last ten years while raw rows last months. They must be current, take late rows, and count each row once, and no commit spans two tables.
+
+## The options
+
+Only the last was built. The others fail on their face.
+
+| | against |
+| --- | --- |
+| let summaries outlive their files | they are a cache: small files have none, and a damaged one is made again from its rows |
+| recompute recent hours on a schedule, as TimescaleDB does | retention goes by the time of commit, so an hour can be half expired, and recomputing it loses that half |
+| add to the view at every commit | a second commit for each, and `DELETE` and corrections would have to subtract from a minimum |
+| **aggregate files as they expire, and merge with the live rows at each query** | a query of recent hours is no quicker than a plain view's |
+
+Summaries already make that query quick, so nothing is lost. Writers do no more than before, and nor does an idle swarm.
+
+## Counting once
+
+`table/src/materialized/mod.rs` has the three steps. The first sketch marked the expiring files in the ledger so that nothing else could replace them. That needs a rule in every rewrite,
+and a `DELETE` would wait for a dead node. Here an attempt holds nothing: if a file is replaced, the last step fails, and the next attempt discards the figures.
+An expiry is two commits to the table, and one to each view, in place of one.
+
+Because readers go by a number in the table's definition, `RESTORE` only has to put that number back.
+
+A query reads the two ledgers side by side, so the view's may be from before an expiry that the table's has. It sees that from the numbers and starts again. Reading them in turn would
+cost every query a round trip. A backup does copy them in turn.
+
+## What is refused, and why
+
+Figures are worked out once, by some node, so they must not depend on the reader. Rather than list the expressions that follow a session's time zone, the query is planned in two zones and the
+plans are compared. The query is cut in two on the syntax tree, so that the live half reaches the optimiser as any other aggregate does.
+
+## What is left
+
+A key is forgotten with its row, so a point that is sent again after it has expired counts twice. Refusing writes into expired time would close that, and would also refuse honest late rows.
+Figures of one hour from several expiries are never merged with each other. With rows that mostly come on time there are one or two.
