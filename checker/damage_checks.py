@@ -289,7 +289,7 @@ def _wrong_in_copy(trial: Trial, model: Model, seen: Seen, forgotten: set[str]) 
         yield "a client with no token was answered"
     for op in trial.ops:
         if op.how == "restored census" and op.ack and not (losses["lost_files"] or losses["lost_versions"]):
-            version = seen.before(op.table, trial.facts["began"])
+            version = max(seen.before(op.table, trial.facts["began"]), 0)  # It is -1 if none had been told.
             while (op.table, version) in model.committed:
                 if op.ack.rows == model.answer(op.table, version, op.sql or ""):
                     break
