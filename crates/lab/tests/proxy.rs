@@ -328,7 +328,7 @@ async fn a_sharded_bucket_decides_lists_and_deletes_as_one() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let store = s3_client(&format!("http://{}", listener.local_addr().unwrap())).build().unwrap();
     let store: Store = Arc::new(PrefixStore::new(store, PREFIX));
-    tokio::spawn(Router::new(&addresses).unwrap().serve(listener));
+    tokio::spawn(Arc::new(Router::new(&addresses).unwrap()).serve(listener));
 
     let mut keys = Vec::from_iter((0..1_100).map(|it| format!("d/{it:04}/a&b")));
     stream::iter(&keys)

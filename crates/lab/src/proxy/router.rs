@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use axum::body::{Body, to_bytes};
 use axum::serve::ListenerExt;
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::header::CONTENT_TYPE;
@@ -31,6 +32,7 @@ use crate::rig::s3_client;
 const SPARE_KEYS: usize = 16;
 
 /// The shards of one bucket. Every router of that bucket must be given them in the same order.
+#[derive(Debug)]
 pub struct Router {
     shards: Vec<(Relay, AmazonS3)>,
 }
@@ -48,10 +50,13 @@ impl Router {
     }
 
     /// Serves until it is dropped.
-    pub async fn serve(self, listener: TcpListener) -> Result<()> {
-        let router = Arc::new(self);
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
         let answer = async move |request: Request<Body>| {
-            router.answer(request).await.unwrap_or_else(|error| {
+            let (head, body) = request.into_parts();
+            let send = async {
+                self.send(Request::from_parts(head, to_bytes(body, usize::MAX).await?)).await
+            };
+            send.await.unwrap_or_else(|error| {
                 eprintln!("a shard failed: {error:#}");
                 s3_error(StatusCode::BAD_GATEWAY, "InternalError")
             })
@@ -60,9 +65,8 @@ impl Router {
         Ok(axum::serve(listener, axum::Router::new().fallback(answer)).await?)
     }
 
-    async fn answer(&self, request: Request<Body>) -> Result<Response<Body>> {
+    pub(super) async fn send(&self, request: Request<Bytes>) -> Result<Response<Body>> {
         let (head, body) = request.into_parts();
-        let body = to_bytes(body, usize::MAX).await?;
         let operation = Operation::decode(&head, &body);
         let xml = match operation.verb {
             Verb::List => self.list(&PageQuery::of(&operation.query)).await?,

@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use super::listing::{Catalogue, Listed};
 use super::profile::Profile;
 use super::request::{Operation, Verb};
+use super::router::Router;
 
 /// Requests wait out their latency without a connection to the store, so a few serve all nodes.
 const STORE_CONNECTIONS: usize = 256;
@@ -35,6 +36,8 @@ const STREAMED_BYTES: u64 = 256 * 1024;
 pub struct Target {
     /// Its address.
     pub address: SocketAddr,
+    /// The router that serves there, if it is in this process. Calling it saves a connection's work.
+    pub router: Option<Arc<Router>>,
     /// The bucket whose listings can be made stale.
     pub bucket: String,
     /// The cluster's prefix within the bucket, which is left off the keys that the proxy reports.
@@ -133,7 +136,10 @@ impl Upstream {
 
     async fn forward(&self, request: Request<Bytes>, may_stream: bool) -> Result<Response<Body>> {
         let _connection = self.connections.acquire().await?;
-        let (head, body) = self.relay.send(request).await?.into_parts();
+        let (head, body) = match &self.target.router {
+            Some(router) => router.send(request).await?.into_parts(),
+            None => self.relay.send(request).await?.into_parts(),
+        };
         let body = match may_stream && body.size_hint().lower() >= STREAMED_BYTES {
             true => body,
             false => to_bytes(body, usize::MAX).await?.into(),
@@ -143,6 +149,7 @@ impl Upstream {
 }
 
 /// Passes requests on to one store.
+#[derive(Debug)]
 pub(super) struct Relay {
     address: String,
     client: Client<HttpConnector, Body>,

@@ -46,7 +46,7 @@ pub use self::usage::Usage;
 use self::yard::Yard;
 pub(crate) use self::yard::claim_address;
 use crate::client::Client;
-use crate::proxy::{Profile, Proxy, Target};
+use crate::proxy::{Profile, Proxy, Router, Target};
 
 /// The name of the rig's bucket.
 pub const BUCKET: &str = "lab";
@@ -81,8 +81,8 @@ pub struct RigConfig {
     pub store_dir: Option<PathBuf>,
     /// An earlier rig's `store_dir`, of which the store starts as a copy.
     pub store_from: Option<PathBuf>,
-    /// Where the store is, if the rig is to start only the nodes.
-    pub store_at: Option<SocketAddr>,
+    /// The router of a sharded store and where it serves, if the rig is to start only the nodes.
+    pub router: Option<(Arc<Router>, SocketAddr)>,
     /// How often the first nodes' memory is sampled. The later ones are looked at less often.
     pub memory_poll: Duration,
     /// Where the store and the nodes are, if the rig is to start neither.
@@ -101,7 +101,7 @@ impl RigConfig {
             seed: 0,
             store_dir: None,
             store_from: None,
-            store_at: None,
+            router: None,
             memory_poll: Duration::from_millis(5),
             elsewhere: None,
         }
@@ -137,13 +137,15 @@ impl Rig {
     /// Starts everything, installing the store if need be, and returns once every node serves.
     pub async fn start(config: RigConfig) -> Result<Rig> {
         let yard = Arc::new(Yard::new()?);
-        let store = match config.elsewhere.as_ref().map(|it| it.store_at).or(config.store_at) {
+        let (router, router_at) = config.router.clone().unzip();
+        let store = match config.elsewhere.as_ref().map(|it| it.store_at).or(router_at) {
             Some(address) => Store::at(address),
             None => Store::start(&yard, &config).await?,
         };
         let client = store.client()?;
         let target = Target {
             address: store.address,
+            router,
             bucket: BUCKET.to_owned(),
             prefix: PREFIX.to_owned(),
             store: client.clone(),

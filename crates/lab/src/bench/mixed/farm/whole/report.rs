@@ -47,7 +47,7 @@ pub(super) struct Machines {
     /// Of the largest board, since its shed started.
     peak_rss_bytes: u64,
     live_boards_declared_dead: usize,
-    worker_crashes: usize,
+    worker_restarts: usize,
     /// The boards that were not running at the end, whether or not the act had killed them.
     deaths: Vec<String>,
 }
@@ -78,7 +78,7 @@ impl Machines {
             card_bytes_per_s: rate(|it| it.card_bytes as f64),
             peak_rss_bytes: after.iter().map(|it| it.peak_rss_bytes).max().unwrap_or(0),
             live_boards_declared_dead: growth(|it| it.fenced),
-            worker_crashes: growth(|it| it.worker_crashes),
+            worker_restarts: growth(|it| it.worker_restarts),
             deaths: after.iter().flat_map(|it| it.deaths.clone()).collect(),
         }
     }
@@ -112,14 +112,14 @@ impl fmt::Display for Figures {
 impl fmt::Display for Machines {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Machines {
-            cores_a_board, cores_busy, live_boards_declared_dead, worker_crashes, ..
+            cores_a_board, cores_busy, live_boards_declared_dead, worker_restarts, ..
         } = self;
         let [down, up, cards] = [self.bytes_down_per_s, self.bytes_up_per_s, self.card_bytes_per_s]
             .map(|rates| rates.map(|rate| rate / 1e6));
         write!(
             out,
             "  {live_boards_declared_dead} live boards were declared dead, {} are not running, \
-             {worker_crashes} query workers crashed; the largest board has taken {} MiB\n  \
+             {worker_restarts} query workers restarted; the largest board has taken {} MiB\n  \
              a board has one core at most, and {cores_a_board:.2} when all are busy\n  \
              the average shed and the busiest: {cores_busy:.1?} cores; MB a second: {down:.2?} down, \
              {up:.2?} up, {cards:.0?} to and from cards",

@@ -95,6 +95,12 @@ pub struct Args {
     held_out: bool,
     #[command(flatten)]
     corpus: CorpusArgs,
+    /// Asks other questions, on other boards
+    #[arg(long, default_value_t = 0)]
+    round: u32,
+    /// Does not count every row at the end, which only the last run on a bucket has to do
+    #[arg(long)]
+    no_audit: bool,
     /// How many scans the bill is sampled from, and ten times as many routine questions
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
     pub(super) billed_scans: u16,
@@ -145,9 +151,11 @@ pub async fn run(args: &Args) -> Result<Vec<(String, Value)>> {
         });
         fs::write(args.file("json"), serde_json::to_vec(&findings)?)?;
     }
-    note(started, "counting every row");
-    sheds.order_all(Order::Limit(Limits::Latency)).await?;
-    audit(&sheds.client(), farm.desk.present.acknowledged(), &farm.transcript).await?;
+    if !args.no_audit {
+        note(started, "counting every row");
+        sheds.order_all(Order::Limit(Limits::Latency)).await?;
+        audit(&sheds.client(), farm.desk.present.acknowledged(), &farm.transcript).await?;
+    }
     note(started, "done");
     Ok(findings)
 }
@@ -219,7 +227,8 @@ impl<'a> Farm<'a> {
         let opened = desk.present.now();
         let closing = opened + millis(args.duration + fault_lasts);
         let people = args.users + if act == Act::Users { 0 } else { args.scanners };
-        let crowd = users::open(desk, people, closing, opened as u64, |seat, _| User {
+        let seed = u64::from(args.round) << 8 | act as u64;
+        let crowd = users::open(desk, people, closing, seed, |seat, _| User {
             questions: self.questions.clone(),
             boards: sheds.boards(),
             think: (seat < args.users).then_some(args.think),

@@ -121,7 +121,8 @@ pub(super) struct Status {
     pub(super) card_bytes: u64,
     /// How often a running board found that it had been declared dead.
     pub(super) fenced: usize,
-    pub(super) worker_crashes: usize,
+    /// How often a query worker has ended, for any reason.
+    pub(super) worker_restarts: usize,
     /// The last words of each board that is not running.
     pub(super) deaths: Vec<String>,
 }
@@ -160,12 +161,9 @@ impl Shed {
     pub async fn start(args: &Args) -> Result<Shed> {
         let (own_ip, claim) = claim_address()?;
         let (ip, mut servers) = (args.listen.unwrap_or(own_ip.into()), JoinSet::new());
-        // The proxy opens its ports beside the store's, and those are for this machine alone.
-        let store_at = SocketAddr::new(own_ip.into(), STORE_PORT + 1);
-        for address in [store_at, SocketAddr::new(ip, STORE_PORT)] {
-            servers.spawn(Router::new(&args.shards)?.serve(TcpListener::bind(address).await?));
-        }
-        let boards = Arc::new(Boards::start(args, ip, store_at).await?);
+        let router = Arc::new(Router::new(&args.shards)?);
+        servers.spawn(router.clone().serve(TcpListener::bind((ip, STORE_PORT)).await?));
+        let boards = Arc::new(Boards::start(args, ip, router).await?);
 
         let obeying = boards.clone();
         let obey = async move |Json(order)| match obeying.obey(order).await {
@@ -193,11 +191,11 @@ impl Drop for Shed {
 }
 
 impl Boards {
-    async fn start(args: &Args, ip: IpAddr, store_at: SocketAddr) -> Result<Boards> {
+    async fn start(args: &Args, ip: IpAddr, router: Arc<Router>) -> Result<Boards> {
         let per_shed = args.boards.map_or(TRUE_BOARDS_PER_SHED, f64::from);
         let [first, end] = [0, 1].map(|next| ((args.number + next) as f64 * per_shed) as usize);
         let config = RigConfig {
-            store_at: Some(store_at),
+            router: Some((router, SocketAddr::new(ip, STORE_PORT))),
             memory_poll: MEMORY_POLL,
             seed: args.rig.seed ^ args.number as u64,
             ..args.rig.config()?
@@ -280,6 +278,7 @@ impl Boards {
         let (nodes, (cpu_s, peak_rss_bytes)) = (self.rig.nodes(), usage(&self.rig));
         let last_words =
             |node: &Arc<Node>| format!("{}-{}: {}", node.site(), node.index(), node.log_tail(3));
+        let logged = |phrase| nodes.iter().map(|it| it.log_lines_with(&[phrase]).len()).sum();
         Ok(Status {
             boards: nodes.len(),
             cores: self.cores.len(),
@@ -287,8 +286,8 @@ impl Boards {
             cpu_s,
             peak_rss_bytes,
             card_bytes: card_bytes(&nodes)?,
-            fenced: nodes.iter().map(|it| it.log_lines_with(&["fenced; rejoining"]).len()).sum(),
-            worker_crashes: nodes.iter().map(|node| node.worker_crashes().len()).sum(),
+            fenced: logged("fenced; rejoining"),
+            worker_restarts: logged("the query worker has ended"),
             deaths: nodes.iter().filter(|node| node.has_ended()).map(last_words).collect(),
         })
     }
