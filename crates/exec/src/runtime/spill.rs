@@ -6,6 +6,9 @@
 //! - **Stalled.** One thread makes every call on the disk, in the order in which they were asked for.
 //!   DataFusion writes without yielding, so a query's thread has to wait when that one is behind, and the
 //!   scheduler then starts stand-ins for it. Nobody waits for a call that has taken [`STALL_LIMIT`].
+//!
+//! A sort that is short of memory may spill tens of thousands of times. So that the node does not run out of
+//! descriptors, spills beyond the first [`MOST_OWN_FILES`] share their files.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -14,7 +17,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
@@ -32,6 +35,10 @@ use super::{cancel, scheduler};
 use crate::error::Error;
 
 const BLOCK_BYTES: usize = 128 << 10;
+
+const MOST_OWN_FILES: u64 = 128;
+/// A shared file is freed only with the last of its spills, so it takes no new ones beyond this size.
+const SHARED_FILE_BYTES: u64 = 64 << 20;
 
 /// Writers wait while this much has yet to reach the disk.
 const BACKLOG_BYTES: usize = 2 << 20;
@@ -59,6 +66,8 @@ struct Disk {
     next_name: AtomicU64,
     limit_bytes: u64,
     used_bytes: AtomicU64,
+    files: AtomicU64,
+    shared: Mutex<Weak<Backing>>,
     stall_limit: Duration,
     calls: mpsc::Sender<Call>,
     /// When the call began that is being made now.
@@ -85,6 +94,8 @@ impl Spills {
             next_name: AtomicU64::new(env.random_u64()),
             limit_bytes,
             used_bytes: AtomicU64::new(0),
+            files: AtomicU64::new(0),
+            shared: Mutex::default(),
             stall_limit: STALL_LIMIT,
             calls,
             busy_since,
@@ -99,11 +110,18 @@ impl Spills {
 
     fn file(&self) -> Arc<Blocks> {
         let disk = Arc::clone(&self.0);
-        let name =
-            format!("apiary-{}-{:x}", std::process::id(), disk.next_name.fetch_add(1, Relaxed));
-        let path = disk.folder.clone().unwrap_or_else(std::env::temp_dir).join(name);
-        let (file, failure, blocks) = Default::default();
-        Arc::new(Blocks { disk, path, file, failure, blocks })
+        let backing = if disk.files.load(Relaxed) < MOST_OWN_FILES {
+            Backing::new(&disk)
+        } else {
+            let mut shared = disk.shared.lock();
+            let with_room =
+                shared.upgrade().filter(|it| it.size_bytes.load(Relaxed) < SHARED_FILE_BYTES);
+            let backing = with_room.unwrap_or_else(|| Backing::new(&disk));
+            *shared = Arc::downgrade(&backing);
+            backing
+        };
+        let (size_bytes, failure, blocks) = Default::default();
+        Arc::new(Blocks { disk, backing, size_bytes, failure, blocks })
     }
 }
 
@@ -157,12 +175,20 @@ fn failure(kind: io::ErrorKind, why: impl std::fmt::Display) -> DataFusionError 
     ))
 }
 
-/// One file.
-struct Blocks {
+/// A file on the disk.
+struct Backing {
     disk: Arc<Disk>,
     path: PathBuf,
     /// It is made by the first write.
     file: OnceLock<File>,
+    size_bytes: AtomicU64,
+}
+
+/// One spill.
+struct Blocks {
+    disk: Arc<Disk>,
+    backing: Arc<Backing>,
+    size_bytes: AtomicU64,
     /// The first write that failed.
     failure: OnceLock<io::Error>,
     blocks: Mutex<Vec<Block>>,
@@ -176,42 +202,26 @@ struct Block {
 }
 
 impl Blocks {
-    fn size_bytes(&self) -> u64 {
-        self.blocks.lock().last().map_or(0, |last| last.offset + last.bytes as u64)
-    }
-
     fn check_written(&self) -> Result<()> {
         self.failure.get().map_or(Ok(()), |error| Err(failure(error.kind(), error)))
     }
 
     /// Returns at once. Any later read finds the block, or the reason why it is not there.
     fn append(self: &Arc<Self>, data: Vec<u8>) {
-        let (offset, bytes, checksum) =
-            (self.size_bytes(), data.len(), XxHash64::oneshot(0, &data));
+        let (bytes, checksum) = (data.len(), XxHash64::oneshot(0, &data));
+        let offset = self.backing.size_bytes.fetch_add(bytes as u64, Relaxed);
+        self.size_bytes.fetch_add(bytes as u64, Relaxed);
         self.disk.used_bytes.fetch_add(bytes as u64, Relaxed);
         *self.disk.backlog_bytes.lock() += bytes;
         let pending = Pending { file: Arc::clone(self), data };
         // The write is in the queue before any reader can know of the block.
         self.disk.call(move || {
             let Pending { file, data } = &pending;
-            if let Err(error) = file.opened().and_then(|it| it.write_all_at(data, offset)) {
+            if let Err(error) = file.backing.opened().and_then(|it| it.write_all_at(data, offset)) {
                 file.failure.set(error).ok();
             }
         });
         self.blocks.lock().push(Block { offset, bytes, checksum });
-    }
-
-    /// Only for the disk's own thread.
-    fn opened(&self) -> io::Result<&File> {
-        if let Some(file) = self.file.get() {
-            return Ok(file);
-        }
-        let file = create(&self.path)?;
-        // Nobody would clear the system's directory of what a node that is killed leaves there.
-        if self.disk.folder.is_none() {
-            fs::remove_file(&self.path).ok();
-        }
-        Ok(self.file.get_or_init(|| file))
     }
 
     /// What `look` makes of the file, once all earlier writes are done. Fails only if the disk stalls.
@@ -220,7 +230,7 @@ impl Blocks {
         look: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
     ) -> Result<io::Result<T>> {
         let (this, (sender, mut reply)) = (Arc::clone(self), oneshot::channel());
-        self.disk.call(move || drop(sender.send(this.opened().and_then(look))));
+        self.disk.call(move || drop(sender.send(this.backing.opened().and_then(look))));
         loop {
             self.disk.check_alive()?;
             if let Ok(reply) = tokio::time::timeout(TICK, &mut reply).await {
@@ -237,7 +247,8 @@ impl Blocks {
         let error = match self.ask(read).await? {
             Ok(data) if XxHash64::oneshot(0, &data) == block.checksum => return Ok(data.into()),
             Ok(_) => {
-                let why = format!("{} does not hold what was written to it", self.path.display());
+                let why =
+                    format!("{} does not hold what was written to it", self.backing.path.display());
                 failure(io::ErrorKind::InvalidData, why)
             }
             Err(error) => failure(error.kind(), error),
@@ -269,9 +280,34 @@ fn create(path: &Path) -> io::Result<File> {
     }
 }
 
-impl Drop for Blocks {
+impl Backing {
+    fn new(disk: &Arc<Disk>) -> Arc<Backing> {
+        let name =
+            format!("apiary-{}-{:x}", std::process::id(), disk.next_name.fetch_add(1, Relaxed));
+        let path = disk.folder.clone().unwrap_or_else(std::env::temp_dir).join(name);
+        disk.files.fetch_add(1, Relaxed);
+        let (file, size_bytes) = Default::default();
+        Arc::new(Backing { disk: Arc::clone(disk), path, file, size_bytes })
+    }
+
+    /// Only for the disk's own thread.
+    fn opened(&self) -> io::Result<&File> {
+        if let Some(file) = self.file.get() {
+            return Ok(file);
+        }
+        let file = create(&self.path)?;
+        // Nobody would clear the system's directory of what a node that is killed leaves there.
+        if self.disk.folder.is_none() {
+            fs::remove_file(&self.path).ok();
+        }
+        Ok(self.file.get_or_init(|| file))
+    }
+}
+
+impl Drop for Backing {
     fn drop(&mut self) {
-        self.disk.used_bytes.fetch_sub(self.size_bytes(), Relaxed);
+        self.disk.used_bytes.fetch_sub(*self.size_bytes.get_mut(), Relaxed);
+        self.disk.files.fetch_sub(1, Relaxed);
         // Even closing a file can block.
         if let Some(file) = self.file.take() {
             let path = mem::take(&mut self.path);
@@ -320,7 +356,7 @@ struct Spill(Arc<Blocks>);
 
 impl SpillFile for Spill {
     fn size(&self) -> Option<u64> {
-        Some(self.0.size_bytes())
+        Some(self.0.size_bytes.load(Relaxed))
     }
 
     fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
@@ -448,6 +484,30 @@ mod tests {
             spoil(&OpenOptions::new().write(true).open(path).unwrap());
             assert_eq!(Error::from(read(&file).await.unwrap_err()).kind(), ErrorKind::Unavailable);
         }
+    }
+
+    #[tokio::test]
+    async fn thousands_of_spills_take_few_files_and_give_all_their_room_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let spills = spills(folder.path(), Duration::MAX);
+        let files = Vec::from_iter((0..2_000).map(|_| spills.create_temp_file("a test").unwrap()));
+        for half in ["first", "second"] {
+            for (number, file) in files.iter().enumerate() {
+                write!(file.open_writer().unwrap(), "{half} {number};").unwrap();
+            }
+        }
+        for (number, file) in files.iter().enumerate() {
+            assert_eq!(
+                read(file).await.unwrap(),
+                format!("first {number};second {number};").as_bytes()
+            );
+        }
+        assert_eq!(fs::read_dir(&folder).unwrap().count() as u64, MOST_OWN_FILES + 1);
+        drop(files);
+        let (done, is_done) = mpsc::channel();
+        spills.0.call(move || done.send(()).unwrap());
+        is_done.recv().unwrap();
+        assert_eq!(spills.0.used_bytes.load(Relaxed), 0);
     }
 
     #[tokio::test]
