@@ -28,6 +28,7 @@ fn handlers() -> Vec<Handler> {
         handler::<plan::Start>(),
         handler::<read_ahead::ReadAhead>(),
         handler::<swarm::Explain>(),
+        handler::<swarm::FindParts>(),
         handler::<swarm::IsWorthSpreading>(),
         handler::<swarm::OpenJob>(),
         handler::<swarm::RunLastStep>(),

@@ -107,6 +107,13 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/", "jobs/*/out/?.*", Last, IsAnError),
     kind("jobs/KEY/NONCE/out/answer.RANDOM/", "jobs/*/out/answer.*", First, IsAnError),
     kind("jobs/KEY/NONCE/progress/NODE", "{job}/progress/1", Planted("{}"), CostsOnlyTime),
+    kind(
+        "jobs/KEY/NONCE/asked/NODE/SLOT",
+        "{job}/asked/0000000000000001/00000000000000000000",
+        Planted("{}"),
+        CostsOnlyTime,
+    ),
+    kind("jobs/KEY/NONCE/parts/STAGE.INDEX.PART", "{job}/parts/0.0.0", Planted("{}"), CostsOnlyTime),
     kind("jobs/KEY/NONCE/manifests/STAGE", "{job}/manifests/0", Planted("[]"), CostsOnlyTime),
     kind("jobs/KEY/NONCE/end", "jobs/*/end", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/last-step", "jobs/*/last-step", Last, IsAnErrorUnlessLost),

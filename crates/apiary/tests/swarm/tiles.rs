@@ -49,13 +49,8 @@ async fn the_first_scan_needs_no_rows_from_the_store_even_if_a_whole_site_has_go
     };
     ensure!(scan("t").await? == expected);
 
-    rig.nodes().iter().filter(|node| node.site() != asked.site()).for_each(|node| node.terminate());
-    // Until the roster knows, tasks go to those nodes, and whoever takes them over may need the store.
-    let is_noticed = async || {
-        let members = asked.client().members().await?;
-        Ok(members.iter().filter(|member| member.state == "alive").count() == 2)
-    };
-    eventually("the loss is in the roster", PROMISE, is_noticed).await?;
+    // The roster still has these nodes, so they are given tasks, which the other holders of their tiles must do.
+    rig.nodes().iter().filter(|node| node.site() != asked.site()).for_each(|node| node.kill());
     ensure!(scan("t WHERE x + sensor >= 0").await? == expected);
     ensure!(metric(&asked, "disk_hits_total").await? > 0);
     Ok(())

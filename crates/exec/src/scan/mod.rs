@@ -235,6 +235,8 @@ struct Selection {
     /// Exactly the rows are wanted whose value in each of these columns is in its share.
     shares: Vec<(FieldRef, Share)>,
     may_read_copies: bool,
+    /// Whether it runs as tasks, which find the copies on their cards and would have to fetch Parquet.
+    is_for_tasks: bool,
 }
 
 impl Selection {
@@ -290,6 +292,7 @@ impl ScanExec {
             series_order: None,
             shares: Vec::new(),
             may_read_copies: true,
+            is_for_tasks: false,
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }
@@ -455,6 +458,11 @@ impl ScanExec {
         &self.selection.table
     }
 
+    /// The version of the table, if the files are its own and not summaries.
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        self.selection.snapshot.as_ref()
+    }
+
     /// The files that are left after pruning by the ledger's statistics.
     pub fn files(&self) -> &[ScanFile] {
         &self.files
@@ -469,7 +477,12 @@ impl ScanExec {
     /// A guess at how much of its files it reads, which takes all columns to be of one size.
     pub fn expected_bytes(&self) -> u64 {
         let Selection { table_schema, output_schema, .. } = &*self.selection;
-        let bytes: u64 = self.files.iter().map(|file| file.size_bytes).sum();
+        let named = copy::NamedSeries::of(&self.selection);
+        let size = |file: &ScanFile| match &file.copy {
+            Some(copy) => (copy.size_bytes as f64 * named.fraction_of(copy)) as u64,
+            None => file.size_bytes,
+        };
+        let bytes: u64 = self.files.iter().map(size).sum();
         bytes * output_schema.fields().len() as u64 / table_schema.fields().len().max(1) as u64
     }
 }

@@ -57,6 +57,12 @@ impl Share {
         self.start.max((*hashes.start()).into()) < self.end.min(u64::from(*hashes.end()) + 1)
     }
 
+    /// Whether it has any of `hashes`, which ascend.
+    pub fn has_any(self, hashes: &[u32]) -> bool {
+        let next = hashes.get(hashes.partition_point(|&hash| u64::from(hash) < self.start));
+        next.is_some_and(|&hash| u64::from(hash) < self.end)
+    }
+
     /// Says of each of `values` whether it is in this share.
     pub(super) fn test(self, values: &ArrayRef) -> ArrayRef {
         let hashes = series_hashes(values);

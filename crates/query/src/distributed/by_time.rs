@@ -18,30 +18,36 @@
 
 use std::sync::Arc;
 
-use apiary_exec::scan::{Stretches, Vectors};
+use apiary_exec::scan::{Stretches, VectorStream, Vectors, coalesced};
 use apiary_planner::optimizer::fusion::{VectorSourceExec, vectors_of};
-use apiary_planner::optimizer::series_order::{Boundaries, boundaries_of};
-use arrow::array::{AsArray, BooleanArray};
-use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use apiary_planner::optimizer::series_order::{Boundaries, boundaries_of, running_count_of};
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
-use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ExecutionPlanProperties, replace_children_if_necessary as with_children,
 };
-use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::Plan;
 use super::input::InputExec;
+use super::islands::{COUNT, Islands, OPEN_GROUPS, labelled};
 use super::mark::{Mark, Sharing, stage_operators};
+
+const BATCH_ROWS: usize = 2_048;
 
 /// Whether the rows of `operator`, which is marked, come from a scan that is shared by time.
 pub(super) fn is_shared_by_time(operator: &Plan) -> bool {
@@ -69,20 +75,22 @@ pub(super) fn only_at(times: Stretches, time: usize, rows: Plan) -> Result<Plan>
     Ok(Arc::new(FilterExec::try_new(Arc::new(test), rows)?))
 }
 
-/// The operators of `stage`, which end at `top`, run on its boundaries. `None` if it has none.
-pub(super) fn mending(top: &Plan, stage: usize) -> Result<Option<Plan>> {
+/// The operators of the stage that ends at `top`, run on its boundaries, which `stage` has. Its stretches of
+/// time begin at `starts`. `None` if it has no boundaries.
+pub(super) fn mending(top: &Plan, stage: usize, starts: &[i64]) -> Result<Option<Plan>> {
     match Mark::of(top) {
-        Some((Mark::AllButBoundaries, window)) => {
-            let (boundaries, partitions) =
-                (boundaries(window)?, top.output_partitioning().partition_count());
-            let none = Arc::new(EmptyExec::new(boundaries.schema()).with_partitions(partitions));
-            boundaries.mend(Mark::Boundaries { stage }.on(none)).map(Some)
+        Some((Mark::AllButBoundaries { set: OPEN_GROUPS }, partial)) => {
+            Islands::of(partial)?.mend(stage, starts).map(Some)
+        }
+        Some((Mark::AllButBoundaries { set }, window)) => {
+            let boundaries = boundaries(window)?;
+            boundaries.mend(arriving(boundaries.schema(), top, (stage, set))).map(Some)
         }
         Some(_) => Ok(None),
         None => {
             let mut inputs: Vec<_> = top.children().into_iter().cloned().collect();
             for index in 0..inputs.len() {
-                if let Some(mending) = mending(&inputs[index], stage)? {
+                if let Some(mending) = mending(&inputs[index], stage, starts)? {
                     inputs[index] = mending;
                     return with_children(Arc::clone(top), inputs).map(Some);
                 }
@@ -92,32 +100,97 @@ pub(super) fn mending(top: &Plan, stage: usize) -> Result<Option<Plan>> {
     }
 }
 
-fn boundaries(window: &Plan) -> Result<Boundaries> {
-    boundaries_of(window).ok_or_else(|| internal_datafusion_err!("a mark has lost its window"))
+/// One `set` of the boundaries that `stage` has, in as many partitions as `like`.
+pub(super) fn arriving(schema: SchemaRef, like: &Plan, (stage, set): (usize, usize)) -> Plan {
+    let partitions = like.output_partitioning().partition_count();
+    Mark::Boundaries { stage, set }.on(Arc::new(EmptyExec::new(schema).with_partitions(partitions)))
 }
 
-type Senders = Mutex<Vec<Option<mpsc::Sender<Vectors>>>>;
+/// What a set of boundaries is shuffled by, if it is.
+type Keys = Option<Vec<Arc<dyn PhysicalExpr>>>;
 
-/// One task's part of a window, which has two outputs. It is the boundaries that are pulled, and they push
+/// For each set of boundaries of the stage that ends at `top`: its number, its rows as `stage` has them, and its keys.
+pub(super) fn sets_of(top: &Plan, stage: usize) -> Result<Vec<(usize, Plan, Keys)>> {
+    let mut sets = Vec::new();
+    for (mark, operator) in stage_operators(top).into_iter().filter_map(Mark::of) {
+        if let Mark::AllButBoundaries { set } = mark {
+            let (schema, keys) = schema_and_keys(operator, set)?;
+            sets.push((set, arriving(schema, operator, (stage, set)), keys));
+        }
+    }
+    Ok(sets)
+}
+
+fn schema_and_keys(operator: &Plan, set: usize) -> Result<(SchemaRef, Keys)> {
+    Ok(match set {
+        OPEN_GROUPS => (operator.schema(), None),
+        _ => (boundaries(operator)?.schema(), boundaries_of(operator).map(|it| it.keys())),
+    })
+}
+
+fn boundaries(window: &Plan) -> Result<Boundaries> {
+    (boundaries_of(window).or_else(|| running_count_of(window)))
+        .ok_or_else(|| internal_datafusion_err!("a mark has lost its window"))
+}
+
+/// The batches of one partition, each split into its finished rows and its boundaries.
+pub(super) type Splits = BoxStream<'static, Result<(Option<Vectors>, Option<RecordBatch>)>>;
+type Split = dyn Fn(VectorStream, &TaskContext) -> Result<Splits> + Send + Sync;
+
+/// One task's part of an operator that has two outputs. It is the boundaries that are pulled, and they push
 /// the finished rows. So the boundaries are whole even if what reads those has had enough.
 pub(super) struct Fork {
-    pub(super) boundaries: Boundaries,
     /// To be given to [`Fork::boundaries_of`], once it is ready to run.
-    pub(super) window: Plan,
-    finished: Senders,
+    pub(super) input: Plan,
+    pub(super) keys: Keys,
+    schema: SchemaRef,
+    split: Arc<Split>,
+    finished: Mutex<Vec<Option<mpsc::Sender<Vectors>>>>,
     may_start: CancellationToken,
 }
 
 impl Fork {
-    /// `window` over `input`, and the plan that yields its finished rows.
-    pub(super) fn new(window: &Plan, input: Plan, starts: Vec<i64>) -> Result<(Fork, Plan)> {
-        let partitions = window.output_partitioning().partition_count();
+    /// `operator` over `rows` in the stretches that begin at `starts`, and the plan that yields its finished rows.
+    pub(super) fn new(
+        (operator, set): (&Plan, usize),
+        rows: Plan,
+        starts: Vec<i64>,
+    ) -> Result<(Fork, Plan)> {
+        let (schema, keys) = schema_and_keys(operator, set)?;
+        if set == OPEN_GROUPS {
+            let groups = with_children(Arc::clone(operator), vec![rows])?;
+            let groups: Plan = Arc::new(CoalescePartitionsExec::new(groups));
+            let (open, columns) = (Islands::of(operator)?.open_groups(), groups.schema());
+            let split = move |batches, context: &TaskContext| {
+                let memory = MemoryConsumer::new("OpenGroups").register(context.memory_pool());
+                open.clone().split(batches, Arc::clone(&columns), memory)
+            };
+            return Ok(Fork::of(Arc::clone(&groups), Arc::new(split), (schema, keys), &groups));
+        }
+        let boundaries = boundaries(operator)?;
+        let (window, time) = (boundaries.by_stretches(rows, starts.clone())?, boundaries.time());
+        let split = move |batches: VectorStream, _: &TaskContext| {
+            let boundaries = boundaries.clone();
+            Ok(batches.map(move |batch| boundaries.split(&batch?)).boxed())
+        };
+        let (fork, finished) = Fork::of(window, Arc::new(split), (schema, keys), operator);
+        Ok((fork, if set == COUNT { labelled(finished, time, &starts, false)? } else { finished }))
+    }
+
+    /// The finished rows will have the columns and the partitions of `like`.
+    fn of(
+        input: Plan,
+        split: Arc<Split>,
+        (schema, keys): (SchemaRef, Keys),
+        like: &Plan,
+    ) -> (Fork, Plan) {
+        let partitions = like.output_partitioning().partition_count();
         let channels = (0..partitions).map(|_| mpsc::channel(1)).map(|(a, b)| (Some(a), Some(b)));
         let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
         // The input may refer to scalar subqueries, which the operators above work out first.
         let may_start = CancellationToken::new();
         let (start, receivers) = (may_start.clone().drop_guard(), Mutex::new(receivers));
-        let finished = VectorSourceExec::like(window, move |partition| {
+        let finished = VectorSourceExec::like(like, move |partition| {
             start.token().cancel();
             let mut receiver = take_once(&receivers, partition)?;
             let batches = futures::stream::poll_fn(move |context| {
@@ -125,28 +198,23 @@ impl Fork {
             });
             Ok(Box::pin(batches))
         });
-        let boundaries = boundaries(window)?;
-        let window = boundaries.by_stretches(input, starts)?;
-        Ok((Fork { boundaries, window, finished: Mutex::new(senders), may_start }, finished))
+        (Fork { input, keys, schema, split, finished: Mutex::new(senders), may_start }, finished)
     }
 
     /// The plan that yields the boundaries. It must be run beside the other, and if it fails, that one's
     /// rows are not all there.
-    pub(super) fn boundaries_of(self, window: Plan, context: Arc<TaskContext>) -> Plan {
-        let Fork { boundaries, finished, may_start, .. } = self;
-        let partitions = window.output_partitioning().partition_count();
-        let like: Plan = Arc::new(EmptyExec::new(boundaries.schema()));
+    pub(super) fn boundaries_of(self, input: Plan, context: Arc<TaskContext>) -> Plan {
+        let Fork { schema, split, finished, may_start, .. } = self;
+        let partitions = finished.lock().len();
+        let like: Plan = Arc::new(EmptyExec::new(Arc::clone(&schema)));
         InputExec::like(&like, partitions, move |partition, _| {
             let (finished, may_start) = (take_once(&finished, partition)?, may_start.clone());
-            let (window, context, boundaries) =
-                (window.clone(), context.clone(), boundaries.clone());
-            let schema = boundaries.schema();
+            let (input, context, split) = (input.clone(), context.clone(), split.clone());
             let batches = async_stream::try_stream! {
                 may_start.cancelled().await;
-                let mut batches = vectors_of(&window, partition, context)?;
-                while let Some(batch) = batches.try_next().await? {
-                    let (done, boundaries) = boundaries.split(&batch)?;
-                    if let Some(done) = done {
+                let mut splits = split(vectors_of(&input, partition, context.clone())?, &context)?;
+                while let Some((done, boundaries)) = splits.try_next().await? {
+                    if let Some(done) = done.filter(|it| it.rows > 0) {
                         finished.send(done).await.ok();
                     }
                     if let Some(boundaries) = boundaries {
@@ -155,7 +223,9 @@ impl Fork {
                 }
                 drop(finished);
             };
-            let batches = RecordBatchStreamAdapter::new(schema, batches);
+            // Most batches have a row or two, and each would become a frame.
+            let batches = coalesced(batches, Arc::clone(&schema), BATCH_ROWS);
+            let batches = RecordBatchStreamAdapter::new(Arc::clone(&schema), batches);
             Ok(Box::pin(batches) as SendableRecordBatchStream)
         })
     }

@@ -38,6 +38,7 @@ use datafusion::physical_plan::{
 };
 
 use super::colocation::Slicing;
+use super::islands::{self, Islands, OPEN_GROUPS};
 use super::mark::{Mark, Route, Sharing, stage_operators};
 use super::need::{Above, Need, need};
 use super::proof::{self, Coverage};
@@ -77,7 +78,7 @@ impl<'a> Cutter<'a> {
 
     /// `plan` with marks, such that one node can run what is above the topmost exchanges.
     pub(super) fn cut(&mut self, plan: &Plan) -> Result<Plan> {
-        let top = self.mark(plan, Above::Anything, Slicing::Any)?;
+        let top = self.mark(&islands::find(plan)?, Above::Anything, Slicing::Any)?;
         if top.sliced { self.exchange(top, Route::Gather) } else { Ok(top.plan) }
     }
 
@@ -98,6 +99,12 @@ impl<'a> Cutter<'a> {
             };
             let plan = Mark::Scan { number, sharing }.on(Arc::clone(operator));
             return Ok(Marked { plan, sliced: shared });
+        }
+        if let Some((Mark::Islands, aggregate)) = Mark::of(operator) {
+            let islands = Islands::of(aggregate)?;
+            let input =
+                self.mark(islands.input(), islands.need(above, self.sizes), Slicing::Any)?;
+            return Ok(Marked { plan: islands.over(input.plan)?, sliced: input.sliced });
         }
         if operator.is::<MaterializeExec>() {
             return not_impl_err!("other nodes cannot share the rows that a query reads twice");
@@ -146,7 +153,7 @@ impl<'a> Cutter<'a> {
         let sliced = !matches!(need, Need::Merge(_) | Need::OneTask);
         let plan = rebuild(fitted)?;
         let mark = match margins_by(operator) {
-            _ if boundaries_of(operator).is_some() => Some(Mark::AllButBoundaries),
+            _ if boundaries_of(operator).is_some() => Some(Mark::AllButBoundaries { set: 0 }),
             Some(time) => Some(Mark::AllButMargins { time }),
             None => (is_local_join && plan.output_ordering().is_none()).then_some(Mark::InTurn),
         };
@@ -226,12 +233,20 @@ impl<'a> Cutter<'a> {
 
     /// Ends a stage at `top`, and adds one for its boundaries if it has any.
     fn exchange(&mut self, top: Marked, route: Route) -> Result<Plan> {
-        let number = self.stages.len();
-        let mending = by_time::mending(&top.plan, number)?;
+        let operators = Arc::clone(&top.plan);
         let rows = self.end_stage(top, route)?;
-        let Some(mending) = mending.map(sliced) else { return Ok(rows) };
-        let tasks = self.stages[number].tasks.min(self.sizes.direct_tasks);
-        self.stages.push(Stage { tasks, ..self.stage(&mending)? });
+        let last = self.stages.len() - 1;
+        let sets = by_time::sets_of(&operators, last)?;
+        let tiling = (!sets.is_empty()).then(|| SharedScans::of(&operators).tiling(self.sizes));
+        let Some(tiling) = tiling.flatten() else { return Ok(rows) };
+        let mending = by_time::mending(&operators, last, &tiling.starts())?;
+        let mending =
+            sliced(mending.ok_or_else(|| internal_datafusion_err!("boundaries cannot be mended"))?);
+        let tasks = match sets.iter().any(|(set, ..)| *set == OPEN_GROUPS) {
+            true => 1,
+            false => self.stages[last].tasks.min(self.sizes.direct_tasks),
+        };
+        self.stages.push(Stage { tasks, mends: Some(last), ..self.stage(&mending)? });
         let mended = Mark::Exchange { stage: self.stages.len() - 1, route }.on(mending.plan);
         UnionExec::try_new(vec![rows, mended])
     }
@@ -283,6 +298,8 @@ impl<'a> Cutter<'a> {
             tasks: scan_tasks.max(shuffle_tasks),
             inputs: [stage_inputs(&top.plan), self.subqueries.clone()].concat(),
             relay: None,
+            mends: None,
+            has_parts: !shuffled && scan_tasks > 1 && scans.are_on_cards(),
             has_joins: stage_operators(&top.plan)
                 .into_iter()
                 .any(|it| mergeable(it).is_some() || relies_on_series_order(it)),
@@ -317,11 +334,6 @@ fn is_cheap_to_repeat(operator: &Plan, sizes: &Sizes) -> bool {
     if let Some(source) = operator.downcast_ref::<DataSourceExec>() {
         return source.data_source().is::<MemorySourceConfig>();
     }
-    let mut volatile = false;
-    let visited = operator.apply_expressions(&mut |expression| {
-        volatile |= is_volatile(expression);
-        Ok(TreeNodeRecursion::Continue)
-    });
     let row_by_row = Mark::of(operator).is_some()
         || operator.is::<FilterExec>()
         || operator.is::<ProjectionExec>()
@@ -329,17 +341,27 @@ fn is_cheap_to_repeat(operator: &Plan, sizes: &Sizes) -> bool {
         || operator.is::<CooperativeExec>()
         || operator.is::<ForgetExec>()
         || operator.is::<CoalescePartitionsExec>();
-    row_by_row && operator.fetch().is_none() && visited.is_ok() && !volatile
+    row_by_row && operator.fetch().is_none() && !has_volatile_expressions(operator)
+}
+
+/// Whether `operator` may make something else of the same rows when it is run again.
+pub(super) fn has_volatile_expressions(operator: &Plan) -> bool {
+    let mut volatile = false;
+    let visited = operator.apply_expressions(&mut |expression| {
+        volatile |= is_volatile(expression);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    volatile || visited.is_err()
 }
 
 /// The stages that the operators of `top`'s own stage read.
 pub(super) fn stage_inputs(top: &Plan) -> Vec<usize> {
     let marks = stage_operators(top).into_iter().filter_map(Mark::of);
     let stages = marks.filter_map(|(mark, _)| match mark {
-        Mark::Exchange { stage, .. } | Mark::Boundaries { stage } => Some(stage),
+        Mark::Exchange { stage, .. } | Mark::Boundaries { stage, .. } => Some(stage),
         _ => None,
     });
-    stages.collect()
+    BTreeSet::from_iter(stages).into_iter().collect()
 }
 
 /// The files of `operator` if it is a scan; otherwise none.

@@ -13,20 +13,23 @@ use datafusion::physical_plan::{
 };
 
 use super::Plan;
+use super::islands::OPEN_GROUPS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Mark {
     /// Above each scan, which it numbers for the proof.
     Scan { number: usize, sharing: Sharing },
-    /// Above a window whose scan is shared [by time](super::by_time).
-    AllButBoundaries,
+    /// Above an operator that puts aside one `set` of boundaries, since its scan is shared [by time](super::by_time).
+    AllButBoundaries { set: usize },
     /// Above a window that is run on each group of tiles with the rows of a margin of time around it. The
     /// column `time` tells which rows are only those of the margin.
     AllButMargins { time: usize },
+    /// Above an aggregate that finds [islands](super::islands), until the plan is cut.
+    Islands,
     /// Above a join that is run on a few tiles at a time, so that it has few rows to hold.
     InTurn,
-    /// Stands for the rows that the tasks of `stage` put aside there. They arrive as by a shuffle.
-    Boundaries { stage: usize },
+    /// Stands for one `set` of the rows that the tasks of `stage` put aside, or relay. They arrive as by a shuffle.
+    Boundaries { stage: usize, set: usize },
     /// What lies below is the stage `stage`, and arrives through the bucket.
     Exchange { stage: usize, route: Route },
     /// Every task needs all of these rows: the small side of a join, or a scalar subquery.
@@ -121,10 +124,12 @@ impl DisplayAs for MarkExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&match self.mark {
             Mark::Scan { sharing, .. } => sharing.to_string(),
-            Mark::AllButBoundaries => "All but the seams".to_owned(),
+            Mark::Islands => "Islands".to_owned(),
+            Mark::AllButBoundaries { set: OPEN_GROUPS } => "All but the open groups".to_owned(),
+            Mark::AllButBoundaries { .. } => "All but the boundaries".to_owned(),
             Mark::AllButMargins { .. } => "All but the margins".to_owned(),
             Mark::InTurn => "A few stretches at a time".to_owned(),
-            Mark::Boundaries { stage } => format!("Seams of stage {stage}"),
+            Mark::Boundaries { stage, .. } => format!("Boundaries of stage {stage}"),
             Mark::Exchange { stage, route: Route::Shuffle } => format!("Shuffle of stage {stage}"),
             Mark::Exchange { stage, route: Route::Gather } => format!("All of stage {stage}"),
             Mark::Exchange { stage, route: Route::Runs } => format!("Runs of stage {stage}"),

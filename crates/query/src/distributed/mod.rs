@@ -20,12 +20,13 @@
 //! attempt wins, is not decided here.
 //!
 //! An operator whose keys follow the tiles needs no shuffle ([`colocation`]). Windows by series are shared
-//! [`by_time`] where their frames allow it.
+//! [`by_time`] where their frames allow it, and so are the running counts that find [`islands`].
 //!
 //! Every consumer reads every producer, so a scan of very many tasks is read through [`relay`]s.
 //!
 //! Left out for now: whether a join is broadcast is settled by estimates, before any task runs.
 
+mod binder;
 mod by_time;
 mod colocation;
 mod cut;
@@ -34,6 +35,7 @@ mod explain;
 mod homes;
 mod in_turn;
 mod input;
+mod islands;
 mod mark;
 mod need;
 mod output;
@@ -66,7 +68,7 @@ pub use relay::Relay;
 pub use sizes::{Spread, scanning_nodes};
 pub use task::Task;
 
-use output::Output;
+use output::{Kind, Output, Rows};
 use proof::Coverage;
 use query_spec::QuerySpec;
 use sizes::Sizes;
@@ -111,6 +113,10 @@ pub struct Stage {
     pub relay: Option<Relay>,
     /// Whether [`Joins::Merged`] would make a difference to its tasks.
     pub has_joins: bool,
+    /// The input of which it reads the boundaries, and not the other rows.
+    mends: Option<usize>,
+    /// Whether its tasks can be cut into parts, for the other holders of their tiles.
+    has_parts: bool,
     /// The tasks that its own scans call for; none unless it has a scan to share out.
     scan_tasks: usize,
     /// Where each of those tasks is best run, which settles the files that it reads.
@@ -125,6 +131,11 @@ impl Stage {
     /// Whether the size of its inputs says all about its cost, so that it may be left undone.
     fn is_optional(&self) -> bool {
         self.scan_tasks == 0 && !self.inputs.is_empty()
+    }
+
+    /// Whether it reads these `rows` of its input `stage`.
+    fn reads(&self, stage: usize, rows: &Rows) -> bool {
+        (rows.kind != Kind::Main) == (self.mends == Some(stage))
     }
 }
 
@@ -180,18 +191,18 @@ impl StagedPlan {
         if stage.relay.is_some() {
             return stage.tasks;
         }
-        let inputs = stage.inputs.iter().filter_map(|input| outputs.get(input)).flatten();
-        let inputs = inputs.filter_map(|descriptor| Output::decode(descriptor).ok());
-        let shuffled_bytes = inputs.filter(Output::is_shuffled).map(|it| it.raw_bytes).sum();
-        self.sizes.tasks_for_bytes(shuffled_bytes).max(stage.scan_tasks).min(stage.tasks)
+        let shuffled_bytes = stage.inputs.iter().filter_map(|&input| {
+            raw_bytes(outputs.get(&input)?, |rows| rows.is_shuffled() && stage.reads(input, rows))
+        });
+        self.sizes.tasks_for_bytes(shuffled_bytes.sum()).max(stage.scan_tasks).min(stage.tasks)
     }
 
     /// Whether `stage` looks too large for the node that answers, if all the outputs of its inputs
     /// are like these `samples`.
     pub fn expects_tasks(&self, stage: usize, samples: &Outputs) -> bool {
         let all_bytes = |(&input, samples): (&usize, &Vec<Bytes>)| {
-            let sample = Output::decode(samples.first()?).ok()?;
-            Some(sample.raw_bytes.saturating_mul(self.stages[input].tasks as u64))
+            let sample = raw_bytes(samples.get(..1)?, |it| self.stages[stage].reads(input, it))?;
+            Some(sample.saturating_mul(self.stages[input].tasks as u64))
         };
         let bytes = samples.iter().filter_map(all_bytes).fold(0, u64::saturating_add);
         let reads_it = |later: &Stage| !later.is_optional() && later.inputs.contains(&stage);
@@ -204,25 +215,35 @@ impl StagedPlan {
     /// [`Self::answer`] does it sooner than another trip through the bucket would. Once true it
     /// stays true, whichever stages complete later.
     pub fn can_answer(&self, outputs: &Outputs) -> bool {
-        // For each stage, the fewest bytes from which one node could produce its rows.
-        let mut bytes_needed: Vec<u64> = Vec::new();
+        // For each stage, the fewest bytes from which one node could produce its rows, and its boundaries.
+        let mut bytes_needed: Vec<[u64; 2]> = Vec::new();
         let total = |bytes: &mut dyn Iterator<Item = u64>| bytes.fold(0, u64::saturating_add);
         for (number, stage) in self.stages.iter().enumerate() {
-            let to_read = outputs.get(&number).map_or(u64::MAX, |descriptors| {
-                let outputs = descriptors.iter().map(|descriptor| Output::decode(descriptor));
-                total(&mut outputs.map(|output| output.map_or(u64::MAX, |it| it.raw_bytes)))
+            let needed = [false, true].map(|for_boundaries| {
+                let are_meant = |rows: &Rows| (rows.kind != Kind::Main) == for_boundaries;
+                let to_read = outputs.get(&number).and_then(|it| raw_bytes(it, are_meant));
+                let of_input = |&input: &usize| {
+                    bytes_needed[input][usize::from(for_boundaries || stage.mends == Some(input))]
+                };
+                let to_run =
+                    stage.is_optional().then(|| total(&mut stage.inputs.iter().map(of_input)));
+                to_read.into_iter().chain(to_run).min().unwrap_or(u64::MAX)
             });
-            let to_run = match stage.is_optional() {
-                true => total(&mut stage.inputs.iter().map(|&input| bytes_needed[input])),
-                false => u64::MAX,
-            };
-            bytes_needed.push(to_read.min(to_run));
+            bytes_needed.push(needed);
         }
         let mut unfinished =
             self.answer_inputs.iter().filter(|stage| !outputs.contains_key(stage)).peekable();
         unfinished.peek().is_none()
-            || total(&mut unfinished.map(|&stage| bytes_needed[stage])) < self.sizes.finish_bytes
+            || total(&mut unfinished.map(|&stage| bytes_needed[stage][0])) < self.sizes.finish_bytes
     }
+}
+
+/// The size, once decompressed, of those rows of `descriptors` that `are_meant`. `None` if any is damaged.
+fn raw_bytes(descriptors: &[Bytes], are_meant: impl Fn(&Rows) -> bool) -> Option<u64> {
+    let bytes = |output: Output| -> u64 {
+        output.rows.iter().filter(|rows| are_meant(rows)).map(|rows| rows.raw_bytes).sum()
+    };
+    descriptors.iter().map(|descriptor| Output::decode(descriptor).ok().map(bytes)).sum()
 }
 
 #[cfg(test)]

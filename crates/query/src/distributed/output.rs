@@ -1,9 +1,10 @@
 //! The descriptor of a task's output: whose it is, what it covers, and where its rows are.
 
+use std::num::Wrapping;
 use std::ops::Range;
 
 use bytes::Bytes;
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use serde::{Deserialize, Serialize};
 
 use super::proof::{self, Coverage};
@@ -17,16 +18,33 @@ pub(super) struct Output {
     /// A hash of the descriptors that the task read.
     pub made_from: u64,
     pub coverage: Coverage,
-    /// The size of the rows and the boundaries once decompressed.
-    pub raw_bytes: u64,
     /// The bytes of data files that its node fetched from the store while it ran.
     pub fetched_bytes: u64,
-    /// Where the objects are in the bucket. It is unique to the attempt.
+    /// The folder of the attempt, which no other has.
     pub prefix: String,
+    /// There are several if it has boundaries, if it was run in parts, or if a relay has passed some on.
+    pub rows: Vec<Rows>,
+}
+
+/// What one [writer](super::exchange::Writer) has written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Rows {
+    pub kind: Kind,
+    /// Where the objects are in the bucket.
+    pub prefix: String,
+    /// Their size once decompressed.
+    pub raw_bytes: u64,
     /// In the order in which they were filled.
     pub objects: Vec<Object>,
-    /// Likewise, the [boundaries](super::by_time) of its window. They are always shuffled.
-    pub boundaries: Vec<Object>,
+}
+
+/// Which of a stage's rows some are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Kind {
+    /// Those of its top operator.
+    Main,
+    /// One of the sets of [boundaries](super::by_time) that its operators put aside.
+    Boundaries(usize),
 }
 
 /// Frames of rows: those of bucket 0, then those of bucket 1, and so on. A consumer's buckets are
@@ -50,6 +68,27 @@ pub(super) fn object_key(prefix: &str, number: usize) -> String {
     format!("{prefix}/{number}")
 }
 
+impl Kind {
+    /// Where the attempt that has this `prefix` writes such rows.
+    pub(super) fn prefix(self, prefix: &str) -> String {
+        match self {
+            Kind::Main => prefix.to_owned(),
+            Kind::Boundaries(set) => format!("{prefix}-boundaries-{set}"),
+        }
+    }
+}
+
+impl Rows {
+    pub(super) fn is_shuffled(&self) -> bool {
+        self.objects.iter().any(|object| object.bucket_bytes.len() > 1)
+    }
+}
+
+/// The rows of one `kind` in all of `outputs`.
+pub(super) fn rows_of(outputs: &[Output], kind: Kind) -> impl Iterator<Item = &Rows> {
+    outputs.iter().flat_map(|output| &output.rows).filter(move |rows| rows.kind == kind)
+}
+
 impl Output {
     pub(super) fn encode(&self) -> Bytes {
         let mut bytes = postcard::to_stdvec(self).expect("a descriptor holds only plain data");
@@ -64,25 +103,26 @@ impl Output {
             .ok_or_else(|| internal_datafusion_err!("a task's descriptor is damaged"))
     }
 
-    pub(super) fn is_shuffled(&self) -> bool {
-        self.objects.iter().chain(&self.boundaries).any(|object| object.bucket_bytes.len() > 1)
-    }
-
-    pub(super) fn prefix_of_boundaries(&self) -> String {
-        format!("{}-seams", self.prefix)
-    }
-
-    /// Its boundaries, to be read like any rows.
-    pub(super) fn of_boundaries(&self) -> Output {
-        Output {
-            prefix: self.prefix_of_boundaries(),
-            objects: self.boundaries.clone(),
-            ..self.clone()
-        }
-    }
-
     /// Whether it is of a task that ran although its stage turned out to need fewer.
     pub(super) fn is_surplus(&self) -> bool {
         self.task_budget.index >= self.task_budget.of
+    }
+
+    /// The output of the attempt with this `prefix`, made of the descriptors of its task's `parts`. Whether
+    /// those are all there, and once each, is left to the proof.
+    pub(super) fn of_parts(prefix: &str, parts: &[Bytes]) -> Result<Self> {
+        let mut parts = parts.iter().map(|part| Output::decode(part));
+        let mut whole = parts.next().unwrap_or_else(|| internal_err!("a task has no parts"))?;
+        let origin = |it: &Output| (it.plan, it.stage, it.task_budget, it.made_from);
+        for part in parts {
+            let part = part?;
+            if origin(&part) != origin(&whole) {
+                return internal_err!("the parts of a task are of different tasks or inputs");
+            }
+            whole.coverage.add_share(&part.coverage, Wrapping(1));
+            whole.fetched_bytes += part.fetched_bytes;
+            whole.rows.extend(part.rows);
+        }
+        Ok(Output { prefix: prefix.to_owned(), ..whole })
     }
 }

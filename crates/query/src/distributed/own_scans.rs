@@ -1,10 +1,11 @@
 //! One task's part of each scan, and the account of what it has read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_exec::scan::{Piece, ScanExec, Share, Stretches};
 use apiary_planner::optimizer::series_order::Reach;
+use apiary_swarm::jobs::Part;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
@@ -21,6 +22,8 @@ pub(super) struct OwnScans<'a> {
     plan: &'a StagedPlan,
     /// The homes of the tasks that share the stage's scans, and which of those tasks this is.
     place: (&'a [Home], usize),
+    /// If only a part of the task is to be done.
+    part: Option<Part>,
     /// That of the scans that are shared by time, and which of its tiles are this task's.
     tiling: Option<(Tiling, Vec<bool>)>,
     /// If those scans are to be kept to one group of tiles just now.
@@ -35,11 +38,12 @@ impl<'a> OwnScans<'a> {
     pub(super) fn new(
         plan: &'a StagedPlan,
         place: (&'a [Home], usize),
+        part: Option<Part>,
         tiling: Option<Tiling>,
     ) -> Self {
         let (group, narrowed, witnesses, ruled_out) = Default::default();
         let mut scans =
-            OwnScans { plan, place, tiling: None, group, narrowed, witnesses, ruled_out };
+            OwnScans { plan, place, part, tiling: None, group, narrowed, witnesses, ruled_out };
         // A row costs a window more than it costs to fetch, so even shares go before the cache.
         let own = tiling.as_ref().map(|tiling| scans.own(&tiling.units, 0));
         scans.tiling = tiling.zip(own);
@@ -48,7 +52,27 @@ impl<'a> OwnScans<'a> {
 
     fn own(&self, units: &[Unit], slack_rows: u64) -> Vec<bool> {
         let readers = placement::readers(units, &self.plan.sizes.homes, &self.plan.sizes.away);
-        homes::units_of_task(units, &readers, self.place, slack_rows)
+        let own = homes::units_of_task(units, &readers, self.place, slack_rows);
+        let is_in_part = |unit| self.part.is_none_or(|it| it.node == self.other_reader(unit));
+        units.iter().zip(own).map(|(unit, is_own)| is_own && is_in_part(unit)).collect()
+    }
+
+    fn other_reader(&self, unit: &Unit) -> Option<u64> {
+        let (homes, index) = self.place;
+        Some(placement::other_reader(unit, *homes.get(index)?, &self.plan.sizes)?.node)
+    }
+
+    /// The [node](Part::node) of each part that has any of `units`. They may be of either kind of sharing.
+    pub(super) fn parts_with(&self, units: &[Unit]) -> BTreeSet<Option<u64>> {
+        let own = [0, self.plan.sizes.slack_rows].map(|slack_rows| self.own(units, slack_rows));
+        let own = own.into_iter().flat_map(|own| units.iter().zip(own));
+        own.filter(|(_, is_own)| *is_own).map(|(unit, _)| self.other_reader(unit)).collect()
+    }
+
+    /// Whether it is to count what the task reads once, however many parts and groups of tiles it has.
+    pub(super) fn is_first(&self) -> bool {
+        self.part.is_none_or(|it| it.number == 0)
+            && self.group.as_ref().is_none_or(|it| it.is_first)
     }
 
     fn tiling(&self) -> Result<&(Tiling, Vec<bool>)> {

@@ -10,6 +10,7 @@
 
 use super::Home;
 use super::homes::Unit;
+use super::sizes::Sizes;
 
 /// Balancing has all but ended after three or four.
 const MOST_PASSES: usize = 16;
@@ -54,6 +55,13 @@ pub(super) fn readers(units: &[Unit], present: &[Home], away: &[Home]) -> Vec<Op
         }
     }
     choices.iter().map(|choice| choice.first().map(|&at| present[at])).collect()
+}
+
+/// The node that could read `unit` from its card in place of `reader`. One that is away may only be resting.
+pub(super) fn other_reader(unit: &Unit, reader: Home, sizes: &Sizes) -> Option<Home> {
+    let all = [&sizes.homes[..], &sizes.away].concat();
+    let holders = holders(unit.name, &all).filter(|_| unit.is_placed);
+    holders.map(|at| all[at]).find(|&home| home != reader)
 }
 
 /// A node for each of so many `shares` of all time. Their rows are downloaded when they are first asked

@@ -34,6 +34,7 @@ use futures::future::try_join_all;
 
 use super::cut::{Cutter, files_of, is_shared, stage_inputs};
 use super::exchange::hash_keys;
+use super::islands::OrderIslands;
 use super::mark::Mark;
 use super::need::can_broadcast;
 use super::proof::hash;
@@ -288,10 +289,14 @@ pub(super) async fn plan_for_tasks(
     optimizer.enable_topk_dynamic_filter_pushdown = false;
     optimizer.enable_aggregate_dynamic_filter_pushdown = false;
 
-    let mut rules = Vec::new();
+    let mut rules = vec![Arc::new(ReadFromCards) as _];
     for rule in state.physical_optimizers() {
         let for_tasks = Arc::new(UseSeriesOrder { is_for_tasks: true });
-        rules.push(if rule.name() == for_tasks.name() { for_tasks } else { Arc::clone(rule) });
+        if rule.name() == for_tasks.name() {
+            rules.extend([Arc::new(OrderIslands) as _, for_tasks as _]);
+        } else {
+            rules.push(Arc::clone(rule));
+        }
         if rule.name() == JoinSelection::new().name() {
             rules.push(Arc::new(PartitionUnbroadcastableJoins(sizes.clone())));
         }
@@ -317,6 +322,28 @@ fn mark_drawn_values(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => Ok(Transformed::no(node)),
     });
     marked.data()
+}
+
+/// Tells each scan that it is [for tasks](ScanExec::for_tasks).
+#[derive(Debug)]
+struct ReadFromCards;
+
+impl PhysicalOptimizerRule for ReadFromCards {
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        let tell = |operator: Plan| match operator.downcast_ref::<ScanExec>() {
+            Some(scan) => Ok(Transformed::yes(Arc::new(scan.for_tasks()) as Plan)),
+            None => Ok(Transformed::no(operator)),
+        };
+        plan.transform_up(tell).data()
+    }
+
+    fn name(&self) -> &str {
+        "read_from_cards"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
 }
 
 /// Threads can share the small side of any join, and tasks only of some. The rest would have to

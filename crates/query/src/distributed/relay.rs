@@ -3,6 +3,9 @@
 //! If each of 64 consumers read each of 1,000 producers, that would be 64,000 requests. Instead a
 //! *relay* reads a few producers whole, condenses their rows if it can, and writes them as one output.
 //! Each producer is then read once, and consumers never face more than [`MAX_DIRECT_TASKS`] outputs.
+//!
+//! Many rows are not uploaded a second time. Their producer sorts them into buckets itself, and its relay
+//! only says where they are.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,9 +18,11 @@ use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary as 
 use serde::{Deserialize, Serialize};
 
 use super::Plan;
-use super::sizes::MAX_DIRECT_TASKS;
+use super::mark::{Mark, Route};
+use super::output::{Kind, Rows};
+use super::sizes::{MAX_DIRECT_TASKS, Sizes};
 
-/// Rows that cannot be condensed are copied by the relays, so there should be many of those too.
+/// Relays copy rows that they cannot condense, if each task has few, so there should be many of them too.
 const RELAYS_WANTED: usize = MAX_DIRECT_TASKS / 2;
 const LEAST_FAN_IN: usize = 4;
 
@@ -41,6 +46,12 @@ impl Relay {
     pub(super) fn tasks_of(self, index: usize, of: usize) -> Range<usize> {
         index * self.fan_in..of.min((index + 1) * self.fan_in)
     }
+}
+
+/// Whether a relay whose stage ends at `top`, and is read by this `route`, leaves `rows` where they are.
+pub(super) fn passes_on(rows: &Rows, (top, route): (&Plan, Route), sizes: &Sizes) -> bool {
+    let only_copies = rows.kind == Kind::Main && route == Route::Gather && Mark::of(top).is_some();
+    rows.is_shuffled() || only_copies && rows.raw_bytes > sizes.buffer_bytes as u64 / 4
 }
 
 /// `outputs`, which are those of several tasks that ran `top`, as if one task had run it for all.

@@ -28,6 +28,22 @@ impl<'a> SharedScans<'a> {
         self.0.iter().map(|(_, scan)| scan.expected_bytes()).sum()
     }
 
+    /// Whether tasks have tiles that are placed on cards, and nothing but whole units besides.
+    pub(super) fn are_on_cards(&self) -> bool {
+        let is_placed = |(sharing, scan): &(Sharing, &ScanExec)| {
+            !matches!(sharing, Sharing::ByTime { column: None, .. }) && scan.shared_by().is_some()
+        };
+        self.0.iter().any(is_placed)
+            && !self.0.iter().any(|(sharing, _)| matches!(sharing, Sharing::BySeries { .. }))
+    }
+
+    /// The units of each that is shared by files, and those of the [tiling](Self::tiling).
+    pub(super) fn units(&self, sizes: &Sizes) -> impl Iterator<Item = Vec<Unit>> {
+        let by_files = self.0.iter().filter(|(sharing, _)| *sharing == Sharing::ByFiles);
+        let units = by_files.map(|(_, scan)| Files::new(scan, sizes).units);
+        units.chain(self.tiling(sizes).map(|tiling| tiling.units))
+    }
+
     /// The tiles of those that are shared by time. All have the same, so that a join finds its matches.
     pub(super) fn tiling(&self, sizes: &Sizes) -> Option<Tiling> {
         let by_time = self.0.iter().filter_map(|&(sharing, scan)| match sharing {
@@ -53,11 +69,8 @@ impl<'a> SharedScans<'a> {
         if let Some(tasks) = by_series.min() {
             return placement::of_shares(&sizes.homes, tasks);
         }
-        let by_files = self.0.iter().filter(|(sharing, _)| *sharing == Sharing::ByFiles);
-        let units = by_files.map(|(_, scan)| Files::new(scan, sizes).units);
-        let units = units.chain(self.tiling(sizes).map(|tiling| tiling.units));
         let rows_of = |units: &Vec<Unit>| units.iter().map(|unit| unit.rows).sum::<u64>();
-        let units = units.max_by_key(rows_of).unwrap_or_default();
+        let units = self.units(sizes).max_by_key(rows_of).unwrap_or_default();
         let tasks = sizes.tasks_for_rows(rows).min(units.len());
 
         let readers = placement::readers(&units, &sizes.homes, &sizes.away);

@@ -1,39 +1,37 @@
 //! Running one task, or the answer: marks become real inputs, and DataFusion does the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::Wrapping;
-use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_dialect::limits::weighing_wide_rows;
-use apiary_exec::scan::{self, ScanExec, Stretches};
+use apiary_exec::scan;
 use apiary_planner::optimizer::fusion;
+use apiary_swarm::jobs::Part;
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
-use datafusion::physical_plan::stream::{EmptyRecordBatchStream, RecordBatchStreamAdapter};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{
-    ExecutionPlanProperties, Partitioning, execute_stream,
-    replace_children_if_necessary as with_children,
+    Partitioning, execute_stream, replace_children_if_necessary as with_children,
 };
-use futures::{TryStreamExt, stream};
+use futures::future::try_join_all;
+use futures::{FutureExt, TryStreamExt, stream};
 
-use super::by_time::{self, Fork};
-use super::exchange::{Reader, Writer};
-use super::in_turn::in_turn;
-use super::input::InputExec;
-use super::mark::{Mark, Route, Sharing};
-use super::output::Output;
+use super::binder::Binder;
+use super::exchange::{Shuffle, Writer};
+use super::mark::{Mark, Route};
+use super::output::{Kind, Output};
 use super::own_scans::OwnScans;
-use super::proof::{self, Checksum, Coverage, Proven};
+use super::proof::{Coverage, Proven};
 use super::shared_scans::SharedScans;
 use super::sizes::TaskBudget;
-use super::{Joins, Outputs, Plan, Relay, Stage, StagedPlan};
+use super::{Joins, Outputs, Plan, Stage, StagedPlan, by_time, relay};
 
 /// One attempt at a task.
 #[derive(Clone, Debug)]
@@ -42,6 +40,8 @@ pub struct Task {
     pub stage: usize,
     /// Its number within the stage.
     pub index: usize,
+    /// The part of it to do, if not all.
+    pub part: Option<Part>,
     /// The folder of the bucket that its rows are written to. No other attempt may use it.
     pub output_prefix: String,
     /// How it joins. That makes no difference to its rows.
@@ -58,34 +58,36 @@ impl StagedPlan {
         bucket: &Bucket,
         context: Arc<TaskContext>,
     ) -> Result<Bytes> {
-        let Task { stage, index, output_prefix, joins } = task;
+        let Task { stage, index, part, output_prefix, joins } = task;
         let (tree, context, loan) = self.borrow(&context).await?;
-        let path = path_to_stage(&tree, stage)
-            .ok_or_else(|| internal_datafusion_err!("the plan has no stage {stage}"))?;
+        let path = path_to(&tree, stage)?;
         let Stage { inputs, homes, relay, .. } = &self.stages[stage];
         let prove = |input| match relay.filter(|relay| relay.stage == input) {
             Some(relay) => self.prove_part(input, outputs, |of| relay.tasks_of(index, of)),
             None => self.prove(input, outputs),
         };
         let inputs = inputs.iter().map(|&input| Ok((input, prove(input)?)));
-        let (route, top) = match Mark::of(path[0]) {
-            Some((Mark::Exchange { route, .. }, top)) => (route, top),
-            _ => unreachable!("the path starts at an exchange"),
-        };
-        let scans = OwnScans::new(self, (homes, index), SharedScans::of(top).tiling(&self.sizes));
-        let mut binder =
-            Binder { scans, ..Binder::new(self, inputs.collect::<Result<_>>()?, bucket) };
+        let mut inputs = inputs.collect::<Result<BTreeMap<_, _>>>()?;
+        let (route, top) = exchange_at(&path);
+        let mut passed_on = Vec::new();
+        if let Some(Proven(outputs)) = relay.and_then(|relay| inputs.get_mut(&relay.stage)) {
+            for output in outputs {
+                let is_passed_on = |it: &mut _| relay::passes_on(it, (top, route), &self.sizes);
+                passed_on.extend(output.rows.extract_if(.., is_passed_on));
+            }
+        }
+        let mut binder = Binder::new(self, inputs, bucket);
+        let tiling = SharedScans::of(top).tiling(&self.sizes);
+        binder.scans = OwnScans::new(self, (homes, index), part, tiling);
         let mut output = Output {
             plan: self.id,
             stage,
             task_budget: TaskBudget { index, of: self.tasks_needed(stage, outputs) },
             made_from: binder.hash_of_inputs(*relay),
             coverage: Coverage::default(),
-            raw_bytes: 0,
             fetched_bytes: 0,
             prefix: output_prefix,
-            objects: Vec::new(),
-            boundaries: Vec::new(),
+            rows: Vec::new(),
         };
         if output.is_surplus() {
             loan.give_back();
@@ -107,28 +109,56 @@ impl StagedPlan {
         }
         let files = scan::Reader::of(&context)?;
         let missed_before = files.counts().missed_bytes;
-        let prepare = |plan| ready_to_run(plan, joins, &context);
-        let write = async |plan: Plan, prefix: &str, keys| {
-            let writer = Writer::new(bucket, prefix, plan.schema(), keys, &self.sizes)?;
-            writer.write(&plan, &context).await
+        let is_relayed = self.stages.iter().any(|it| it.relay.is_some_and(|it| it.stage == stage));
+        let (prefix, context) = (output.prefix.as_str(), &context);
+        let write = |plan: Plan, kind, keys: Option<_>| async move {
+            let shuffle = keys.map(|keys| Shuffle { keys, is_relayed });
+            let writer = Writer::new(bucket, (prefix, kind), plan.schema(), shuffle, &self.sizes)?;
+            writer.write(&plan, context).await
         };
-        let rows = async {
-            let keys = (route == Route::Shuffle).then(|| shuffle_keys(&path[1..])).transpose()?;
-            write(prepare(plan).await?, &output.prefix, keys).await
-        };
-        let boundaries = async {
-            let Some(fork) = binder.fork.take() else { return Ok((Vec::new(), 0)) };
-            let (window, keys) = (prepare(Arc::clone(&fork.window)).await?, fork.boundaries.keys());
-            let boundaries = fork.boundaries_of(window, Arc::clone(&context));
-            write(boundaries, &output.prefix_of_boundaries(), Some(keys)).await
-        };
-        let ((rows, row_bytes), (boundaries, boundary_bytes)) = tokio::try_join!(rows, boundaries)?;
-        (output.objects, output.boundaries, output.raw_bytes) =
-            (rows, boundaries, row_bytes + boundary_bytes);
+        let keys = shuffle_keys(&path_to(&tree, stage + usize::from(is_relayed))?)?;
+        let rows =
+            async move { write(ready_to_run(plan, joins, context).await?, Kind::Main, keys).await };
+        let mut writes = vec![rows.boxed()];
+        for (set, fork) in std::mem::take(&mut binder.forks) {
+            let boundaries = async move {
+                let input = ready_to_run(Arc::clone(&fork.input), joins, context).await?;
+                let keys = fork.keys.clone();
+                let rows = fork.boundaries_of(input, Arc::clone(context));
+                write(rows, Kind::Boundaries(set), keys).await
+            };
+            writes.push(boundaries.boxed());
+        }
+        if let Some(relay) = relay {
+            let (_, relayed) = exchange_at(&path_to(&tree, relay.stage)?);
+            for (set, rows, keys) in by_time::sets_of(relayed, relay.stage)? {
+                let rows = binder.bind(&rows, TaskBudget::ONLY, Wrapping(0))?;
+                writes.push(write(rows, Kind::Boundaries(set), keys).boxed());
+            }
+        }
+        output.rows = [try_join_all(writes).await?, passed_on].concat();
         output.fetched_bytes = files.counts().missed_bytes - missed_before;
-        output.coverage = binder.coverage(&context).await?;
+        output.coverage = binder.coverage(context).await?;
         loan.give_back();
         Ok(output.encode())
+    }
+
+    /// The [node](Part::node) of each part of the task `index` of `stage`, if it can be cut into parts.
+    pub async fn parts(
+        &self,
+        (stage, index): (usize, usize),
+        context: &TaskContext,
+    ) -> Result<Vec<Option<u64>>> {
+        let Some(Stage { homes, has_parts: true, .. }) = self.stages.get(stage) else {
+            return Ok(Vec::new());
+        };
+        let (tree, _, loan) = self.borrow(context).await?;
+        let (_, top) = exchange_at(&path_to(&tree, stage)?);
+        let (own, scans) = (OwnScans::new(self, (homes, index), None, None), SharedScans::of(top));
+        let nodes =
+            BTreeSet::from_iter(scans.units(&self.sizes).flat_map(|it| own.parts_with(&it)));
+        loan.give_back();
+        Ok(nodes.into_iter().collect())
     }
 
     /// The rows of the answer, once [`Self::can_answer`] holds for `outputs`. Fails before the
@@ -163,6 +193,11 @@ async fn ready_to_run(plan: Plan, joins: Joins, context: &Arc<TaskContext>) -> R
 }
 
 /// The exchange mark of `stage`, then its parent, and so on up to `top`.
+fn path_to(top: &Plan, stage: usize) -> Result<Vec<&Plan>> {
+    path_to_stage(top, stage)
+        .ok_or_else(|| internal_datafusion_err!("the plan has no stage {stage}"))
+}
+
 fn path_to_stage(top: &Plan, stage: usize) -> Option<Vec<&Plan>> {
     let mut path = match Mark::of(top) {
         Some((Mark::Exchange { stage: found, .. }, _)) if found == stage => Vec::new(),
@@ -172,174 +207,23 @@ fn path_to_stage(top: &Plan, stage: usize) -> Option<Vec<&Plan>> {
     Some(path)
 }
 
-/// Those of the exchange that has these operators `above` it.
-fn shuffle_keys(above: &[&Plan]) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
-    let consumer = above.iter().find(|it| !it.is::<UnionExec>());
+/// The route of the exchange at which `path` begins, and the top of its stage.
+fn exchange_at<'a>(path: &[&'a Plan]) -> (Route, &'a Plan) {
+    match Mark::of(path[0]) {
+        Some((Mark::Exchange { route, .. }, top)) => (route, top),
+        _ => unreachable!("the path starts at an exchange"),
+    }
+}
+
+/// Those of the exchange at which `path` begins, if it is a shuffle.
+fn shuffle_keys(path: &[&Plan]) -> Result<Option<Vec<Arc<dyn PhysicalExpr>>>> {
+    if exchange_at(path).0 != Route::Shuffle {
+        return Ok(None);
+    }
+    let consumer = path[1..].iter().find(|it| !it.is::<UnionExec>());
     let repartition = consumer.and_then(|it| it.downcast_ref::<RepartitionExec>());
     match repartition.map(RepartitionExec::partitioning) {
-        Some(Partitioning::Hash(keys, _)) => Ok(keys.clone()),
+        Some(Partitioning::Hash(keys, _)) => Ok(Some(keys.clone())),
         _ => Err(internal_datafusion_err!("a shuffle has no keys")),
-    }
-}
-
-/// Replaces marks by the inputs of one task, and keeps account of what those cover.
-struct Binder<'a> {
-    plan: &'a StagedPlan,
-    /// A stage that is not among these runs in this task too.
-    inputs: BTreeMap<usize, Proven>,
-    bucket: &'a Bucket,
-    taken_over: Coverage,
-    scans: OwnScans<'a>,
-    /// The window that has boundaries, if there is one.
-    fork: Option<Fork>,
-}
-
-impl<'a> Binder<'a> {
-    fn new(plan: &'a StagedPlan, inputs: BTreeMap<usize, Proven>, bucket: &'a Bucket) -> Self {
-        Self {
-            plan,
-            inputs,
-            bucket,
-            taken_over: Coverage::default(),
-            scans: OwnScans::new(plan, (&[], 0), None),
-            fork: None,
-        }
-    }
-
-    /// The part of `operator` that falls to `task_budget`. What it reads counts `share` times.
-    fn bind(&mut self, operator: &Plan, task_budget: TaskBudget, share: Checksum) -> Result<Plan> {
-        let Some((mark, input)) = Mark::of(operator) else {
-            let inputs =
-                operator.children().into_iter().map(|it| self.bind(it, task_budget, share));
-            return with_children(Arc::clone(operator), inputs.collect::<Result<_>>()?);
-        };
-        let partitions = operator.output_partitioning().partition_count();
-        match mark {
-            // These rows are read again for each group of tiles, and count once.
-            Mark::Everywhere if self.scans.group.as_ref().is_some_and(|it| !it.is_first) => {
-                self.bind(input, TaskBudget::ONLY, Wrapping(0))
-            }
-            Mark::Everywhere => {
-                let own = proof::share(task_budget.index..task_budget.index + 1, task_budget.of);
-                self.bind(input, TaskBudget::ONLY, share * own)
-            }
-            Mark::Once if task_budget.index == 0 => self.bind(input, TaskBudget::ONLY, share),
-            Mark::Once => {
-                let schema = operator.schema();
-                Ok(InputExec::like(operator, partitions, move |_, _| {
-                    Ok(Box::pin(EmptyRecordBatchStream::new(Arc::clone(&schema))))
-                }))
-            }
-            Mark::Scan { number, sharing } => {
-                let scan = (input.downcast_ref::<ScanExec>())
-                    .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
-                let sharing = if task_budget == TaskBudget::ONLY { Sharing::None } else { sharing };
-                self.scans.part((number, scan), sharing, task_budget, share)
-            }
-            Mark::AllButBoundaries | Mark::AllButMargins { .. } | Mark::InTurn
-                if task_budget == TaskBudget::ONLY =>
-            {
-                self.bind(input, task_budget, share)
-            }
-            Mark::AllButMargins { time } => {
-                let groups = self.bind_by_groups(input, u64::MAX, task_budget, share)?.into_iter();
-                let groups = groups.map(|(times, rows)| by_time::only_at(times, time, rows));
-                Ok(in_turn(groups.collect::<Result<_>>()?))
-            }
-            Mark::InTurn => {
-                let groups =
-                    self.bind_by_groups(input, self.plan.sizes.piece_rows / 2, task_budget, share)?;
-                Ok(in_turn(groups.into_iter().map(|(_, rows)| rows).collect()))
-            }
-            Mark::AllButBoundaries => {
-                let rows = self.bind(input.children()[0], task_budget, share)?;
-                let (fork, finished) = Fork::new(input, rows, self.scans.starts()?)?;
-                match self.fork.replace(fork) {
-                    None => Ok(finished),
-                    Some(_) => Err(internal_datafusion_err!("a stage has two sets of seams")),
-                }
-            }
-            Mark::Boundaries { stage } => {
-                let Proven(outputs) = (self.inputs.get(&stage))
-                    .ok_or_else(|| internal_datafusion_err!("stage {stage} has not run"))?;
-                let boundaries = Vec::from_iter(outputs.iter().map(Output::of_boundaries));
-                let reader = Reader::new(self.bucket, operator.schema(), &self.plan.sizes)?;
-                let reader =
-                    reader.of_buckets(&boundaries, self.buckets_of(task_budget), partitions);
-                let execute = move |partition, context: &_| reader.execute(partition, context);
-                Ok(InputExec::like(operator, partitions, execute))
-            }
-            Mark::Exchange { stage, route } => {
-                let Some(Proven(outputs)) = self.inputs.get(&stage) else {
-                    return self.bind(input, task_budget, share);
-                };
-                let sizes = &self.plan.sizes;
-                let (buckets, of) = match route {
-                    Route::Shuffle => (self.buckets_of(task_budget), sizes.buckets),
-                    Route::Gather | Route::Runs => (0..1, 1),
-                };
-                let share = share * proof::share(buckets.clone(), of);
-                outputs.iter().for_each(|it| self.taken_over.add_share(&it.coverage, share));
-                let reader = Reader::new(self.bucket, operator.schema(), sizes)?;
-                let reader = match route {
-                    Route::Runs => reader.of_runs(outputs),
-                    Route::Shuffle | Route::Gather => {
-                        reader.of_buckets(outputs, buckets, partitions)
-                    }
-                };
-                let partitions = reader.partitions();
-                let execute = move |partition, context: &_| reader.execute(partition, context);
-                Ok(InputExec::like(operator, partitions, execute))
-            }
-        }
-    }
-
-    /// `operator` for each group of this task's tiles, with the times of that group.
-    fn bind_by_groups(
-        &mut self,
-        operator: &Plan,
-        most_rows: u64,
-        task_budget: TaskBudget,
-        share: Checksum,
-    ) -> Result<Vec<(Stretches, Plan)>> {
-        let (groups, outer, mut plans) =
-            (self.scans.groups(most_rows)?, self.scans.group.take(), Vec::new());
-        for group in groups {
-            let times = self.scans.group.insert(group).times.clone();
-            plans.push((times, self.bind(operator, task_budget, share)?));
-        }
-        self.scans.group = outer;
-        Ok(plans)
-    }
-
-    /// The buckets of `task_budget`, the same for all of its shuffles. Dealing them by size keeps a busy
-    /// key from sharing its task with many others.
-    fn buckets_of(&self, task_budget: TaskBudget) -> Range<usize> {
-        let mut weights = vec![0; self.plan.sizes.buckets];
-        let outputs = self.inputs.values().flat_map(|it| &it.0).filter(|it| it.is_shuffled());
-        for object in outputs.flat_map(|output| output.objects.iter().chain(&output.boundaries)) {
-            weights.iter_mut().zip(&object.bucket_bytes).for_each(|(sum, bytes)| *sum += bytes);
-        }
-        task_budget.take(&weights)
-    }
-
-    /// The same for all tasks of a stage that read the same attempts. No two relays read the same
-    /// output, so they pass on what their own inputs were made from.
-    fn hash_of_inputs(&self, relay: Option<Relay>) -> u64 {
-        let mut hash = 0;
-        for (&stage, Proven(outputs)) in &self.inputs {
-            if relay.is_some_and(|relay| relay.stage == stage) {
-                hash ^= outputs.first().map_or(0, |output| output.made_from);
-            } else {
-                outputs.iter().for_each(|it| hash = proof::hash(hash, it.prefix.as_bytes()));
-            }
-        }
-        hash
-    }
-
-    /// What the task has covered, now that it has run.
-    async fn coverage(mut self, context: &TaskContext) -> Result<Coverage> {
-        self.taken_over.add_share(&self.scans.coverage(context).await?, Wrapping(1));
-        Ok(self.taken_over)
     }
 }

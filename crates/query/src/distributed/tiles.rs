@@ -7,9 +7,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use apiary_exec::scan::{Direction, Piece, ScanExec, ScanFile, Share, Stretches, effort_rows};
+use apiary_exec::scan::{
+    Direction, Piece, ScanExec, ScanFile, Share, Stretches, effort_rows, skipping,
+};
 use apiary_planner::optimizer::series_order::Reach;
+use apiary_table::{DataFile, Snapshot};
 
 use super::homes::{self, Unit};
 use super::proof::{self, Checksum};
@@ -22,28 +26,78 @@ const MOST_DOUBLINGS: u32 = 16;
 /// A piece begins a stretch if it has at least one row for this many of the largest piece's.
 const LARGE_ONE_IN: u64 = 4;
 
+/// A file is kept for no more days than this after its first.
+const MOST_LATER_DAYS: usize = 15;
+
 /// A smaller share of a file would take longer to find on a card than to read.
 pub(super) const LEAST_SHARE_ROWS: u64 = 48 * 1024;
 
-/// How a file that has a copy is placed. That depends on the file alone.
+/// How the files with copies that begin on one day are placed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Placed {
     day: i64,
     pub shares: usize,
 }
 
+/// For each day on which some file of a table begins, the rows of the largest such file and of them all.
+pub(super) struct Days {
+    rows: BTreeMap<i64, (u64, u64)>,
+    share_rows: u64,
+}
+
+impl Days {
+    pub(super) fn of<'a>(
+        snapshot: &Snapshot,
+        files: impl Iterator<Item = &'a Arc<DataFile>>,
+        share_rows: u64,
+    ) -> Days {
+        let mut rows = BTreeMap::<_, (u64, u64)>::new();
+        for file in files {
+            let start = skipping::span(snapshot.definition(), file).map_or(i64::MIN, |it| it.start);
+            let (most, all) = rows.entry(start.div_euclid(DAY_MICROS)).or_default();
+            (*most, *all) = (file.rows.max(*most), *all + file.rows);
+        }
+        Days { rows, share_rows }
+    }
+
+    /// How each file of `scan` is placed, if it is read from its copy.
+    fn placing<'a>(
+        scan: &'a ScanExec,
+        sizes: &Sizes,
+    ) -> impl Fn(&ScanFile) -> Option<Placed> + use<'a> {
+        let days = scan.snapshot().map(|snapshot| {
+            let own_files = scan.files().iter().filter_map(|file| snapshot.file(&file.key));
+            // The entries of old files would have to be fetched, and matter only at the ends of the scan.
+            match snapshot.has_old_files() {
+                true => Days::of(snapshot, own_files, sizes.share_rows),
+                false => Days::of(snapshot, snapshot.files(), sizes.share_rows),
+            }
+        });
+        move |file| Some(file.copy.as_ref().and(days.as_ref())?.place(*scan.span_of(file).start()))
+    }
+
+    /// For a file whose times begin at `start`. All of a day's files are cut alike, as suits the largest, since a
+    /// window needs the same series of each.
+    pub(super) fn place(&self, start: i64) -> Placed {
+        self.on(start.div_euclid(DAY_MICROS))
+    }
+
+    fn on(&self, day: i64) -> Placed {
+        let shares = self.rows.get(&day).map_or(1, |(most, _)| most / self.share_rows);
+        Placed { day, shares: 1 << shares.clamp(1, Share::STORED as u64).ilog2() }
+    }
+
+    /// Every day whose holders keep a file of so many `rows` at these `times`. A file of late rows spans several,
+    /// and is needed by a window over any of them.
+    pub(super) fn holding(&self, times: &Range<i64>, rows: u64) -> impl Iterator<Item = Placed> {
+        let (first, last) = (self.place(times.start), (times.end - 1).div_euclid(DAY_MICROS));
+        let later = self.rows.range(first.day + 1..).take_while(move |(day, _)| **day <= last);
+        let later = later.filter(move |(_, (_, all))| rows * LARGE_ONE_IN <= *all);
+        [first].into_iter().chain(later.take(MOST_LATER_DAYS).map(|(&day, _)| self.on(day)))
+    }
+}
+
 impl Placed {
-    /// For a file of so many `rows`, whose times begin at `start`.
-    pub(super) fn new(start: i64, rows: u64, share_rows: u64) -> Placed {
-        let shares = (rows / share_rows).clamp(1, Share::STORED as u64);
-        Placed { day: start.div_euclid(DAY_MICROS), shares: 1 << shares.ilog2() }
-    }
-
-    fn of(scan: &ScanExec, file: &ScanFile, sizes: &Sizes) -> Option<Placed> {
-        file.copy.as_ref()?;
-        Some(Placed::new(*scan.span_of(file).start(), file.rows, sizes.share_rows))
-    }
-
     /// The name of the tile that has this `share`. It is the same in every table, so that the rows which a join
     /// on series and time brings together are on one card.
     pub(super) fn tile(self, share: usize) -> u64 {
@@ -55,16 +109,33 @@ impl Placed {
         [self.day, self.day + 1].map(|day| Placed { day, shares: Share::STORED })
     }
 
-    fn units(self, rows: u64) -> impl Iterator<Item = Unit> {
+    /// The share of each tile that a scan reads, and the shares that go with it. Those are the neighbours that
+    /// have none of the `named` hashes: they need no reading, but some task must account for them.
+    fn tiles(self, named: Option<&[u32]>) -> Vec<(usize, Range<usize>)> {
+        let is_read =
+            |&it: &usize| named.is_none_or(|all| Share::nth(it, self.shares).has_any(all));
+        let mut tiles = Vec::new();
+        for share in (0..self.shares).filter(is_read) {
+            let start = tiles.last().map_or(0, |&(before, _)| before + 1);
+            tiles.push((share, start..share + 1));
+        }
+        let (last, others) = tiles.pop().unwrap_or_default();
+        tiles.push((last, others.start..self.shares));
+        tiles
+    }
+
+    fn units(self, rows: u64, named: Option<&[u32]>) -> impl Iterator<Item = Unit> + use<> {
         let rows = rows.div_ceil(self.shares as u64);
-        (0..self.shares).map(move |share| Unit { name: self.tile(share), rows, is_placed: true })
+        let unit = move |(share, _)| Unit { name: self.tile(share), rows, is_placed: true };
+        self.tiles(named).into_iter().map(unit)
     }
 }
 
 /// The column of `scan` by which its copies are ordered, if sharing by it keeps any series order whole.
 pub(super) fn stored_column(scan: &ScanExec) -> Option<usize> {
     let column = scan.columns().index_of(scan.shared_by()?).ok()?;
-    scan.series_order_keys().is_none_or(|keys| keys.contains(&column)).then_some(column)
+    let is_key = scan.series_order_keys().is_none_or(|keys| keys.contains(&column));
+    (is_key || scan.named_hashes().is_some_and(|named| named.len() == 1)).then_some(column)
 }
 
 /// Whether `column` is the time of `scan`, and its files follow one another well enough to keep tasks busy.
@@ -80,6 +151,7 @@ pub(super) fn can_be_cut_by_time(scan: &ScanExec, column: usize, sizes: &Sizes) 
 pub(super) fn are_enough(scan: &ScanExec, reach: Reach, sizes: &Sizes) -> bool {
     let (rows, by_series) = (effort_rows(scan.files()), stored_column(scan).is_some());
     reach == Reach::INSTANT
+        || scan.is_of_few_series()
         || Tiling::new(scan, by_series, &[reach], sizes).units.len()
             >= sizes.tasks_for_series(rows, by_series).min(Share::STORED)
 }
@@ -101,25 +173,29 @@ pub(super) struct Files {
     placed: BTreeMap<Placed, Vec<ScanFile>>,
     /// One for each of the other units.
     pieces: Vec<Piece>,
+    named: Option<Vec<u32>>,
 }
 
 impl Files {
     pub(super) fn new(scan: &ScanExec, sizes: &Sizes) -> Files {
         let (mut placed, mut others) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let placing = Days::placing(scan, sizes);
         for file in scan.files() {
-            let place = Placed::of(scan, file, sizes);
+            let place = placing(file);
             place.map_or(&mut others, |it| placed.entry(it).or_default()).push(file.clone());
         }
-        let pieces = homes::pieces(&others, sizes.piece_rows);
-        let tiles = placed.iter().flat_map(|(place, files)| place.units(effort_rows(files)));
-        Files { units: tiles.chain(pieces.iter().map(Unit::of)).collect(), placed, pieces }
+        let (pieces, named) = (homes::pieces(&others, sizes.piece_rows), scan.named_hashes());
+        let tiles =
+            placed.iter().flat_map(|(it, files)| it.units(effort_rows(files), named.as_deref()));
+        Files { units: tiles.chain(pieces.iter().map(Unit::of)).collect(), placed, pieces, named }
     }
 
     /// The pieces of those units that are a task's `own`.
     pub(super) fn part(self, own: &[bool]) -> Vec<Piece> {
         let (mut own, mut pieces) = (own.iter(), Vec::new());
         for (place, files) in &self.placed {
-            for share in (0..place.shares).filter(|_| own.next() == Some(&true)) {
+            let tiles = place.tiles(self.named.as_deref()).into_iter();
+            for share in tiles.filter(|_| own.next() == Some(&true)).flat_map(|(_, all)| all) {
                 let piece = |file| Piece::parts_of(file, place.shares).nth(share);
                 pieces.extend(files.iter().filter_map(piece));
             }
@@ -138,6 +214,7 @@ pub(super) struct Tiling {
     pub units: Vec<Unit>,
     /// In order. The first begins at the earliest instant that there is.
     stretches: Vec<Stretch>,
+    named: Option<Vec<u32>>,
 }
 
 struct Stretch {
@@ -162,6 +239,16 @@ pub(super) struct Group {
 }
 
 impl Stretch {
+    /// One for the `times` just after the last copy. Fresh files have a few late rows, so they begin no stretch.
+    /// Without this one, each holder of the last day would download all of their rows.
+    fn of_fresh_rows(scan: &ScanExec, times: Range<i64>) -> Option<Stretch> {
+        let reaches =
+            |file: &&ScanFile| !times.is_empty() && scan.span_of(file).contains(&times.start);
+        let rows = scan.files().iter().filter(reaches).map(|file| file.rows).sum();
+        let unit = Unit { name: times.start as u64, rows, is_placed: false };
+        (rows > 0).then(|| Stretch { pieces: vec![(times.start, rows)], times, place: None, unit })
+    }
+
     fn shares(&self) -> usize {
         self.place.map_or(1, |it| it.shares)
     }
@@ -176,8 +263,9 @@ impl Tiling {
         sizes: &Sizes,
     ) -> Tiling {
         let (mut pieces, granularity) = (Vec::new(), granularity_micros(reaches));
+        let placing = Days::placing(scan, sizes);
         for file in scan.files() {
-            let place = Placed::of(scan, file, sizes).filter(|_| by_series);
+            let place = placing(file).filter(|_| by_series);
             let piece_rows = if file.copy.is_some() { u64::MAX } else { sizes.piece_rows };
             for piece in homes::pieces(std::slice::from_ref(file), piece_rows) {
                 let (start, unit) = (scan.start_of(&piece), Unit::of(&piece));
@@ -212,12 +300,19 @@ impl Tiling {
                 last.times.end = last.times.end.max(piece.times.end);
             }
         }
+        if let Some(last) = stretches.iter().rposition(|it| it.place.is_some()) {
+            let start = stretches[last].times.end.saturating_add(granularity);
+            let end = stretches.get(last + 1).map_or(i64::MAX, |next| next.times.start);
+            let fresh = Stretch::of_fresh_rows(scan, start - start.rem_euclid(granularity)..end);
+            stretches.splice(last + 1..last + 1, fresh);
+        }
         stretches.iter_mut().take(1).for_each(|first| first.times.start = i64::MIN);
+        let named = scan.named_hashes();
         let units = stretches.iter().flat_map(|stretch| match stretch.place {
-            Some(place) => place.units(stretch.unit.rows).collect(),
+            Some(place) => place.units(stretch.unit.rows, named.as_deref()).collect(),
             None => vec![stretch.unit],
         });
-        Tiling { units: units.collect(), stretches }
+        Tiling { units: units.collect(), stretches, named }
     }
 
     /// The tiles that are a task's `own`, in at least one group. A group that has `most_rows` ends where the
@@ -228,13 +323,17 @@ impl Tiling {
         let (mut run, mut last_shares) = (0, 0);
         for (number, stretch) in self.stretches.iter().enumerate() {
             let shares = stretch.shares();
-            for share in (0..shares).filter(|_| own.next() == Some(&true)) {
+            let tiles = stretch.place.map_or(vec![(0, 0..1)], |it| it.tiles(self.named.as_deref()));
+            for (_, all) in tiles.into_iter().filter(|_| own.next() == Some(&true)) {
                 run += usize::from(std::mem::replace(&mut last_shares, shares) != shares);
-                by_share.entry((run, share, shares)).or_default().extend(self.slices(number));
+                by_share
+                    .entry((run, all.start, all.end, shares))
+                    .or_default()
+                    .extend(self.slices(number));
             }
         }
         let mut groups = Vec::new();
-        for ((_, share, shares), slices) in by_share {
+        for ((_, start, end, shares), slices) in by_share {
             let mut rows = 0;
             let is_last = |(_, more): &(_, u64)| {
                 rows = if rows >= most_rows { *more } else { rows + more };
@@ -243,9 +342,9 @@ impl Tiling {
             for slices in slices.split_inclusive(is_last) {
                 let times = Stretches::from_iter(slices.iter().map(|(times, _)| times.clone()));
                 let of_time: Checksum = times.ranges().iter().map(proof::share_of_time).sum();
-                let part = of_time * proof::share(share..share + 1, shares);
+                let part = of_time * proof::share(start..end, shares);
                 groups.push(Group {
-                    series: Share::nth(share, shares),
+                    series: Share::among(start..end, shares),
                     times,
                     part,
                     is_first: groups.is_empty(),

@@ -26,7 +26,7 @@ use super::task::{
 use super::task_permits::TaskPermit;
 use super::view::View;
 use super::worker::{Worker, back_off};
-use super::{Assignment, Failure, Fault, Results, TaskId};
+use super::{Assignment, Failure, Fault, Results, TaskId, parts};
 use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
@@ -109,7 +109,7 @@ impl Run {
     async fn work(&self, inputs: Results, claimed: &State, task_permit: &mut TaskPermit) -> Change {
         let (env, task) = (self.worker.env(), self.task);
         let output_prefix = self.view.job.output_prefix(task, env.random_u64());
-        let assignment = Assignment { task, inputs, output_prefix };
+        let assignment = Assignment { task, part: None, inputs, output_prefix };
         // Holders that are not fenced may be dead or only slow. That calls for care, and no verdict.
         let deaths = claimed.deaths();
         let rivals = claimed.holders().filter(|it| *it != self.node()).count();
@@ -118,7 +118,13 @@ impl Run {
             return Change::HandBack(lost.to_string());
         }
         let (started, for_others) = (env.now(), self.view.plan.time_for_others());
+        // Only the first node to take a task over asks others for parts of it.
+        let owner = self.view.job.placement.owner(task);
+        let by_others = claimed.attempts.iter().filter(|it| Some(it.node) != owner).count();
         let run = match is_suspect {
+            false if by_others == 1 && owner != Some(self.node()) => {
+                parts::run(&self.view, self.node(), assignment).boxed()
+            }
             false => self.view.plan.run(assignment),
             true => self.view.plan.run_in_quarantine(assignment),
         };

@@ -15,6 +15,8 @@
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
 //! jobs/KEY/NONCE/manifests/STAGE          a copy of the endings of a stage's chains
 //! jobs/KEY/NONCE/progress/NODE            how long a node expects to need for its tasks
+//! jobs/KEY/NONCE/asked/NODE/SLOT          the parts of others' tasks that a node is asked for
+//! jobs/KEY/NONCE/parts/STAGE.INDEX.PART   the result of such a part
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
 //! jobs/KEY/NONCE/out/answer.RANDOM/       the rows of a long answer, as one node made them
 //! jobs/KEY/note                           which node is doing some work alone; KEY is of the id only
@@ -75,8 +77,8 @@ impl JobKey {
             ["job" | "job.copy" | "note"] => Some((job, None)),
             [nonce, "end" | "last-step" | "attended" | "refused"]
             | [nonce, "answered" | "answered.copy" | "kept" | "kept.copy"]
-            | [nonce, "tasks", _, _]
-            | [nonce, "manifests" | "progress", _]
+            | [nonce, "tasks" | "asked", _, _]
+            | [nonce, "manifests" | "progress" | "parts", _]
             | [nonce, "out", _, ..]
                 if is_hex(nonce, 16) =>
             {
@@ -155,6 +157,14 @@ impl JobKey {
 
     pub(super) fn report(self, nonce: u64, node: NodeId) -> String {
         format!("{JOBS}/{self}/{nonce:016x}/progress/{node}")
+    }
+
+    pub(super) fn part_requests(self, nonce: u64, node: u64) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/asked/{node:016x}")
+    }
+
+    pub(super) fn part(self, nonce: u64, task: TaskId, number: usize) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/parts/{task}.{number}")
     }
 
     pub(super) fn output(self, nonce: u64, task: TaskId, random: u64) -> String {

@@ -12,6 +12,7 @@
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
 //! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
 //!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
+//!   One that takes a task over asks the nodes that have its data for [`parts`] of it.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
 //!   Where many need the same stage whole, one reads it for all ([`manifest`]).
@@ -36,6 +37,7 @@ mod last_step;
 mod local;
 mod manifest;
 mod participant_set;
+mod parts;
 mod placement;
 mod polling;
 mod progress;
@@ -74,6 +76,7 @@ pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
 pub use self::last_step::LastStep;
 pub use self::local::LocalJob;
+pub use self::parts::Part;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
 pub use self::reports::Activity;
 pub use self::survey::{JobSurvey, OutputTest};
@@ -125,6 +128,22 @@ pub trait Plan: Send + Sync + 'static {
         0
     }
 
+    /// The pieces in which `task` can be done away from its own node: for each, the [node](Part::node) that has its data.
+    /// Those nodes make no claim on the task, so a part must be computed where it cannot kill them.
+    async fn parts(&self, _task: TaskId) -> Vec<Option<u64>> {
+        Vec::new()
+    }
+
+    /// Whether `node` may be named for a [part](Plan::parts) of any task.
+    fn may_be_asked(&self, _node: u64) -> bool {
+        false
+    }
+
+    /// The result of `whole`, given the `results` of all its [parts](Plan::parts) in order.
+    fn combine(&self, _whole: &Assignment, _results: &[Bytes]) -> Result<Bytes, Fault> {
+        Err(Fault::Node("the task has no parts".into()))
+    }
+
     /// Whether the run that gave `result` had to fetch data that its node will have cached next time.
     fn was_cold(&self, _result: &Bytes) -> bool {
         false
@@ -164,6 +183,8 @@ pub trait Plan: Send + Sync + 'static {
 pub struct Assignment {
     /// Which task to do.
     pub task: TaskId,
+    /// The part of it to do, if not all.
+    pub part: Option<Part>,
     /// The results of the tasks that it reads.
     pub inputs: Results,
     /// Where to put bulky output. No other attempt will ever use this folder.

@@ -106,7 +106,7 @@ impl Drop for Reported<'_> {
     }
 }
 
-fn time_to_fetch(view: &View, task: TaskId, is_crowded: bool) -> Duration {
+pub(super) fn time_to_fetch(view: &View, task: TaskId, is_crowded: bool) -> Duration {
     let bytes_per_s = match (view.bucket.is_near(), is_crowded) {
         (true, _) => NEAR_BYTES_PER_S,
         (false, false) => DISTANT_BYTES_PER_S,

@@ -33,7 +33,7 @@ use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::task_permits::{Need, Request, TaskPermit};
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
-use super::{AttemptState, Kind, Results, TaskId};
+use super::{AttemptState, Kind, Results, TaskId, parts};
 use crate::{NodeId, NodeState};
 
 /// How many tasks of a stage are looked after at once, of this node's own and of those it adopts.
@@ -119,6 +119,7 @@ impl Work {
             () = self.worker.until_excused(&self.view) => {}
             _ = stages => {}
             never = self.reports.write(&self.view, || self.node()) => never,
+            never = parts::serve(&self.view, self.node()) => never,
         }
         std::future::pending().await
     }

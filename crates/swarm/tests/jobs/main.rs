@@ -7,6 +7,7 @@ mod faults;
 mod garbage;
 mod on_call;
 mod overload;
+mod parts;
 mod reports;
 mod scale;
 mod scheduling;

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::hash::series_hashes;
 pub use self::index::{Column, Index};
-pub use self::pages::{Page, decode_dictionary, decode_page};
+pub use self::pages::{Page, decode_dictionary, decode_page, pack_values, unpack_values};
 use crate::{Contents, DataFile, Definition, TableName};
 
 /// No page or dictionary has rows from two of this many equal ranges of hashes. More would make the

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryViewBuilder, Int64Array};
+use arrow::array::{Array, ArrayRef, BinaryViewBuilder, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::numbers;
 use super::packing::{self, Model, append, take};
-use super::values::{Strings, array_of, rank};
+use super::values::{Strings, array_of, numbers_of, rank};
 
 /// Numbers have a dictionary only if it is this small, since a scan works each formula out for all of it.
 const MOST_ENTRIES: usize = 4_096;
@@ -88,6 +88,17 @@ pub fn decode_dictionary(mut input: &[u8], data_type: &DataType) -> Option<Array
     (count..entries).for_each(|_| strings.append_null());
     let strings: ArrayRef = Arc::new(strings.finish());
     cast(&strings, data_type).ok()
+}
+
+/// Packs the values of a column of numbers or times, in which a series ends at each of `ends`. Which are NULL is left out.
+pub fn pack_values(column: &dyn Array, ends: &[usize]) -> Option<Vec<u8>> {
+    encode_numbers(numbers_of(column)?.values(), ends, column.data_type(), &mut None)
+}
+
+/// The reverse of [`pack_values`], for a column that has the length, the type and the NULLs of `like`.
+pub fn unpack_values(packed: &[u8], like: &dyn Array) -> Option<ArrayRef> {
+    let numbers = numbers::decode(packed, like.len(), like.data_type())?;
+    array_of(Int64Array::new(numbers.into(), like.nulls().cloned()), like.data_type())
 }
 
 fn is_string(data_type: &DataType) -> bool {

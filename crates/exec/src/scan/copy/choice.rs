@@ -87,7 +87,8 @@ impl Selection {
             rows.min(most.unwrap_or(rows))
         });
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));
-        let are_together = first_named.is_some_and(|it| it.len() <= FEW_VALUES);
+        let are_together =
+            !self.is_for_tasks && first_named.is_some_and(|it| it.len() <= FEW_VALUES);
         let saving = |((number, copy), rows_in_time): (&(usize, SeriesCopy), u64)| {
             let fraction = named.fraction_of(copy) * self.share_of(&copy.column).fraction();
             match are_together && fraction == 1.0 {
@@ -159,6 +160,16 @@ impl ScanExec {
         let field = self.selection.table_schema.fields().find(column);
         let field = Arc::clone(field.expect("the column is the table's").1);
         self.changed(|selection| selection.shares.push((field, share)))
+    }
+
+    /// The same scan for tasks, on whose cards the copies have been placed.
+    pub fn for_tasks(&self) -> ScanExec {
+        self.changed(|selection| selection.is_for_tasks = true)
+    }
+
+    /// The hashes of the values that its filter allows in the column that it is [shared by](Self::shared_by), in order.
+    pub fn named_hashes(&self) -> Option<Vec<u32>> {
+        NamedSeries::of(&self.selection).0.remove(self.shared_by()?)
     }
 
     /// A scan of the same files, each whole, that reads only Parquet.

@@ -102,7 +102,9 @@ impl Partition {
         let (this, bytes) = (Arc::clone(self), opening_bytes(&file));
         let whole = Part { file, copy, shares, open: None, pages: Vec::new() };
         let (column, share) = whole.share();
-        if self.selection.share_of(column).shared_with(share).fraction() == 0.0 {
+        let share = self.selection.share_of(column).shared_with(share);
+        let named = self.named.hashes(column);
+        if share.fraction() == 0.0 || named.is_some_and(|named| !share.has_any(named)) {
             (self.witness)(&whole.file, whole.rows_counted());
             return Step::Done(Vec::new());
         }

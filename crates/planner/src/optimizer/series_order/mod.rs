@@ -85,6 +85,11 @@ pub fn boundaries_of(operator: &Plan) -> Option<Boundaries> {
     operator.downcast_ref().and_then(SeriesWindowExec::boundaries)
 }
 
+/// The same for a window that has just one running count, which then begins again in each stretch.
+pub fn running_count_of(operator: &Plan) -> Option<Boundaries> {
+    operator.downcast_ref().and_then(SeriesWindowExec::running_count)
+}
+
 /// Must run after the sides of joins are chosen, and before sorts are placed.
 #[derive(Debug)]
 pub struct UseSeriesOrder {

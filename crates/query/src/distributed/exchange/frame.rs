@@ -1,26 +1,30 @@
 //! One batch of rows as bytes.
 //!
 //! ```text
-//! checksum: u64 | length: u32 | raw length: u32 | zstd(Arrow IPC messages of one batch)
+//! checksum: u64 | length: u32 | raw length: u32 | zstd(Arrow IPC messages of one batch | packed columns | their length: u32)
 //! ```
 //!
 //! The checksum also covers the object's key and the frame's offset in it, so that the right bytes
 //! in the wrong place fail it too. The schema is left out: both sides have it from the plan, and it
 //! would outweigh the rows of a small bucket.
+//!
+//! A site's uplink bounds every shuffle, and zstd makes little of times and readings. So where it pays they are
+//! [packed](pack_values) as in a copy by series, and the batch has zeros in their place.
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use apiary_exec::runtime::batches::{compact, without_slack};
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use apiary_table::series_copy::{pack_values, unpack_values};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
 use arrow::buffer::Buffer;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef, TimestampMicrosecondType};
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
-use datafusion::common::{Result, exec_datafusion_err, internal_datafusion_err};
+use datafusion::common::{DataFusionError, Result, exec_datafusion_err, internal_datafusion_err};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::distributed::proof::hash;
@@ -29,6 +33,13 @@ const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 8;
 
 const ZSTD_LEVEL: i32 = 1;
+
+const LEAST_PACKED_ROWS: usize = 256;
+/// Times that fall more often than once in this many rows are not taken to show where series end.
+const LEAST_SERIES_ROWS: usize = 32;
+
+/// The number and the values of each column that is packed.
+type Packed = Vec<(usize, Bytes)>;
 
 thread_local! {
     // To make one costs more than most frames do.
@@ -58,11 +69,14 @@ impl Format {
 
     /// The frame of `batch`, which has yet to be given its place and [`seal`]ed.
     pub(super) fn encode(&self, batch: &RecordBatch) -> Result<Vec<u8>> {
-        let columns = batch.columns().iter().map(without_slack).collect::<Result<_>>()?;
+        let mut columns = batch.columns().iter().map(without_slack).collect::<Result<Vec<_>>>()?;
+        let packed = postcard::to_stdvec(&pack(&mut columns)?).expect("they are plain data");
         let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
         let batch = RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &rows)?;
         let mut writer = stream_writer(&self.schema)?;
         writer.write(&batch)?;
+        writer.get_mut().extend(&packed);
+        writer.get_mut().extend((packed.len() as u32).to_le_bytes());
         let raw = &writer.get_ref()[self.preamble.len()..];
         let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(raw))?;
         let length = |bytes: &[u8]| match u32::try_from(bytes.len()) {
@@ -92,20 +106,67 @@ impl Format {
 
     /// The batch in `frame`, which must be [`is_intact`].
     pub(in crate::distributed) fn decode(&self, frame: &[u8]) -> Result<RecordBatch> {
-        let raw = DECOMPRESSOR
+        let mut raw = DECOMPRESSOR
             .with_borrow_mut(|zstd| zstd.decompress(&frame[HEADER_BYTES..], raw_length(frame)))?;
+        let packed = take_packed(&mut raw).ok_or_else(damaged)?;
         let mut decoder = StreamDecoder::new();
         decoder.decode(&mut self.preamble.clone())?;
         let mut raw = Buffer::from_vec(raw);
         // Arrow panics on some rows that were damaged before they were sealed.
         let batch = catch_unwind(AssertUnwindSafe(|| decoder.decode(&mut raw)));
-        let batch = match batch.map_err(|_| internal_datafusion_err!("a frame is damaged"))?? {
+        let batch = match batch.map_err(|_| damaged())?? {
             Some(batch) => Some(batch),
             // The decoder holds back a batch without a body until it sees what follows.
             None => decoder.decode(&mut Buffer::from([0xff_u8; 4]))?,
         };
-        batch.ok_or_else(|| internal_datafusion_err!("a frame holds no batch"))
+        let batch = batch.ok_or_else(|| internal_datafusion_err!("a frame holds no batch"))?;
+        let (schema, mut columns, rows) = batch.into_parts();
+        for (number, values) in packed {
+            let column = columns.get_mut(number).ok_or_else(damaged)?;
+            *column = unpack_values(&values, column).ok_or_else(damaged)?;
+        }
+        let rows = RecordBatchOptions::new().with_row_count(Some(rows));
+        Ok(RecordBatch::try_new_with_options(schema, columns, &rows)?)
     }
+}
+
+fn damaged() -> DataFusionError {
+    internal_datafusion_err!("a frame is damaged")
+}
+
+/// Packs those of `columns` that then take under half their size, and puts zeros in place of their values.
+fn pack(columns: &mut [ArrayRef]) -> Result<Packed> {
+    let (rows, mut packed) = (columns.first().map_or(0, |it| it.len()), Packed::new());
+    if rows < LEAST_PACKED_ROWS {
+        return Ok(packed);
+    }
+    let times = columns.iter().find_map(|it| it.as_primitive_opt::<TimestampMicrosecondType>());
+    let falls = |&row: &usize| times.is_some_and(|it| it.value(row) < it.value(row - 1));
+    let mut ends = Vec::from_iter((1..rows).filter(falls));
+    if ends.len() * LEAST_SERIES_ROWS > rows {
+        ends.clear();
+    }
+    ends.push(rows);
+    for (number, column) in columns.iter_mut().enumerate() {
+        use DataType::{Float64, Int64, Timestamp};
+        if matches!(column.data_type(), Int64 | Float64 | Timestamp(..))
+            && let Some(values) = pack_values(column, &ends).filter(|it| it.len() < 4 * rows)
+        {
+            let zeros = vec![Buffer::from_vec(vec![0_i64; rows])];
+            *column = make_array(column.to_data().into_builder().buffers(zeros).build()?);
+            packed.push((number, values.into()));
+        }
+    }
+    Ok(packed)
+}
+
+/// Takes the packed columns off the end of `raw`.
+fn take_packed(raw: &mut Vec<u8>) -> Option<Packed> {
+    let (rest, length) = raw.split_last_chunk()?;
+    let start = rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?;
+    let packed = postcard::from_bytes(&rest[start..]).ok()?;
+    raw.truncate(start);
+    Some(packed)
 }
 
 fn field(frame: &[u8], offset: usize) -> Option<usize> {
@@ -137,9 +198,29 @@ pub(super) fn is_intact(frame: &[u8], key: &str, offset: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{ArrayRef, Int64Array, StringViewArray};
+    use arrow::array::{Float64Array, Int64Array, StringViewArray, TimestampMicrosecondArray};
 
     use super::*;
+
+    #[test]
+    fn readings_take_about_two_bytes_a_row_and_every_bit_comes_back() {
+        let noise = |row: i64, of: u64| (hash(of, &row.to_le_bytes()) % of) as i64;
+        let times = (0..8_200).map(|row| (row % 1_200 * 1_000 + noise(row, 40)) * 1_000);
+        let reading = |row| Some((200 + row / 1_200 * 30 + noise(row, 16)) as f64 / 10.0);
+        let with = |odd| (0..8_200).map(move |row| if row % 999 == 9 { odd } else { reading(row) });
+        let times: ArrayRef = Arc::new(TimestampMicrosecondArray::from_iter_values(times));
+        for (odd, is_packed) in
+            [(None, true), (Some(-999.0), true), (Some(-0.0), false), (Some(f64::NAN), false)]
+        {
+            let readings = Arc::new(Float64Array::from_iter(with(odd)));
+            let batch = RecordBatch::try_from_iter([("ts", times.clone()), ("x", readings)]);
+            let batch = batch.unwrap().slice(3, 8_192);
+            let format = Format::new(batch.schema()).unwrap();
+            let frame = format.encode(&batch).unwrap();
+            assert_eq!(format.decode(&frame).unwrap(), batch);
+            assert!(!is_packed || frame.len() < 2 * batch.num_rows(), "{}", frame.len());
+        }
+    }
 
     #[test]
     fn damage_beneath_the_checksum_neither_panics_nor_exhausts_memory() {

@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::frame::{self, Format};
 use super::from_bucket;
-use crate::distributed::output::{Output, object_key};
+use crate::distributed::output::{Rows, object_key};
 use crate::distributed::sizes::{Sizes, TaskBudget};
 
 /// The most requests that one partition has under way, however small they are.
@@ -43,9 +43,9 @@ struct Chunk {
     range: Range<u64>,
 }
 
-fn spans(output: &Output, buckets: &Range<usize>) -> Vec<Span> {
-    let spans = output.objects.iter().enumerate().map(|(number, object)| Span {
-        key: object_key(&output.prefix, number).into(),
+fn spans(rows: &Rows, buckets: &Range<usize>) -> Vec<Span> {
+    let spans = rows.objects.iter().enumerate().map(|(number, object)| Span {
+        key: object_key(&rows.prefix, number).into(),
         range: object.range_of(buckets),
         inline: object.inline.clone(),
     });
@@ -62,19 +62,19 @@ impl Reader {
         Ok(Self { bucket, format: Format::new(schema)?, sizes, partitions: Vec::new() })
     }
 
-    /// Reads each of `outputs` as a partition, in the order in which it was written.
-    pub(in crate::distributed) fn of_runs(self, outputs: &[Output]) -> Self {
-        Self { partitions: outputs.iter().map(|output| spans(output, &(0..1))).collect(), ..self }
+    /// Reads each of `rows` as a partition, in the order in which it was written.
+    pub(in crate::distributed) fn of_runs<'a>(self, rows: impl Iterator<Item = &'a Rows>) -> Self {
+        Self { partitions: rows.map(|rows| spans(rows, &(0..1))).collect(), ..self }
     }
 
-    /// Reads `buckets` of all of `outputs`, shared among `of` partitions.
-    pub(in crate::distributed) fn of_buckets(
+    /// Reads `buckets` of all of `rows`, shared among `of` partitions.
+    pub(in crate::distributed) fn of_buckets<'a>(
         self,
-        outputs: &[Output],
+        rows: impl Iterator<Item = &'a Rows>,
         buckets: Range<usize>,
         of: usize,
     ) -> Self {
-        let spans: Vec<_> = outputs.iter().flat_map(|output| spans(output, &buckets)).collect();
+        let spans: Vec<_> = rows.flat_map(|rows| spans(rows, &buckets)).collect();
         let weights: Vec<_> = spans.iter().map(|span| span.range.end - span.range.start).collect();
         let partitions =
             (0..of).map(|index| spans[TaskBudget { index, of }.take(&weights)].to_vec());

@@ -26,7 +26,7 @@ use tokio::sync::Mutex;
 use super::frame::{self, Format};
 use super::{from_bucket, hash_keys};
 use crate::distributed::Plan;
-use crate::distributed::output::{Object, object_key};
+use crate::distributed::output::{Kind, Object, Rows, object_key};
 use crate::distributed::sizes::Sizes;
 
 /// The most rows in a frame, which is the size of batch that DataFusion works best with.
@@ -35,12 +35,19 @@ const FRAME_ROWS: usize = 8192;
 /// Rows are held about this many times over while they are sorted, encoded and compressed.
 const COPIES: usize = 3;
 
+/// How a writer sorts rows into buckets.
+pub(in crate::distributed) struct Shuffle {
+    pub keys: Vec<Arc<dyn PhysicalExpr>>,
+    /// Whether a relay comes next. A few rows are then left for it to sort, with those of other tasks.
+    pub is_relayed: bool,
+}
+
 pub(in crate::distributed) struct Writer {
     bucket: Bucket,
+    kind: Kind,
     prefix: String,
     format: Format,
-    /// What the rows are shuffled by, if they are.
-    keys: Option<Vec<Arc<dyn PhysicalExpr>>>,
+    shuffle: Option<Shuffle>,
     sizes: Sizes,
     state: Mutex<State>,
 }
@@ -50,6 +57,7 @@ struct State {
     /// The frames of the open object, each with its bucket, in the order in which they came.
     frames: Vec<(usize, Vec<u8>)>,
     frame_bytes: usize,
+    buckets: usize,
     upload: Option<Task<apiary_bucket::Result<()>>>,
     objects: Vec<Object>,
     raw_bytes: u64,
@@ -58,28 +66,29 @@ struct State {
 impl Writer {
     pub(in crate::distributed) fn new(
         bucket: &Bucket,
-        prefix: &str,
+        (prefix, kind): (&str, Kind),
         schema: SchemaRef,
-        keys: Option<Vec<Arc<dyn PhysicalExpr>>>,
+        shuffle: Option<Shuffle>,
         sizes: &Sizes,
     ) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             bucket: bucket.clone(),
-            prefix: prefix.to_owned(),
+            kind,
+            prefix: kind.prefix(prefix),
             format: Format::new(schema)?,
-            keys,
+            shuffle,
             sizes: sizes.clone(),
             state: Mutex::default(),
         }))
     }
 
-    /// Runs all partitions of `plan`. Returns the objects once they are in the bucket, and the size
-    /// of the rows before compression. The rows of a plan with one partition keep their order.
+    /// Runs all partitions of `plan`. Returns once the objects are in the bucket.
+    /// The rows of a plan with one partition keep their order.
     pub(in crate::distributed) async fn write(
         self: Arc<Self>,
         plan: &Plan,
         context: &Arc<TaskContext>,
-    ) -> Result<(Vec<Object>, u64)> {
+    ) -> Result<Rows> {
         let memory = MemoryConsumer::new("ExchangeWriter").register(context.memory_pool());
         let partitions = execute_stream_partitioned(Arc::clone(plan), Arc::clone(context))?;
         let threads = partitions.into_iter().map(|batches| {
@@ -87,7 +96,9 @@ impl Writer {
             async { thread.join_unwind().await.map_err(|it| ExecutionJoin(Box::new(it)))? }
         });
         let scraps = try_join_all(threads).await?.concat();
-        self.flush(scraps, &memory).await?;
+        let are_few = self.state.lock().await.raw_bytes == 0;
+        let shuffle = self.shuffle.as_ref().filter(|it| !(it.is_relayed && are_few));
+        self.flush(scraps, shuffle, &memory).await?;
 
         let mut state = self.state.lock().await;
         if !state.frames.is_empty() {
@@ -95,7 +106,8 @@ impl Writer {
             self.close_object(&mut state, inline).await?;
         }
         state.await_upload().await?;
-        Ok((take(&mut state.objects), state.raw_bytes))
+        let (raw_bytes, objects) = (state.raw_bytes, take(&mut state.objects));
+        Ok(Rows { kind: self.kind, prefix: self.prefix.clone(), raw_bytes, objects })
     }
 
     /// Writes the rows of one partition, but returns the last if they are few: with those of the
@@ -116,25 +128,31 @@ impl Writer {
                 buffered_bytes += weigh(&slice);
                 buffer.push(slice);
                 if buffered_bytes >= limit {
-                    self.flush(take(&mut buffer), &memory).await?;
+                    self.flush(take(&mut buffer), self.shuffle.as_ref(), &memory).await?;
                     buffered_bytes = 0;
                 }
             }
         }
         if buffered_bytes >= limit / 16 {
-            self.flush(take(&mut buffer), &memory).await?;
+            self.flush(take(&mut buffer), self.shuffle.as_ref(), &memory).await?;
         }
         Ok(buffer)
     }
 
-    async fn flush(&self, buffer: Vec<RecordBatch>, memory: &MemoryReservation) -> Result<()> {
+    async fn flush(
+        &self,
+        buffer: Vec<RecordBatch>,
+        shuffle: Option<&Shuffle>,
+        memory: &MemoryReservation,
+    ) -> Result<()> {
         // A buffer of the usual size needs no leave: writing it out is what frees memory.
         let bytes: usize = buffer.iter().map(weigh).sum();
         let memory = memory.new_empty();
         memory.try_grow(COPIES * bytes.saturating_sub(2 * self.sizes.buffer_bytes))?;
-        let frames = self.encode(buffer)?;
+        let frames = self.encode(buffer, shuffle)?;
 
         let mut state = self.state.lock().await;
+        state.buckets = shuffle.map_or(1, |_| self.sizes.buckets);
         for (bucket, frame) in frames {
             state.raw_bytes += frame::raw_length(&frame) as u64;
             state.frame_bytes += frame.len();
@@ -146,13 +164,13 @@ impl Writer {
         Ok(())
     }
 
-    fn buckets(&self) -> usize {
-        if self.keys.is_some() { self.sizes.buckets } else { 1 }
-    }
-
     /// The frames of `buffer`, each with its bucket.
-    fn encode(&self, buffer: Vec<RecordBatch>) -> Result<Vec<(usize, Vec<u8>)>> {
-        let Some(keys) = self.keys.as_ref().filter(|_| !buffer.is_empty()) else {
+    fn encode(
+        &self,
+        buffer: Vec<RecordBatch>,
+        shuffle: Option<&Shuffle>,
+    ) -> Result<Vec<(usize, Vec<u8>)>> {
+        let Some(Shuffle { keys, .. }) = shuffle.filter(|_| !buffer.is_empty()) else {
             // These batches must stay apart, as they do between threads. Without GROUP BY, some
             // aggregates take a batch to hold one thread's state and ignore any further rows.
             return buffer.iter().map(|batch| Ok((0, self.format.encode(batch)?))).collect();
@@ -161,9 +179,9 @@ impl Writer {
         drop(buffer);
         let keys = keys.iter().map(|key| key.evaluate(&batch)?.into_array(batch.num_rows()));
         let hashes = hash_keys(&keys.collect::<Result<Vec<_>>>()?, batch.num_rows())?;
-        let mut rows_by_bucket = vec![Vec::new(); self.buckets()];
+        let mut rows_by_bucket = vec![Vec::new(); self.sizes.buckets];
         for (row, hash) in (0..).zip(hashes) {
-            rows_by_bucket[(((hash >> 32) * self.buckets() as u64) >> 32) as usize].push(row);
+            rows_by_bucket[(((hash >> 32) * self.sizes.buckets as u64) >> 32) as usize].push(row);
         }
         let mut frames = Vec::new();
         for (bucket, rows) in rows_by_bucket.iter().enumerate() {
@@ -182,7 +200,7 @@ impl Writer {
         state.await_upload().await?;
         let key = object_key(&self.prefix, state.objects.len());
         let mut bytes = Vec::with_capacity(take(&mut state.frame_bytes));
-        let mut bucket_bytes = vec![0; self.buckets()];
+        let mut bucket_bytes = vec![0; state.buckets];
         state.frames.sort_by_key(|(bucket, _)| *bucket);
         for (bucket, mut frame) in state.frames.drain(..) {
             frame::seal(&mut frame, &key, bytes.len() as u64);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use apiary_exec::error::Result;
 use apiary_exec::runtime::Traffic;
-use apiary_exec::scan::{DiskCounts, ScanFile, Share, skipping};
+use apiary_exec::scan::{DiskCounts, ScanFile, Share, Stretches, skipping};
 use apiary_exec::wire::Held;
 use apiary_table::Snapshot;
 use futures::future::join_all;
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::distributed::homes::SLOWNESS_WITHOUT_A_DISK;
-use crate::distributed::tiles::{LEAST_SHARE_ROWS, Placed};
+use crate::distributed::tiles::{Days, LEAST_SHARE_ROWS, Placed};
 use crate::distributed::{Homes, placement};
 use crate::worker::{Call, Context};
 
@@ -78,23 +78,31 @@ impl Allotment {
             };
             Vec::from_iter((0..place.shares).map(rank).enumerate())
         };
+        let days = Days::of(snapshot, snapshot.recent_files(), LEAST_SHARE_ROWS);
         for entry in snapshot.recent_files() {
             let file = ScanFile::with_copy(entry);
             let Some(copy) = &file.copy else { continue };
-            let start =
-                skipping::span(snapshot.definition(), entry).map_or(i64::MIN, |it| it.start);
-            let place = Placed::new(start, file.rows, LEAST_SHARE_ROWS);
-            let share_bytes = copy.size_bytes.div_ceil(place.shares as u64);
+            let times = skipping::span(snapshot.definition(), entry).unwrap_or(Stretches::ALL_TIME);
             self.even_bytes += copy.size_bytes / homes.len().max(1) as u64;
-            let runs =
-                known.entry(place).or_insert_with(|| ranks_in(place)).chunk_by(|a, b| a.1 == b.1);
-            for run in
-                runs.flat_map(|run| run.chunks((BYTES_AT_ONCE / share_bytes).max(1) as usize))
-            {
-                let (first, Some(rank)) = run[0] else { continue };
-                let share = Share::among(first..first + run.len(), place.shares);
-                let bytes = share_bytes * run.len() as u64;
-                self.parts[rank].push(Part { file: file.clone(), share, bytes, start });
+            for place in days.holding(&times, file.rows) {
+                let share_bytes = copy.size_bytes.div_ceil(place.shares as u64);
+                let runs = known
+                    .entry(place)
+                    .or_insert_with(|| ranks_in(place))
+                    .chunk_by(|a, b| a.1 == b.1);
+                for run in
+                    runs.flat_map(|run| run.chunks((BYTES_AT_ONCE / share_bytes).max(1) as usize))
+                {
+                    let (first, Some(rank)) = run[0] else { continue };
+                    let share = Share::among(first..first + run.len(), place.shares);
+                    let bytes = share_bytes * run.len() as u64;
+                    self.parts[rank].push(Part {
+                        file: file.clone(),
+                        share,
+                        bytes,
+                        start: times.start,
+                    });
+                }
             }
         }
         let mut coming =

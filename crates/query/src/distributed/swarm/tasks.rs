@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::Order;
 use super::quarantine::{self, Quarantine};
 use super::tables::{PlanWithTables, References};
-use crate::distributed::{Joins, PlannedDifferently, StagedPlan, Task};
+use crate::distributed::{Joins, Output, PlannedDifferently, StagedPlan, Task};
 use crate::retry::Attempt;
 use crate::worker::{Call, Client, Context, Worker};
 
@@ -82,10 +82,10 @@ async fn run_within(
     staged: &Arc<StagedPlan>,
     assignment: &Assignment,
 ) -> Result<Result<Bytes, String>, Error> {
-    let Assignment { task, inputs, output_prefix } = assignment.clone();
+    let Assignment { task, part, inputs, output_prefix } = assignment.clone();
     // What an earlier try was still uploading must not land on this one's.
     let output_prefix = format!("{output_prefix}/try-{tries}");
-    let task = Task { stage: task.stage, index: task.index, output_prefix, joins };
+    let task = Task { stage: task.stage, index: task.index, part, output_prefix, joins };
     let traffic = permit.account().traffic();
     traffic.forgo_allowance();
     let (staged, bucket) = (staged.clone(), traffic.bulk(&resources.bucket).giving_way());
@@ -141,6 +141,21 @@ impl Call for RunTask {
         let before = time_for_others();
         let outcome = run_task(resources, &staged, &self.assignment, account, self.effort).await;
         Ok((outcome, time_for_others().saturating_sub(before)))
+    }
+}
+
+/// Asks which nodes hold the parts of a task.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindParts(Held<Arc<StagedPlan>>, TaskId);
+
+impl Call for FindParts {
+    type Reply = Vec<Option<u64>>;
+
+    async fn run(self, cx: Context) -> Result<Self::Reply, Error> {
+        let (resources, staged, TaskId { stage, index }) = (cx.resources(), self.0.get()?, self.1);
+        let permit = resources.runner.admit(Class::Light, cx.account()).await?;
+        let context = resources.session(&permit).task_ctx();
+        permit.run(async move { Ok(staged.parts((stage, index), &context).await?) }).await
     }
 }
 
@@ -217,22 +232,26 @@ impl OpenPlan {
         }
     }
 
-    /// The outer error is the worker's death.
-    async fn run_in_worker(
-        &self,
-        assignment: Assignment,
-        effort: Effort,
-    ) -> Result<Result<Bytes, Fault>, Error> {
+    /// The plan, as the present worker has it.
+    async fn in_worker(&self) -> Result<Held<Arc<StagedPlan>>, Error> {
         let mut in_worker = self.in_worker.lock().await;
-        let staged = match in_worker.clone() {
+        Ok(match in_worker.clone() {
             Some(staged) if self.client.can_use(&staged).await => staged,
             _ => {
                 let snapshots = self.references.resolve(&self.node.tables).await?;
                 let plan = PlanWithTables::send(self.staged.clone(), &snapshots, &self.client);
                 in_worker.insert(self.client.call(OpenJob(plan.await?)).await?).clone()
             }
-        };
-        drop(in_worker);
+        })
+    }
+
+    /// The outer error is the worker's death.
+    async fn run_in_worker(
+        &self,
+        assignment: Assignment,
+        effort: Effort,
+    ) -> Result<Result<Bytes, Fault>, Error> {
+        let staged = self.in_worker().await?;
         let before = *self.time_for_others.lock();
         let (outcome, for_others) =
             self.client.call(RunTask { staged, assignment, effort }).await?;
@@ -276,6 +295,26 @@ impl Plan for OpenPlan {
 
     fn cached_bytes(&self, task: TaskId) -> u64 {
         self.staged.cached_bytes(task.stage, task.index)
+    }
+
+    async fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
+        if !self.staged.stages()[task.stage].has_parts {
+            return Vec::new();
+        }
+        let parts = async { self.client.call(FindParts(self.in_worker().await?, task)).await };
+        // Running the whole task will meet the same trouble, and knows whom to blame.
+        parts.await.unwrap_or_default()
+    }
+
+    fn may_be_asked(&self, node: u64) -> bool {
+        let sizes = &self.staged.sizes;
+        self.staged.stages().iter().any(|stage| stage.has_parts)
+            && sizes.homes.iter().chain(&sizes.away).any(|home| home.node == node)
+    }
+
+    fn combine(&self, whole: &Assignment, results: &[Bytes]) -> Result<Bytes, Fault> {
+        let output = Output::of_parts(&whole.output_prefix, results);
+        output.map(|it| it.encode()).map_err(|error| Fault::Node(error.to_string()))
     }
 
     async fn activity(&self) -> Option<jobs::Activity> {

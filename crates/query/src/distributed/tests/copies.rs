@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use apiary_exec::scan::{Share, skipping};
+use apiary_swarm::jobs::Part;
 use apiary_table::series_copy::SeriesCopy;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
 
 use super::rig::{Rig, forced};
 use super::series::plans_that_agree;
 use crate::distributed::sizes::Sizes;
-use crate::distributed::tiles::Placed;
-use crate::distributed::{Home, Homes, Output, placement};
+use crate::distributed::tiles::Days;
+use crate::distributed::{Home, Homes, Output, Outputs, placement};
 
 const FILE_ROWS: i64 = 1 << 18;
 const HOUR_MICROS: i64 = 3_600_000_000;
@@ -46,23 +47,27 @@ fn readings(number: i64, hours: std::ops::Range<i64>, rows: i64) -> RecordBatch 
 }
 
 /// Three files with copies, of which one runs past midnight, then late rows of both days, and fresh rows.
-async fn rig() -> Rig {
-    let mut rig = Rig::new();
-    rig.options = [("time_column", "ts"), ("series", "field,sensor")]
-        .map(|(k, v)| (k.into(), v.into()))
-        .into();
-    let sorted = [
+pub(super) fn files() -> [Vec<RecordBatch>; 2] {
+    let sorted = vec![
         readings(0, 3..12, FILE_ROWS),
         readings(1, 12..26, FILE_ROWS),
         readings(2, 25..40, FILE_ROWS),
     ];
-    rig.add_with_copies("t", &sorted, &[readings(3, 1..30, 3_000), readings(4, 41..43, 3_000)])
-        .await;
+    [sorted, vec![readings(3, 1..30, 3_000), readings(4, 41..43, 3_000)]]
+}
+
+pub(super) async fn rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.options = [("time_column", "ts"), ("series", "field,sensor")]
+        .map(|(k, v)| (k.into(), v.into()))
+        .into();
+    let [sorted, fresh] = files();
+    rig.add_with_copies("t", &sorted, &fresh).await;
     rig
 }
 
 /// Six nodes in three sites, of which the first `away` are.
-fn sizes(away: usize) -> Sizes {
+pub(super) fn sizes(away: usize) -> Sizes {
     let home = |number| Home { site: number as u32 / 2, ..Home::numbered(number) };
     let mut away_homes = Vec::from_iter((0..6).map(home));
     let homes = Homes { present: away_homes.split_off(away), away: away_homes };
@@ -94,7 +99,8 @@ async fn windows_and_joins_by_series_send_only_totals() {
         (window("lag(x)", "field", "ts, id"), BY_TIME, 0),
         (window("sum(x)", "sensor", "ts"), BY_SERIES, 0),
         (window("ntile(7)", "sensor", "x, id"), BY_SERIES, 0),
-        (islands.into(), BY_SERIES, 0),
+        (islands.into(), BY_TILES, 2),
+        (islands.replace("THEN 1", "THEN -1"), BY_SERIES, 0),
         (join("JOIN t b USING (sensor, ts)"), BY_TILES, 0),
         (
             join("ASOF JOIN (SELECT * FROM t WHERE id % 2 <> 1) b ON a.sensor = b.sensor AND a.ts > b.ts"),
@@ -118,7 +124,7 @@ async fn tasks_go_to_the_cards_that_hold_their_tiles_and_read_each_byte_about_on
     let (homes, mut holders) = ([&sizes.homes[..], &sizes.away].concat(), BTreeSet::new());
     for file in snapshot.files().filter(|file| SeriesCopy::of(file).is_some()) {
         let start = skipping::span(snapshot.definition(), file).unwrap().start;
-        let tile = Placed::new(start, file.rows, u64::MAX).tile(0);
+        let tile = Days::of(snapshot, snapshot.files(), u64::MAX).place(start).tile(0);
         holders.extend(placement::holders(tile, &homes).map(|at| Some(homes[at].node)));
     }
     let plan = rig
@@ -143,4 +149,36 @@ async fn tasks_go_to_the_cards_that_hold_their_tiles_and_read_each_byte_about_on
         by_series < plain * 3 / 2 + tasks as u64 * small.sum::<u64>(),
         "{by_series} and {plain} bytes"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_task_is_the_sum_of_its_parts_and_one_that_is_missing_or_doubled_is_found_out() {
+    let (rig, none) = (rig().await, Outputs::new());
+    let plan = rig.plan("SELECT sum(x * id) FROM t", sizes(0)).await.unwrap();
+    let mut outputs = rig.run(&plan).await.unwrap();
+    let (expected, mut cut) = (rig.answer(&plan, &outputs).await.unwrap(), 0);
+    for (index, owner) in plan.affinities(0).into_iter().flatten().enumerate() {
+        let nodes = plan.parts((0, index), &rig.context()).await.unwrap();
+        assert!(
+            nodes.iter().flatten().all(|node| node / 2 != owner / 2),
+            "they are at other sites"
+        );
+        let mut parts = Vec::new();
+        for (number, node) in nodes.into_iter().enumerate() {
+            let part = Some(Part { number, node });
+            parts.push(rig.attempt_part(&plan, (0, index), part, &none).await.unwrap());
+        }
+        let mut answer_with = async |parts: &[_]| {
+            outputs.get_mut(&0).unwrap()[index] = Output::of_parts("out", parts).unwrap().encode();
+            rig.answer(&plan, &outputs).await.map_err(|error| error.to_string())
+        };
+        if parts.len() > 1 {
+            for wrong in [parts[1..].to_vec(), [&parts[..], &parts[1..]].concat()] {
+                assert!(answer_with(&wrong).await.unwrap_err().contains("exactly once"));
+            }
+            assert_eq!(answer_with(&parts).await.unwrap(), expected);
+            cut += 1;
+        }
+    }
+    assert!(cut >= 3);
 }

@@ -1,5 +1,8 @@
 mod agreement;
 mod copies;
+mod full_size;
+mod islands;
+mod layouts;
 mod proof;
 mod rig;
 mod series;

@@ -10,6 +10,7 @@ use apiary_exec::scan::Reader;
 use apiary_lab::Answer;
 use apiary_planner::catalog::PinnedTable;
 use apiary_planner::optimizer::Planning;
+use apiary_swarm::jobs::Part;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{Snapshot, SortedFile, TableName, Tables};
 use arrow::array::RecordBatch;
@@ -27,13 +28,15 @@ use serde_json::json;
 use crate::distributed::planner::{parse, plan_for_tasks};
 use crate::distributed::query_spec::snapshots_in;
 use crate::distributed::sizes::Sizes;
-use crate::distributed::{Home, Homes, Joins, Outputs, Plan, Spread, StagedPlan, Task};
+use crate::distributed::{Home, Homes, Joins, Output, Outputs, Plan, Spread, StagedPlan, Task};
 
 pub(super) struct Rig {
     pub store: SimStore,
     pub bucket: Bucket,
     pub runtime: Arc<RuntimeEnv>,
     pub joins: Joins,
+    /// One task in so many is run in parts, as if it had been taken over.
+    pub taken_over: Option<usize>,
     pub batch_rows: usize,
     /// Of the tables that are added from now on.
     pub options: BTreeMap<String, String>,
@@ -54,6 +57,7 @@ impl Rig {
             store,
             runtime: Arc::default(),
             joins,
+            taken_over: None,
             batch_rows: 8_192,
             options: BTreeMap::new(),
             tables: BTreeMap::new(),
@@ -198,7 +202,27 @@ impl Rig {
     pub(super) async fn attempt(
         &self,
         plan: &StagedPlan,
+        task: (usize, usize),
+        outputs: &Outputs,
+    ) -> Result<bytes::Bytes> {
+        let is_taken_over = self.taken_over.is_some_and(|one_in| task.1.is_multiple_of(one_in));
+        let nodes = if is_taken_over { plan.parts(task, &self.context()).await? } else { vec![] };
+        if nodes.is_empty() {
+            return self.attempt_part(plan, task, None, outputs).await;
+        }
+        let mut parts = Vec::new();
+        for (number, node) in nodes.into_iter().enumerate() {
+            parts.push(self.attempt_part(plan, task, Some(Part { number, node }), outputs).await?);
+        }
+        let prefix = format!("out/{:x}", self.store.env().random_u64());
+        Ok(Output::of_parts(&prefix, &parts)?.encode())
+    }
+
+    pub(super) async fn attempt_part(
+        &self,
+        plan: &StagedPlan,
         (stage, index): (usize, usize),
+        part: Option<Part>,
         outputs: &Outputs,
     ) -> Result<bytes::Bytes> {
         let mut inputs = outputs.clone();
@@ -208,7 +232,7 @@ impl Rig {
             *all = all[relay.tasks_of(index, all.len())].to_vec();
         }
         let output_prefix = format!("out/{:x}", self.store.env().random_u64());
-        let task = Task { stage, index, output_prefix, joins: self.joins };
+        let task = Task { stage, index, part, output_prefix, joins: self.joins };
         plan.run_task(task, &inputs, &self.bucket, self.context()).await
     }
 

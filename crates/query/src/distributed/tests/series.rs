@@ -20,7 +20,7 @@ const BY_FILES: &str = "Some files to each task";
 
 /// Seven files that overlap in time, of readings by 23 sensors, of which one has no name, and by
 /// some that read only once or twice. A sensor often has several rows of one time.
-async fn rig() -> Rig {
+pub(super) async fn rig() -> Rig {
     let file = |number: i64| {
         let ids = || (0..FILE_ROWS).map(move |row| number * FILE_ROWS + row);
         let times = ids().map(|id| (number * 100 + id * 7919 % FILE_SECONDS) * 1_000_000);
@@ -55,7 +55,7 @@ async fn rig() -> Rig {
 }
 
 /// With the boundaries mended by tasks, by the node that answers, and beside relays.
-fn all_sizes() -> [Sizes; 3] {
+pub(super) fn all_sizes() -> [Sizes; 3] {
     let sizes = || Sizes { piece_rows: 300, ..forced() };
     [sizes(), Sizes { finish_bytes: 1 << 30, ..sizes() }, Sizes { direct_tasks: 2, ..sizes() }]
 }
@@ -166,8 +166,9 @@ pub(super) async fn plans_that_agree(rig: &mut Rig, sql: &str, sizes: &[Sizes]) 
 async fn keys_that_the_scans_are_shared_by_need_no_shuffle() {
     let mut rig = rig().await;
     let w = "OVER (PARTITION BY sensor ORDER BY ts, id)";
+    // A label that falls is not carried from stretch to stretch, so it needs whole series.
     let runs = format!(
-        "(SELECT sensor, id, sum(CASE WHEN id % 7 = 0 THEN 1 ELSE 0 END) {w} AS run FROM t)"
+        "(SELECT sensor, id, sum(CASE WHEN id % 7 = 0 THEN -1 ELSE 0 END) {w} AS run FROM t)"
     );
     let islands = format!("(SELECT sensor, run, count(*) AS n FROM {runs} GROUP BY 1, 2)");
     let odd = "(SELECT * FROM t WHERE id % 7 < 2)";

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rand::Rng;
 use tokio::time::sleep;
@@ -164,8 +164,11 @@ pub(super) async fn lose_a_shed(sheds: &Sheds<'_>) -> Result<()> {
     let kill = async {
         sleep((sheds.clock() - began).mul_f64(LOSS_AT)).await;
         sheds.kill_last_shed();
+        sheds.clock()
     };
-    tokio::join!(scan_alone(sheds, during, 0), kill).0?;
+    let scan = async { scan_alone(sheds, during, 0).await.map(|()| sheds.clock()) };
+    let (answered, killed) = tokio::join!(scan, kill);
+    ensure!(killed < answered?, "the scan was over before the shed was killed");
     for turn in 0..3 {
         scan_alone(sheds, after, turn).await?;
     }

@@ -10,12 +10,15 @@
 //! finished              |   2 3 4 5 |   7 8 9 |
 //! boundaries                 | 1       5 | 6     9 |      of which 1 and 6 are unfinished
 //! ```
+//!
+//! A running count leaves no row unfinished, but begins again in each stretch. Its boundaries are the first and
+//! the last row, with their counts, from which the count before each stretch follows.
 
 use std::sync::Arc;
 
 use apiary_dialect::functions::window::row_number;
 use apiary_dialect::workarounds::ForgetExec;
-use apiary_exec::scan::{Mask, Vector, Vectors};
+use apiary_exec::scan::{Direction, Mask, Vector, Vectors};
 use arrow::array::{AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
@@ -23,14 +26,18 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::functions_window::lead_lag::lead_udwf;
 use datafusion::logical_expr::{ColumnarValue, Volatility, WindowFrame, WindowUDF, create_udf};
 use datafusion::physical_expr::expressions::{Column, lit};
-use datafusion::physical_expr::window::{SlidingAggregateWindowExpr, StandardWindowExpr};
+use datafusion::physical_expr::window::{
+    PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
+};
 use datafusion::physical_expr::{PhysicalSortExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::filter::FilterExecBuilder;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::{WindowExpr, create_udwf_window_expr};
 
-use super::call::Function;
+use super::call::{Function, Numbering};
 use super::frame::{Bound, Frame};
 use super::{Expr, Input, Plan, SeriesWindowExec, Window};
+use crate::optimizer::series_order::without_series_order;
 
 /// The name of the function that gives the number of a time's stretch.
 pub(super) const STRETCH_OF: &str = "stretch_of";
@@ -45,6 +52,7 @@ pub struct Boundaries {
     /// How many rows the frames reach back, and ahead.
     before: i64,
     after: i64,
+    is_running_count: bool,
 }
 
 impl Boundaries {
@@ -61,7 +69,65 @@ impl Boundaries {
             (before, after) = (before.max(-start).max(-end), after.max(start).max(end));
         }
         let suits = window.periods.is_empty() && before + after <= MOST_ROWS_REACHED;
-        suits.then(|| Boundaries { window: Arc::clone(window), before, after })
+        suits.then(|| Boundaries {
+            window: Arc::clone(window),
+            before,
+            after,
+            is_running_count: false,
+        })
+    }
+
+    /// `None` unless its one function numbers the rows so far, counts them, or adds up integers of theirs.
+    pub(super) fn of_running_count(window: &Arc<Window>) -> Option<Boundaries> {
+        let [call] = &window.calls[..] else { return None };
+        let is_count = match &call.function {
+            Function::Number(numbering) => *numbering != Numbering::Rank,
+            Function::Aggregate(aggregate, _) => {
+                matches!(aggregate.fun().name(), "count" | "sum")
+                    && !aggregate.is_distinct()
+                    && *aggregate.field().data_type() == DataType::Int64
+                    && call.frame.start == Bound::Unbounded
+                    && matches!(call.frame.end, Bound::Rows(0) | Bound::Peers)
+            }
+            Function::Pick(_) => false,
+        };
+        let suits =
+            is_count && window.periods.is_empty() && window.direction == Direction::Forwards;
+        let window = Arc::clone(window);
+        suits.then_some(Boundaries { window, before: 1, after: 0, is_running_count: true })
+    }
+
+    /// The window's first function.
+    pub fn call(&self) -> &Arc<dyn WindowExpr> {
+        &self.window.originals[0]
+    }
+
+    /// The name of that, if it numbers rows.
+    pub fn numbering(&self) -> Option<&'static str> {
+        match self.window.calls[0].function {
+            Function::Number(Numbering::RowNumber) => Some("row_number"),
+            Function::Number(Numbering::DenseRank) => Some("dense_rank"),
+            _ => None,
+        }
+    }
+
+    pub fn is_sum(&self) -> bool {
+        matches!(&self.window.calls[0].function, Function::Aggregate(it, _) if it.fun().name() == "sum")
+    }
+
+    /// Whether its frame has the later rows that tie with the current one.
+    pub fn counts_peers(&self) -> bool {
+        self.window.calls[0].frame.end == Bound::Peers
+    }
+
+    /// Whether no row is unfinished but the first of a series in a stretch.
+    pub fn leaves_only_first_rows(&self) -> bool {
+        self.before <= 1 && self.after == 0
+    }
+
+    /// The number of the time column.
+    pub fn time(&self) -> usize {
+        self.window.time
     }
 
     /// The columns of the window's input.
@@ -70,8 +136,11 @@ impl Boundaries {
     }
 
     /// That of the boundaries: the input's columns, each row's number in its series and stretch, and
-    /// whether it is unfinished.
+    /// whether it is unfinished. Those of a running count are rows of the window's output.
     pub fn schema(&self) -> SchemaRef {
+        if self.is_running_count {
+            return Arc::clone(&self.window.schema);
+        }
         let own = [("__row_number", DataType::Int64), ("__is_unfinished", DataType::Boolean)];
         let own = own.map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
         Arc::new(Schema::new([self.input_fields(), &own].concat()))
@@ -111,6 +180,16 @@ impl Boundaries {
         Ok(SeriesWindowExec::above(input, Arc::new(window)))
     }
 
+    /// The window's rows in each of those stretches, for an `input` that is in no order.
+    pub fn after_a_sort_by_stretches(&self, input: Plan, starts: Vec<i64>) -> Result<Plan> {
+        let window = self.by_stretches(input, starts)?;
+        let window = without_series_order(&window)?.unwrap_or(window);
+        let columns = self.window.schema.fields().iter().enumerate().map(|(index, field)| {
+            (Arc::new(Column::new(field.name(), index)) as Expr, field.name().clone())
+        });
+        Ok(ForgetExec::above(Arc::new(ProjectionExec::try_new(columns, window)?)))
+    }
+
     /// A row is unfinished if it lacks the first of these, and in a boundary if it lacks the last.
     fn rows_looked_ahead(&self) -> impl Iterator<Item = i64> {
         let Boundaries { before, after, .. } = *self;
@@ -142,6 +221,10 @@ impl Boundaries {
             mask if mask.rows() == rows => Ok(Some(Vectors { columns, rows })),
             mask => Vectors { columns, rows }.filter(&mask).map(Some),
         };
+        if self.is_running_count {
+            let ends = only(output.to_vec(), is_boundary)?.map(|it| it.to_batch(&self.schema()));
+            return Ok((Some(Vectors { columns: output.to_vec(), rows }), ends.transpose()?));
+        }
         let finished = only(output.to_vec(), !&is_unfinished)?;
         let own = [markers[0].clone(), Vector::Plain(Arc::new(BooleanArray::from(is_unfinished)))];
         let boundaries = only([&output[..self.input_fields().len()], &own].concat(), is_boundary)?;
@@ -162,12 +245,16 @@ impl Boundaries {
     }
 }
 
-/// `call`, which has a frame of a few rows, with these `keys` as its `PARTITION BY`.
+/// `call` with these `keys` as its `PARTITION BY`.
 fn partitioned_by(call: &dyn WindowExpr, keys: &[Expr]) -> Result<Arc<dyn WindowExpr>> {
     let (order, frame) = (call.order_by(), Arc::clone(call.get_window_frame()));
     if let Some(standard) = call.as_any().downcast_ref::<StandardWindowExpr>() {
         let function = Arc::clone(standard.get_standard_func_expr());
         return Ok(Arc::new(StandardWindowExpr::new(function, keys, order, frame)));
+    }
+    if let Some(running) = call.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
+        let function = Arc::new(running.get_aggregate_expr().clone());
+        return Ok(Arc::new(PlainAggregateWindowExpr::new(function, keys, order, frame, None)));
     }
     let moving = (call.as_any().downcast_ref::<SlidingAggregateWindowExpr>())
         .ok_or_else(|| internal_datafusion_err!("{} has no moving frame", call.name()))?;

@@ -38,7 +38,9 @@ impl SeriesWindowExec {
             let keys = window.series.iter().filter_map(|key| copied_column(key, input)).collect();
             let requirement = Requirement { keys, time: window.time, direction: window.direction };
             let window = Arc::new(window);
-            let scans = Scans { may_be_shared_by_time: Boundaries::of(&window).is_some(), ..scans };
+            let may_be_shared_by_time =
+                Boundaries::of(&window).is_some() || super::Reach::of(&window, input).is_some();
+            let scans = Scans { may_be_shared_by_time, ..scans };
             if let Some(input) = requirement.meet(input, scans)? {
                 return Ok(Some(Self::above(input, window)));
             }
@@ -67,6 +69,10 @@ impl SeriesWindowExec {
 
     pub(in crate::optimizer::series_order) fn boundaries(&self) -> Option<Boundaries> {
         Boundaries::of(&self.window)
+    }
+
+    pub(in crate::optimizer::series_order) fn running_count(&self) -> Option<Boundaries> {
+        Boundaries::of_running_count(&self.window)
     }
 
     pub(in crate::optimizer::series_order) fn reach(&self) -> Option<super::Reach> {

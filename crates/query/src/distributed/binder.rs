@@ -1,0 +1,203 @@
+//! Replacing the marks of a stage by the inputs of one task.
+
+use std::collections::BTreeMap;
+use std::num::Wrapping;
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_exec::scan::{ScanExec, Stretches};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::stream::EmptyRecordBatchStream;
+use datafusion::physical_plan::{
+    ExecutionPlanProperties, replace_children_if_necessary as with_children,
+};
+
+use super::by_time::{self, Fork};
+use super::exchange::Reader;
+use super::in_turn::in_turn;
+use super::input::InputExec;
+use super::mark::{Mark, Route, Sharing};
+use super::output::{Kind, rows_of};
+use super::own_scans::OwnScans;
+use super::proof::{self, Checksum, Coverage, Proven};
+use super::sizes::TaskBudget;
+use super::{Plan, Relay, StagedPlan};
+
+/// Replaces marks by the inputs of one task, and keeps account of what those cover.
+pub(super) struct Binder<'a> {
+    plan: &'a StagedPlan,
+    /// A stage that is not among these runs in this task too.
+    inputs: BTreeMap<usize, Proven>,
+    bucket: &'a Bucket,
+    taken_over: Coverage,
+    pub scans: OwnScans<'a>,
+    /// The operators that have boundaries, by the number of their set.
+    pub forks: BTreeMap<usize, Fork>,
+}
+
+impl<'a> Binder<'a> {
+    pub(super) fn new(
+        plan: &'a StagedPlan,
+        inputs: BTreeMap<usize, Proven>,
+        bucket: &'a Bucket,
+    ) -> Self {
+        Self {
+            plan,
+            inputs,
+            bucket,
+            taken_over: Coverage::default(),
+            scans: OwnScans::new(plan, (&[], 0), None, None),
+            forks: BTreeMap::new(),
+        }
+    }
+
+    /// The part of `operator` that falls to `task_budget`. What it reads counts `share` times.
+    pub(super) fn bind(
+        &mut self,
+        operator: &Plan,
+        task_budget: TaskBudget,
+        share: Checksum,
+    ) -> Result<Plan> {
+        let Some((mark, input)) = Mark::of(operator) else {
+            let inputs =
+                operator.children().into_iter().map(|it| self.bind(it, task_budget, share));
+            return with_children(Arc::clone(operator), inputs.collect::<Result<_>>()?);
+        };
+        let partitions = operator.output_partitioning().partition_count();
+        match mark {
+            // These rows are read again for each part and each group of tiles, and count once.
+            Mark::Everywhere if !self.scans.is_first() => {
+                self.bind(input, TaskBudget::ONLY, Wrapping(0))
+            }
+            Mark::Everywhere => {
+                let own = proof::share(task_budget.index..task_budget.index + 1, task_budget.of);
+                self.bind(input, TaskBudget::ONLY, share * own)
+            }
+            Mark::Once if task_budget.index == 0 && self.scans.is_first() => {
+                self.bind(input, TaskBudget::ONLY, share)
+            }
+            Mark::Once => {
+                let schema = operator.schema();
+                Ok(InputExec::like(operator, partitions, move |_, _| {
+                    Ok(Box::pin(EmptyRecordBatchStream::new(Arc::clone(&schema))))
+                }))
+            }
+            Mark::Scan { number, sharing } => {
+                let scan = (input.downcast_ref::<ScanExec>())
+                    .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
+                let sharing = if task_budget == TaskBudget::ONLY { Sharing::None } else { sharing };
+                self.scans.part((number, scan), sharing, task_budget, share)
+            }
+            Mark::AllButBoundaries { .. } | Mark::AllButMargins { .. } | Mark::InTurn
+                if task_budget == TaskBudget::ONLY =>
+            {
+                self.bind(input, task_budget, share)
+            }
+            Mark::Islands => self.bind(input, task_budget, share),
+            Mark::AllButMargins { time } => {
+                let groups = self.bind_by_groups(input, u64::MAX, task_budget, share)?.into_iter();
+                let groups = groups.map(|(times, rows)| by_time::only_at(times, time, rows));
+                Ok(in_turn(groups.collect::<Result<_>>()?))
+            }
+            Mark::InTurn => {
+                let groups =
+                    self.bind_by_groups(input, self.plan.sizes.piece_rows / 2, task_budget, share)?;
+                Ok(in_turn(groups.into_iter().map(|(_, rows)| rows).collect()))
+            }
+            Mark::AllButBoundaries { set } => {
+                let rows = self.bind(input.children()[0], task_budget, share)?;
+                let (fork, finished) = Fork::new((input, set), rows, self.scans.starts()?)?;
+                match self.forks.insert(set, fork) {
+                    None => Ok(finished),
+                    Some(_) => {
+                        Err(internal_datafusion_err!("a stage has one set of boundaries twice"))
+                    }
+                }
+            }
+            Mark::Boundaries { stage, set } => {
+                // The node that answers may not have waited for the relays.
+                let relayed = self.plan.stages[stage].relay.map(|relay| relay.stage);
+                let Proven(outputs) = (self.inputs.get(&stage))
+                    .or_else(|| self.inputs.get(&relayed?))
+                    .ok_or_else(|| internal_datafusion_err!("stage {stage} has not run"))?;
+                let reader = Reader::new(self.bucket, operator.schema(), &self.plan.sizes)?;
+                let rows = rows_of(outputs, Kind::Boundaries(set));
+                let reader = reader.of_buckets(rows, self.buckets_of(task_budget), partitions);
+                let execute = move |partition, context: &_| reader.execute(partition, context);
+                Ok(InputExec::like(operator, partitions, execute))
+            }
+            Mark::Exchange { stage, route } => {
+                let Some(Proven(outputs)) = self.inputs.get(&stage) else {
+                    return self.bind(input, task_budget, share);
+                };
+                let sizes = &self.plan.sizes;
+                let buckets = match route {
+                    Route::Shuffle => self.buckets_of(task_budget),
+                    Route::Gather | Route::Runs => 0..sizes.buckets,
+                };
+                let share = share * proof::share(buckets.clone(), sizes.buckets);
+                outputs.iter().for_each(|it| self.taken_over.add_share(&it.coverage, share));
+                let reader = Reader::new(self.bucket, operator.schema(), sizes)?;
+                let rows = rows_of(outputs, Kind::Main);
+                let reader = match route {
+                    Route::Runs => reader.of_runs(rows),
+                    Route::Shuffle | Route::Gather => reader.of_buckets(rows, buckets, partitions),
+                };
+                let partitions = reader.partitions();
+                let execute = move |partition, context: &_| reader.execute(partition, context);
+                Ok(InputExec::like(operator, partitions, execute))
+            }
+        }
+    }
+
+    /// `operator` for each group of this task's tiles, with the times of that group.
+    fn bind_by_groups(
+        &mut self,
+        operator: &Plan,
+        most_rows: u64,
+        task_budget: TaskBudget,
+        share: Checksum,
+    ) -> Result<Vec<(Stretches, Plan)>> {
+        let (groups, outer, mut plans) =
+            (self.scans.groups(most_rows)?, self.scans.group.take(), Vec::new());
+        for group in groups {
+            let times = self.scans.group.insert(group).times.clone();
+            plans.push((times, self.bind(operator, task_budget, share)?));
+        }
+        self.scans.group = outer;
+        Ok(plans)
+    }
+
+    /// The buckets of `task_budget`, the same for all of its shuffles. Dealing them by size keeps a busy
+    /// key from sharing its task with many others.
+    fn buckets_of(&self, task_budget: TaskBudget) -> Range<usize> {
+        let mut weights = vec![0; self.plan.sizes.buckets];
+        let rows = self.inputs.values().flat_map(|it| &it.0).flat_map(|output| &output.rows);
+        for object in rows.filter(|it| it.is_shuffled()).flat_map(|rows| &rows.objects) {
+            weights.iter_mut().zip(&object.bucket_bytes).for_each(|(sum, bytes)| *sum += bytes);
+        }
+        task_budget.take(&weights)
+    }
+
+    /// The same for all tasks of a stage that read the same attempts. No two relays read the same
+    /// output, so they pass on what their own inputs were made from.
+    pub(super) fn hash_of_inputs(&self, relay: Option<Relay>) -> u64 {
+        let mut hash = 0;
+        for (&stage, Proven(outputs)) in &self.inputs {
+            if relay.is_some_and(|relay| relay.stage == stage) {
+                hash ^= outputs.first().map_or(0, |output| output.made_from);
+            } else {
+                outputs.iter().for_each(|it| hash = proof::hash(hash, it.prefix.as_bytes()));
+            }
+        }
+        hash
+    }
+
+    /// What the task has covered, now that it has run.
+    pub(super) async fn coverage(mut self, context: &TaskContext) -> Result<Coverage> {
+        self.taken_over.add_share(&self.scans.coverage(context).await?, Wrapping(1));
+        Ok(self.taken_over)
+    }
+}

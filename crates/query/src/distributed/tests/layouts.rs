@@ -1,0 +1,108 @@
+//! Generated scans of tiles, some of whose copies are missing, damaged or another file's, against the same rows
+//! in a table that has no copies, no series and no time column.
+
+use std::sync::Arc;
+
+use apiary_lab::queries::random;
+use apiary_table::series_copy::SeriesCopy;
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::agreement::ask;
+use super::copies::{files, rig, sizes};
+use crate::distributed::Joins;
+use crate::distributed::sizes::Sizes;
+
+fn query(rng: &mut ChaCha8Rng) -> String {
+    let (sensor, other) = (rng.random_range(0..260), rng.random_range(0..260));
+    let (hour, field, x) =
+        (rng.random_range(0..24), rng.random_range(0..9), rng.random_range(0..997));
+    let mut pick = |choices: &[&str]| (*choices.choose(rng).unwrap()).to_owned();
+    let series = pick(&[
+        "sensor % 8 = 0 OR sensor IS NULL",
+        &format!("sensor = {sensor}"),
+        &format!("sensor IN ({sensor}, {other}, 7)"),
+        &format!("field = {field}"),
+    ]);
+    let more = pick(&[
+        "true",
+        &format!("x > {x}"),
+        &format!("ts >= '1970-01-01 {hour:02}:17:00'"),
+        &format!("ts < '1970-01-02 {hour:02}:41:00'"),
+    ]);
+    let rows = format!("(SELECT * FROM TABLE WHERE ({series}) AND {more})");
+    let keys = pick(&["sensor", "sensor", "field, sensor", "field"]);
+    let order = format!("PARTITION BY {keys} ORDER BY ts");
+    let call = pick(&[
+        &format!("lag(x) OVER ({order}, id)"),
+        &format!("lead(x, 3) OVER ({order} DESC, id)"),
+        &format!("sum(x) OVER ({order}, id ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING)"),
+        &format!("max(x) OVER ({order} RANGE INTERVAL '7 minutes' PRECEDING)"),
+        &format!("sum(x) OVER ({order})"),
+        &format!("sum(x) OVER (PARTITION BY {keys}, ts::date ORDER BY ts)"),
+        &format!("rank() OVER (PARTITION BY {keys} ORDER BY x)"),
+    ]);
+    let label = pick(&[
+        &format!("count(*) FILTER (WHERE x >= {x}) OVER ({order})"),
+        &format!("sum(CASE WHEN x = {x} AND before > 900 THEN 1 END) OVER ({order})"),
+        &format!("sum((x / 300 <> before / 300)::int) OVER ({order}, id)"),
+    ]);
+    pick(&[
+        &format!("SELECT {keys}, count(*), sum(x * id), min(ts) FROM {rows} GROUP BY {keys}"),
+        &format!("SELECT id, ts FROM {rows} ORDER BY x, id LIMIT 20"),
+        &format!("SELECT sensor, ts FROM {rows} GROUP BY 1, 2 HAVING count(*) > 1"),
+        &format!("SELECT count(*), sum(a.x * b.x) FROM {rows} a JOIN {rows} b USING (sensor, ts)"),
+        &format!("SELECT count(*), sum(id % 101 * it) FROM (SELECT id, {call} AS it FROM {rows})"),
+        &format!("SELECT it % 5, sum(id) FROM (SELECT id, {call} AS it FROM {rows}) GROUP BY 1"),
+        &format!(
+            "SELECT n, count(*), sum(least) FROM (SELECT count(*) AS n, min(id) AS least FROM
+               (SELECT *, {label} AS run FROM (SELECT *, lag(x) OVER ({order}, id) AS before FROM {rows}))
+             GROUP BY {keys}, run) GROUP BY 1"
+        ),
+    ])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_scans_agree_whatever_has_become_of_the_copies() {
+    let mut rig = rig().await;
+    let files = files().concat();
+    rig.options.clear();
+    rig.add("plain", Arc::clone(files[0].schema_ref()), files).await;
+    let mut copies = Vec::new();
+    for file in rig.snapshot("t").files().filter(|file| SeriesCopy::of(file).is_some()) {
+        let key = SeriesCopy::key(&file.key);
+        copies.push((rig.bucket.get(&key).await.unwrap().unwrap().bytes, key));
+    }
+    for seed in random::seeds(0..60) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let sql = query(rng);
+        let sizes = Sizes {
+            direct_tasks: *[2, 64].choose(rng).unwrap(),
+            finish_bytes: *[0, 1 << 30].choose(rng).unwrap(),
+            buffer_bytes: *[1 << 16, 1 << 22].choose(rng).unwrap(),
+            ..sizes(rng.random_range(0..4))
+        };
+        rig.taken_over = *[None, Some(1), Some(3)].choose(rng).unwrap();
+        rig.joins = *[Joins::Hashed, Joins::Hashed, Joins::Merged].choose(rng).unwrap();
+        for (bytes, key) in &copies {
+            let (mut garbled, place) = (bytes.to_vec(), rng.random_range(0..bytes.len()));
+            garbled[place..].iter_mut().step_by(300_000).for_each(|byte| *byte ^= 1);
+            let another = copies.choose(rng).unwrap().0.clone();
+            let fates =
+                [bytes.clone(), bytes.clone(), garbled.into(), bytes.slice(..place), another];
+            match fates.get(rng.random_range(0..=fates.len())) {
+                Some(bytes) => rig.bucket.put(key, Bytes::clone(bytes)).await.unwrap(),
+                None => rig.bucket.delete(std::slice::from_ref(key)).await.unwrap(),
+            }
+        }
+        let mut expected = ask(&rig.session(), &sql.replace("TABLE", "plain")).await.unwrap();
+        // There is no answer unless the proof has found that each row was counted once.
+        let rows = rig.ask(&sql.replace("TABLE", "t"), sizes).await;
+        let mut rows = rows.unwrap_or_else(|error| panic!("seed {seed}: {sql}\n{error}"));
+        expected.sort();
+        rows.sort();
+        assert!(rows == expected, "seed {seed}: {sql}");
+    }
+}
