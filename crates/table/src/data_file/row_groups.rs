@@ -73,6 +73,12 @@ impl RowGroups {
         self.footer.metadata().num_row_groups()
     }
 
+    /// How many row groups can be fetched together within [`Self::held_bytes`].
+    pub(crate) fn at_once(&self) -> usize {
+        let sizes = self.footer.metadata().row_groups().iter().map(|it| it.compressed_size());
+        (ROW_GROUP_BYTES as i64 / sizes.fold(1, i64::max)).max(1) as usize
+    }
+
     /// The position in the file of the first row of `group`.
     pub(crate) fn first_row(&self, group: usize) -> usize {
         self.footer.metadata().row_groups()[..group].iter().map(|it| it.num_rows() as usize).sum()

@@ -155,6 +155,13 @@ impl Deletion {
         }
     }
 
+    /// For a write, whose client waits only a minute. Its transfers are not paced, as those of any large
+    /// write are not, and it leaves out the copies by series, which would nearly double its upload.
+    pub(crate) fn for_a_write(self) -> Deletion {
+        let swapper = Swapper::for_a_client(self.swapper.table, self.swapper.writer);
+        Deletion { swapper: Swapper { copies_by_series: false, ..swapper }, ..self }
+    }
+
     /// Each of `files` with an uploaded copy of the rows that do not match its condition, if there are
     /// any. Each must have a row that does.
     pub(crate) async fn copies(

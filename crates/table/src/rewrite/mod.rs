@@ -65,6 +65,8 @@ pub(crate) struct Swapper {
     writer: Arc<Writer>,
     bulk: apiary_bucket::Bucket,
     priority: Priority,
+    /// Upkeep gives a file its copy by series if this does not.
+    copies_by_series: bool,
 }
 
 impl Swapper {
@@ -73,12 +75,22 @@ impl Swapper {
     }
 
     fn with(table: Arc<Table>, writer: Arc<Writer>) -> Swapper {
-        Swapper { bulk: table.ledger.bucket.bulk(), table, writer, priority: Priority::Low }
+        Swapper {
+            bulk: table.ledger.bucket.bulk(),
+            table,
+            writer,
+            priority: Priority::Low,
+            copies_by_series: true,
+        }
     }
 
     /// For a write, whose client is waiting.
     pub(crate) fn for_a_client(table: Arc<Table>, writer: Arc<Writer>) -> Swapper {
-        Swapper { bulk: table.ledger.bucket.clone(), table, writer, priority: Priority::Usual }
+        Swapper {
+            bulk: table.ledger.bucket.clone(),
+            priority: Priority::Usual,
+            ..Swapper::with(table, writer)
+        }
     }
 
     fn node_bytes(&self) -> usize {
@@ -120,7 +132,7 @@ impl Swapper {
                 .table
                 .summarise(definition, whole.0.rows, whole.1.clone(), self.priority)
                 .await;
-            match SeriesCopy::is_due(&whole.0, definition) {
+            match self.copies_by_series && SeriesCopy::is_due(&whole.0, definition) {
                 true => (
                     summaries,
                     Some(self.table.copy_by_series(definition, whole, self.priority).await),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::SchemaRef;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::key::{KeyHash, RowKey};
@@ -95,17 +96,21 @@ impl Searcher {
         let groups = self.open(file).await?;
         let is_near =
             |group: &usize| sought.times.overlaps(&groups.times(*group, self.key.time.as_deref()));
-        for group in Vec::from_iter((0..groups.count()).filter(is_near)) {
-            let batches = self.unless_gone(file, groups.read(bucket, group, schema).await?).await?;
-            let (key, sought, schema) = (self.key.clone(), sought.clone(), schema.clone());
-            let start = groups.first_row(group);
-            let sift = move || sift(batches, start, &key, &sought, &schema);
-            let (positions, rows) = bucket.env().compute(sift).await?;
-            hits.extend((!positions.is_empty()).then(|| Hits {
-                file: file.clone(),
-                positions,
-                rows,
-            }));
+        let near = Vec::from_iter((0..groups.count()).filter(is_near));
+        for some in near.chunks(groups.at_once().min(CONCURRENT_ROW_GROUPS)) {
+            let reads = Vec::from_iter(some.iter().map(|&it| groups.read(bucket, it, schema)));
+            for (&group, batches) in some.iter().zip(try_join_all(reads).await?) {
+                let batches = self.unless_gone(file, batches).await?;
+                let (key, sought, schema) = (self.key.clone(), sought.clone(), schema.clone());
+                let start = groups.first_row(group);
+                let sift = move || sift(batches, start, &key, &sought, &schema);
+                let (positions, rows) = bucket.env().compute(sift).await?;
+                hits.extend((!positions.is_empty()).then(|| Hits {
+                    file: file.clone(),
+                    positions,
+                    rows,
+                }));
+            }
         }
         Ok(hits)
     }

@@ -224,7 +224,8 @@ impl Write {
         let _room = self.table.common.key_ranges().room_to_match(snapshot.definition()).await;
         let needed_bytes = lacking.iter().map(|it| rewriting_bytes(&it.0, snapshot.definition()));
         let deletion =
-            Deletion::within(self.table.clone(), self.writer.clone(), needed_bytes.sum());
+            Deletion::within(self.table.clone(), self.writer.clone(), needed_bytes.sum())
+                .for_a_write();
         for (file, copy) in deletion.copies(snapshot.definition(), lacking).await? {
             let path = &file.path().to_owned();
             if snapshot.has_path(path) {

@@ -106,11 +106,15 @@ impl Node {
     }
 
     pub(crate) fn with_heartbeat(store: &SimStore, heartbeat: Option<Duration>) -> Node {
+        Node::with_memory(store, heartbeat, MEMORY_BYTES)
+    }
+
+    pub(crate) fn with_memory(store: &SimStore, heartbeat: Option<Duration>, bytes: u64) -> Node {
         let (bucket, link) = store.connect();
         let member = Member::join(bucket.clone(), MemberConfig { site: "shed".into(), heartbeat });
         let tables = Tables::new(member.clone());
         let packer = Packer::new(tables.clone(), bucket.clone(), Blanks, Pace::default());
-        let merger = Merger::new(tables.clone(), bucket, MEMORY_BYTES, 4);
+        let merger = Merger::new(tables.clone(), bucket, bytes, 4);
         let runners = BTreeMap::from([(Kind::Upkeep, packer.runner(merger.clone()))]);
         let jobs = Jobs::start(member.clone(), 4, runners);
         Node { tables, member, link, jobs, merger, upkeep: None }

@@ -4,6 +4,7 @@ mod ageing;
 mod alter;
 mod audit;
 mod columns;
+mod corrections;
 mod delete;
 mod farm;
 mod faults;
