@@ -268,7 +268,8 @@ impl Trial {
         let mut reports =
             proxy.watch(Match::any().verb(Verb::Put).key(&format!("hints/{TABLE}/upkeep")));
         let (before, waits) = (proxy.counts(), case.await?);
-        let counts = proxy.counts().since(&before);
+        // Nodes fill their cards with copies by series meanwhile, which is no cost of a write.
+        let counts = proxy.counts().since(&before).only(|it| it.class != "summaries");
         let total = counts.only(|it| it.node.is_some_and(|node| nodes.contains(&node))).total();
         let mut traffic = String::new();
         if !nodes.is_empty() {
