@@ -75,6 +75,32 @@ Where each series has few rows in a file, ranges take about as much room as the 
 
 Lines for 128 tables of 1,000 columns took a node of 256 MiB to 585, since all were matched at once and Parquet's readers and writers take memory for each column. Matching now has a budget for the node, whose process then peaked at 164.
 
+## Measured again, with copies by series and pacing
+
+    apiary-lab writes --scenarios keys,keys-series --nodes 60 -- --memory 640MiB
+
+Two runs on `rural`, on a machine with a load of 120 to 220. Each has 300 writers. The first had 60 nodes, a minute of new readings and files of about 20 MB. The second had 11 nodes, 15 s and files of up to 38 MB.
+Each cell has the figure without a key, and then with one. Requests then included the nodes' fetching of copies for their cards, which blurs the second run.
+
+| | `e558d00`, 60 nodes | `9a5ab5d`, 11 nodes |
+| --- | --- | --- |
+| new readings: median, s | 1.32, 1.25 | 1.14, 1.24 |
+| p99, s | 3.46, 4.03 | 1.97, 1.89 |
+| requests for each | 15.9, 16.2 | 13.6, 10.7 |
+| GETs of data files, beside those of the table's upkeep owner | 0, 0 | 0, 0 |
+| a shed's day of 5.5 million rows: seconds | 48, 49 | 42, 46 |
+| the shed's requests for each batch | 17.3, 21.3 | 20.3, 27.7 |
+| a recent batch again: the longest of 15, s | 1.81, 3.08 | 1.62, 2.22 |
+| 1,000 old rows again: the longest of 15, s | 2.10, 3.25 | 1.54, 3.18 |
+| two corrections of old rows, with a key, s | **57 and 91** | **47 and 81** |
+
+With a million series one node peaked at 224 MiB without a key. With one it peaked at 265, and at 339 once a million rows had been repeated and corrected.
+
+Corrections had become twice as slow without anyone noticing. Of the 81 s, the paced download of 38 MB took 21 and rewriting 9. The paced upload took 45, since 31 MB of copy by series went with the file.
+A correction is now not paced, and leaves that copy to upkeep. By arithmetic that is about 35 s; it has not been measured on real nodes. It fills its shed's uplink meanwhile, as a large write does, and upkeep must write the whole file once more.
+
+Old rows that are sent again can lie in several row groups, which were fetched one after another. They are now fetched together, which is also unmeasured.
+
 ## Checks
 
 The model finds its four planted flaws. The simulation's mode `keys` passed 400 seeds, and caught its four planted bugs in seeds 0, 0, 2 and 13.
