@@ -29,6 +29,8 @@ use crate::{Rig, RigConfig};
 
 pub(super) const TIDYING_LIMIT: Duration = Duration::from_secs(2 * 3_600);
 pub(super) const LOADER_CACHE: ByteSize = ByteSize::mib(64);
+/// Compaction writes much of the table again, so replaced files must not be kept for the usual day.
+const HISTORY_WHILE_LOADING: &str = "20 seconds";
 /// How long replaced files may take to go once the table is tidy.
 const COLLECTION_WAIT: Duration = Duration::from_secs(45);
 /// Loading waits while upkeep has more merges than this ahead of it.
@@ -116,7 +118,7 @@ async fn load_history(
             .await?;
     let (client, duckdb) = (&rig.client(), &duckdb::empty().await?);
     duckdb.run(&format!("SET GLOBAL threads = {}", args.oracle_threads)).await?;
-    let mut versions = create(client, data).await?;
+    let mut versions = create(client, data, HISTORY_WHILE_LOADING).await?;
 
     let uploads = (0..data.parts()).map(|index| async move {
         let data = data.clone();

@@ -24,8 +24,6 @@ use crate::bench::farm::Millis;
 use crate::bench::testbed::{Versions, load_side_tables, note, send_parquet};
 use crate::rig::Usage;
 
-/// Compaction writes much of the table again, so replaced files must not be kept for the usual day.
-const HISTORY_WHILE_LOADING: &str = "20 seconds";
 /// How long a node may turn a part away, and how long upkeep may take at the end.
 const PATIENCE: Duration = Duration::from_secs(2 * 3_600);
 const NOTE_EVERY: Duration = Duration::from_secs(30);
@@ -75,6 +73,9 @@ pub struct Nodes {
 /// The flags of `create`.
 #[derive(Debug, clap::Args)]
 pub struct Create {
+    /// The tables' `history` until `settle`, such as "20 seconds" for a store with little room
+    #[arg(long, default_value = "", hide_default_value = true)]
+    keep_replaced: String,
     #[command(flatten)]
     nodes: Nodes,
     #[command(flatten)]
@@ -95,9 +96,9 @@ pub struct Load {
     /// How many requests are under way at once [default: one for each node]
     #[arg(long)]
     at_once: Option<NonZero<usize>>,
-    /// Waits while a table's `upkeep_pending` is above this
-    #[arg(long, default_value_t = 200)]
-    most_pending: u64,
+    /// Waits while a table's `upkeep_pending` is above this. That counts packs, which wait for the load to pause
+    #[arg(long)]
+    most_pending: Option<u64>,
     /// Notes the acknowledged parts in this directory, so that another try need not send them
     #[arg(long, value_name = "DIR")]
     progress: Option<PathBuf>,
@@ -155,7 +156,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Create(args) => {
-                drop(create(&args.nodes.client(), &args.history.data()).await?)
+                drop(create(&args.nodes.client(), &args.history.data(), &args.keep_replaced).await?)
             }
             Command::Load(args) => args.run().await?,
             Command::Settle(nodes) => {
@@ -233,7 +234,9 @@ impl Load {
             let body = tokio::task::spawn_blocking(move || made.body(&data)).await??;
             let Some(body) = body else { return Ok((part, 0)) };
             let node = idle.lock().pop_front().context("no node is idle")?;
-            await_upkeep(&client.at(node), part.table.name, self.most_pending).await?;
+            if let Some(most) = self.most_pending {
+                await_upkeep(&client.at(node), part.table.name, most).await?;
+            }
             let ack = send_parquet(&client.at(node), part.table.name, body, &part.key()).await?;
             idle.lock().push_back(node);
             anyhow::Ok((part, ack.rows))
@@ -258,13 +261,13 @@ impl Load {
     }
 }
 
-/// Creates whichever tables are missing, and returns the versions of the small ones.
-pub(super) async fn create(client: &Client, data: &Data) -> Result<Versions> {
+/// Creates whichever tables are missing, gives the large ones this `history`, and returns the versions of the small ones.
+pub(super) async fn create(client: &Client, data: &Data, history: &str) -> Result<Versions> {
     let versions = load_side_tables(client, data).await?;
     for (_, create) in Data::TABLES {
         client.sql_patiently(&create.replacen("TABLE", "TABLE IF NOT EXISTS", 1)).await?;
     }
-    set_history(client, HISTORY_WHILE_LOADING).await?;
+    set_history(client, history).await?;
     Ok(versions)
 }
 
