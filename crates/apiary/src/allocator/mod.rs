@@ -9,6 +9,8 @@
 //!   when memory is tight, the pages of a large block go back to the system as it is freed.
 //! - Only a block's own thread can collect the page that it was on. So each [does that](collect_thread) when it runs
 //!   out of work.
+//! - While memory is not tight, a query worker keeps the last few blocks that it has freed as [`spare`] ones.
+//!   A thread also keeps a few [`small`] ones until it runs out of work.
 //! - A query worker [ends](crate::last_words) rather than take the node past its limit.
 //!
 //! No allocation is ever refused, and none unwinds: the standard library does not survive that.
@@ -16,6 +18,9 @@
 //! A node's other children have a simpler limit, at which they exit.
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
+
+mod small;
+mod spare;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -31,6 +36,7 @@ use apiary_query::worker::Culprit;
 use apiary_table::Resident;
 use mimalloc::MiMalloc;
 
+use self::spare::Spare;
 use crate::last_words;
 
 /// The exit status of a process that wanted more memory than it was allowed.
@@ -60,13 +66,16 @@ pub(crate) fn limit_growth(bytes: usize) {
 /// Hands free pages back to the system now. Left to itself mimalloc does it only while somebody
 /// is allocating.
 pub(crate) fn trim() {
+    SPARE.clear();
     // SAFETY: it may be called from any thread at any time.
     unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 /// Has the calling thread, which has run out of work, hand back the pages that it keeps for itself. A busy thread
 /// would soon need them again, so it does so only once between two sweeps unless it has allocated much.
+/// Only threads that last may call this.
 pub(crate) fn collect_thread() {
+    small::start_afresh();
     let (looks, sweeps) = (LOOKS_SINCE_COLLECTION.get(), SWEEPS.load(Relaxed));
     if looks >= LOOKS_PER_COLLECTION || looks > 0 && SWEEPS_AT_COLLECTION.get() != sweeps {
         LOOKS_SINCE_COLLECTION.set(0);
@@ -117,10 +126,14 @@ const CEILING_PERCENT: usize = 91;
 /// Before it does, it waits so often and so long for queries that have been stopped to free their memory.
 const WAITS_AT_CEILING: u32 = 20;
 const WAIT_AT_CEILING: Duration = Duration::from_millis(10);
+/// Spare blocks take at most this fraction of the limit, and this much.
+const LIMIT_PER_SPARE_BYTE: usize = 64;
+const MOST_SPARE_BYTES: usize = 32 << 20;
 const LOOKS_PER_COLLECTION: u32 = 16;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
+static SPARE: Spare = Spare::new();
 /// The id of the node's other process.
 static OTHER_PROCESS: AtomicU32 = AtomicU32::new(0);
 static SWEEPS: AtomicU32 = AtomicU32::new(0);
@@ -264,6 +277,26 @@ fn watch_if_tight(bytes: usize) -> Option<&'static Watch> {
     if is_due { WATCH.get() } else { None }
 }
 
+/// How much may be kept in spare blocks, if one of `bytes` may be among them.
+#[inline]
+fn spare_bytes_for(bytes: usize) -> Option<usize> {
+    (spare::SIZES.contains(&bytes) && !IS_TIGHT.load(Relaxed)).then_some(())?;
+    let watch = WATCH.get().filter(|it| it.role == Role::Worker)?;
+    Some(MOST_SPARE_BYTES.min(watch.limit_bytes / LIMIT_PER_SPARE_BYTE))
+}
+
+/// A small or a spare block for `layout`. It is resident already, so there is no need to look at the size of the process.
+#[inline]
+fn take_spare(layout: Layout) -> Option<*mut u8> {
+    let block = small::take(layout)
+        .or_else(|| spare_bytes_for(layout.size()).and_then(|_| SPARE.take(layout)))?;
+    account(0, layout.size());
+    if layout.size() >= LARGE_BYTES {
+        LARGE_BLOCKS_BYTES.fetch_add(layout.size(), Relaxed);
+    }
+    Some(block)
+}
+
 /// To be installed with `#[global_allocator]`.
 pub struct Allocator;
 
@@ -271,19 +304,30 @@ pub struct Allocator;
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        take(0, layout.size(), || unsafe { MiMalloc.alloc(layout) })
+        take_spare(layout)
+            .unwrap_or_else(|| take(0, layout.size(), || unsafe { MiMalloc.alloc(layout) }))
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if let Some(block) = take_spare(layout) {
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block;
+        }
         take(0, layout.size(), || unsafe { MiMalloc.alloc_zeroed(layout) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         account(layout.size(), 0);
+        if unsafe { small::put(pointer, layout.size()) } {
+            return;
+        }
         if layout.size() >= LARGE_BYTES {
             LARGE_BLOCKS_BYTES.fetch_sub(layout.size(), Relaxed);
+        }
+        if let Some(most_bytes) = spare_bytes_for(layout.size()) {
+            return unsafe { SPARE.put(pointer, most_bytes) };
         }
         if let Some(watch) = watch_if_tight(layout.size()) {
             unsafe { watch.give_back(pointer, layout.size()) };
