@@ -13,6 +13,7 @@ pub mod arrays;
 pub mod bucket;
 pub(crate) mod calendar;
 mod elapsed;
+mod extremes;
 pub(crate) mod grouping_sets;
 pub mod instants;
 mod json;
@@ -122,8 +123,8 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         | "to_timestamp_millis"
         | "to_timestamp_micros"
         | "to_timestamp_nanos" => how.takes_patterns = true,
-        "greatest" => how.shortcut = Some(span::greatest),
-        "least" => how.shortcut = Some(span::least),
+        "greatest" => how.shortcut = Some(extremes::greatest),
+        "least" => how.shortcut = Some(extremes::least),
         "upper" => how.shortcut = Some(letters::upper),
         "lower" => how.shortcut = Some(letters::lower),
         "regexp_replace" => how.prepare = Some(matching::respell_replacement),

@@ -26,8 +26,7 @@ use arrow::datatypes::{
     Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
 };
 use arrow::error::ArrowError;
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::ColumnarValue;
+use datafusion::common::Result;
 
 use super::own::{Call, Own, Types};
 use super::time::DAY_MICROS;
@@ -155,36 +154,6 @@ fn scale(call: &Call, apply: fn(f64, f64) -> f64) -> Result<ArrayRef> {
 pub fn length(span: IntervalMonthDayNano) -> i128 {
     let days = i128::from(span.months) * 30 + i128::from(span.days);
     days * i128::from(DAY_MICROS) * 1000 + i128::from(span.nanoseconds)
-}
-
-pub(super) fn greatest(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
-    first_by(args, |it| -length(it))
-}
-
-pub(super) fn least(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
-    first_by(args, length)
-}
-
-/// The interval of each row that has the least `key`, as it was given. `None` for other types.
-fn first_by(
-    args: &[ColumnarValue],
-    key: fn(IntervalMonthDayNano) -> i128,
-) -> Result<Option<ColumnarValue>> {
-    if args.iter().any(|it| it.data_type() != Interval(MonthDayNano)) {
-        return Ok(None);
-    }
-    let columns = ColumnarValue::values_to_arrays(args)?;
-    let spans =
-        Vec::from_iter(columns.iter().map(|it| it.as_primitive::<IntervalMonthDayNanoType>()));
-    let first = |row| {
-        spans.iter().filter(|it| it.is_valid(row)).map(|it| it.value(row)).min_by_key(|it| key(*it))
-    };
-    Ok(Some(match args.iter().all(|it| matches!(it, ColumnarValue::Scalar(_))) {
-        true => ScalarValue::IntervalMonthDayNano(first(0)).into(),
-        false => ColumnarValue::Array(Arc::new(IntervalMonthDayNanoArray::from_iter(
-            (0..columns[0].len()).map(first),
-        ))),
-    }))
 }
 
 fn null_if(call: &Call) -> Result<ArrayRef> {

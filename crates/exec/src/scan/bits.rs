@@ -10,19 +10,51 @@ const WORD: usize = u64::BITS as usize;
 /// A bit for each of `values`, which says whether it passes `test`.
 #[inline]
 pub(super) fn test_each<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
+    test_pairs(values, values, |value, _| test(value))
+}
+
+/// A bit for each pair of `left` and `right`, which are equally many, that says whether it passes `test`.
+#[inline]
+pub(super) fn test_pairs<T: Copy>(
+    left: &[T],
+    right: &[T],
+    test: impl Fn(T, T) -> bool,
+) -> BooleanBuffer {
     // Comparisons into bytes take a whole vector at a time, where shifts into a word would not.
-    let word = |values: &[T]| {
+    let word = |left: &[T], right: &[T]| {
         let mut bytes = [0; WORD];
-        bytes.iter_mut().zip(values).for_each(|(byte, &value)| *byte = u8::from(test(value)));
+        for ((byte, &left), &right) in bytes.iter_mut().zip(left).zip(right) {
+            *byte = u8::from(test(left, right));
+        }
         // The product has the low bit of each of the eight bytes in its top byte.
         let packed = |bytes| u64::from_le_bytes(bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56;
         bytes.as_chunks().0.iter().rfold(0, |word, &bytes| word << 8 | packed(bytes))
     };
-    let (whole, rest) = values.as_chunks::<WORD>();
-    let mut words: Vec<u64> = Vec::with_capacity(whole.len() + 1);
-    words.extend(whole.iter().map(|values| word(values)));
-    words.push(word(rest));
-    BooleanBuffer::new(words.into(), 0, values.len())
+    let ((lefts, left_rest), (rights, right_rest)) =
+        (left.as_chunks::<WORD>(), right.as_chunks::<WORD>());
+    let mut words: Vec<u64> = Vec::with_capacity(lefts.len() + 1);
+    words.extend(lefts.iter().zip(rights).map(|(left, right)| word(left, right)));
+    words.push(word(left_rest, right_rest));
+    BooleanBuffer::new(words.into(), 0, left.len())
+}
+
+/// Overwrites those of `values` whose `bits` are set with the same rows of `others`.
+pub(super) fn overwrite(values: &mut [u64], others: &[u64], bits: &BooleanBuffer) {
+    let words = bits.bit_chunks();
+    for ((values, others), word) in
+        values.chunks_mut(WORD).zip(others.chunks(WORD)).zip(words.iter_padded())
+    {
+        if word == u64::MAX {
+            values.copy_from_slice(others);
+            continue;
+        }
+        let mut left = word;
+        while left != 0 {
+            let row = left.trailing_zeros() as usize;
+            values[row] = others[row];
+            left &= left - 1;
+        }
+    }
 }
 
 /// Those of `values` whose `bits` are set, of which there are `count`.

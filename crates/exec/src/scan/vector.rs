@@ -31,6 +31,7 @@ pub struct Dictionary {
     without_nulls: ArrayRef,
     is_valid: OnceLock<KeySet>,
     is_true: OnceLock<KeySet>,
+    classes: OnceLock<Vec<u32>>,
 }
 
 impl Dictionary {
@@ -39,12 +40,26 @@ impl Dictionary {
             true => make_array(values.to_data().into_builder().nulls(None).build()?),
             false => Arc::clone(&values),
         };
-        let (is_valid, is_true) = Default::default();
-        Ok(Arc::new(Dictionary { values, without_nulls, is_valid, is_true }))
+        let (is_valid, is_true, classes) = Default::default();
+        Ok(Arc::new(Dictionary { values, without_nulls, is_valid, is_true, classes }))
     }
 
     pub fn values(&self) -> &ArrayRef {
         &self.values
+    }
+
+    /// For each entry, the number of the run of equal entries that it is in. A function such as `floor` makes
+    /// few of those out of a sorted dictionary.
+    pub fn classes(&self) -> &[u32] {
+        self.classes.get_or_init(|| match partition(std::slice::from_ref(&self.values)) {
+            Ok(runs) => runs
+                .ranges()
+                .into_iter()
+                .zip(0..)
+                .flat_map(|(run, class)| run.map(move |_| class))
+                .collect(),
+            Err(_) => (0..self.values.len() as u32).collect(),
+        })
     }
 
     pub(super) fn take(&self, keys: ScalarBuffer<u32>) -> Result<ArrayRef> {
@@ -326,7 +341,7 @@ impl Vector {
     }
 
     /// One of `values` for each of `runs`.
-    pub(super) fn of_runs(values: ArrayRef, runs: Runs) -> Result<Vector> {
+    pub fn of_runs(values: ArrayRef, runs: Runs) -> Result<Vector> {
         Ok(Vector::Runs(Dictionary::new(values)?, (0..runs.len() as u32).collect(), runs))
     }
 
@@ -410,6 +425,13 @@ impl Vector {
         match self {
             Vector::Plain(values) => Ok(Arc::clone(values)),
             Vector::Keys(dictionary, keys) => dictionary.take(keys.clone()),
+            Vector::Runs(dictionary, keys, runs) if is_one_word(self.data_type()) => {
+                let entries = dictionary.values.to_data();
+                let words = entries.buffer::<u64>(0);
+                let values = runs.expand(keys.iter().map(|&key| words[key as usize]));
+                let array = entries.into_builder().offset(0).len(runs.rows()).nulls(self.nulls());
+                Ok(make_array(array.buffers(vec![values.into()]).build()?))
+            }
             Vector::Runs(dictionary, keys, runs) => {
                 dictionary.take(runs.expand(keys.iter().copied()).into())
             }
@@ -473,6 +495,13 @@ impl Vector {
             }
         })
     }
+}
+
+fn is_one_word(data_type: &DataType) -> bool {
+    matches!(
+        data_type,
+        DataType::Float64 | DataType::Int64 | DataType::UInt64 | DataType::Timestamp(..)
+    )
 }
 
 fn expand_bits(runs: &Runs, bits: impl Iterator<Item = bool>) -> BooleanBuffer {

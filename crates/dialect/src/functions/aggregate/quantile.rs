@@ -123,8 +123,15 @@ fn with_one_nan(value: f64) -> f64 {
 /// If so many values have nearly all been different, those that follow are only listed.
 const TRIAL_VALUES: usize = 400;
 
-/// A list of this length is counted after all, which bounds the memory of values that repeat but seldom.
-const MOST_LISTED_VALUES: usize = 1 << 16;
+/// A list is looked through for repeats at this length, and whenever it has doubled. That bounds the memory of
+/// values that repeat but seldom.
+const FIRST_CHECKED_VALUES: usize = 1 << 16;
+
+/// That looks at one value in 2 to this power.
+const SAMPLE_BITS: u32 = 7;
+
+/// A list of this length is counted in any case, since only a table declares its memory before it grows.
+const MOST_LISTED_VALUES: usize = 1 << 19;
 
 #[derive(Debug, Default)]
 struct Tally {
@@ -138,9 +145,10 @@ impl Tally {
     #[inline]
     fn add(&mut self, value: f64, count: u64) {
         if count == 1 && !self.listed.is_empty() {
+            let next_check = self.next_check();
             self.listed.push(value);
-            if self.listed.len() == MOST_LISTED_VALUES {
-                self.count_listed();
+            if self.listed.len() == next_check {
+                self.count_listed_if_repeated();
             }
             return;
         }
@@ -160,8 +168,22 @@ impl Tally {
         }
     }
 
+    /// Values are sampled by their hash, so that the sample has all the repeats of each.
     #[cold]
-    fn count_listed(&mut self) {
+    fn count_listed_if_repeated(&mut self) {
+        let is_sampled = |bits: &u64| {
+            (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SAMPLE_BITS)
+                == 0
+        };
+        let mut sample =
+            Vec::from_iter(self.listed.iter().map(|it| it.to_bits()).filter(is_sampled));
+        sample.sort_unstable();
+        sample.dedup();
+        if self.listed.len() < MOST_LISTED_VALUES
+            && sample.len() << SAMPLE_BITS > self.listed.len() / 2
+        {
+            return;
+        }
         for value in std::mem::take(&mut self.listed) {
             *self.counted.entry(value.to_bits()).or_default() += 1;
         }
@@ -187,12 +209,25 @@ impl Tally {
                 continue;
             }
             self.add_counted(recent);
-            chunk.iter().for_each(|&value| self.add(with_one_nan(value), 1));
+            self.add_each(chunk);
             let first = chunk[0].to_bits();
             let other = chunk.iter().map(|it| it.to_bits()).find(|&bits| bits != first);
             recent = [(first, 0), (other.unwrap_or(!first), 0)];
         }
         self.add_counted(recent);
+    }
+
+    fn add_each(&mut self, values: &[f64]) {
+        let values = values.iter().map(|&value| with_one_nan(value));
+        match !self.listed.is_empty() && self.listed.len() + values.len() < self.next_check() {
+            true => self.listed.extend(values),
+            false => values.for_each(|value| self.add(value, 1)),
+        }
+    }
+
+    /// The length at which the list is next looked through for repeats.
+    fn next_check(&self) -> usize {
+        (self.listed.len() + 1).next_power_of_two().max(FIRST_CHECKED_VALUES)
     }
 
     fn add_counted(&mut self, counted: [(u64, u64); 2]) {
@@ -208,7 +243,16 @@ impl Tally {
         let values = &values.values().as_primitive::<Float64Type>().values()[within];
         let first = counts.offsets()[row] as usize;
         let counts = &counts.values().as_primitive::<UInt64Type>().values()[first..];
-        values.iter().zip(counts).for_each(|(&value, &count)| self.add(value, count));
+        for (values, counts) in
+            values.chunks(CHUNK_VALUES).zip(counts[..values.len()].chunks(CHUNK_VALUES))
+        {
+            match counts.iter().all(|&count| count == 1) {
+                true => self.add_each(values),
+                false => {
+                    values.iter().zip(counts).for_each(|(&value, &count)| self.add(value, count))
+                }
+            }
+        }
     }
 
     fn bytes(&self) -> usize {
@@ -216,6 +260,19 @@ impl Tally {
     }
 
     fn quantile(&self, quantile: Quantile) -> Option<f64> {
+        if self.counted.values().sum::<u64>() <= self.listed.len() as u64 {
+            let mut all = self.listed.clone();
+            all.extend(
+                self.counted
+                    .iter()
+                    .flat_map(|(&bits, &count)| (0..count).map(move |_| f64::from_bits(bits))),
+            );
+            let (count, all) = (all.len() as u64, RefCell::new(all));
+            let at = |rank| {
+                Some(*all.borrow_mut().select_nth_unstable_by(rank as usize, f64::total_cmp).1)
+            };
+            return quantile.among(count, &at);
+        }
         let counted = self.counted.iter().map(|(&bits, &n)| (f64::from_bits(bits), n));
         let pairs =
             RefCell::new(Vec::from_iter(counted.chain(self.listed.iter().map(|&it| (it, 1)))));

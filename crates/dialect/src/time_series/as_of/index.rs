@@ -2,8 +2,8 @@
 //!
 //! Keys are encoded as strings of bytes that sort as they do, once for each run of rows that share
 //! them. A run of left rows looks its keys up once. The match of each is then the last right row of those
-//! keys that precedes it, with time running backwards if the join looks ahead. That search begins at the
-//! match of the row before, so two series in order of time are merged.
+//! keys that precedes it, with time running backwards if the join looks ahead. If the keys have many rows,
+//! that search goes straight to a [bucket](Buckets) of their times. Otherwise it begins at the match of the row before.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,11 +14,11 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use arrow::row::{RowConverter, Rows, SortField};
-use datafusion::common::Result;
+use datafusion::common::{HashMap, Result};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 
-use super::search::{count_preceding, partition_point};
+use super::search::{Buckets, partition_point};
 use crate::time_series::take_or_null;
 
 pub(super) const LEFT: usize = 0;
@@ -94,6 +94,10 @@ impl Operands {
         if run == self.runs.len() || self.key(run) != key {
             return 0..0;
         }
+        self.rows_with_times(run)
+    }
+
+    fn rows_with_times(&self, run: usize) -> Range<usize> {
         let start = run.checked_sub(1).map_or(0, |before| self.runs.end_of(before));
         let rows = self.runs.end_of(run) - start;
         start..start + partition_point(rows, rows, |row| self.has_time(start + row))
@@ -106,6 +110,8 @@ pub(super) struct Index {
     batch: RecordBatch,
     /// `None` if there are no rows.
     operands: Option<Operands>,
+    /// Those of each key that has many whole times, by its first row.
+    buckets: HashMap<usize, Buckets>,
 }
 
 impl Index {
@@ -115,7 +121,8 @@ impl Index {
             Times::Whole(times) => size_of_val(&times[..]),
             Times::Encoded(times) => times.size(),
         };
-        times + keys.as_ref().map_or(0, Rows::size) + runs.len() * size_of::<u32>()
+        let buckets: usize = self.buckets.values().map(Buckets::bytes).sum();
+        times + buckets + keys.as_ref().map_or(0, Rows::size) + runs.len() * size_of::<u32>()
     }
 }
 
@@ -189,7 +196,13 @@ impl Matcher {
 
     pub(super) fn index(&mut self, batch: RecordBatch) -> Result<Index> {
         let operands = (batch.num_rows() > 0).then(|| self.operands(RIGHT, &batch.clone().into()));
-        Ok(Index { operands: operands.transpose()?, batch })
+        let (operands, mut buckets) = (operands.transpose()?, HashMap::new());
+        if let Some(right @ Operands { times: Times::Whole(times), .. }) = &operands {
+            let runs = (0..right.runs.len()).map(|run| right.rows_with_times(run));
+            let long = runs.filter(|rows| rows.len() >= Buckets::LEAST_TIMES);
+            buckets.extend(long.map(|rows| (rows.start, Buckets::of(&times[rows]))));
+        }
+        Ok(Index { batch, operands, buckets })
     }
 
     /// `batch` must have rows.
@@ -233,7 +246,12 @@ impl Matcher {
     }
 
     /// The row of `right` that each of those `rows` of `left` matches.
-    fn matches(&self, left: &Operands, rows: Range<usize>, right: &Operands) -> UInt32Array {
+    fn matches(
+        &self,
+        left: &Operands,
+        rows: Range<usize>,
+        (right, buckets): (&Operands, &HashMap<usize, Buckets>),
+    ) -> UInt32Array {
         let mut matches = vec![0; rows.len()];
         let mut is_matched = BooleanBufferBuilder::new(rows.len());
         for (run, count) in left.runs.within(rows.clone()) {
@@ -245,13 +263,25 @@ impl Matcher {
                 continue;
             }
             let (counts, base) = (&mut matches[done..done + count], candidates.start);
-            if let (Times::Whole(right), Times::Whole(left)) = (&right.times, &left.times) {
-                let (right, left) = (&right[candidates], &left[first..first + count]);
-                count_preceding(counts, right.len(), |at, row| self.precedes(right[at], left[row]));
+            if let (Times::Whole(right), Times::Whole(left)) = (&right.times, &left.times)
+                && let Some(buckets) = buckets.get(&base)
+            {
+                let (right, rows) = (&right[candidates], counts.iter_mut().zip(&left[first..]));
+                match self.is_strict {
+                    true => rows.for_each(|(count, &time)| {
+                        *count = buckets.count_preceding(right, time, |a, b| a < b) as u32
+                    }),
+                    false => rows.for_each(|(count, &time)| {
+                        *count = buckets.count_preceding(right, time, |a, b| a <= b) as u32
+                    }),
+                }
             } else {
-                count_preceding(counts, candidates.len(), |at, row| {
-                    self.precedes_at((right, base + at), (left, first + row))
-                });
+                let mut preceding = 0;
+                for (count, row) in counts.iter_mut().zip(first..) {
+                    let precedes = |at| self.precedes_at((right, base + at), (left, row));
+                    preceding = partition_point(candidates.len(), preceding, precedes);
+                    *count = preceding as u32;
+                }
             }
             if counts.contains(&0) {
                 let unmatched = counts.iter().enumerate().filter(|(_, count)| **count == 0);
@@ -272,7 +302,7 @@ impl Matcher {
         index: &Index,
     ) -> Result<Option<Vectors>> {
         let mut matches = match &index.operands {
-            Some(right) => self.matches(&probes.operands, rows.clone(), right),
+            Some(right) => self.matches(&probes.operands, rows.clone(), (right, &index.buckets)),
             None => UInt32Array::new_null(rows.len()),
         };
         let mut output = probes.batch.slice(rows);

@@ -1,32 +1,69 @@
-//! Searches among rows in order, which are quickest when each answer lies a little after the last.
+//! Searches among rows in order.
 
-/// So many candidates around a guess are compared with no branch between them.
-const NEIGHBOURS: usize = 4;
+/// So many times of a bucket are compared with no branch between them.
+const NEIGHBOURS: usize = 3;
 
-/// Sets each of `counts` to how many of so many `candidates` precede the row with its number.
+/// Cuts the span of some rising times into equal buckets, about one for each, and knows where each begins.
 ///
-/// Two steady series keep the same number of candidates from one row to the next, give or take one for
-/// jitter. A search would mispredict a branch on that one.
-#[inline]
-pub(super) fn count_preceding(
-    counts: &mut [u32],
-    candidates: usize,
-    precedes: impl Fn(usize, usize) -> bool,
-) {
-    let (mut preceding, mut stride) = (0_usize, 1);
-    for (row, count) in counts.iter_mut().enumerate() {
-        let first = (preceding + stride).saturating_sub(NEIGHBOURS / 2);
-        let near = match first + NEIGHBOURS <= candidates {
-            true => (0..NEIGHBOURS).map(|at| usize::from(precedes(first + at, row))).sum(),
-            false => 0,
-        };
-        if (1..NEIGHBOURS).contains(&near) {
-            preceding = first + near;
-        } else {
-            let found = partition_point(candidates, preceding, |at| precedes(at, row));
-            (preceding, stride) = (found, found.saturating_sub(preceding));
+/// A search that starts from the last one's result has to wait for that, and mispredicts a branch for every
+/// irregular gap. Look-ups here do not depend on each other, so the processor overlaps many.
+#[derive(Debug)]
+pub(super) struct Buckets {
+    origin: i64,
+    /// A bucket is 2 to this power wide, except that the first and the last are endless.
+    shift: u32,
+    /// How many times lie before each bucket, and then how many there are.
+    starts: Vec<u32>,
+}
+
+impl Buckets {
+    /// Fewer times than this are soon searched without.
+    pub(super) const LEAST_TIMES: usize = 64;
+
+    /// `times` must not be empty, nor fall.
+    pub(super) fn of(times: &[i64]) -> Buckets {
+        // A few stray dates must not make the buckets years wide.
+        let strays = times.len() / 256;
+        let (origin, last) = (times[strays], times[times.len() - 1 - strays]);
+        let shift = (last.abs_diff(origin) / times.len() as u64).max(1).ilog2();
+        let starts = vec![0; (last.abs_diff(origin) >> shift) as usize + 2];
+        let mut buckets = Buckets { origin, shift, starts };
+        for &time in times {
+            let bucket = buckets.bucket_of(time);
+            buckets.starts[bucket + 1] += 1;
         }
-        *count = preceding as u32;
+        (1..buckets.starts.len()).for_each(|it| buckets.starts[it] += buckets.starts[it - 1]);
+        buckets
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        size_of_val(self) + size_of_val(&self.starts[..])
+    }
+
+    #[inline]
+    fn bucket_of(&self, time: i64) -> usize {
+        (time.max(self.origin).abs_diff(self.origin) >> self.shift)
+            .min(self.starts.len() as u64 - 2) as usize
+    }
+
+    /// How many of its `times` precede `time`. `precedes` is `<` or `<=`.
+    #[inline]
+    pub(super) fn count_preceding(
+        &self,
+        times: &[i64],
+        time: i64,
+        precedes: impl Fn(i64, i64) -> bool,
+    ) -> usize {
+        let bucket = self.bucket_of(time);
+        let (start, end) = (self.starts[bucket] as usize, self.starts[bucket + 1] as usize);
+        // The times of later buckets do no harm, since none of them precedes it.
+        start
+            + match times[start..].first_chunk::<NEIGHBOURS>() {
+                Some(near) if end - start <= NEIGHBOURS => {
+                    near.iter().map(|&it| usize::from(precedes(it, time))).sum()
+                }
+                _ => times[start..end].partition_point(|&it| precedes(it, time)),
+            }
     }
 }
 
@@ -56,13 +93,23 @@ pub(super) fn partition_point(len: usize, guess: usize, test: impl Fn(usize) -> 
 mod tests {
     #[test]
     fn rows_at_any_pace_and_in_any_order_are_placed_among_the_candidates() {
-        let right = Vec::from_iter((0..300).map(|at| at / 2 * 10 + at % 2 * (at % 3)));
-        for pace in [0, 1, 5, 23, 700] {
-            let left = Vec::from_iter((0..200).map(|row| (row * pace + row * row % 7) % 1_600));
-            let mut counts = vec![0; left.len()];
-            super::count_preceding(&mut counts, right.len(), |at, row| right[at] < left[row]);
-            let expected = left.iter().map(|time| right.partition_point(|it| it < time) as u32);
-            assert_eq!(counts, Vec::from_iter(expected));
+        let steady = (0..600).map(|at| at / 2 * 10 + at % 2 * (at % 3));
+        let with_strays = [i64::MIN].into_iter().chain(steady.clone()).chain([i64::MAX]);
+        let in_bursts = steady.clone().map(|time| time / 500 * 500);
+        for right in [
+            Vec::from_iter(steady),
+            with_strays.collect(),
+            in_bursts.collect(),
+            vec![7; 70],
+            vec![i64::MIN, i64::MAX],
+        ] {
+            let buckets = super::Buckets::of(&right);
+            for time in (-20..3_020).chain([i64::MIN, i64::MAX]) {
+                for precedes in [|a, b| a < b, |a, b| a <= b] {
+                    let expected = right.partition_point(|&it| precedes(it, time));
+                    assert_eq!(buckets.count_preceding(&right, time, precedes), expected);
+                }
+            }
         }
     }
 

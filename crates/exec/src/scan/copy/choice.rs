@@ -172,6 +172,11 @@ impl ScanExec {
         NamedSeries::of(&self.selection).0.remove(self.shared_by()?)
     }
 
+    /// A scan of the same files, each whole, in one partition.
+    pub fn in_one_partition(self) -> ScanExec {
+        ScanExec::of(self.selection, self.files, 1)
+    }
+
     /// A scan of the same files, each whole, that reads only Parquet.
     pub fn without_copies(&self) -> ScanExec {
         self.changed(|selection| selection.may_read_copies = false)

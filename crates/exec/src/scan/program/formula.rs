@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::physical_expr::expressions::Column;
@@ -18,7 +18,9 @@ use datafusion::physical_expr::utils::collect_columns;
 use parking_lot::Mutex;
 
 use super::Expr;
+use super::cases::{as_keys, with_eager_cases};
 use super::doubles::in_fewer_passes;
+use super::durations::in_microseconds;
 use super::steps::{GrainOf, Steps, Table};
 use crate::scan::decode::BATCH_TEXT_BYTES;
 use crate::scan::row_groups::Bounds;
@@ -50,8 +52,11 @@ impl Function {
             let argument: Expr = Arc::new(Column::new(fields[index].name(), index));
             Ok(Transformed::new(argument, true, TreeNodeRecursion::Jump))
         })?;
-        let expr = in_fewer_passes(rest.data)?;
-        Ok((Function { expr, arguments: Arc::new(Schema::new(fields)) }, arguments))
+        let (mut expr, schema) = (rest.data, Arc::new(Schema::new(fields)));
+        for rewrite in [in_microseconds, in_fewer_passes, with_eager_cases] {
+            expr = rewrite(expr, &schema)?;
+        }
+        Ok((Function { expr, arguments: schema }, arguments))
     }
 
     /// `expr` as a function of its columns, and their numbers in `schema`.
@@ -135,6 +140,8 @@ pub(super) struct Formula {
     pub(super) terms: Vec<Term>,
     /// `None` if its values are of a type that is not worth keeping in a dictionary.
     of_terms: Option<Function>,
+    /// If it chooses among constant texts by several columns: those, of which `of_terms` gives the keys.
+    texts: Option<Arc<Dictionary>>,
 }
 
 impl Formula {
@@ -142,13 +149,15 @@ impl Formula {
         let is_small = |it: &DataType| it.is_primitive() || *it == DataType::Boolean;
         let data_type = expr.data_type(schema)?;
         let is_text = matches!(data_type, DataType::Utf8 | DataType::Utf8View);
+        let keys = (is_text && collect_columns(expr).len() > 1).then(|| as_keys(expr)).flatten();
+        let (keys, texts) = keys.filter(|(_, it)| *it.values().data_type() == data_type).unzip();
         let is_term = |part: &Expr| {
             let suits =
                 || Arc::ptr_eq(part, expr) || part.data_type(schema).is_ok_and(|it| is_small(&it));
             part.is::<Column>() || collect_columns(part).len() == 1 && suits()
         };
         let has_shortcut = is_small(&data_type) || is_text || expr.is::<Column>();
-        let (of_terms, terms) = Function::split(expr, schema, |it| {
+        let (of_terms, terms) = Function::split(keys.as_ref().unwrap_or(expr), schema, |it| {
             if has_shortcut { is_term(it) } else { it.is::<Column>() }
         })?;
         let term = |term: &Expr| {
@@ -166,6 +175,7 @@ impl Formula {
             as_written,
             terms: terms.iter().map(term).collect::<Result<_>>()?,
             of_terms: has_shortcut.then_some(of_terms),
+            texts,
         })
     }
 
@@ -230,6 +240,14 @@ impl Formula {
         } else {
             let terms = terms.iter().map(Vector::to_array).collect::<Result<_>>()?;
             Vector::Plain(of_terms.call(terms, rows)?)
+        };
+        let value = match &self.texts {
+            Some(texts) => {
+                let keys = value.to_array()?;
+                let keys = keys.as_primitive::<Int64Type>().values().iter();
+                Vector::of_keys(texts, keys.map(|&key| key as u32).collect())
+            }
+            None => value,
         };
         // Functions limit the size of their own results, but cannot know that these will be repeated.
         if let Vector::Keys(dictionary, _) | Vector::Runs(dictionary, ..) = &value

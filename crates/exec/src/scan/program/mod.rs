@@ -6,7 +6,9 @@
 //! its times, which are most of its bytes.
 
 mod calculator;
+mod cases;
 mod doubles;
+mod durations;
 mod formula;
 mod steps;
 

@@ -1,6 +1,6 @@
 //! One partition's runs, merged key by key up to the instant that the sweep has reached.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
@@ -10,6 +10,9 @@ use super::runs::Run;
 use super::sweep::Slice;
 use crate::scan::gather::Gather;
 use crate::scan::vector::Vectors;
+
+/// A step of the heap costs about as much as sorting this many rows.
+const ROWS_PER_STEP: usize = 8;
 
 pub(super) struct Merge {
     batch_rows: usize,
@@ -81,9 +84,36 @@ fn overlapping(runs: &[Run], first: usize) -> Range<usize> {
     first..first + 1 + runs[first + 1..].iter().take_while(overlaps).count()
 }
 
-/// This sort merges the stretches that it finds in order, so a few late rows cost little. With
-/// thousands of runs it is several times as fast as a heap.
+/// Rows that tie come in the order of their runs.
 fn in_order_of_time(runs: &[Run], numbers: Range<usize>) -> Vec<Piece> {
+    by_searching(runs, numbers.clone()).unwrap_or_else(|| by_sorting(runs, numbers))
+}
+
+/// Takes from one run at a time all the rows that precede those of the others, so that a few late rows cost a
+/// search each. `None` once the runs turn out to alternate too often for that.
+fn by_searching(runs: &[Run], numbers: Range<usize>) -> Option<Vec<Piece>> {
+    let all_rows: usize = runs[numbers.clone()].iter().map(|it| it.rows.len()).sum();
+    (numbers.len() * ROWS_PER_STEP <= all_rows).then_some(())?;
+    let mut heads = BinaryHeap::from_iter(
+        numbers.map(|run| Reverse((runs[run].instant, run, runs[run].rows.start))),
+    );
+    let (mut pieces, mut taken_rows) = (Vec::new(), 0);
+    while let Some(Reverse((_, run, start))) = heads.pop() {
+        let rest = &runs[run].decoded.instants[start..runs[run].rows.end];
+        let rows = heads.peek().map_or(rest.len(), |&Reverse((next, other, _))| {
+            rest.partition_point(|&instant| (instant, run) < (next, other))
+        });
+        heads.extend(rest.get(rows).map(|&instant| Reverse((instant, run, start + rows))));
+        pieces.push(Piece { run, rows: start..start + rows });
+        taken_rows += rows;
+        (pieces.len() * ROWS_PER_STEP <= taken_rows + all_rows / 8).then_some(())?;
+    }
+    Some(pieces)
+}
+
+/// This sort merges the stretches that it finds in order. With thousands of runs it is several times as
+/// fast as a heap.
+fn by_sorting(runs: &[Run], numbers: Range<usize>) -> Vec<Piece> {
     let mut rows = Vec::with_capacity(runs[numbers.clone()].iter().map(|it| it.rows.len()).sum());
     for (number, run) in numbers.clone().zip(&runs[numbers]) {
         let instants = &run.decoded.instants[run.rows.clone()];

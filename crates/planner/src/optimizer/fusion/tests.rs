@@ -207,6 +207,26 @@ async fn conditions_and_outputs_are_worked_out_in_the_scan() {
 }
 
 #[tokio::test]
+async fn cases_and_comparisons_for_a_whole_batch_agree_with_those_by_row() {
+    let session = farm(2).await;
+    let class = "CASE WHEN wild > moisture THEN 'above' WHEN flag AND wild < 9 THEN 'a rather long label' END";
+    let outputs = format!(
+        "{class} AS a, CASE WHEN wild > moisture THEN wild - moisture WHEN flag THEN NULL ELSE 0 END AS b,
+         CASE WHEN flag THEN coalesce(wild * moisture, moisture) END AS c,
+         CASE WHEN counter = added THEN counter * counter * counter WHEN NOT flag THEN added ELSE counter END AS d,
+         CASE WHEN moisture <= wild THEN ts - INTERVAL '2 days 30 hours' END + INTERVAL '1 second' AS e,
+         CASE WHEN flag THEN ts END - TIMESTAMP '2026-03-28' >= INTERVAL '32 hours' AS f,
+         wild = wild + moisture AS g, wild < wild * moisture AS h, wild <= wild * moisture AS i, moisture >= wild AS j"
+    );
+    let plan = check(&session, &format!("SELECT counter, {outputs} FROM r")).await;
+    assert!(plan.is::<ScanExec>(), "{}", displayable(&*plan).indent(true));
+    for keys in [class, "field, floor(moisture / 5), added % 2, wild > 20"] {
+        let query = format!("SELECT {keys}, count(*), sum(moisture) FROM r GROUP BY {keys}");
+        assert!(has(&check(&session, &query).await, "RunAggregateExec"), "{keys}");
+    }
+}
+
+#[tokio::test]
 async fn only_a_row_that_the_other_conditions_let_through_can_make_one_fail() {
     let session = farm(2).await;
     let count = async |condition: &str| {

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use apiary_exec::scan::Runs;
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt64Array};
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, UInt64Type};
 use datafusion::common::utils::SingleRowListArrayBuilder;
@@ -26,6 +27,16 @@ const BLOCK: usize = 8;
 /// tables whose sizes are powers of two.
 const BLOCKS_OF_A_GROUP: usize = 440;
 const BLOCKS_OF_THE_ONLY_GROUP: usize = 28_000;
+
+/// A smaller scan has few values within its brackets in any case, and is quicker with histograms that stay in the
+/// processor's cache. So there are only this many blocks for so many of its rows.
+const LEAST_BLOCKS: u64 = 110;
+const ROWS_PER_LEAST_BLOCKS: u64 = 1 << 25;
+
+/// A sensor's readings lie close together. So many at a time are first counted in an array of so many
+/// neighbouring blocks, which takes no hashing.
+const CHUNK_VALUES: usize = 2_048;
+const NEAR_BLOCKS: usize = 64;
 
 /// A float's place in the total order of floats, in which every NaN is the greatest.
 type Place = u64;
@@ -73,11 +84,19 @@ pub(super) struct Bracket {
 }
 
 impl Bracket {
-    pub(super) fn new(fraction: f64, least_rows: u64, is_only_group: bool) -> Bracket {
+    pub(super) fn new(
+        fraction: f64,
+        least_rows: u64,
+        is_only_group: bool,
+        expected_rows: u64,
+    ) -> Bracket {
+        let useful_blocks =
+            LEAST_BLOCKS * expected_rows.div_ceil(ROWS_PER_LEAST_BLOCKS).next_power_of_two();
+        let most_blocks = if is_only_group { BLOCKS_OF_THE_ONLY_GROUP } else { BLOCKS_OF_A_GROUP };
         Bracket {
             fraction_bits: fraction.to_bits(),
             least_rows: least_rows.max(1),
-            most_blocks: if is_only_group { BLOCKS_OF_THE_ONLY_GROUP } else { BLOCKS_OF_A_GROUP },
+            most_blocks: useful_blocks.min(most_blocks as u64) as usize,
             signature: Signature::exact(vec![DataType::Float64], Volatility::Immutable),
         }
     }
@@ -130,20 +149,56 @@ impl Histogram {
         (lead / BLOCK as u64, lead as usize % BLOCK)
     }
 
-    fn count(&mut self, place: Place, count: u64) {
-        let (block, index) = self.slot(place);
-        self.counts.entry(block).or_default()[index] += count;
-    }
-
     #[inline(never)]
     fn add(&mut self, place: Place, count: u64) {
-        self.count(place, count);
+        let (block, index) = self.slot(place);
+        self.counts.entry(block).or_default()[index] += count;
+        self.fit();
+    }
+
+    fn fit(&mut self) {
         while self.counts.len() > self.bracket.most_blocks {
             self.coarsen_to(self.dropped_bits + self.bits_to_drop());
         }
     }
 
+    /// Adds a `block` of a histogram that has dropped no more bits than this one. It lies within one of ours.
+    fn add_block(&mut self, (block, dropped_bits): (u64, u64), counts: [u64; BLOCK]) {
+        let (first, shift) = (block * BLOCK as u64, self.dropped_bits - dropped_bits);
+        let ours = self.counts.entry((first >> shift) / BLOCK as u64).or_default();
+        for (index, count) in counts.into_iter().enumerate() {
+            ours[((first + index as u64) >> shift) as usize % BLOCK] += count;
+        }
+    }
+
     fn add_all(&mut self, values: &[f64]) {
+        if values.len() < 2 * NEAR_BLOCKS {
+            return self.add_each(values);
+        }
+        let mut far = Vec::new();
+        for chunk in values.chunks(values.len().div_ceil(values.len().div_ceil(CHUNK_VALUES))) {
+            let (mut near, dropped_bits) = ([0_u16; NEAR_BLOCKS * BLOCK], self.dropped_bits);
+            let first =
+                self.slot(place(chunk[chunk.len() / 2])).0.saturating_sub(NEAR_BLOCKS as u64 / 2);
+            for &value in chunk {
+                let index = (place(value) >> dropped_bits).checked_sub(first * BLOCK as u64);
+                match index.filter(|&index| index < near.len() as u64) {
+                    Some(index) => near[index as usize] += 1,
+                    None => far.push(value),
+                }
+            }
+            for (counts, block) in near.as_chunks().0.iter().zip(first..) {
+                if *counts != [0; BLOCK] {
+                    self.add_block((block, dropped_bits), counts.map(u64::from));
+                    self.fit();
+                }
+            }
+            self.add_each(&far);
+            far.clear();
+        }
+    }
+
+    fn add_each(&mut self, values: &[f64]) {
         for &value in values {
             let (block, index) = self.slot(place(value));
             match self.counts.get_mut(&block) {
@@ -172,10 +227,10 @@ impl Histogram {
 
     fn coarsen_to(&mut self, dropped_bits: u64) {
         if dropped_bits > self.dropped_bits {
-            let (leads, before) = (Vec::from_iter(self.leads()), self.dropped_bits);
-            self.counts.clear();
-            self.dropped_bits = dropped_bits;
-            leads.into_iter().for_each(|(lead, count)| self.count(lead << before, count));
+            let before = std::mem::replace(&mut self.dropped_bits, dropped_bits);
+            for (block, counts) in Vec::from_iter(self.counts.drain()) {
+                self.add_block((block, before), counts);
+            }
         }
     }
 }
@@ -247,6 +302,20 @@ pub(super) fn clamp(values: Expr, low: Expr, high: Expr) -> Expr {
     ScalarUDF::from(Clamp(Signature::any(3, Volatility::Immutable))).call(vec![values, low, high])
 }
 
+#[inline]
+fn clamp_all(ends: [Place; 2], values: &mut [f64]) {
+    let [low, high] = ends.map(value_at);
+    // The processor's comparisons take a vector at a time, and agree with the total order but for these.
+    if [low, high].iter().any(|end| *end == 0.0 || end.is_nan()) {
+        values.iter_mut().for_each(|it| *it = value_at(place(*it).max(ends[0]).min(ends[1])));
+        return;
+    }
+    for value in values {
+        let raised = if *value < low { low } else { *value };
+        *value = if raised < high { raised } else { high };
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Clamp(Signature);
 
@@ -270,9 +339,14 @@ impl ScalarUDFImpl for Clamp {
         let [lows, highs] = [&lows, &highs].map(|it| &it.as_primitive::<UInt64Type>().values()[..]);
         let mut clamped = values.values().to_vec();
         let mut clamp_rows = |(start, end)| {
-            let ends = lows[start..end].iter().zip(&highs[start..end]);
-            for (value, (&low, &high)) in clamped[start..end].iter_mut().zip(ends) {
-                *value = value_at(place(*value).max(low).min(high));
+            let (values, lows, highs) =
+                (&mut clamped[start..end], &lows[start..end], &highs[start..end]);
+            match Runs::of(lows).zip(Runs::of(highs)) {
+                Some((by_low, by_high)) => (by_low.split_by(&by_high).ranges()).for_each(|run| {
+                    clamp_all([lows[run.start], highs[run.start]], &mut values[run])
+                }),
+                None => (0..values.len())
+                    .for_each(|row| clamp_all([lows[row], highs[row]], &mut values[row..=row])),
             }
         };
         match has_bracket {
@@ -288,10 +362,30 @@ impl ScalarUDFImpl for Clamp {
 mod tests {
     use super::*;
 
+    #[test]
+    fn values_that_are_counted_near_each_other_and_those_far_off_get_the_same_slots() {
+        let mut histogram = Histogram {
+            bracket: Bracket::new(0.5, 100, false, u64::MAX),
+            dropped_bits: 0,
+            counts: HashMap::new(),
+        };
+        let strays = [f64::NAN, f64::NEG_INFINITY, -999.0, -0.0];
+        let values = Vec::from_iter((0..50_000).map(|row| match row % 97 {
+            0 => strays[row % strays.len()],
+            _ => (row / 3_000) as f64 + 20.0 + (row as f64).sin() / 100.0,
+        }));
+        values.chunks(2_500).for_each(|values| histogram.add_all(values));
+        let mut expected = HashMap::<u64, u64>::new();
+        values
+            .iter()
+            .for_each(|&it| *expected.entry(place(it) >> histogram.dropped_bits).or_default() += 1);
+        assert!(histogram.dropped_bits > 0 && expected == histogram.leads().collect());
+    }
+
     /// The states of all groups are made in one step, and no budget is asked first.
     #[test]
     fn the_state_of_a_small_group_is_small() {
-        let bracket = Bracket::new(0.5, 100, false);
+        let bracket = Bracket::new(0.5, 100, false, u64::MAX);
         let mut histogram = Histogram { bracket, dropped_bits: 0, counts: HashMap::new() };
         (0..10).for_each(|value| histogram.add(place(value.into()), 1));
         let bytes: usize = histogram.state().unwrap().iter().map(ScalarValue::size).sum();

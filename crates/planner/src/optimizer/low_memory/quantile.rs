@@ -62,7 +62,7 @@ pub(super) fn rewrite(
         {
             let values = cast(call.params.args[0].clone(), DataType::Float64);
             let name = format!("__bracket_{number}");
-            let bracket = Bracket::new(fraction, large_group_rows, keys.is_empty());
+            let bracket = Bracket::new(fraction, large_group_rows, keys.is_empty(), expected_rows);
             brackets.push(bracket.of(values.clone(), call.params.filter.clone()).alias(&name));
             is_large = is_large.or(column(name.clone()).is_not_null());
             let [low, high] = [0, 1].map(|end| {

@@ -4,26 +4,30 @@ use std::cell::OnceCell;
 
 use apiary_exec::scan::{Runs, Vector};
 use arrow::array::{ArrayRef, UInt32Array};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 
+/// A table of more combinations of keys than this would not stay in the processor's cache.
+const MOST_COMBINATIONS: u32 = 1 << 15;
+
 /// The groups of some rows.
-pub(super) struct Assignment {
+pub(in crate::optimizer) struct Assignment {
     by_run: Option<(Runs, Vec<usize>)>,
     by_row: OnceCell<Vec<usize>>,
     /// How many groups there are by now.
-    pub(super) groups: usize,
+    pub(in crate::optimizer) groups: usize,
 }
 
 impl Assignment {
-    pub(super) fn by_run(&self) -> Option<(&Runs, &[usize])> {
+    pub(in crate::optimizer) fn by_run(&self) -> Option<(&Runs, &[usize])> {
         self.by_run.as_ref().map(|(runs, groups)| (runs, &groups[..]))
     }
 
-    pub(super) fn by_row(&self) -> &[usize] {
+    pub(in crate::optimizer) fn by_row(&self) -> &[usize] {
         self.by_row.get_or_init(|| {
             let (runs, groups) = self.by_run().expect("it has one of the two");
             runs.expand(groups.iter().copied())
@@ -31,7 +35,7 @@ impl Assignment {
     }
 }
 
-pub(super) struct Groups {
+pub(in crate::optimizer) struct Groups {
     /// `None` if there are no keys, and so one group.
     table: Option<Box<dyn GroupValues>>,
     len: usize,
@@ -42,25 +46,29 @@ pub(super) struct Groups {
 }
 
 impl Groups {
-    pub(super) fn new(keys: SchemaRef) -> Result<Groups> {
+    pub(in crate::optimizer) fn new(keys: SchemaRef) -> Result<Groups> {
         let has_keys = !keys.fields().is_empty();
         let table = has_keys.then(|| new_group_values(keys, &GroupOrdering::None));
         Ok(Groups { table: table.transpose()?, len: 0, last_look_up: Vec::new(), look_ups: 0 })
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub(in crate::optimizer) fn len(&self) -> usize {
         self.len
     }
 
-    pub(super) fn size_bytes(&self) -> usize {
+    pub(in crate::optimizer) fn size_bytes(&self) -> usize {
         self.table.as_ref().map_or(0, |it| it.size()) + size_of_val(&self.last_look_up[..])
     }
 
-    pub(super) fn take_keys(&mut self) -> Result<Vec<ArrayRef>> {
+    pub(in crate::optimizer) fn take_keys(&mut self) -> Result<Vec<ArrayRef>> {
         self.table.as_mut().map_or(Ok(Vec::new()), |table| table.emit(EmitTo::All))
     }
 
-    pub(super) fn assign(&mut self, keys: &[Vector], rows: usize) -> Result<Assignment> {
+    pub(in crate::optimizer) fn assign(
+        &mut self,
+        keys: &[Vector],
+        rows: usize,
+    ) -> Result<Assignment> {
         let keys = keys.iter().cloned().map(Vector::in_runs).collect::<Result<Vec<_>>>()?;
         let (steady, varying): (Vec<_>, Vec<_>) = keys.iter().partition(|it| it.runs().is_some());
         let runs = Vector::common_runs(steady, rows).filter(Runs::are_long);
@@ -70,10 +78,9 @@ impl Groups {
                 let by_run = Some((runs, groups));
                 return Ok(Assignment { by_run, by_row: OnceCell::new(), groups: self.len });
             }
-            (Some(runs), [Vector::Keys(dictionary, entries)]) => {
-                let entries_known = self.last_look_up.len().max(dictionary.values().len());
-                self.last_look_up.resize(entries_known, 0);
-                let (firsts, mut by_row) = self.first_of_each(&runs, entries);
+            (Some(runs), varying) if let Some((entries, count)) = as_one_key(varying) => {
+                self.last_look_up.resize(self.last_look_up.len().max(count), 0);
+                let (firsts, mut by_row) = self.first_of_each(&runs, &entries);
                 let groups = self.look_up_at(&keys, firsts)?;
                 by_row.iter_mut().for_each(|it| *it = groups[*it]);
                 by_row
@@ -119,4 +126,28 @@ impl Groups {
         self.len = self.table.as_ref().map_or(1, |table| table.len());
         Ok(groups)
     }
+}
+
+/// A small number for each row, such that rows with the same one agree on all `columns`, and a bound on those
+/// numbers. `None` unless the columns are keys into dictionaries that have few values between them.
+fn as_one_key(columns: &[&Vector]) -> Option<(ScalarBuffer<u32>, usize)> {
+    let (mut parts, mut combinations) = (Vec::new(), 1_u32);
+    for column in columns {
+        let Vector::Keys(dictionary, keys) = column else { return None };
+        let classes = dictionary.classes();
+        let count = classes.last()? + 1;
+        if columns.len() == 1 && count as usize > classes.len() / 2 {
+            return Some((keys.clone(), classes.len()));
+        }
+        combinations = combinations.checked_mul(count).filter(|&it| it <= MOST_COMBINATIONS)?;
+        parts.push((keys, classes, count));
+    }
+    let mut combined = vec![0; parts.first()?.0.len()];
+    for (keys, classes, count) in parts {
+        combined
+            .iter_mut()
+            .zip(keys)
+            .for_each(|(all, &key)| *all = *all * count + classes[key as usize]);
+    }
+    Some((combined.into(), combinations as usize))
 }
