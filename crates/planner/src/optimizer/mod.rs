@@ -21,6 +21,7 @@ mod session;
 mod single_value;
 pub mod summaries;
 mod time_differences;
+pub mod top_rows;
 mod window_limits;
 mod window_totals;
 

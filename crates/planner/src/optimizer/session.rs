@@ -8,6 +8,7 @@ use datafusion::execution::SessionStateBuilder;
 use super::series_order::{
     EvaluateSortedWindows, FilterWindowArguments, SortBeforeMerging, UseSeriesOrder,
 };
+use super::top_rows::KeepTopRows;
 use super::window_limits::LimitWindows;
 use crate::catalog::PinnedTable;
 use crate::summary::variance::merged_m2;
@@ -22,10 +23,9 @@ pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.aggregate_functions().get_or_insert_default().push(merged_m2());
     let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;
     let hides_orders = rules.iter().position(|it| it.name() == "sort_afresh");
-    rules.insert(
-        hides_orders.expect("the dialect has that rule"),
-        Arc::new(UseSeriesOrder { is_for_tasks: false }),
-    );
+    let hides_orders = hides_orders.expect("the dialect has that rule");
+    rules.insert(hides_orders, Arc::new(KeepTopRows));
+    rules.insert(hides_orders, Arc::new(UseSeriesOrder { is_for_tasks: false }));
     let mends_windows = rules.iter().position(|it| it.name() == "wait_for_peers");
     let mends_windows = mends_windows.expect("the dialect has that rule");
     rules.insert(mends_windows, Arc::new(EvaluateSortedWindows));

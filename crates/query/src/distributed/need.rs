@@ -6,6 +6,7 @@ use apiary_dialect::workarounds::ForgetExec;
 use apiary_planner::optimizer::series_order::{
     Reach, SortedWindowExec, boundaries_of, reach_of, relies_on_series_order,
 };
+use apiary_planner::optimizer::top_rows::TopRowsExec;
 use datafusion::common::JoinType;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -103,6 +104,7 @@ pub(super) fn need(operator: &Plan) -> Need {
         it if it.is::<LocalLimitExec>() || it.is::<UnnestExec>() => Need::AnySlice,
         it if it.is::<CooperativeExec>() || it.is::<ForgetExec>() => Need::AnySlice,
         it if it.is::<GuardExec>() || relies_on_series_order(it) => Need::AnySlice,
+        it if it.is::<TopRowsExec>() => Need::AnySlice,
         it if it.is::<UnionExec>() => Need::Branches,
         it if it.is::<InterleaveExec>() || it.is::<SortMergeJoinExec>() => Need::SameKeys,
         it if it.is::<CrossJoinExec>() => Need::AllOfLeft,

@@ -268,6 +268,78 @@ async fn the_usual_questions_take_no_sort() {
     }
 }
 
+async fn runs_with(node: &Node, sql: &str, operator: &str) -> bool {
+    let plan = node.ask(&format!("EXPLAIN ANALYZE {}", sql.replace('#', "readings"))).await;
+    plan.unwrap().concat().contains(operator)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn groups_are_finished_as_they_end_only_if_a_key_never_falls() {
+    let node = farm().await;
+    let calls = "count(*), sum(x), min(ts), max(note), median(x), count(DISTINCT n), sum(id) FILTER (WHERE n = 1)";
+    for (count, over, keys, ends_early) in [
+        ("count(n)", "sensor ORDER BY ts, id", "sensor, c", true),
+        ("count(*) FILTER (WHERE x > 80)", "sensor ORDER BY ts DESC", "c, n, sensor, field", true),
+        ("sum(CASE WHEN n = 1 THEN 1 END)", "field, sensor ORDER BY ts", "sensor, field, c", true),
+        ("sum((n > 1)::INT)", "sensor ORDER BY ts", "sensor, c", true),
+        (
+            "sum(CASE WHEN n = 1 THEN 1 WHEN n = 2 THEN -1 END)",
+            "sensor ORDER BY ts",
+            "sensor, c",
+            false,
+        ),
+        ("count(n)", "sensor ORDER BY ts, id ROWS 9 PRECEDING", "sensor, c", false),
+        ("count(note)", "sensor, ts::date ORDER BY ts", "sensor, c", false),
+        ("count(note)", "sensor ORDER BY ts", "field, c", false),
+    ] {
+        let rows = format!(
+            "(SELECT *, {count} OVER (PARTITION BY {over}) AS c FROM #) t WHERE id % 7 > 0"
+        );
+        let sql = format!("SELECT {keys}, {calls} FROM {rows} GROUP BY {keys} ORDER BY {keys}");
+        assert!(check(&node, &sql).await, "{sql}");
+        assert_eq!(runs_with(&node, &sql, "IslandAggregateExec").await, ends_early, "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_are_dropped_before_a_ranking_only_if_they_cannot_be_among_the_first() {
+    let node = farm().await;
+    for (function, over, limit, beside, drops) in [
+        ("row_number", "PARTITION BY sensor ORDER BY x DESC NULLS LAST, id", "<= 3", "1", true),
+        (
+            "row_number",
+            "PARTITION BY field, ts::date ORDER BY -x * n, id DESC",
+            "= 2",
+            "rank() OVER w",
+            true,
+        ),
+        ("rank", "PARTITION BY sensor ORDER BY x DESC", "< 40", "1", true),
+        ("rank", "PARTITION BY note ORDER BY x * 0", "= 1", "1", true),
+        ("dense_rank", "PARTITION BY field ORDER BY n NULLS FIRST", "<= 3", "1", true),
+        ("dense_rank", "ORDER BY x, n", "<= 7", "1", true),
+        ("row_number", "PARTITION BY sensor ORDER BY x, id", "<= 3", "lead(id) OVER w", false),
+    ] {
+        let sql = |rank: &str| {
+            format!(
+            "SELECT * FROM (SELECT id, {function}() OVER w AS r, {beside} AS b FROM readings WINDOW w AS ({over})) t
+             WHERE {rank} {limit} ORDER BY id"
+        )
+        };
+        let (ours, reference) = (sql("r"), sql("abs(r)"));
+        assert!(rows(&node, &ours, false).await == rows(&node, &reference, true).await, "{ours}");
+        assert_eq!(runs_with(&node, &ours, "TopRowsExec").await, drops, "{ours}");
+        assert!(
+            !node
+                .ask(&format!("EXPLAIN {reference}"))
+                .await
+                .unwrap()
+                .concat()
+                .contains("TopRowsExec")
+        );
+    }
+    assert_eq!(node.engine.load().failed_rewrites, 0);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_as_of_join_of_runs_finds_the_rows_that_a_plain_join_does() {
     let node = farm().await;

@@ -12,6 +12,9 @@ const HEAD_BYTES: usize = 16;
 
 /// The rows of `input` as `ordering` has them, unless there is no room to work that out.
 pub(super) fn order(ordering: &LexOrdering, input: &Gathered) -> Result<Option<Vec<Position>>> {
+    if let Some(order) = super::runs::order(ordering, input)? {
+        return Ok(Some(order));
+    }
     let schema = input.batches[0].schema();
     let fields = ordering
         .iter()

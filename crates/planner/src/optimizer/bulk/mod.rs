@@ -4,7 +4,7 @@
 //! million groups then pass through hash tables that outgrow the processor's cache, and reach the
 //! sort as slices that are each charged for all the others, so that it spills. When the input fits
 //! in memory, it is quicker and smaller to have all of it first: to [aggregate](hash_partitions) it in small
-//! hash partitions, and to [sort](keys) it by integers.
+//! hash partitions, and to [sort](keys) it by integers or by [runs].
 //!
 //! [`BulkExec`] takes the place of such an operator. An aggregate's input that does not fit is first
 //! [split into files](spill) that do. An input that is small, or a sort's that does not fit, is handed
@@ -12,6 +12,7 @@
 
 mod hash_partitions;
 mod keys;
+pub(super) mod runs;
 mod spill;
 
 use std::fmt;

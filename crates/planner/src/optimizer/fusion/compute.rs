@@ -30,6 +30,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::future::ready;
 use futures::{StreamExt, TryStreamExt};
 
+use super::aggregate::islands::IslandAggregateExec;
 use super::{Expr, Plan, VectorSourceExec};
 use crate::optimizer::series_order::{SeriesAggregateExec, SeriesWindowExec};
 
@@ -40,6 +41,7 @@ pub(super) fn yields_vectors(plan: &Plan) -> bool {
         || plan.is::<ComputeExec>()
         || plan.is::<SeriesWindowExec>()
         || plan.is::<SeriesAggregateExec>()
+        || plan.is::<IslandAggregateExec>()
         || plan.is::<AsOfJoinExec>()
 }
 
@@ -59,6 +61,8 @@ pub fn vectors_of(
     } else if let Some(window) = plan.downcast_ref::<SeriesWindowExec>() {
         window.execute_as_vectors(partition, context)?
     } else if let Some(aggregate) = plan.downcast_ref::<SeriesAggregateExec>() {
+        aggregate.execute_as_vectors(partition, context)?
+    } else if let Some(aggregate) = plan.downcast_ref::<IslandAggregateExec>() {
         aggregate.execute_as_vectors(partition, context)?
     } else if let Some(join) = plan.downcast_ref::<AsOfJoinExec>() {
         join.execute_as_vectors(partition, context, vectors_of)?

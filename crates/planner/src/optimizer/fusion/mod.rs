@@ -24,7 +24,7 @@
 //! Filters and projections are folded in here. A join to a small table becomes a [look-up](lookup),
 //! a partial [aggregate] works a run at a time, and a sort with a limit tells the scan [when to stop](top_k).
 //! All but the last also reach into a [union] of scans. Above a window or an as-of join, they are
-//! [computed](compute) in the same way from what that yields.
+//! [computed](compute) in the same way from what that yields, and [islands] are finished as they end.
 //!
 //! This is done last of all, just before a plan or a task runs. So no other rule has to know of
 //! it, and only `EXPLAIN ANALYZE` shows it.
@@ -50,15 +50,23 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{Column, DynamicFilterPhysicalExpr, LambdaExpr};
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::analyze::AnalyzeExec;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
 use datafusion::physical_plan::{
     ExecutionPlan, PlanProperties, replace_children_if_necessary as with_children,
 };
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 
+pub(super) use self::aggregate::groups::Groups;
+use self::aggregate::islands;
 pub use self::compute::vectors_of;
 use self::compute::{ComputeExec, yields_vectors};
 pub use self::source::VectorSourceExec;
@@ -73,7 +81,7 @@ const MOST_OPERATORS: usize = 256;
 /// `plan`, which is about to run in `context`. The small sides of its joins are run here.
 pub async fn fuse(plan: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
     let fused = async {
-        let fused = fuse_all(Arc::clone(&plan), context).await?;
+        let fused = fuse_all(Arc::clone(&plan), true, context).await?;
         Ok::<_, datafusion::error::DataFusionError>((!Arc::ptr_eq(&fused, &plan)).then_some(fused))
     };
     let rewrites = Rewrites::of(context.session_config().options());
@@ -96,15 +104,26 @@ pub async fn collect(plan: Plan, context: Arc<TaskContext>) -> Result<Vec<Record
     datafusion::physical_plan::collect(fuse(plan, &context).await?, context).await
 }
 
-fn fuse_all(operator: Plan, context: &Arc<TaskContext>) -> BoxFuture<'_, Result<Plan>> {
+/// If it `may_move_rows`, the rows of `operator` [may be in other partitions](takes_any_partitions) than planned.
+fn fuse_all(
+    operator: Plan,
+    may_move_rows: bool,
+    context: &Arc<TaskContext>,
+) -> BoxFuture<'_, Result<Plan>> {
     let fused = async move {
-        let inputs = operator.children().into_iter().map(|it| fuse_all(Arc::clone(it), context));
+        let below = takes_any_partitions(&operator, may_move_rows);
+        let inputs =
+            operator.children().into_iter().map(|it| fuse_all(Arc::clone(it), below, context));
         let inputs = try_join_all(Vec::from_iter(inputs)).await?;
         let operator = with_children(operator, inputs)?;
         let fused = if let Some(sort) = operator.downcast_ref() {
             top_k::input_for(sort)
                 .map(|it| with_children(Arc::clone(&operator), vec![it]))
                 .transpose()?
+        } else if let Some(islands) =
+            operator.downcast_ref().filter(|_| may_move_rows).and_then(islands::in_place_of)
+        {
+            Some(islands)
         } else {
             let copies = union::for_each_branch(&operator)?;
             let fused = match operator.is::<HashJoinExec>() {
@@ -116,6 +135,27 @@ fn fuse_all(operator: Plan, context: &Arc<TaskContext>) -> BoxFuture<'_, Result<
         Ok(fused.unwrap_or(operator))
     };
     fused.boxed()
+}
+
+/// Whether all that `operator` needs of its inputs' partitions is that equal keys are in the same one. A join also
+/// needs them in the one that their hash names, and a merge needs to read one while it leaves another unread.
+/// `is_so_above` says this of the operators that take its own rows.
+pub fn takes_any_partitions(operator: &Plan, is_so_above: bool) -> bool {
+    if let Some(repartition) = operator.downcast_ref::<RepartitionExec>() {
+        return !repartition.preserve_order();
+    }
+    if let Some(merge) = operator.downcast_ref::<SortPreservingMergeExec>() {
+        return merge.input().is::<SortExec>();
+    }
+    let keeps_partitions = operator.is::<FilterExec>()
+        || operator.is::<ProjectionExec>()
+        || operator.is::<AggregateExec>()
+        || operator.is::<SortExec>()
+        || operator.is::<ForgetExec>()
+        || operator.is::<GuardExec>();
+    operator.is::<CoalescePartitionsExec>()
+        || operator.is::<AnalyzeExec>()
+        || keeps_partitions && is_so_above
 }
 
 fn fuse_one(operator: &Plan) -> Result<Option<Plan>> {
@@ -146,6 +186,11 @@ fn fuse_projection(projection: &ProjectionExec) -> Option<Plan> {
     let mut pipeline = Pipeline::of(projection.input())?;
     pipeline.project(projection.expr().iter().map(|it| &it.expr))?;
     Some(pipeline.in_place_of(projection))
+}
+
+/// The formula by which `operator` computes its `column`, if it has been folded in.
+pub(super) fn formula_of(operator: &Plan, column: usize) -> Option<&Expr> {
+    operator.downcast_ref::<ComputeExec>()?.computation.outputs.get(column)
 }
 
 /// What works out these `outputs` of vectors that have the schema `input`.

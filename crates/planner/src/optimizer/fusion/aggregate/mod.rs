@@ -15,7 +15,8 @@
 //! are DataFusion's own, so the final aggregate above cannot tell.
 
 mod each;
-mod groups;
+pub(super) mod groups;
+pub(super) mod islands;
 mod reduce;
 mod table;
 
@@ -25,8 +26,8 @@ use std::sync::Arc;
 use apiary_exec::scan::Vector;
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::datatypes::{Field, Schema};
-use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::GroupsAccumulator;
@@ -146,6 +147,12 @@ impl Call {
             true => function.create_groups_accumulator(),
             false => Ok(Box::new(OneForEachGroup::new(function))),
         }
+    }
+
+    /// Takes the columns of its own state off the front of `states`.
+    fn take_states<'a>(&self, states: &mut &'a [ArrayRef]) -> Result<&'a [ArrayRef]> {
+        let own = states.split_off(..self.function.state_fields()?.len());
+        own.ok_or_else(|| internal_datafusion_err!("{} has no state", self.function.name()))
     }
 
     fn inputs(&self, columns: &[Vector]) -> Result<(Vec<ArrayRef>, Option<BooleanArray>)> {

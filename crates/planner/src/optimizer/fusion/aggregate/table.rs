@@ -68,6 +68,21 @@ impl Table {
         })
     }
 
+    /// Takes back some rows of [`Table::into_states`]. There must be no grouping sets.
+    pub(super) fn merge(&mut self, states: &RecordBatch) -> Result<()> {
+        let rows @ 1.. = states.num_rows() else { return Ok(()) };
+        let (keys, mut states) = states.columns().split_at(self.keys.fields().len());
+        let keys = Vec::from_iter(keys.iter().cloned().map(Vector::Plain));
+        let assignment = self.groups.assign(&keys, rows)?;
+        self.calls.iter_mut().try_for_each(|(call, accumulator)| {
+            accumulator.merge_batch(
+                call.take_states(&mut states)?,
+                assignment.by_row(),
+                assignment.groups,
+            )
+        })
+    }
+
     /// A row for each group.
     pub(super) fn into_states(mut self) -> Result<Vec<RecordBatch>> {
         if self.len() == 0 {

@@ -3,14 +3,15 @@
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::ScalarValue;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_expr::expressions::{CaseExpr, CastExpr, Column, Literal};
 use datafusion::physical_expr::window::{
     PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
 };
 use datafusion::physical_plan::windows::{WindowExpr, WindowUDFExpr};
 
-use super::Expr;
 use super::frame::{Bound, Frame};
+use super::{Expr, Plan};
+use crate::optimizer::fusion::formula_of;
 
 #[derive(Debug)]
 pub(super) struct Call {
@@ -82,6 +83,44 @@ impl Call {
     pub(super) fn waits_for_the_last_row(&self) -> bool {
         self.frame.end == Bound::Unbounded
     }
+
+    /// Whether it is a running count, or a running sum of what is never negative in the rows of `input`.
+    pub(super) fn never_falls(&self, input: &Plan) -> bool {
+        let Function::Aggregate(aggregate, _) = &self.function else { return false };
+        let adds = |argument: &Expr| {
+            let formula =
+                argument.downcast_ref::<Column>().and_then(|it| formula_of(input, it.index()));
+            match formula {
+                Some(formula) => is_never_negative(formula, &input.children()[0].schema()),
+                None => is_never_negative(argument, &input.schema()),
+            }
+        };
+        self.frame.start == Bound::Unbounded
+            && match aggregate.fun().name() {
+                "count" => true,
+                "sum" => self
+                    .arguments
+                    .iter()
+                    .all(|it| adds(it) || it.downcast_ref().map(CastExpr::expr).is_some_and(adds)),
+                _ => false,
+            }
+    }
+}
+
+fn is_never_negative(expr: &Expr, schema: &Schema) -> bool {
+    if let Some(case) = expr.downcast_ref::<CaseExpr>() {
+        let mut results =
+            case.when_then_expr().iter().map(|(_, then)| then).chain(case.else_expr());
+        return results.all(|it| is_never_negative(it, schema));
+    }
+    if let Some(cast) = expr.downcast_ref::<CastExpr>() {
+        return cast.cast_type().is_integer() && is_never_negative(cast.expr(), schema);
+    }
+    let constant = expr.downcast_ref().map(Literal::value);
+    matches!(
+        constant,
+        Some(ScalarValue::Int64(None | Some(0..)) | ScalarValue::Int32(None | Some(0..)))
+    ) || matches!(expr.data_type(schema), Ok(DataType::Boolean))
 }
 
 fn standard_function(

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use apiary_exec::scan::{VectorStream, as_batches};
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNodeIterator, TreeNodeRecursion};
 use datafusion::common::{Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -82,6 +83,19 @@ impl SeriesWindowExec {
     /// The number of the time column, in its input and in its output.
     pub(in crate::optimizer::series_order) fn time(&self) -> usize {
         self.window.time
+    }
+
+    /// The columns that tell its partitions apart, if they are all that does.
+    pub(in crate::optimizer) fn series_columns(&self) -> Option<Vec<usize>> {
+        self.window.periods.is_empty().then_some(())?;
+        self.window.series.iter().map(|key| copied_column(key, &self.input)).collect()
+    }
+
+    /// Whether its `column` is a `BIGINT` that never falls within a partition, and is NULL only at the start.
+    pub(in crate::optimizer) fn never_falls(&self, column: usize) -> bool {
+        let call = column.checked_sub(self.input.schema().fields().len());
+        *self.window.schema.field(column).data_type() == DataType::Int64
+            && call.is_some_and(|call| self.window.calls[call].never_falls(&self.input))
     }
 
     /// Its rows stay in order only within each of its own series.
