@@ -65,6 +65,8 @@ against 8.2, in single runs at loads of 340 and 80.
 
 ## What is left, by profile
 
+[A later entry](slowest-scans.md) takes this up, on the copy by series.
+
 | | |
 | --- | --- |
 | `lag` | kernel 22%, mostly page faults and switches; allocator 12%; zstd 10%; copying 11%. Rows are decoded on one thread and merged on another, megabytes later. With the copy by series, each thread could read a share of its own and keep a page in its cache. |

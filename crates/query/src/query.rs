@@ -32,6 +32,8 @@ use datafusion::sql::parser::Statement as Tree;
 use futures::Stream;
 use parking_lot::Mutex;
 
+use crate::distributed::by_shares;
+
 /// Cells are in order, so this many show whether a partial aggregate is going to merge any.
 const CELLS_PROBED: usize = 32_768;
 
@@ -40,6 +42,9 @@ const FEW_ROWS: usize = 1_000;
 
 /// With fewer rows than this, planning a query a second time costs more than a second pass can save.
 const MANY_ROWS: u64 = 1_000_000;
+
+/// Up to this many rows, a thread can hold all the values of one share, and so needs no second pass for a quantile.
+const MOST_ROWS_TALLIED_BY_SHARES: u64 = 128_000_000;
 
 /// Its tables are pinned and `now()` is fixed, so it gives the same answer however often it is run.
 pub(crate) struct Query {
@@ -124,17 +129,14 @@ impl Query {
                 take_batches_that_fit(state.config_mut().options_mut())?;
                 logical = fitted_to_wide_rows(logical)?;
             }
-            let mut unused = this.physical.lock().take().filter(|_| class != Class::Alone);
-            if class != Class::Alone && this.expected_rows >= MANY_ROWS {
-                let two_passes = low_memory::with_quantiles_in_two_passes(&state, &logical, this.expected_rows);
-                if let Some(plan) = rewrites.apply_async(Rewrite::LowMemoryAggregates, two_passes).await? {
-                    (logical, unused) = (plan, None);
-                }
-            }
-            let physical = match unused {
+            let unused = this.physical.lock().take().filter(|_| class != Class::Alone);
+            let mut physical = match unused {
                 Some(physical) => physical,
                 None => state.query_planner().create_physical_plan(&logical, &state).await?,
             };
+            if class != Class::Alone && this.expected_rows >= MANY_ROWS {
+                physical = this.for_many_rows(physical).await?;
+            }
             let by_intervals = || interval_join::wherever_it_suits(Arc::clone(&physical));
             let physical = match class {
                 Class::Light | Class::Heavy => rewrites.apply(Rewrite::IntervalJoins, by_intervals)?.unwrap_or(physical),
@@ -169,6 +171,27 @@ impl Query {
     pub(crate) fn into_small_plan(self) -> Option<Arc<dyn ExecutionPlan>> {
         let is_small = self.expected_rows < MANY_ROWS || self.summaries.beat_a_swarm();
         self.physical.into_inner().filter(|_| is_small)
+    }
+
+    /// `physical`, which is this query's plan, or one that holds fewer of its rows at once.
+    async fn for_many_rows(
+        &self,
+        physical: Arc<dyn ExecutionPlan>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let (rewrites, state, rows) = (self.rewrites(), &self.planning.state, self.expected_rows);
+        let two_passes = low_memory::with_quantiles_in_two_passes(state, &self.logical, rows);
+        let two_passes = rewrites.apply_async(Rewrite::LowMemoryAggregates, two_passes).await?;
+        let keeps_every_value = two_passes.is_some();
+        let by_shares = rewrites.apply(Rewrite::SeriesOrder, || {
+            match keeps_every_value && rows > MOST_ROWS_TALLIED_BY_SHARES {
+                true => Ok(None),
+                false => by_shares::wherever_it_suits(&physical, keeps_every_value),
+            }
+        })?;
+        Ok(match (by_shares, two_passes) {
+            (None, Some(two_passes)) => self.planning.physical(&two_passes).await?,
+            (by_shares, _) => by_shares.unwrap_or(physical),
+        })
     }
 
     pub(crate) fn rewrites(&self) -> Rewrites {

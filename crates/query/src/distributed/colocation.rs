@@ -133,7 +133,7 @@ fn without_shuffle(operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
 }
 
 /// The keys that `operator` brings together, as far as they are plain columns.
-fn keys_of(operator: &Plan) -> Vec<Sources> {
+pub(super) fn keys_of(operator: &Plan) -> Vec<Sources> {
     let inputs = match operator.is::<RepartitionExec>() {
         true => vec![hashed_columns(operator)],
         false => operator.children().into_iter().map(hashed_columns).collect(),
@@ -226,7 +226,7 @@ fn reduces(operator: &Plan) -> bool {
 
 /// The columns by which the inputs of `operator` must be shared for its output to be shared by `column`.
 /// `None` unless it is known to be right in tasks that have such shares, and to leave that column as it is.
-fn sources(operator: &Plan, column: usize) -> Option<Sources> {
+pub(super) fn sources(operator: &Plan, column: usize) -> Option<Sources> {
     let need = need(operator);
     if operator.fetch().is_some() || matches!(need, Need::Merge(_) | Need::OneTask) {
         return None;

@@ -189,6 +189,67 @@ async fn generated_questions_have_the_same_answers_from_sound_lost_damaged_and_r
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn joins_sorts_and_quantiles_by_series_have_the_same_answers_a_share_at_a_time() {
+    let node = Node::start(&store());
+    let columns = "id BIGINT, field INT, sensor VARCHAR, ts TIMESTAMP, volts DOUBLE";
+    let options = "WITH (time_column = 'ts', series = 'field,sensor')";
+    node.ask(&format!("CREATE TABLE readings ({columns}) {options}")).await.unwrap();
+    node.ask(&format!("CREATE TABLE plain ({columns})")).await.unwrap();
+    for (first, last) in [(0, 699_999), (700_000, 1_399_999), (1_400_000, 2_099_999), (0, 999)] {
+        let rows = format!(
+            "SELECT n, n % 101 % 7, 's' || nullif(n % 101, 5), to_timestamp_seconds(1772323200 + n / 1000), sin(n)
+             FROM generate_series({first}, {last}) AS t(n)"
+        );
+        run_on_both(&node, &format!("INSERT INTO readings {rows}")).await;
+        if last > 999 {
+            compact(&node).await;
+        }
+    }
+    let (a, b) = (
+        "(SELECT * FROM readings WHERE id % 29 < 1) a",
+        "(SELECT * FROM readings WHERE id % 31 < 1) b",
+    );
+    let totals = "SELECT a.field, count(*), sum(a.id), sum(b.id)";
+    for (sql, goes_by_shares) in [
+        (
+            format!("{totals} FROM {a} JOIN {b} ON a.sensor = b.sensor AND a.ts = b.ts GROUP BY 1"),
+            true,
+        ),
+        (
+            format!(
+                "{totals} FROM {a} FULL JOIN {b} ON a.sensor = b.sensor AND a.ts = b.ts GROUP BY 1"
+            ),
+            true,
+        ),
+        (
+            format!(
+                "SELECT a.field, count(*), sum(a.id * extract(second FROM b.ts)) FROM {a}
+                 ASOF LEFT JOIN readings b ON a.sensor = b.sensor AND a.ts > b.ts GROUP BY 1"
+            ),
+            true,
+        ),
+        (
+            format!("{totals} FROM {a} JOIN {b} ON a.field = b.field AND a.id = b.id GROUP BY 1"),
+            false,
+        ),
+        (
+            format!(
+                "SELECT sum(id * r) FROM (SELECT id, rank() OVER (PARTITION BY sensor ORDER BY volts) AS r FROM {a})"
+            ),
+            true,
+        ),
+        (format!("SELECT sensor, median(volts) FROM {a} GROUP BY 1 ORDER BY 2 LIMIT 70"), true),
+        (format!("SELECT sensor, sum(id) FROM {a} GROUP BY 1"), false),
+    ] {
+        let expected = raw_answer(&node, &sql.replace("readings", "plain")).await;
+        assert_eq!(raw_answer(&node, &sql).await, expected, "{sql}");
+        let plan = raw_answer(&node, &format!("EXPLAIN ANALYZE {sql}")).await.concat().concat();
+        assert_eq!(plan.contains("BySharesExec"), goes_by_shares, "{plan}");
+    }
+    assert_eq!(node.engine.load().failed_rewrites, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_sensor_costs_few_bytes_a_lost_copy_comes_back_and_deleted_rows_do_not() {
     let writer = farm().await;
     let sound = copies(&writer).await;
