@@ -153,11 +153,22 @@ class KeyedHistory:
             if all(before[key] <= after[key] for key in before):
                 return True
         for version in write.versions:
-            if write.keys & self.rows.changed.get(version, set()):
-                for effects, keys in _overlapping({effect, *self._candidates(version)}):
-                    if any(effect in way for way in self._ways(version, effects, keys)):
-                        return True
-        return False
+            is_changed = write.keys & self.rows.changed.get(version, set())
+            if is_changed and self._is_in_a_way(effect, version, self._candidates(version)):
+                return True
+        return any(self._was_set_back(effect, version) for version in write.versions if version in self.rows.versions)
+
+    def _was_set_back(self, effect: Effect, version: int) -> bool:
+        """Its rows are as before, since acknowledged writes that no other version needs followed it in this one."""
+        if effect.write.keys & self.rows.changed[version] or len(self.rows.versions[version].tickets) < 2:
+            return False
+        covers = self._covering(version, {effect})
+        covers = {cover for cover in covers if cover.write.acks and cover.write.surely_made <= {version}}
+        return self._is_in_a_way(effect, version, covers | self._candidates(version))
+
+    def _is_in_a_way(self, effect: Effect, version: int, others: set[Effect]) -> bool:
+        groups = _overlapping({effect, *others})
+        return any(effect in way for effects, keys in groups for way in self._ways(version, effects, keys))
 
     def has_rival(self, write: Write, version: int) -> bool:
         """Another write may have given one of its keys a row earlier in the same version."""

@@ -150,6 +150,53 @@ class Keys(Case):
         self.fails(ERRORS)
 
 
+class SetBack(Case):
+    """Version 2 changes no row, though a write of new values is told of it."""
+
+    def setUp(self):
+        super().setUp()
+        self.write("rows", Step("replace", [1, 2], 2, "ab"), attempts=[self.told(2)])
+        self.cover = self.write("rows", Step("replace", [1, 2], 1, "ab"), attempts=[self.told(2)])
+        self.commit({}, tickets=[("a", 1), ("b", 1)])
+
+    def test_another_write_of_the_version_sets_every_row_back(self):
+        self.passes()
+
+    def test_it_sets_only_one_row_back(self):
+        self.cover.steps, self.cover.attempts[0].count = [Step("replace", [1], 1, "ab")], 1
+        self.fails(ONCE)
+
+    def test_lines_must_set_every_field_back(self):
+        self.cover.how, self.cover.attempts = "lines", [Attempt(0, 19, 21, 200)]
+        self.cover.steps = [Step("merge", [1, 2], 1, "ab")]
+        self.passes()
+        self.cover.steps = [Step("merge", [1, 2], 1, "a")]
+        self.fails(ONCE)
+
+    def test_it_is_told_another_version(self):
+        self.cover.attempts = [self.told(2)]
+        self.commit({})
+        self.fails(ONCE)
+
+    def test_it_is_a_resend_under_the_same_key(self):
+        self.cover.key, self.cover.attempts[0].version = self.first.key, 1
+        self.fails(ONCE)
+
+    def test_it_is_not_acknowledged(self):
+        self.cover.attempts = [Attempt(0, 19, 21, None)]
+        self.fails(ONCE, ERRORS)
+
+    def test_it_is_needed_for_the_version_before(self):
+        self.ops.remove(self.first)
+        self.cover.how, self.cover.attempts = "lines", [Attempt(0, 9, 21, 200)]
+        self.cover.steps = [Step("merge", [1, 2], 1, "ab")]
+        self.fails(ONCE)
+
+    def test_the_version_has_only_one_ticket(self):
+        self.versions[2].tickets.pop()
+        self.fails(ONCE)
+
+
 class Lines(Case):
     def setUp(self):
         super().setUp()
