@@ -29,6 +29,7 @@ class Write:
     versions: range = range(0)  # Those in which it may take effect.
     may_have_made: set[int] = field(default_factory=set)
     surely_made: set[int] = field(default_factory=set)
+    set_back_in: set[int] = field(default_factory=set)  # The version in which it has excused a write without a trace.
 
     @property
     def keys(self) -> set[int]:
@@ -154,21 +155,28 @@ class KeyedHistory:
                 return True
         for version in write.versions:
             is_changed = write.keys & self.rows.changed.get(version, set())
-            if is_changed and self._is_in_a_way(effect, version, self._candidates(version)):
+            if is_changed and self._ways_with(effect, version, self._candidates(version)):
                 return True
         return any(self._was_set_back(effect, version) for version in write.versions if version in self.rows.versions)
 
     def _was_set_back(self, effect: Effect, version: int) -> bool:
         """Its rows are as before, since acknowledged writes that no other version needs followed it in this one."""
-        if effect.write.keys & self.rows.changed[version] or len(self.rows.versions[version].tickets) < 2:
+        if effect.write.keys & self.rows.changed[version] or self.rows.versions[version].requests < 2:
             return False
-        covers = self._covering(version, {effect})
-        covers = {cover for cover in covers if cover.write.acks and cover.write.surely_made <= {version}}
-        return self._is_in_a_way(effect, version, covers | self._candidates(version))
+        others = {
+            other
+            for other in self._covering(version, {effect}) | self._candidates(version)
+            if other.write.acks or version in other.write.surely_made
+            if other.write.surely_made | other.write.set_back_in <= {version}
+        }
+        ways = self._ways_with(effect, version, others)
+        for needed in frozenset.intersection(*ways) if ways else ():
+            needed.write.set_back_in.add(version)
+        return bool(ways)
 
-    def _is_in_a_way(self, effect: Effect, version: int, others: set[Effect]) -> bool:
-        groups = _overlapping({effect, *others})
-        return any(effect in way for effects, keys in groups for way in self._ways(version, effects, keys))
+    def _ways_with(self, effect: Effect, version: int, others: set[Effect]) -> list[frozenset[Effect]]:
+        groups = [(effects, keys) for effects, keys in _overlapping({effect, *others}) if effect in effects]
+        return [way for effects, keys in groups for way in self._ways(version, effects, keys) if effect in way]
 
     def has_rival(self, write: Write, version: int) -> bool:
         """Another write may have given one of its keys a row earlier in the same version."""

@@ -104,6 +104,7 @@ def _receipts(table: str, number: int, actions: list[dict[str, Any]]) -> Version
         if info := action.get("commitInfo"):
             version.operation, version.carrier = info["operation"], info["apiary"]["carrier"]
             version.tickets = [(receipt["node"], receipt["slot"]) for receipt in info["apiary"]["receipts"]]
+            version.requests = sum(len(receipt.get("outcomes", ())) for receipt in info["apiary"]["receipts"])
         elif "txn" in action and action["txn"]["appId"].startswith("apiary.fence."):
             version.fences.append(action["txn"]["appId"].removeprefix("apiary.fence."))
     return version

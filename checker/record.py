@@ -136,6 +136,7 @@ class Version:
     operation: str = ""
     carrier: str = ""
     tickets: list[tuple[str, int]] = field(default_factory=list)  # (node id, lane slot)
+    requests: int = 0  # How many it decides. One ticket may hold several.
     fences: list[str] = field(default_factory=list)
     change: list[tuple[int, int]] = field(default_factory=list)  # (batch, rows gained or lost)
     damage: list[str] = field(default_factory=list)

@@ -157,7 +157,7 @@ class SetBack(Case):
         super().setUp()
         self.write("rows", Step("replace", [1, 2], 2, "ab"), attempts=[self.told(2)])
         self.cover = self.write("rows", Step("replace", [1, 2], 1, "ab"), attempts=[self.told(2)])
-        self.commit({}, tickets=[("a", 1), ("b", 1)])
+        self.commit({}, requests=2)
 
     def test_another_write_of_the_version_sets_every_row_back(self):
         self.passes()
@@ -192,8 +192,15 @@ class SetBack(Case):
         self.cover.steps = [Step("merge", [1, 2], 1, "ab")]
         self.fails(ONCE)
 
-    def test_the_version_has_only_one_ticket(self):
-        self.versions[2].tickets.pop()
+    def test_it_would_have_to_set_back_writes_of_two_versions(self):
+        self.cover.how, self.cover.attempts = "lines", [Attempt(0, 19, 31, 200)]
+        self.cover.steps = [Step("merge", [1, 2], 1, "ab")]
+        self.write("rows", Step("replace", [1, 2], 3, "ab"), attempts=[self.told(2)])
+        self.commit({}, requests=2)
+        self.fails(ONCE)
+
+    def test_the_version_decides_only_one_request(self):
+        self.versions[2].requests = 1
         self.fails(ONCE)
 
 
