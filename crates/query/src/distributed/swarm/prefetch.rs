@@ -31,6 +31,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(4 * 60 * 60);
 const LONGEST_WAIT_FOR_TABLES: Duration = Duration::from_secs(30 * 60);
 /// A bucket of thousands of tables is gone through slowly.
 const LOOKS_PER_TICK: usize = 16;
+/// Tables that are not known to have tiles take turns, this many at each look. Otherwise the bill of an
+/// idle swarm would grow with its nodes times its tables.
+const SMALL_TABLES_PER_LOOK: usize = 8;
 
 /// A card that takes no writes would have the same bytes downloaded for it again and again.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(6 * 60 * 60);
@@ -44,6 +47,7 @@ pub(super) async fn run(worker: Worker, tables: Tables, member: Member, jobs: Jo
         member,
         jobs,
         names: None,
+        small_tables: None,
         followed: BTreeMap::new(),
         stock: None,
     };
@@ -76,6 +80,8 @@ struct Prefetcher {
     jobs: Jobs,
     /// The last look at the list of tables.
     names: Option<Look>,
+    /// The last look at some of the tables that have no tiles.
+    small_tables: Option<Look>,
     followed: BTreeMap<TableName, Followed>,
     stock: Option<Held<Stock>>,
 }
@@ -137,8 +143,16 @@ impl Prefetcher {
                 self.followed.entry(name.clone()).or_default();
             }
         }
+        let (large, mut small): (Vec<_>, Vec<_>) =
+            self.followed.iter_mut().partition(|(_, table)| table.snapshot.is_some());
+        if small.len() > SMALL_TABLES_PER_LOOK {
+            let is_due = begin_look(&mut self.small_tables, LONGEST_WAIT, env);
+            let is_unused = |name| self.tables.known_definition(name).is_none();
+            small.sort_by_cached_key(|(name, it)| (it.look.map(|look| look.at), is_unused(*name)));
+            small.truncate(if is_due { SMALL_TABLES_PER_LOOK } else { 0 });
+        }
         let (mut has_changed, mut looks) = (false, 0);
-        for (name, table) in &mut self.followed {
+        for (name, table) in small.into_iter().chain(large) {
             let longest = if table.expects_rows { LONGEST_WAIT_FOR_NEW_ROWS } else { LONGEST_WAIT };
             if looks == LOOKS_PER_TICK || !begin_look(&mut table.look, longest, env) {
                 continue;
