@@ -49,6 +49,8 @@ The switch is in the commit "Add a switch for comparing allocators". In another 
 We had expected collection on each thread to be the cure. **These runs do not show that it gains anything:** the rows differ by less than one row does from round to round. Each worker was also replaced
 four to nine times by the larger questions, which resets its heap. glibc and jemalloc are perhaps 10 MiB lower, and their speed was not measured. We kept mimalloc, with collection at most once a second unless a thread
 has allocated much, and a sweep of both heaps each second. What does bound the worker is that it retires if it is idle with 15% of the node, or 64 MiB, beside its cache. No test reaches that rule.
+A run on separate machines did: 70 boards of 640 MiB replaced 81 workers in nine minutes, though none passed 416 MiB, and each lost its cache. So an idle worker may now also use the room that its cache has yet to fill.
+It retires from that state only when a query has to run alone. What holds that memory has not been traced, and the change has not been measured there.
 
 The node's own heap still rose in that load, from 39 to 51 MiB in eight rounds. Without the clients that make and drop tables of new names it went from 25 to 31 in seven, so part of it goes with the number of names.
 We did not find which structure holds it. The aging script reads only the node's process, and passes; with the worker added, the size at rest was 172 MiB after the eighth round, 4 more than after the fourth.

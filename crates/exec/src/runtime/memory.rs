@@ -125,6 +125,8 @@ pub struct Memory {
     near_limit: AtomicBool,
     /// Whether it has lately been [crowded](Memory::is_crowded). The allocator can read this without a lock.
     was_crowded: AtomicBool,
+    /// As of when the process was last idle.
+    is_using_room_of_cache: AtomicBool,
     sample: Mutex<Sample>,
 }
 
@@ -161,6 +163,7 @@ impl Memory {
             used: Notify::new(),
             near_limit: AtomicBool::new(false),
             was_crowded: AtomicBool::new(false),
+            is_using_room_of_cache: AtomicBool::new(false),
             claimed_by_node: AtomicUsize::new(0),
         }
     }
@@ -199,13 +202,20 @@ impl Memory {
             .all(|it| it.unwanted.is_cancelled() || self.env.since(it.began) < YOUNG)
     }
 
-    /// Whether this process is idle, and yet holds much more than its cache.
+    /// Whether this process holds so much beside its cache that a fresh one should take its place. That loses the
+    /// cache, so the room which the cache has yet to fill is lent until a query needs the whole node.
     pub fn is_fragmented(&self) -> bool {
+        let running = self.running();
+        if !running.is_empty() || self.idle_for() <= FRAGMENTED_FOR {
+            return self.is_using_room_of_cache.load(Relaxed)
+                && running.iter().any(|it| it.is_alone());
+        }
+        let allowed_bytes = self.bytes(FRAGMENTED.percent).max(FRAGMENTED.least_bytes);
+        let other_bytes =
+            apiary_table::Resident::of("self").heap_bytes.saturating_sub(allowed_bytes);
         let cached_bytes = self.cache.get().map_or(0, |cache| cache.bytes());
-        let most_bytes = cached_bytes + self.bytes(FRAGMENTED.percent).max(FRAGMENTED.least_bytes);
-        self.running().is_empty()
-            && self.idle_for() > FRAGMENTED_FOR
-            && apiary_table::Resident::of("self").heap_bytes > most_bytes
+        self.is_using_room_of_cache.store(other_bytes > cached_bytes, Relaxed);
+        other_bytes > cached_bytes.max(self.cache_bytes())
     }
 
     pub fn cache_bytes(&self) -> usize {
