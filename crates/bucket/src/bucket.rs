@@ -71,7 +71,12 @@ pub struct Bucket {
 pub(crate) enum Traffic {
     Ordinary,
     Urgent,
-    Bulk { flow: Arc<Flow>, least_window_bytes: u64 },
+    /// Urgent, and [for a later reader](Bucket::reading_ahead).
+    Ahead,
+    Bulk {
+        flow: Arc<Flow>,
+        least_window_bytes: u64,
+    },
 }
 
 /// Whether one reply to a read is believed.
@@ -203,14 +208,14 @@ impl Bucket {
     pub(crate) fn least_window_bytes(&self) -> u64 {
         match self.traffic {
             Traffic::Bulk { least_window_bytes, .. } => least_window_bytes,
-            Traffic::Ordinary | Traffic::Urgent => 0,
+            Traffic::Ordinary | Traffic::Urgent | Traffic::Ahead => 0,
         }
     }
 
     pub(crate) fn flow(&self) -> Option<&Arc<Flow>> {
         match &self.traffic {
             Traffic::Bulk { flow, .. } => Some(flow),
-            Traffic::Ordinary | Traffic::Urgent => None,
+            Traffic::Ordinary | Traffic::Urgent | Traffic::Ahead => None,
         }
     }
 
@@ -359,6 +364,11 @@ impl Bucket {
                 bytes: whole.bytes.slice(start as usize..end as usize),
                 ..whole
             }));
+        }
+        if let Some(request) = self.read_ahead_of(key, &range)
+            && let Some(part) = request.await
+        {
+            return Ok(Some(part));
         }
         self.read(key, Some(range), |_| true).await
     }

@@ -1,4 +1,4 @@
-//! Fetching small objects that are likely to be read in a moment.
+//! Fetching small objects, and ranges, that are likely to be read in a moment.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,23 +7,30 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
+use crate::bucket::Traffic;
 use crate::{Bucket, Object};
 
 /// What has not been read by then is dropped.
 const KEPT_FOR: Duration = Duration::from_secs(3);
 /// After this many announcements in a row of which nothing was read, they are only noted, until something is.
 const MOST_IN_VAIN: u32 = 3;
+/// The most that is kept of the ranges that have been read ahead.
+const MOST_AHEAD_BYTES: u64 = 8 << 20;
+
+type Request = Shared<BoxFuture<'static, Option<Object>>>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Prefetched {
     /// By the keys that were announced lately.
     announced: BTreeMap<String, Announced>,
     in_vain: u32,
+    /// By key, start and end.
+    read_ahead: BTreeMap<(String, u64, u64), Request>,
 }
 
 #[derive(Debug)]
 struct Announced {
-    request: Option<Shared<BoxFuture<'static, Option<Object>>>>,
+    request: Option<Request>,
     ranges_read: Vec<Range<u64>>,
 }
 
@@ -35,6 +42,34 @@ impl Announced {
 }
 
 impl Bucket {
+    /// The same bucket, for a reader that may be stopped at any moment in favour of one that wants the same ranges.
+    /// Each read goes on for a few seconds without its caller, and answers the next read of its range.
+    #[must_use]
+    pub fn reading_ahead(&self) -> Bucket {
+        Bucket { traffic: Traffic::Ahead, ..self.clone() }
+    }
+
+    /// Starts such a read if this handle is [reading ahead](Bucket::reading_ahead), and otherwise takes one over.
+    pub(crate) fn read_ahead_of(&self, key: &str, range: &Range<u64>) -> Option<Request> {
+        let reads = &mut self.prefetched().lock().read_ahead;
+        let name = (key.to_owned(), range.start, range.end);
+        if !matches!(self.traffic, Traffic::Ahead) {
+            return reads.remove(&name);
+        }
+        let lengths = reads.keys().chain([&name]).map(|(_, start, end)| end.saturating_sub(*start));
+        (lengths.fold(0, u64::saturating_add) <= MOST_AHEAD_BYTES).then_some(())?;
+        let (bucket, key, range) = (self.clone(), key.to_owned(), range.clone());
+        let fetch = async move { bucket.download(&key, Some(range)).await.ok()? };
+        let (bucket, request) = (self.clone(), self.spawn(fetch).boxed().shared());
+        reads.insert(name.clone(), request.clone());
+        let expire = async move {
+            bucket.env().sleep(KEPT_FOR).await;
+            bucket.prefetched().lock().read_ahead.remove(&name);
+        };
+        self.spawn(expire).detach();
+        Some(request)
+    }
+
     /// Starts to fetch the objects at `keys`, which never change but need not exist. Reads of their ranges
     /// are answered from that for a few seconds.
     pub fn prefetch(&self, mut keys: Vec<String>) {
@@ -65,7 +100,7 @@ impl Bucket {
     /// again may have found it garbled.
     pub(crate) async fn prefetched_for(&self, key: &str, range: &Range<u64>) -> Option<Object> {
         let request = {
-            let Prefetched { announced, in_vain } = &mut *self.prefetched().lock();
+            let Prefetched { announced, in_vain, .. } = &mut *self.prefetched().lock();
             let Announced { request, ranges_read } = announced.get_mut(key)?;
             *in_vain = 0;
             request.take_if(|_| ranges_read.contains(range));

@@ -283,7 +283,7 @@ impl Bucket {
         F: Future<Output = Result<T>> + Send,
     {
         let (shared, is_bulk) = (self.shared.clone(), self.flow().is_some());
-        let is_urgent = matches!(self.traffic, Traffic::Urgent);
+        let is_urgent = matches!(self.traffic, Traffic::Urgent | Traffic::Ahead);
         let send = async move {
             // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
             let timing =

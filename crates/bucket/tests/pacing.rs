@@ -225,6 +225,31 @@ async fn urgent_reads_have_a_short_tail_for_under_three_times_the_requests() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_ahead_outlives_its_caller_and_answers_one_later_read() {
+    let time = Duration::from_millis(100);
+    let store = SimStore::new(0, Profile { median: time, p99: time, ..Profile::default() });
+    let (env, bucket) = (store.env(), store.connect().0);
+    bucket.put("data", "abcdef".into()).await.unwrap();
+    let (began, ahead) = (env.now(), bucket.reading_ahead());
+    assert!(env.timeout(time * 3 / 4, ahead.get_range("data", 1..3)).await.is_none());
+    for reads in 1..=2 {
+        assert_eq!(bucket.get_range("data", 1..3).await.unwrap().unwrap().bytes, "bc");
+        assert!(env.since(began) < time * reads + time / 4);
+        assert_eq!(bucket.usage().gets, u64::from(reads));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn urgent_reads_that_wait_in_their_own_queue_are_seldom_copied() {
+    let shed = Shed::rural(0, 0).await;
+    let before = shed.asked.usage().gets;
+    join_all((0..120).map(|_| shed.asked.get_range("data", 0..60_000))).await;
+    let gets = shed.asked.usage().gets - before;
+    println!("{gets} GETs for 120 reads");
+    assert!(gets < 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bulk_read_gives_what_an_ordinary_one_does_even_if_the_object_is_replaced_meanwhile() {
     let shed = Shed::rural(0, 1).await;
     let (env, bucket) = (shed.env(), &shed.boards[0]);

@@ -30,6 +30,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::sql::parser::Statement as Tree;
 use futures::Stream;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use crate::distributed::by_shares;
@@ -53,7 +54,7 @@ pub(crate) struct Query {
     pub(crate) logical: LogicalPlan,
     /// For this node alone. The first run takes it, because a physical plan can run only once.
     physical: Mutex<Option<Arc<dyn ExecutionPlan>>>,
-    _opening_files: Option<SpawnedTask<()>>,
+    opening_files: Option<SpawnedTask<()>>,
     /// What its scans are expected to read.
     expected_rows: u64,
     /// Of the answer.
@@ -85,7 +86,7 @@ impl Query {
         Ok(Query {
             schema: with_zones(without_views(&physical.schema()), &meanings, &zone),
             expected_rows: apiary_exec::scan::expected_rows(&physical),
-            _opening_files: planning.open_ahead(&physical),
+            opening_files: planning.open_ahead(&physical),
             physical: Mutex::new(Some(physical)),
             planning,
             logical,
@@ -167,10 +168,8 @@ impl Query {
         }
     }
 
-    /// Its plan, if that will be run and is too small for a job.
-    pub(crate) fn into_small_plan(self) -> Option<Arc<dyn ExecutionPlan>> {
-        let is_small = self.expected_rows < MANY_ROWS || self.summaries.beat_a_swarm();
-        self.physical.into_inner().filter(|_| is_small)
+    pub(crate) async fn until_files_are_open(self) {
+        OptionFuture::from(self.opening_files).await;
     }
 
     /// `physical`, which is this query's plan, or one that holds fewer of its rows at once.

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::Account;
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_exec::scan::warming::open_files_of;
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Statement, Views};
 use apiary_table::TableName;
@@ -29,7 +28,7 @@ const MOST_RUNNING_PER_THREAD: usize = 3;
 
 impl Engine {
     /// Reads ahead for `request`, whose `tables` somebody else must be reading. Dropping this stops the planning,
-    /// but not the opening of files.
+    /// and leaves the reads that are under way for the query to take over.
     pub(crate) async fn read_ahead(
         &self,
         request: &Request,
@@ -68,19 +67,18 @@ impl Call for ReadAhead {
         }
         let snapshots = session.tables.snapshots()?;
         let packs = Some(resources.packs.of(snapshots.iter().map(|it| &**it).collect()).await);
+        cx.account().traffic().read_ahead(&resources.bucket);
         let permit = resources.runner.admit_at_once(cx.account());
         let mut state = session.open_within(&cx, &permit)?;
         state.config_mut().options_mut().extensions.insert(Rewrites::default());
-        let (env, context) = (resources.bucket.env().clone(), state.task_ctx());
+        let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper: None };
-        let plan = async move {
-            let Statement::Query(source) = sql::parse_with(&sql, &views)? else { return Ok(None) };
-            Ok(Query::plan(planning, source.tree.take()?).await?.into_small_plan())
+        let open_files = async move {
+            if let Statement::Query(source) = sql::parse_with(&sql, &views)? {
+                Query::plan(planning, source.tree.take()?).await?.until_files_are_open().await;
+            }
+            Ok(())
         };
-        if let Some(plan) = permit.run(plan).await? {
-            let open = async move { Ok(open_files_of(plan, context).await?) };
-            resources.bucket.spawn(async move { permit.run(open).await }).detach();
-        }
-        Ok(())
+        permit.run(open_files).await
     }
 }

@@ -25,6 +25,7 @@ tokio::task_local! {
 #[derive(Debug, Default)]
 pub struct Traffic {
     bulk: OnceLock<Bucket>,
+    ahead: OnceLock<Bucket>,
     read_bytes: AtomicU64,
     fetched_bytes: AtomicU64,
 }
@@ -38,6 +39,11 @@ impl Traffic {
     /// Does `work`, which belongs to no statement, with all its fetches in bulk.
     pub async fn in_background<T>(bucket: &Bucket, work: impl Future<Output = T>) -> T {
         BACKGROUND.scope(bucket.bulk(), work).await
+    }
+
+    /// Has all its fetches [read ahead](Bucket::reading_ahead) for another statement.
+    pub fn read_ahead(&self, bucket: &Bucket) {
+        self.ahead.get_or_init(|| bucket.reading_ahead());
     }
 
     /// Makes all its fetches bulk.
@@ -55,10 +61,14 @@ impl Traffic {
         with_current_query(|query| query.account.traffic().read_bytes.fetch_add(bytes, Relaxed));
     }
 
-    /// Counts `bytes` that the query of this thread is about to fetch. If they are bulk, returns where from.
+    /// Counts `bytes` that the query of this thread is about to fetch. If they are bulk, or are read ahead, returns
+    /// where from.
     pub fn bulk_store_for(bytes: u64) -> Option<Arc<dyn ObjectStore>> {
         let bulk = with_current_query(|query| {
-            let Traffic { bulk, fetched_bytes, .. } = query.account.traffic();
+            let Traffic { bulk, ahead, fetched_bytes, .. } = query.account.traffic();
+            if let Some(ahead) = ahead.get() {
+                return Some(ahead.clone());
+            }
             let bulk = bulk.get()?;
             match fetched_bytes.fetch_add(bytes, Relaxed) {
                 ..ALLOWANCE_BYTES => None,

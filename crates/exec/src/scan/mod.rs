@@ -41,7 +41,6 @@ mod share;
 pub mod skipping;
 mod top_k_pruning;
 mod vector;
-pub mod warming;
 
 use std::fmt;
 use std::ops::Range;

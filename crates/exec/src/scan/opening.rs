@@ -31,7 +31,7 @@ pub fn open_ahead(plan: &Arc<dyn ExecutionPlan>, reader: Arc<Reader>) -> Option<
     let most_bytes = MOST_BYTES.min(reader.open_files_capacity_bytes() / 4);
     let is_few =
         files.len() <= MOST_FILES && files.iter().map(opening_bytes).sum::<u64>() <= most_bytes;
-    (is_few && files.len() > 1).then(|| {
+    (is_few && !files.is_empty()).then(|| {
         SpawnedTask::spawn(async move {
             let reader = &*reader;
             let open = |file: ScanFile| async move {
