@@ -24,16 +24,20 @@ any ledger, so a swarm without alerts makes no request for them.
 
 ## What it costs
 
-Four lone nodes ran side by side on a busy machine, each on a folder with one table of one row. These are their own counts of requests, from the fourth minute to the fourteenth.
+Lone nodes ran side by side on a busy machine, each on a folder with one table of one row. These are their own counts of requests, from the fourth minute to the fourteenth.
 A ledger is still polled that soon after a write, so a node that has long been idle costs less.
 
-| | GETs | LISTs and PUTs | a month at that rate |
-| --- | --- | --- | --- |
-| before views, alerts and named boards | 447 | 30 | $1.42 |
-| after | 441 | 30 | $1.41 |
-| with a new view | 546 | 30 | $1.59 |
-| with an alert every minute | 728 | 39 | $2.10 |
+| | first build: GETs | LISTs and PUTs | a month | now: GETs | LISTs and PUTs | a month |
+| --- | --- | --- | --- | --- | --- | --- |
+| only the table | 451 | 30 | $1.45 | 451 | 30 | $1.45 |
+| with a view | 570 | 30 | $1.66 | 453 | 30 | $1.45 |
+| with a materialized view | | | | 436 | 30 | $1.42 |
+| with an alert every minute | 751 | 50 | $2.41 | 541 | 30 | $1.61 |
+| with a client that sends the alert's query every minute | 524 | 40 | $1.79 | 518 | 40 | $1.78 |
 
-An evaluation reads the alert's ledger twice, once for its state and once as a view. That could be once.
+Each is one run. The LISTs vary: another run of the first build's alert had 39, and cost $2.10. So take the last row for an alert's cost, with some twenty GETs more, which are 3% of the bill.
+
+The first build followed a view's ledger every 30 s, like a table's. It is now read 32 times less often, since the node that writes a version sees to its upkeep anyway.
+An evaluation also read the alert's ledger twice, once for its state and once as a view. It now asks only whether there is a next version, and hands the engine the snapshot that it has.
 
 The query's own work is done up to three times. A notice is two commits. Rows that it quotes, and the webhook's address, are in the bucket in the clear.

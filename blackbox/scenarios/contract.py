@@ -183,7 +183,7 @@ def queries_can_be_followed_cancelled_and_abandoned(s, t):
 def what_is_not_supported_is_refused_and_changes_nothing(s, t):
     s.table(t)
     file = s.cluster.work / "leak.csv"
-    refused = [f"UPDATE {t} SET x = 2 RETURNING x", f"CREATE TEMPORARY VIEW v AS SELECT * FROM {t}", f"CREATE TEMPORARY TABLE u AS SELECT * FROM {t}", "CREATE TABLE u (x INT DEFAULT 1)",
+    refused = [f"UPDATE {t} SET x = 2 LIMIT 1", f"CREATE TEMPORARY VIEW v AS SELECT * FROM {t}", f"CREATE TEMPORARY TABLE u AS SELECT * FROM {t}", "CREATE TABLE u (x INT DEFAULT 1)",
                "CREATE TABLE u (x INT UNIQUE)", "CREATE TABLE u (x INT CHECK (x > 0))", f"TRUNCATE {t}, {t}",
                f"ALTER TABLE {t} ALTER COLUMN x SET DEFAULT 1", f"ALTER TABLE {t} RENAME TO y", f"ALTER TABLE {t} SET (retension = '1 day')", "BEGIN",
                "SET datafusion.execution.batch_size = 1", f"SELECT * FROM {t} TABLESAMPLE BERNOULLI (1)", f"COPY {t} TO '{file}'",

@@ -48,6 +48,7 @@ fn handlers() -> Vec<Handler> {
         handler::<write::ResolveConflicts>(),
         handler::<write::PlanCondition>(),
         handler::<write::PlanUpdate>(),
+        handler::<write::ReturnRows>(),
         handler::<write::TestRows>(),
     ];
     handlers.extend(OWN_CALLS.map(|handler| handler()));

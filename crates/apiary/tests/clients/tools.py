@@ -33,6 +33,23 @@ class Frames(unittest.TestCase):
             pd.testing.assert_frame_equal(found, frame, check_names=False, check_dtype=False)
             engine.dispose()
 
+    def test_writes_return_their_rows_to_either_driver(self) -> None:
+        for driver in ("psycopg", "psycopg2"):
+            engine = sqlalchemy.create_engine(address().replace("://", f"+{driver}://"))
+            sql(f"CREATE TABLE returned_{driver} (n INT, ts TIMESTAMPTZ, s TEXT)")
+            table = sqlalchemy.Table(f"returned_{driver}", sqlalchemy.MetaData(), autoload_with=engine)
+            for level in ("READ COMMITTED", "AUTOCOMMIT"):
+                with engine.connect().execution_options(isolation_level=level) as db:
+                    added = db.execute(table.insert().values(n=1, ts=NOON, s="é").returning(table)).all()
+                    self.assertEqual(added, db.execute(table.select()).all())
+                    changed = db.execute(table.update().values(n=table.c.n + 1).returning(table.c.n))
+                    self.assertEqual((changed.rowcount, changed.all()), (1, [(2,)]))
+                    gone = db.exec_driver_sql(f"DELETE FROM returned_{driver} RETURNING upper(s), n + 1")
+                    self.assertEqual(gone.mappings().all(), [{"upper": "É", "?column?": 3}])
+                    self.assertEqual(db.execute(table.delete().returning(table)).all(), [])
+                    db.commit()
+            engine.dispose()
+
     def test_polars_writes_by_adbc_and_reads_by_either_engine(self) -> None:
         frame = pl.DataFrame({"n": [1, 2], "ts": [NOON, None], "s": ["", None], "v": [0.1, None], "ok": [True, None]})
         self.assertEqual(frame.write_database("frame", address(), engine="adbc"), 2)

@@ -15,6 +15,7 @@ mod on_conflict;
 mod past;
 mod primary_key;
 mod restore;
+mod returning;
 pub mod scope;
 mod survey;
 pub mod system;
@@ -157,11 +158,13 @@ pub struct Source {
     pub needs: Needs,
     /// Whether it stands for the `DO UPDATE` of its statement.
     pub is_of_conflict: bool,
+    /// The query that stands for the `RETURNING` of its statement.
+    pub returning: Option<Held<Tree>>,
 }
 
 impl Source {
     fn new(tree: Tree, needs: Needs) -> Source {
-        Source { tree: Held::new(tree), needs, is_of_conflict: false }
+        Source { tree: Held::new(tree), needs, is_of_conflict: false, returning: None }
     }
 }
 
@@ -237,6 +240,7 @@ pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
 
     let (mut tree, places) = read(sql, &tokens)?;
     move_with_into_insert(&mut tree);
+    let returning = returning::take(&mut tree)?.map(Held::new);
     delete::read_as_plain(&mut tree)?;
     let is_update = update::read_as_insert(&mut tree)?;
     past::check_folded(&tree, places)?;
@@ -257,7 +261,7 @@ pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
             let table = Mention::of(table)?;
             needs.unread = Some(table.name.clone()).filter(|it| !needs.tables.contains_key(it));
             needs.add(Named::Table(table.clone()));
-            let (table, source) = (table.name, Source::new(tree, needs));
+            let (table, source) = (table.name, Source { returning, ..Source::new(tree, needs) });
             return Ok(Statement::Write(match is_update {
                 true => Write::Update { table, source },
                 false => Write::Insert { table, source, on_conflict },
@@ -279,7 +283,7 @@ pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
             // DataFusion's own plan of a DELETE takes no notice of an alias.
             let doomed = query_syntax::rows_of(from.clone(), delete.selection.clone());
             let tree = Tree::Statement(Box::new(ast::Statement::Query(Box::new(doomed))));
-            let source = Source::new(tree, needs);
+            let source = Source { returning, ..Source::new(tree, needs) };
             return Ok(Statement::Write(Write::Delete { table: table.name, source }));
         }
         ast::Statement::AlterTable(alter) => {

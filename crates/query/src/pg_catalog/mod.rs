@@ -240,7 +240,8 @@ impl Inspector {
         permit.write_out_views(sql, &source, &catalog).await?;
         let zone = about.as_ref().and_then(|it| TimeZone::parse(it.settings.get("TimeZone")?));
         let session = Session::with(&catalog, zone.unwrap_or_default(), permit.client()).await?;
-        Ok((Question { session, tree: source.tree, about }, catalog))
+        let returning = source.returning.filter(|_| matches!(aspect, Aspect::Columns));
+        Ok((Question { session, tree: returning.unwrap_or(source.tree), about }, catalog))
     }
 }
 

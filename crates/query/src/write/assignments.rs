@@ -135,7 +135,7 @@ fn looked_up_name(at: usize) -> String {
 }
 
 /// `values`, which are over `plan`, as expressions over the first input that is no projection.
-fn beneath_projections(
+pub(super) fn beneath_projections(
     mut values: Vec<Expr>,
     mut plan: &LogicalPlan,
 ) -> Result<(Vec<Expr>, &LogicalPlan)> {

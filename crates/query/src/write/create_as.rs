@@ -25,7 +25,7 @@ use datafusion::sql::parser::Statement as Tree;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
-use super::Versions;
+use super::Report;
 use super::materialized_view::Layout;
 use crate::engine::Engine;
 use crate::request::{Answer, Request};
@@ -48,7 +48,7 @@ impl Engine {
         create: CreateAs,
         key: Option<IdempotencyKey>,
         permit: Permit,
-        read: &mut Versions,
+        report: &mut Report,
     ) -> Result<Option<Ack>> {
         let CreateAs { table: name, if_exists, aliases, what, source } = create;
         let (kind, or_replace) = (what.kind(), if_exists == IfExists::Replace);
@@ -70,7 +70,7 @@ impl Engine {
                 drop(catalog);
                 let schema = Schema::new(Vec::from_iter(columns.iter().map(stored_column)));
                 let table = NewTable { name: &name, schema, options, or_replace, source };
-                self.hold_table(request, rewrites, &transaction, table, permit, read).await?
+                self.hold_table(request, rewrites, &transaction, table, permit, report).await?
             }
             Created::View { query, alert } => {
                 drop(permit);
@@ -121,7 +121,7 @@ impl Engine {
         transaction: &Transaction,
         NewTable { name, schema, options, or_replace, source }: NewTable<'_>,
         permit: Permit,
-        read: &mut Versions,
+        report: &mut Report,
     ) -> Result<apiary_table::Result<u64>> {
         // Whatever is wrong with the definition shows before the query has run.
         apiary_table::check_definition(&schema, &options)?;
@@ -143,7 +143,7 @@ impl Engine {
         let mut append = transaction.append(&table).await?;
         let stream = stream.map(|rows| as_stored(&rows?, &table.definition().schema)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
-        *read = versions;
+        report.versions = versions;
         Ok(transaction.insert(&table, append).await)
     }
 

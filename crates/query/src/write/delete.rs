@@ -7,14 +7,17 @@ use apiary_exec::runtime::Class;
 use apiary_exec::wire::Held;
 use apiary_planner::catalog::{Catalog, ReadSnapshot};
 use apiary_planner::sql::{Source, Statement, Write};
-use apiary_table::{Ack, Condition, IdempotencyKey, TableName};
+use apiary_table::{Ack, Condition, IdempotencyKey, TableName, Transaction};
 use datafusion::sql::parser::Statement as Tree;
+use futures::StreamExt;
+use futures::channel::mpsc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::condition::Where;
 use super::remote::PlannedCondition;
-use super::{Versions, target};
+use super::returning::Returning;
+use super::{Report, target};
 use crate::engine::Engine;
 use crate::request::Request;
 use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
@@ -27,21 +30,17 @@ impl Engine {
         source: Source,
         key: Option<IdempotencyKey>,
         permit: Permit,
-        read: &mut Versions,
+        report: &mut Report,
     ) -> Result<Ack> {
         // Whole files pass through memory.
         let class = permit.class().max(Class::Heavy);
         let permit = permit.exchange(class).await?;
+        if let Some(transaction) = &request.transaction {
+            return self.hold_delete(request, transaction, table, source, &permit, report).await;
+        }
         let calls = BlockingCalls::new(permit.clone());
         let (catalog, condition) = self.plan_delete(request, source, &permit, None).await?;
         let condition = condition.expect("there is no earlier one").through(&calls);
-        if let Some(transaction) = &request.transaction {
-            let view = target(&catalog, table)?;
-            let rows = calls
-                .during(transaction.delete(view, condition, permit.memory_bytes(), None))
-                .await?;
-            return Ok(Ack { version: view.version(), rows });
-        }
         let first =
             (target(&catalog, table)?.clone(), Arc::clone(&condition) as Arc<dyn Condition>);
         let planned = Mutex::new((catalog, condition));
@@ -61,8 +60,37 @@ impl Engine {
         };
         let delete = self.tables.delete_as_planned(first, replan, key, permit.memory_bytes());
         let ack = calls.during(delete).await?;
-        *read = planned.lock().0.versions();
+        report.versions = planned.lock().0.versions();
         Ok(ack)
+    }
+
+    pub(super) async fn hold_delete(
+        &self,
+        request: &Request,
+        transaction: &Transaction,
+        table: &TableName,
+        source: Source,
+        permit: &Permit,
+        report: &mut Report,
+    ) -> Result<Ack> {
+        let (calls, returning) =
+            (BlockingCalls::new(permit.clone()), Returning::new(source.returning.clone()));
+        let (catalog, condition) = self.plan_delete(request, source, permit, None).await?;
+        let condition = condition.expect("there is no earlier one").through(&calls);
+        let (view, (deleted, mut old_rows)) = (target(&catalog, table)?, mpsc::channel(0));
+        let deleted = returning.is_wanted().then_some(deleted);
+        let note = async {
+            while let Some(rows) = old_rows.next().await {
+                returning.note(rows)?;
+            }
+            Result::Ok(())
+        };
+        let delete =
+            calls.during(transaction.delete(view, condition, permit.memory_bytes(), deleted));
+        let ((), rows) = tokio::try_join!(biased; note, delete)?;
+        report.returned = returning.answer(request, view, permit).await?;
+        report.versions = catalog.versions();
+        Ok(Ack { version: view.version(), rows })
     }
 
     /// The condition is `None` if it is the same as the `earlier` one.

@@ -11,7 +11,8 @@ use arrow::array::{RecordBatch, new_null_array};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
-use super::{Versions, target};
+use super::returning::Returning;
+use super::{Report, target};
 use crate::engine::Engine;
 use crate::request::{Answer, Request};
 use crate::worker::Permit;
@@ -28,10 +29,11 @@ impl Engine {
         on_conflict: Option<OnConflict>,
         key: Option<IdempotencyKey>,
         permit: Permit,
-        read: &mut Versions,
+        report: &mut Report,
     ) -> Result<Ack> {
         let rule =
             self.plan_conflict_rule(request, table, on_conflict, &source.needs, &permit).await?;
+        let returning = Returning::new(source.returning.clone());
         let client = permit.client().clone();
         let (earlier, planned) = tokio::join!(
             self.earlier(request, rewrites),
@@ -50,9 +52,13 @@ impl Engine {
         append.on_match(rule.for_table(table, snapshot.definition())?);
         let Answer { versions, stream, .. } =
             self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
-        let stream = stream.map(|rows| in_columns_of(&snapshot, rows?)).boxed();
+        let stream = stream.map(|rows| returning.note(in_columns_of(&snapshot, rows?)?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
-        *read = versions;
+        report.versions = versions;
+        if returning.is_wanted() {
+            let permit = client.admit(Class::Light).await?;
+            report.returned = returning.answer(request, &snapshot, &permit).await?;
+        }
         let admit = client.admit(Class::Light);
         if let Some(transaction) = &request.transaction {
             let hold = async { Ok(transaction.insert(&snapshot, append).await?) };

@@ -12,6 +12,7 @@ mod matches;
 mod materialized_view;
 mod on_conflict;
 mod remote;
+mod returning;
 pub(crate) mod transaction;
 mod update;
 
@@ -30,6 +31,7 @@ pub(crate) use self::delete::PlanCondition;
 pub(crate) use self::materialized_view::CheckMaterialized;
 pub(crate) use self::on_conflict::{PlanConflictUpdate, ResolveConflicts};
 pub(crate) use self::remote::{FindCandidates, TestRows};
+pub(crate) use self::returning::ReturnRows;
 pub(crate) use self::update::{Assign, PlanUpdate};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
@@ -40,8 +42,14 @@ use crate::engine::Engine;
 use crate::request::{Answer, Request};
 use crate::worker::Permit;
 
-/// A version of each of some tables, by name.
-type Versions = BTreeMap<String, u64>;
+/// What a write tells its client, apart from what the ledger says.
+#[derive(Default)]
+struct Report {
+    /// The version of each table that it has read, by name.
+    versions: BTreeMap<String, u64>,
+    /// The answer to its `RETURNING`.
+    returned: Option<RecordBatch>,
+}
 
 impl Engine {
     /// Runs a statement that changes a table. With an id, its outcome may be an earlier attempt's.
@@ -64,6 +72,16 @@ impl Engine {
         );
         let transaction = request.transaction.as_ref();
         let id = request.query_id.as_ref();
+        if let Write::Insert { source, .. }
+        | Write::Update { source, .. }
+        | Write::Delete { source, .. } = &write
+            && source.returning.is_some()
+            && id.is_some()
+        {
+            return Err(Error::unsupported(
+                "a statement with RETURNING cannot have a query_id, since its rows could not be given a second time",
+            ));
+        }
         if let Some((id, swarm)) = id.zip(self.swarm.as_ref())
             && swarm.jobs.has_run_another(id, &request.identity())
         {
@@ -74,8 +92,8 @@ impl Engine {
             }
         }
         let key = id.map(|id| IdempotencyKey::for_statement(id, &request.identity()));
-        let mut versions = Versions::new();
-        let read = &mut versions;
+        let mut reported = Report::default();
+        let report = &mut reported;
         let run = |key| async move {
             match write {
                 Write::Insert { table, source, on_conflict } => {
@@ -87,19 +105,20 @@ impl Engine {
                         on_conflict,
                         key,
                         permit,
-                        read,
+                        report,
                     ));
                     ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
                 }
-                Write::Delete { table, source } => {
-                    let delete = Box::pin(self.delete(request, &table, source, key, permit, read));
+                Write::Delete { table, source } if source.returning.is_none() => {
+                    let delete =
+                        Box::pin(self.delete(request, &table, source, key, permit, report));
                     match &self.swarm {
                         Some(swarm) => swarm.follow_work(request, delete).await.map(Some),
                         None => delete.await.map(Some),
                     }
                 }
-                Write::Update { table, source } => {
-                    let update = Box::pin(self.update(request, &table, source, key, permit, read));
+                write @ (Write::Update { .. } | Write::Delete { .. }) => {
+                    let update = Box::pin(self.change_rows(request, write, key, permit, report));
                     match &self.swarm {
                         Some(swarm) => swarm.follow_work(request, update).await,
                         None => update.await,
@@ -113,7 +132,7 @@ impl Engine {
                 }
                 Write::CreateAs(create) => {
                     let ack =
-                        Box::pin(self.create_as(request, rewrites, create, key, permit, read));
+                        Box::pin(self.create_as(request, rewrites, create, key, permit, report));
                     ack.await.map_err(|error| rewrites.withhold_refusal(error))
                 }
                 Write::Restore { .. } if transaction.is_some() => Err(Error::unsupported(
@@ -149,14 +168,15 @@ impl Engine {
             }
             (None, None) => attempt(None).await?,
         };
+        let Report { mut versions, returned } = reported;
         versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
         if !counts_rows {
             let (schema, stream) = (Arc::new(Schema::empty()), stream::empty().boxed());
             return Ok(Answer { versions, schema, stream });
         }
         let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.map_or(0, |ack| ack.rows)]));
-        let count = RecordBatch::try_from_iter([("count", count)])?;
-        Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
+        let rows = returned.map_or_else(|| RecordBatch::try_from_iter([("count", count)]), Ok)?;
+        Ok(Answer { versions, schema: rows.schema(), stream: stream::iter([Ok(rows)]).boxed() })
     }
 }
 

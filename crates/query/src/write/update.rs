@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use super::assignments::Assignments;
 use super::remote::PlannedCondition;
-use super::{Versions, target};
+use super::returning::Returning;
+use super::{Report, target};
 use crate::engine::Engine;
 use crate::request::Request;
 use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
@@ -30,28 +31,27 @@ const MOST_ATTEMPTS: u32 = 64;
 const PAUSE: Duration = Duration::from_millis(20);
 
 impl Engine {
-    /// Returns `None` if no row matches and there is a `key`, which must then be recorded.
-    pub(super) async fn update(
+    /// Runs an `UPDATE`, or a `DELETE` that must know its rows. Returns `None` if no row matches and there is a
+    /// `key`, which must then be recorded.
+    pub(super) async fn change_rows(
         &self,
         request: &Request,
-        table: &TableName,
-        mut source: Source,
+        mut write: Write,
         key: Option<IdempotencyKey>,
         permit: Permit,
-        read: &mut Versions,
+        report: &mut Report,
     ) -> Result<Option<Ack>> {
         // Whole files pass through memory.
         let class = permit.class().max(Class::Heavy);
         let permit = permit.exchange(class).await?;
         if let Some(transaction) = &request.transaction {
-            let held = self.hold_update(request, transaction, table, source, &permit, read).await?;
+            let held = self.hold_change(request, transaction, write, &permit, report).await?;
             return Ok(Some(held?));
         }
-        let (env, mut attempts) = (self.bucket.env(), 1);
+        let (env, table, mut attempts) = (self.bucket.env(), &write.table().clone(), 1);
         loop {
             let transaction = self.tables.transaction();
-            let held =
-                self.hold_update(request, &transaction, table, source, &permit, read).await?;
+            let held = self.hold_change(request, &transaction, write, &permit, report).await?;
             let commit = async {
                 let held = held?;
                 let ack = transaction.commit_with_key(table, key).await?;
@@ -63,15 +63,37 @@ impl Engine {
             }
             env.sleep(env.jitter(PAUSE * attempts)).await;
             attempts += 1;
-            source = match permit.parse(&request.sql).await? {
-                Statement::Write(Write::Update { source, .. }) => source,
-                _ => return Err(Error::new(ErrorKind::Internal, "an UPDATE was read in two ways")),
+            write = match permit.parse(&request.sql).await? {
+                Statement::Write(write) => write,
+                _ => return Err(Error::new(ErrorKind::Internal, "a write was read in two ways")),
             };
         }
     }
 
     /// Returns the version that was read, and how many rows have changed. The inner error is that of holding
     /// the new rows, which may already show that another writer has changed the old ones.
+    async fn hold_change(
+        &self,
+        request: &Request,
+        transaction: &Transaction,
+        write: Write,
+        permit: &Permit,
+        report: &mut Report,
+    ) -> Result<apiary_table::Result<Ack>> {
+        match write {
+            Write::Update { table, source } => {
+                Box::pin(self.hold_update(request, transaction, &table, source, permit, report))
+                    .await
+            }
+            Write::Delete { table, source } => {
+                Box::pin(self.hold_delete(request, transaction, &table, source, permit, report))
+                    .await
+                    .map(Ok)
+            }
+            _ => Err(Error::new(ErrorKind::Internal, "this write changes no stored rows")),
+        }
+    }
+
     async fn hold_update(
         &self,
         request: &Request,
@@ -79,9 +101,10 @@ impl Engine {
         table: &TableName,
         source: Source,
         permit: &Permit,
-        read: &mut Versions,
+        report: &mut Report,
     ) -> Result<apiary_table::Result<Ack>> {
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
+        let returning = Returning::new(source.returning);
         let PlannedUpdate { assignments, condition, assigned } =
             permit.call(PlanUpdate { session, tree: source.tree }).await?;
         let view = target(&catalog, table)?;
@@ -94,7 +117,7 @@ impl Engine {
         let new_rows = old_rows.then(|rows| {
             let assign =
                 permit.call(Assign { assignments: assignments.clone(), rows: Batch(rows) });
-            async move { Ok(assign.await?.0) }
+            async { returning.note(assign.await?.0) }
         });
         let mut append = transaction.append(view).await?;
         let (_workspace, rows) =
@@ -107,7 +130,8 @@ impl Engine {
         if inserted.as_ref().is_ok_and(|inserted| *inserted != rows) {
             return Err(Error::new(ErrorKind::Internal, "an UPDATE changed the number of rows"));
         }
-        *read = catalog.versions();
+        report.returned = returning.answer(request, view, permit).await?;
+        report.versions = catalog.versions();
         Ok(inserted.map(|rows| Ack { version: view.version(), rows }))
     }
 }

@@ -34,6 +34,7 @@ stories![
     rows_are_deleted_and_columns_added,
     columns_are_changed,
     rows_are_updated,
+    writes_return_their_rows,
     one_row_for_each_key,
     a_value_is_stored_as_it_was_sent,
     absurd_timestamps,

@@ -30,6 +30,8 @@ pub(super) struct Portal {
     inspection: Option<Inspection>,
     names: Arc<Names>,
     row_offset: Option<usize>,
+    /// If it is a write with `RETURNING`, its tag, and its columns once it has been opened.
+    returning: Option<(&'static str, Option<SchemaRef>)>,
     pub(super) formats: Formats,
     /// The prepared statement that it was made from.
     pub(super) source: Weak<Statement>,
@@ -90,6 +92,10 @@ impl Session {
             inspection: self.inspection(statement),
             names: statement.names.clone(),
             row_offset: statement.row_offset,
+            returning: match statement.command {
+                Command::Write { tag, .. } if statement.returns_rows => Some((tag, None)),
+                _ => None,
+            },
             formats: Formats::default(),
             source: Weak::new(),
             promised: None,
@@ -168,9 +174,16 @@ impl Session {
                 _ => None,
             };
         }
-        let schema = match &portal.cursor {
-            Some(cursor) => Some(cursor.schema.clone()),
-            None => self.columns_of(&portal.command)?,
+        if let Some((_, schema @ None)) = &mut portal.returning {
+            self.admit().await?;
+            let columns =
+                self.inspector().columns(portal.sql.clone(), None, &Default::default()).await?;
+            *schema = Some(portal.names.apply(columns));
+        }
+        let schema = match (&portal.cursor, &portal.returning) {
+            (Some(cursor), _) => Some(cursor.schema.clone()),
+            (None, Some((_, schema))) => schema.clone(),
+            (None, None) => self.columns_of(&portal.command)?,
         };
         let columns = schema.map(|schema| Columns::new(&schema, &portal.formats)).transpose()?;
         if let Some(told) = &portal.promised
@@ -183,13 +196,26 @@ impl Session {
 
     /// Carries out a `portal` that has been opened, or sends up to `most_rows` more of it.
     pub(super) async fn run(&mut self, portal: &mut Portal, most_rows: usize) -> Result<()> {
+        if portal.cursor.is_none()
+            && let Some((_, Some(described))) = portal.returning.clone()
+        {
+            portal.finish();
+            let answer = Box::pin(self.answer_write(&portal.sql, Vec::new())).await?;
+            let (schema, formats) = (portal.names.apply(answer.schema), &portal.formats);
+            if !Columns::new(&schema, formats)?.are_as(&Columns::new(&described, formats)?) {
+                let why = "the write has run, but its rows cannot be returned, since the table has changed";
+                return Err(Error::new(State::STATEMENT_COMPLETION_UNKNOWN, why));
+            }
+            portal.cursor =
+                Some(Cursor::new(schema, crate::formats::encode::in_pieces(answer.stream)));
+        }
         let tag = if let Some(cursor) = &mut portal.cursor {
             let rows = self.send(cursor, &portal.formats, most_rows).await?;
             if rows == most_rows {
                 self.outbox.push(Reply::PortalSuspended(PortalSuspended::new()));
                 return Ok(());
             }
-            Some(format!("SELECT {rows}"))
+            Some(format!("{} {rows}", portal.returning.as_ref().map_or("SELECT", |(tag, _)| tag)))
         } else {
             let step = match &portal.command {
                 Command::Transaction(step) => Some(step.clone()),

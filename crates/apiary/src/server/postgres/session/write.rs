@@ -1,6 +1,6 @@
 //! Writes, and the commit of those that a transaction holds.
 
-use apiary_query::{Request, Scope};
+use apiary_query::{Answer, Request, Scope};
 use apiary_table::TableName;
 use arrow::array::AsArray;
 use arrow::datatypes::UInt64Type;
@@ -41,6 +41,17 @@ impl Session {
 
     /// As [`Session::write`], for `sql` that [stands for](Request::stands_for) what the client sent.
     pub(super) async fn write_for(&mut self, sql: &str, stands_for: Vec<String>) -> Result<u64> {
+        let count = self.answer_write(sql, stands_for).await?.stream.try_next().await?;
+        let count = count.as_ref().and_then(|it| it.column(0).as_primitive_opt::<UInt64Type>());
+        Ok(count.and_then(|it| it.values().first().copied()).unwrap_or(0))
+    }
+
+    /// As [`Session::write_for`], with the engine's whole answer.
+    pub(super) async fn answer_write(
+        &mut self,
+        sql: &str,
+        stands_for: Vec<String>,
+    ) -> Result<Answer> {
         let scope = self.admit_write().await?;
         let query_id = self.login.settings.query_id().map(str::to_owned);
         let request = if self.is_alone() {
@@ -50,10 +61,10 @@ impl Session {
             self.held_writes()?.set_id(query_id.as_deref());
             Request { stands_for, ..self.request(sql, scope) }
         };
-        let count = self.login.node.engine.execute(request).await?.stream.try_next().await?;
+        let answer = self.login.node.engine.execute(request).await?;
         self.committing = None;
         self.transaction.account()?;
-        Ok(count.map_or(0, |count| count.column(0).as_primitive::<UInt64Type>().value(0)))
+        Ok(answer)
     }
 
     /// Commits the held writes, unless a block is open. However that ends, they are no longer held.

@@ -10,7 +10,7 @@ mod names;
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 
-use apiary_query::{Inspector, tokenize};
+use apiary_query::{Inspector, tokenize, verb_of_write};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
@@ -28,6 +28,8 @@ pub(super) struct Statement {
     pub(super) command: Command,
     /// Whether it asks about Postgres itself, and not about rows.
     pub(super) is_inspection: bool,
+    /// Whether it is a write with `RETURNING`.
+    pub(super) returns_rows: bool,
     /// What there is of it for the engine, without its parameters.
     text: String,
     pub(super) holes: Vec<Hole>,
@@ -64,6 +66,7 @@ impl Statement {
         Statement {
             command: Command::Empty,
             is_inspection: false,
+            returns_rows: false,
             text,
             holes,
             names,
@@ -104,9 +107,22 @@ impl Statement {
             .sum();
         let (words, tokens) = (&words[for_engine.clone()], &tokens[for_engine]);
         let is_inspection = command.reads() && Inspector::is_needed_by(tokens);
-        let names = Arc::new(if command.reads() { Names::of(tokens) } else { Names::default() });
-        let mut statement =
-            Statement { command, is_inspection, names, command_bytes, ..Statement::empty() };
+        let changes_rows = matches!(verb_of_write(tokens), Some("insert" | "update" | "delete"));
+        let returned = changes_rows.then(|| Names::of_returning(tokens)).flatten();
+        let returns_rows = returned.is_some() && !command.reads();
+        let names = Arc::new(if command.reads() {
+            Names::of(tokens)
+        } else {
+            returned.unwrap_or_default()
+        });
+        let mut statement = Statement {
+            command,
+            is_inspection,
+            returns_rows,
+            names,
+            command_bytes,
+            ..Statement::empty()
+        };
         let Some((first, last)) = words.first().zip(words.last()) else { return Ok(statement) };
 
         let (mut copied, mut lists) = (first.start, SelectLists::default());

@@ -45,6 +45,22 @@ impl Names {
         Names(select_list(tokens).into_iter().map(item).collect())
     }
 
+    /// The names for the `RETURNING` clause of a write, if it has one.
+    pub(super) fn of_returning(tokens: &[&Token]) -> Option<Names> {
+        // The engine lets a table or a column have that name.
+        let is_clause = |&at: &usize| {
+            keyword(tokens[at]) == RETURNING
+                && !is_name(tokens, at)
+                && !matches!(tokens[at - 1], Token::Comma | Token::Eq)
+                && !matches!(
+                    keyword(tokens[at - 1]),
+                    INTO | UPDATE | FROM | SET | WHERE | AND | OR | NOT
+                )
+        };
+        let items = &tokens[outermost(tokens).find(is_clause)? + 1..];
+        Some(Names::of(&[&[&Token::make_keyword("SELECT")], items].concat()))
+    }
+
     pub(super) fn size_bytes(&self) -> usize {
         let texts = self.0.iter().map(|item| match item {
             Item::Wildcard => 0,

@@ -1,0 +1,138 @@
+//! `RETURNING`: the changed rows are kept in memory, and the answer is worked out before anything is committed.
+
+use std::sync::Arc;
+
+use apiary_dialect::passes::plan_with_meanings;
+use apiary_dialect::time_zone::with_zones;
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_exec::runtime::batches::without_views;
+use apiary_exec::scan::one_nan;
+use apiary_exec::wire::{Batch, Held};
+use apiary_planner::sql;
+use apiary_table::Snapshot;
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::{cast, concat_batches};
+use datafusion::logical_expr::Expr;
+use datafusion::sql::parser::Statement as Tree;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::assignments::{beneath_projections, compile_all};
+use super::condition::table_of;
+use crate::request::Request;
+use crate::worker::{Call, Context, Permit, Session};
+
+/// The limit on the changed rows, and on the answer.
+const MOST_BYTES: usize = 4 << 20;
+
+/// The clause of one attempt at a write, which may have none.
+pub(super) struct Returning {
+    query: Option<Held<Tree>>,
+    /// With their size.
+    changed: Mutex<(Vec<Batch>, usize)>,
+}
+
+impl Returning {
+    pub(super) fn new(query: Option<Held<Tree>>) -> Returning {
+        Returning { query, changed: Mutex::default() }
+    }
+
+    pub(super) fn is_wanted(&self) -> bool {
+        self.query.is_some()
+    }
+
+    /// Takes note of some changed `rows`, and passes them on.
+    pub(super) fn note(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        if self.is_wanted() {
+            let (changed, bytes) = &mut *self.changed.lock();
+            *bytes = within_limit(*bytes, &rows)?;
+            changed.push(Batch(rows.clone()));
+        }
+        Ok(rows)
+    }
+
+    /// What the statement answers, if it has the clause.
+    pub(super) async fn answer(
+        self,
+        request: &Request,
+        table: &Snapshot,
+        permit: &Permit,
+    ) -> Result<Option<RecordBatch>> {
+        let Some(query) = self.query else { return Ok(None) };
+        let (tables, time_zone) = (std::slice::from_ref(table), request.time_zone.clone());
+        let session = Session::of_snapshots(tables, time_zone, permit.client()).await?;
+        let changed = self.changed.into_inner().0;
+        Ok(Some(permit.call(ReturnRows { session, query, changed }).await?.0))
+    }
+}
+
+/// `bytes` and the size of `rows` together.
+fn within_limit(bytes: usize, rows: &RecordBatch) -> Result<usize> {
+    let sizes = rows.columns().iter().flat_map(|it| it.to_data().get_slice_memory_size());
+    Some(bytes + sizes.sum::<usize>()).filter(|&bytes| bytes <= MOST_BYTES).ok_or_else(|| {
+        let most_mib = MOST_BYTES >> 20;
+        Error::new(
+            ErrorKind::TooLarge,
+            format!("RETURNING takes at most {most_mib} MiB of rows; nothing was applied"),
+        )
+    })
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReturnRows {
+    session: Session,
+    query: Held<Tree>,
+    changed: Vec<Batch>,
+}
+
+impl Call for ReturnRows {
+    type Reply = Batch;
+
+    async fn run(self, cx: Context) -> Result<Batch> {
+        let state = self.session.open(&cx)?;
+        let answer = async move {
+            let (plan, meanings) = plan_with_meanings(&state, self.query.take()?).await?;
+            sql::check_expansion(&plan)?;
+            let outputs = plan.schema().columns().into_iter().map(Expr::Column).collect();
+            let (values, rows) = beneath_projections(outputs, &plan)?;
+            let table = table_of(rows).map(|it| Arc::clone(it.schema())).ok_or_else(|| {
+                Error::unsupported(
+                    "RETURNING cannot have an aggregate, a window function or unnest",
+                )
+            })?;
+            let values = compile_all(&state, values, &table).await?;
+            let plan =
+                state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
+            let schema = with_zones(
+                without_views(plan.schema().inner()),
+                &meanings,
+                &self.session.time_zone,
+            );
+
+            let (mut answer, mut bytes) = (Vec::new(), 0);
+            for Batch(rows) in self.changed {
+                let seen = rows.columns().iter().zip(table.fields());
+                let seen =
+                    seen.map(|(column, field)| Ok(one_nan(cast(column, field.data_type())?)));
+                let seen =
+                    RecordBatch::try_new(Arc::clone(table.inner()), seen.collect::<Result<_>>()?)?;
+                let columns = values.iter().zip(schema.fields()).map(|(value, field)| {
+                    Ok(cast(
+                        &value.evaluate(&seen)?.into_array(seen.num_rows())?,
+                        field.data_type(),
+                    )?)
+                });
+                let options = RecordBatchOptions::new().with_row_count(Some(seen.num_rows()));
+                let rows = RecordBatch::try_new_with_options(
+                    Arc::clone(&schema),
+                    columns.collect::<Result<_>>()?,
+                    &options,
+                )?;
+                bytes = within_limit(bytes, &rows)?;
+                answer.push(rows);
+            }
+            Ok(Batch(concat_batches(&schema, &answer)?))
+        };
+        cx.run(answer).await
+    }
+}
