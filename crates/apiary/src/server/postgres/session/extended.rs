@@ -23,6 +23,8 @@ use crate::server::postgres::statement::{Command, Hole, Statement};
 /// Drivers keep a hundred or so. They are held in the memory that requests share.
 const MOST_STATEMENTS: usize = 1024;
 const MAX_PREPARED_BYTES: usize = 2 << 20;
+/// Writing in so few parameters takes less time than waking another thread, which a batch would do for each row.
+const SHORT_BIND_BYTES: usize = 4 << 10;
 
 pub(super) struct Prepared {
     statement: Arc<Statement>,
@@ -85,13 +87,21 @@ impl Session {
         let Prepared { statement, types, promised, last_described, .. } = self.prepared(&name)?;
         let promised = promised.clone().or_else(|| last_described.clone());
         let (statement, types) = (statement.clone(), types.clone());
+        let value_bytes = |hole: &Hole| values[hole.parameter].as_ref().map_or(0, |it| it.len());
+        // A number of a few bytes can have a hundred thousand digits.
+        let may_swell = |hole: &Hole| {
+            formats.is_binary(hole.parameter)
+                && matches!(types[hole.parameter], Some(Type::NUMERIC | Type::NUMERIC_ARRAY))
+        };
+        let bytes = statement.size_bytes() + statement.holes.iter().map(value_bytes).sum::<usize>();
+        let is_short = bytes <= SHORT_BIND_BYTES && !statement.holes.iter().any(may_swell);
         let fill = move |hole: &Hole| {
             let at = hole.parameter;
             let kind = types[at].clone().unwrap_or_else(|| untyped(hole));
             literal(&kind, values[at].as_deref(), formats.is_binary(at))
         };
-        let (sql, statement) =
-            self.compute(0, move || Ok((statement.sql(fill)?, statement))).await?;
+        let write_in = move || Ok((statement.sql(fill)?, statement));
+        let (sql, statement) = if is_short { write_in() } else { self.compute(0, write_in).await }?;
         let mut portal = self.portal(&statement, sql)?;
         (portal.formats, portal.promised) = (Formats(bind.result_column_format_codes), promised);
         portal.source = Arc::downgrade(&statement);
