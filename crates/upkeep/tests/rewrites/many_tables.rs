@@ -79,9 +79,9 @@ async fn a_quiet_table_is_tidied_soon_after_a_write_whichever_node_takes_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_view_costs_next_to_nothing_and_a_table_that_takes_its_name_is_tidied() {
-    let (store, nodes) = bucket_of(1, "1 day").await;
-    sleep(seconds(2 * DAY)).await;
-    let without = usage_over(&store, DAY / 2).await;
+    let (store, nodes) = bucket_of(1, "1 hour").await;
+    sleep(seconds(DAY / 6)).await;
+    let without = usage_over(&store, DAY / 4).await;
     let (query, aliases, reads, columns, column_names) = Default::default();
     let view =
         View { query, aliases, reads, columns, column_names, alert: None, materialized: None };
@@ -91,7 +91,7 @@ async fn a_view_costs_next_to_nothing_and_a_table_that_takes_its_name_is_tidied(
         transaction.commit(&name(table)).await.unwrap();
     }
     sleep(seconds(600)).await;
-    let with_three = usage_over(&store, DAY / 2).await;
+    let with_three = usage_over(&store, DAY / 4).await;
     assert!(with_three.dollars() < 1.03 * without.dollars(), "{with_three:?} {without:?}");
 
     for (table, node) in (1..4).zip(&nodes) {

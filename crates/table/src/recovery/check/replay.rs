@@ -329,15 +329,12 @@ impl Replay {
             }
         }
         (self.state.next, self.is_exact) = (entry.version.next(), false);
-        // A change of columns also leaves none of the earlier files.
-        let has_new_id = |change: &Change| {
-            matches!(change, Change::Define(Some(table))
-                if table.id != self.state.table_id() && table.continues(self.state.table_id()))
-        };
-        let removes = rewrites.iter().any(|it| !it.inputs.is_empty());
-        if entry.operation_name >= OperationName::Create
-            || removes && entry.changes.iter().skip(1).any(has_new_id)
-        {
+        // A change of columns also leaves none of the earlier files. Only it defines the table after its removals.
+        let ends_removals =
+            |pair: &[Change]| matches!(pair, [Change::RemoveFile { .. }, Change::Define(_)]);
+        let changes_columns = entry.operation_name >= OperationName::Restore
+            && entry.changes.windows(2).any(ends_removals);
+        if entry.operation_name >= OperationName::Create || changes_columns {
             self.table_since = entry.version;
         }
         for change in &entry.changes {
