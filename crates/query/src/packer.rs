@@ -15,6 +15,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::retry::Attempt;
 use crate::worker::{Call, Client, Context, Worker};
 
 /// The upkeep task of packing a table's summaries.
@@ -70,15 +71,20 @@ impl Maker for Rollups {
         parts: &mut PartUploader,
     ) -> Result<Manifest> {
         let (mut progress, mut restorations) = (None, 0..members.len());
+        let mut first = Attempt::FIRST;
+        first.class = Class::Heavy;
+        let mut attempt = first;
         loop {
-            match self.step(snapshot, members, progress.clone()).await {
+            match self.step(snapshot, members, progress.clone(), attempt.class).await {
                 Ok((next, objects)) => {
                     parts.upload(objects).await?;
                     if next.is_done {
                         return Ok(next.manifest);
                     }
-                    progress = Some(next);
+                    (progress, attempt) = (Some(next), first);
                 }
+                // A step changes nothing, so a worker that has been replaced need not cost the parts so far.
+                Err(error) if let Some(next) = attempt.unchanged_after(&error) => attempt = next,
                 // A member's lost summaries would hold up this pack, and all those above it, for good.
                 Err(error) => match error.lost_summary().zip(restorations.next()) {
                     Some((key, _)) if self.tables.restore_summaries(key).await? => {}
@@ -96,9 +102,10 @@ impl Rollups {
         snapshot: &Snapshot,
         members: &[Member],
         progress: Option<Progress>,
+        class: Class,
     ) -> Result<(Progress, Vec<Bytes>)> {
         let client = Client::new(self.worker.clone(), Account::default());
-        let permit = client.admit(Class::Heavy).await?;
+        let permit = client.admit(class).await?;
         let step = Merge {
             snapshot: client.copy_of(snapshot).await?,
             members: Json(members.to_vec()),

@@ -114,7 +114,7 @@ impl<K: Maker> Packer<K> {
         Packer { compaction: Some((compactor.crew.clone(), compactor.merger.clone())), ..self }
     }
 
-    /// How many packs could be made of `snapshot` now. Those may call for others.
+    /// How many packs could be made of `snapshot` now, or 1 if all have to wait. Those may call for others.
     pub async fn pending(&self, snapshot: &Snapshot) -> apiary_table::Result<usize> {
         let files = self.workshop.maker.settled_files(snapshot);
         if files.len() < 2 {
@@ -122,7 +122,8 @@ impl<K: Maker> Packer<K> {
         }
         let index = Index::read(&self.workshop.bucket, snapshot.name()).await?;
         let row = self.lined_up(snapshot, &files, index.sound(snapshot, &BTreeSet::new()));
-        Ok(self.groups_by_height(&row).iter().map(Vec::len).sum())
+        let (due, is_waiting) = self.due(snapshot, &row).await;
+        Ok(due.len().max(is_waiting.into()))
     }
 
     fn age(&self, time_ms: i64) -> Duration {

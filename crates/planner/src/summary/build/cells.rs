@@ -21,6 +21,7 @@ pub(in crate::summary) struct Cells {
     pub(super) granularity: Granularity,
     pub(in crate::summary) dimensions: usize,
     schema: SchemaRef,
+    states: Vec<State>,
     cells: Vec<Cell>,
     numbers: HashMap<Key, u32>,
     pub(super) measures: Vec<Measure>,
@@ -56,12 +57,14 @@ impl Cells {
         // Each state's type is worked out from its column alone, for the sake of wide tables.
         let alone = |column: &Field| Schema::new(vec![column.clone()]);
         let (time, name) = (alone(&fields[dimensions]), fields[dimensions].name().clone());
-        for state in [State::Rows, State::Min(name.clone()), State::Max(name)] {
+        let mut states = vec![State::Rows, State::Min(name.clone()), State::Max(name)];
+        for state in &states {
             fields.push(state.field(&time)?);
         }
         for (measure, keeps_times) in measures {
             for state in State::all_of(measure) {
                 fields.push(state.field(&alone(measure))?);
+                states.push(state);
             }
             if *keeps_times && has_extreme_times {
                 fields.extend(ExtremeTime::both(measure.name()).map(|it| it.field()));
@@ -71,6 +74,7 @@ impl Cells {
             granularity,
             dimensions,
             schema: Arc::new(Schema::new(fields)),
+            states,
             cells: Vec::new(),
             numbers: HashMap::new(),
             measures: measures
@@ -84,6 +88,11 @@ impl Cells {
     /// The columns that it is stored as.
     pub(in crate::summary) fn schema(&self) -> &Schema {
         &self.schema
+    }
+
+    /// Those that it stores after its keys, in order.
+    pub(in crate::summary) fn states(&self) -> &[State] {
+        &self.states
     }
 
     pub(in crate::summary) fn count(&self) -> usize {

@@ -17,7 +17,7 @@ use super::shape::run_starts;
 pub(in crate::summary) struct Combination(u32);
 
 impl Combination {
-    pub(super) fn index(self) -> usize {
+    pub(in crate::summary) fn index(self) -> usize {
         self.0 as usize
     }
 }
@@ -34,6 +34,10 @@ pub(in crate::summary) struct Combinations {
     pub(super) columns: Vec<usize>,
     levels: Vec<Level>,
     count: u32,
+    /// That of the last run.
+    last: Combination,
+    /// For each combination, the one that last came after it.
+    following: Vec<u32>,
 }
 
 struct Level {
@@ -56,7 +60,17 @@ impl Combinations {
             Ok(Level { converter, values, longer: HashTable::new(), prefixes: Vec::new() })
         };
         let levels = columns.iter().map(level).collect::<Result<_>>()?;
-        Ok(Combinations { columns: columns.to_vec(), levels, count: 0 })
+        Ok(Combinations {
+            columns: columns.to_vec(),
+            levels,
+            count: 0,
+            last: Combination(0),
+            following: Vec::new(),
+        })
+    }
+
+    pub(in crate::summary) fn count(&self) -> usize {
+        self.count as usize
     }
 
     /// Cuts `batch` into runs. A sorted file has long ones, so few rows are looked up.
@@ -70,13 +84,26 @@ impl Combinations {
         let starts = starts.values().iter().map(|&start| start as usize);
         let ends = starts.clone().skip(1).chain([batch.num_rows()]);
         let runs = starts.zip(ends).enumerate().map(|(run, (start, end))| Run {
-            combination: self.find_or_add(&values, run),
+            combination: self.next(&values, run),
             rows: start..end,
         });
         Ok(runs.collect())
     }
 
     /// The combination that has, for each dimension, the value at `row` of `values`.
+    fn next(&mut self, values: &[Rows], row: usize) -> Combination {
+        // Each slice of a sorted file has the series in the same order, and a guess misses no cache.
+        let is_it = |guess: &u32| {
+            let mut levels = self.levels.iter().zip(values);
+            levels.all(|(level, theirs)| level.values.row(*guess as usize) == theirs.row(row))
+        };
+        let guess = self.following.get(self.last.index()).copied().filter(is_it);
+        let found = guess.map_or_else(|| self.find_or_add(values, row), Combination);
+        self.following.resize(self.count(), 0);
+        self.following[std::mem::replace(&mut self.last, found).index()] = found.0;
+        found
+    }
+
     fn find_or_add(&mut self, values: &[Rows], row: usize) -> Combination {
         let new = Combination(self.count);
         let hasher = RandomState::default();

@@ -43,6 +43,7 @@ use self::latest::Latest;
 pub(super) use self::range_detection::{BandOfColumn, Banding, Outliers};
 use self::rollups::Rollups;
 use self::shape::Shape;
+pub(super) use self::shape::can_be_a_dimension;
 pub(super) use self::tally::{Entry, MOST_ENTRIES, Tally, encode};
 use super::extreme_time::ExtremeTime;
 use super::{Manifest, Part, Rollup};

@@ -81,12 +81,8 @@ impl Shape {
         series: &[usize],
         mut also: impl FnMut(&RecordBatch) -> Result<()>,
     ) -> Result<Option<Shape>> {
-        let can_group = |column: &usize| {
-            let data_type = source.schema().field(*column).data_type();
-            *column != source.time
-                && !data_type.is_floating()
-                && !matches!(data_type, DataType::Timestamp(..))
-        };
+        let can_group =
+            |column: &usize| can_be_a_dimension(source.schema().field(*column).data_type());
         let mut candidates: Vec<_> =
             (0..source.schema().fields().len()).filter(can_group).collect();
         candidates.sort_by_key(|column| !series.contains(column));
@@ -213,6 +209,10 @@ impl Shape {
             .map(|(granularity, _)| *granularity <= Granularity::HOUR)
             .max()
     }
+}
+
+pub(in crate::summary) fn can_be_a_dimension(data_type: &DataType) -> bool {
+    !data_type.is_floating() && !matches!(data_type, DataType::Timestamp(..))
 }
 
 fn most_combinations(source: &Source) -> u64 {

@@ -1,6 +1,7 @@
 //! Which summaries a pack might have, and what each would be made from. Nothing is read for this.
 
 use apiary_exec::scan::{ScanFile, WantedValues};
+use apiary_table::Snapshot;
 
 use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Rollup, Summarised};
 
@@ -25,6 +26,8 @@ pub(super) struct Candidate {
     pub(super) dimensions: usize,
     /// The summary of each member to make it from.
     pub(super) sources: Vec<ScanFile>,
+    /// The members that have no such summary, and whose [rows](super::from_rows) are read in its place.
+    pub(super) files: Vec<ScanFile>,
 }
 
 pub(super) enum Kind {
@@ -45,9 +48,10 @@ impl Candidate {
     pub(super) fn all(
         members: &[Summarised],
         pack: &Manifest,
-        series: &[String],
+        snapshot: &Snapshot,
         expires_next: bool,
     ) -> Vec<Candidate> {
+        let series = &snapshot.definition().options.series;
         let spans = || members.iter().map(|member| &member.span);
         let day = |time: i64| time.div_euclid(Granularity::DAY.micros());
         let has_days =
@@ -58,9 +62,10 @@ impl Candidate {
             let prefixes = (0..=pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
             prefixes.flat_map(move |prefix| granularities.clone().map(move |it| (it, prefix)))
         };
-        let mut all = Vec::from_iter(
-            shapes(&Granularity::ALL).filter_map(|it| Candidate::rollup(members, it)),
-        );
+        let mut all = Vec::from_iter(shapes(&Granularity::ALL).filter_map(|it| {
+            Candidate::rollup(members, it)
+                .or_else(|| Candidate::rollup_from_rows(members, it, series))
+        }));
         // An hour of many series has every error code, and so several cells where most questions need one.
         if pack.bands.values().any(|it| !it.outlying().is_empty()) {
             let prefixes = (1..pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
@@ -68,10 +73,8 @@ impl Candidate {
                 .filter(|it| it.len() < series.len() && it.iter().all(|it| series.contains(it)));
             all.extend(of_many.filter_map(|it| Candidate::mixed_rollup(members, it)));
         }
-        all.extend(Candidate::latest(
-            members,
-            pack.dimensions_of_latest.unwrap_or(pack.dimensions.len()),
-        ));
+        let of_latest = pack.dimensions_of_latest.unwrap_or(pack.dimensions.len());
+        all.extend(Candidate::latest(snapshot, members, &pack.dimensions[..of_latest]));
         let columns = members[0].manifest.histograms.keys();
         for column in columns.filter(|it| !pack.dimensions.contains(it)) {
             let shapes = shapes(&Granularity::OF_HISTOGRAMS);
@@ -79,7 +82,7 @@ impl Candidate {
         }
         let most_bytes =
             if expires_next { MOST_SOURCE_BYTES_IF_EXPIRING } else { MOST_SOURCE_BYTES };
-        all.retain(|it| it.source_bytes() <= most_bytes);
+        all.retain(|it| it.source_bytes() <= most_bytes && (it.files.is_empty() || !expires_next));
         all
     }
 
@@ -101,6 +104,7 @@ impl Candidate {
             kind: Kind::Rollup { has_extreme_times },
             granularity,
             dimensions: dimensions.len(),
+            files: Vec::new(),
             sources: sources(members, smallest.iter().map(|it| it.part)),
         })
     }
@@ -113,14 +117,9 @@ impl Candidate {
             kind: Kind::MixedRollup,
             granularity,
             dimensions: dimensions.len(),
+            files: Vec::new(),
             sources,
         })
-    }
-
-    fn latest(members: &[Summarised], dimensions: usize) -> Option<Candidate> {
-        let parts: Vec<_> = members.iter().map(|it| it.manifest.latest).collect::<Option<_>>()?;
-        let sources = sources(members, parts.into_iter());
-        Some(Candidate { kind: Kind::Latest, granularity: Granularity::SPAN, dimensions, sources })
     }
 
     fn histogram(
@@ -144,12 +143,13 @@ impl Candidate {
             kind: Kind::Histogram { column: column.to_owned(), omitted },
             granularity,
             dimensions: dimensions.len(),
+            files: Vec::new(),
             sources: sources(members, smallest.iter().map(|it| it.rollup.part)),
         })
     }
 
     pub(super) fn source_rows(&self) -> u64 {
-        self.sources.iter().map(|it| it.rows).sum()
+        self.sources.iter().chain(&self.files).map(|it| it.rows).sum()
     }
 
     fn source_bytes(&self) -> u64 {

@@ -1,10 +1,11 @@
 //! Making the summaries of a pack, some megabytes at a time.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use apiary_dialect::session;
-use apiary_exec::scan::skipping;
+use apiary_exec::scan::{ScanFile, skipping};
 use apiary_table::Snapshot;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{Schema, TimestampMicrosecondType as Micros};
@@ -13,13 +14,15 @@ use datafusion::common::{Result, internal_err};
 use datafusion::dataframe::DataFrame;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::lit;
-use futures::TryStreamExt;
+use datafusion::logical_expr::{Expr, lit};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::candidates::{Candidate, Kind};
+use super::from_rows::{self, ROWS_PER_CELL};
 use super::mergers::Merger;
-use super::shards::{self, ShardInput};
+use super::shards;
 use crate::summary::bands::Bands;
 use crate::summary::build::{Outliers, PartWriter};
 use crate::summary::file_set::scan_of;
@@ -61,6 +64,9 @@ pub struct Progress {
     /// How many candidates have been dealt with, and the shards so far of the next.
     candidates: usize,
     shards: Vec<Shard>,
+    /// How many ranges of values those shards cover, and how many rows were read for them.
+    ranges: usize,
+    rows_read: u64,
 }
 
 impl MergePlan {
@@ -70,6 +76,7 @@ impl MergePlan {
         let manifests = || members.iter().map(|member| &*member.manifest);
         let Manifest { time_column, mut dimensions, .. } = Manifest::clone(&members[0].manifest);
         dimensions.retain(|name| manifests().all(|it| it.dimensions.contains(name)));
+        from_rows::add_series(&mut dimensions, snapshot, members);
         let mut unmeasured: Vec<_> = manifests().flat_map(|it| it.unmeasured.clone()).collect();
         unmeasured.sort();
         unmeasured.dedup();
@@ -91,7 +98,8 @@ impl MergePlan {
                 && members.iter().all(|it| it.has_nulls_apart(snapshot, column))
         });
         manifest.nulls_apart = apart.into_iter().take(room).cloned().collect();
-        manifest.dimensions_of_latest = dimensions_of_latest(&manifest, members);
+        manifest.dimensions_of_latest =
+            dimensions_of_latest(&manifest, members, &definition.options.series);
         let start = members.iter().map(|it| it.span.start).min().expect("a pack has members");
         let summarised = snapshot.files().filter(|file| file.summaries().is_some());
         let mut spans = summarised.filter_map(|file| skipping::span(definition, file));
@@ -99,12 +107,7 @@ impl MergePlan {
         MergePlan {
             table: transform_schema_to_view(definition.stored_schema()),
             first_day: Granularity::DAY.start_of(start),
-            candidates: Candidate::all(
-                members,
-                &manifest,
-                &definition.options.series,
-                expires_next,
-            ),
+            candidates: Candidate::all(members, &manifest, snapshot, expires_next),
             manifest,
         }
     }
@@ -112,7 +115,15 @@ impl MergePlan {
     /// The progress before the first step. Each step may take `memory_bytes`.
     pub fn begin(&self, memory_bytes: usize) -> Progress {
         let manifest = self.manifest.clone();
-        Progress { manifest, is_done: false, memory_bytes, candidates: 0, shards: Vec::new() }
+        Progress {
+            manifest,
+            is_done: false,
+            memory_bytes,
+            candidates: 0,
+            shards: Vec::new(),
+            ranges: 0,
+            rows_read: 0,
+        }
     }
 
     /// Makes the pack's next few objects, in order of index.
@@ -134,12 +145,20 @@ impl MergePlan {
 
 /// How many dimensions the latest rows of a `pack` of `members` are kept for, if not all. A counter that
 /// seldom ticks is among a file's last dimensions, and would leave a row for every tick of every series.
-fn dimensions_of_latest(pack: &Manifest, members: &[Summarised]) -> Option<usize> {
+fn dimensions_of_latest(
+    pack: &Manifest,
+    members: &[Summarised],
+    series: &[String],
+) -> Option<usize> {
     let is_counter = |name: &String| {
         let usual = pack.bands.get(name).and_then(|bands| bands.all().first());
         usual.is_some_and(|it| it.1.value() - it.0.value() >= LEAST_RANGE_OF_A_COUNTER)
     };
-    let is_kept = |name: &String| members.iter().all(|it| it.manifest.has_latest_by([name]));
+    let is_kept = |name: &String| {
+        members
+            .iter()
+            .all(|it| it.manifest.has_latest_by([name]) || it.is_a_file() && series.contains(name))
+    };
     let kept = &pack.dimensions[..pack.dimensions.iter().take_while(|it| is_kept(it)).count()];
     let width = kept.len() - kept.iter().rev().take_while(|it| is_counter(it)).count();
     (width < pack.dimensions.len()).then_some(width)
@@ -163,18 +182,26 @@ impl Step<'_> {
         let capacity =
             candidate.merger(table, manifest)?.capacity(self.progress.memory_bytes) as u64;
         if self.progress.shards.is_empty() {
-            let all = ShardInput { filter: lit(true), rows: candidate.source_rows() };
+            let all = candidate.source_rows();
             let worthwhile = match candidate.saves_requests() {
-                true => u64::MAX,
-                false => (all.rows / SAVING).max(FEW_ROWS * candidate.sources.len() as u64),
+                true => {
+                    let raw: u64 = candidate.files.iter().map(|file| file.rows).sum();
+                    all - raw + raw / ROWS_PER_CELL
+                }
+                false => (all / SAVING).max(FEW_ROWS * candidate.sources.len() as u64),
             };
-            if let Some((rows, merger)) =
-                self.merge(candidate, &all, capacity.min(worthwhile)).await?
-            {
-                if !candidate.is_redundant_in(&self.progress.manifest, rows) {
-                    let part = self.store(merger.finish()?)?;
+            let most_rows = (capacity.min(worthwhile), WhenFull::GiveUp);
+            if let Some(merged) = self.merge(candidate, &lit(true), most_rows).await? {
+                check_all_were_read(candidate, merged.rows_read)?;
+                if !candidate.is_redundant_in(&self.progress.manifest, merged.rows)
+                    && let Some(writer) = merged.finish()?.pop()
+                {
+                    let part = self.store(writer)?;
                     candidate.add_to(&mut self.progress.manifest, part);
                 }
+                return Ok(());
+            }
+            if worthwhile <= capacity {
                 return Ok(());
             }
         }
@@ -187,77 +214,141 @@ impl Step<'_> {
     async fn in_shards(&mut self, candidate: &Candidate, capacity: u64) -> Result<()> {
         let keys = candidate.keys(&self.plan.table, &self.plan.manifest)?;
         let dimensions = &keys[..candidate.dimensions];
-        let inputs =
-            shards::divide(&self.session, &candidate.sources, dimensions, capacity).await?;
-        for input in &inputs[self.progress.shards.len()..] {
+        let ranges = shards::divide(&self.session, candidate, dimensions, capacity).await?;
+        for range in ranges.iter().skip(self.progress.ranges) {
             if self.is_full() {
                 return Ok(());
             }
-            let Some((rows, merger)) = self.merge(candidate, input, capacity).await? else {
-                return internal_err!("a shard has more rows than its sources");
+            // The first range shows whether rows are worth summarising. After it there is no way back.
+            let is_first = self.progress.shards.is_empty();
+            let when_full = match is_first && !candidate.files.is_empty() {
+                true => WhenFull::GiveUp,
+                false => WhenFull::BeginAnother,
             };
-            let likely_rows = rows * candidate.source_rows() / input.rows;
-            if self.progress.shards.is_empty()
-                && candidate.is_redundant_in(&self.progress.manifest, likely_rows)
-            {
+            let Some(merged) = self.merge(candidate, range, (capacity, when_full)).await? else {
+                return Ok(());
+            };
+            let likely_rows = merged.rows * candidate.source_rows() / merged.rows_read.max(1);
+            if is_first && candidate.is_redundant_in(&self.progress.manifest, likely_rows) {
                 return Ok(());
             }
-            let writer = merger.finish()?;
-            let values = writer.values().iter().cloned().map(|values| {
-                let is_worthwhile = inputs.len() >= LEAST_FILTERED_SHARDS;
-                values.filter(|it| is_worthwhile && it.values() <= MOST_FILTERED_VALUES)
-            });
-            let shard = Shard { values: values.collect(), part: self.store(writer)? };
-            self.progress.shards.push(shard);
+            self.progress.ranges += 1;
+            self.progress.rows_read += merged.rows_read;
+            for writer in merged.finish()? {
+                let values = writer.values().iter().cloned().map(|values| {
+                    let is_worthwhile = ranges.len() >= LEAST_FILTERED_SHARDS;
+                    values.filter(|it| is_worthwhile && it.values() <= MOST_FILTERED_VALUES)
+                });
+                let shard = Shard { values: values.collect(), part: self.store(writer)? };
+                self.progress.shards.push(shard);
+            }
         }
-        let shards = std::mem::take(&mut self.progress.shards);
+        let Progress { shards, ranges, rows_read, manifest, .. } = self.progress;
+        let (shards, _, rows_read) = (take(shards), take(ranges), take(rows_read));
         let whole = shards.iter().map(|it| it.part).reduce(|all, next| Part {
             index: all.index,
             rows: all.rows + next.rows,
             bytes: all.bytes + next.bytes,
         });
         if let Some(whole) = whole {
-            candidate.add_to(&mut self.progress.manifest, whole);
-            self.progress.manifest.shards.insert(whole.index, shards);
+            check_all_were_read(candidate, rows_read)?;
+            candidate.add_to(manifest, whole);
+            manifest.shards.insert(whole.index, shards);
         }
         Ok(())
     }
 
-    /// A merger that has been given `input`, and how many rows it holds; `None` if over `most_rows`.
+    /// Merges those of the inputs of `candidate` that pass `filter`, holding no more than about `most_rows`.
     async fn merge(
         &self,
         candidate: &Candidate,
-        input: &ShardInput,
-        most_rows: u64,
-    ) -> Result<Option<(u64, Box<dyn Merger>)>> {
-        let mut merger = candidate.merger(&self.plan.table, &self.plan.manifest)?;
-        let sources = scan_of("members", merger.schema().clone(), candidate.sources.clone(), None)?;
-        let sources = sources.filter(input.filter.clone())?.build()?;
-        let mut batches = DataFrame::new(self.session.clone(), sources).execute_stream().await?;
-        let (mut read, mut held) = (0, 0);
-        while let Some(mut batch) = batches.try_next().await? {
-            if candidate.granularity == Granularity::SPAN && !matches!(candidate.kind, Kind::Latest)
-            {
-                batch = with_one_time(batch, candidate.dimensions, self.plan.first_day)?;
-            }
-            read += batch.num_rows() as u64;
-            if batch.num_rows() > 0 {
+        filter: &Expr,
+        (most_rows, when_full): (u64, WhenFull),
+    ) -> Result<Option<Merged>> {
+        let MergePlan { table, manifest, first_day, .. } = self.plan;
+        let (mut merger, mut held) = (candidate.merger(table, manifest)?, 0);
+        let mut merged = Merged::default();
+        let inputs =
+            [(&candidate.sources, merger.schema().clone()), (&candidate.files, table.clone())];
+        for ((objects, schema), are_rows) in inputs.into_iter().zip([false, true]) {
+            let mut batches = read(&self.session, schema, objects, filter.clone()).await?;
+            while let Some(mut batch) = batches.try_next().await? {
+                merged.rows_read += batch.num_rows() as u64;
+                if batch.num_rows() == 0 {
+                    continue;
+                }
+                if are_rows {
+                    batch = merger.summary_of_each(batch, &self.session)?;
+                }
+                if candidate.granularity == Granularity::SPAN
+                    && !matches!(candidate.kind, Kind::Latest)
+                {
+                    batch = with_one_time(batch, candidate.dimensions, *first_day)?;
+                }
                 held = merger.add(batch)? as u64;
-            }
-            if held > most_rows {
-                return Ok(None);
+                match when_full {
+                    _ if held <= most_rows => {}
+                    WhenFull::GiveUp => return Ok(None),
+                    WhenFull::BeginAnother => {
+                        let full =
+                            std::mem::replace(&mut merger, candidate.merger(table, manifest)?);
+                        merged.full.push(full.finish()?);
+                        merged.rows += take(&mut held);
+                    }
+                }
             }
         }
-        match read == input.rows {
-            true => Ok(Some((held, merger))),
-            false => internal_err!("{read} rows were merged in place of {}", input.rows),
-        }
+        Ok(Some(Merged { rows: merged.rows + held, last: (held > 0).then_some(merger), ..merged }))
     }
 
     fn store(&mut self, writer: PartWriter) -> Result<Part> {
         let index = self.progress.manifest.objects() + self.progress.shards.len();
         Ok(Part { index, ..writer.finish(&mut self.objects)? })
     }
+}
+
+#[derive(Clone, Copy)]
+enum WhenFull {
+    GiveUp,
+    /// Two objects may then have a cell for the same bucket, which does no harm.
+    BeginAnother,
+}
+
+/// One summary or one range of it, as the objects that are full and the merger of the last.
+#[derive(Default)]
+struct Merged {
+    full: Vec<PartWriter>,
+    last: Option<Box<dyn Merger>>,
+    rows: u64,
+    rows_read: u64,
+}
+
+impl Merged {
+    fn finish(mut self) -> Result<Vec<PartWriter>> {
+        self.full.extend(self.last.map(Merger::finish).transpose()?);
+        Ok(self.full)
+    }
+}
+
+fn check_all_were_read(candidate: &Candidate, read: u64) -> Result<()> {
+    match candidate.source_rows() {
+        all if all == read => Ok(()),
+        all => internal_err!("{read} rows were merged in place of {all}"),
+    }
+}
+
+/// The columns `schema` of those rows of `objects` that pass `filter`.
+pub(super) async fn read(
+    session: &SessionState,
+    schema: Schema,
+    objects: &[ScanFile],
+    filter: Expr,
+) -> Result<BoxStream<'static, Result<RecordBatch>>> {
+    if objects.is_empty() {
+        return Ok(stream::empty().boxed());
+    }
+    let plan = scan_of("members", schema, objects.to_vec(), None)?.filter(filter)?.build()?;
+    Ok(DataFrame::new(session.clone(), plan).execute_stream().await?.boxed())
 }
 
 /// `cells` with `time` in that `column`, but for those of the rows that have no time.

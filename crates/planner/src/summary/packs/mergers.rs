@@ -5,18 +5,20 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{
-    SortColumn, SortOptions, concat_batches, filter_record_batch, lexsort_to_indices, partition,
-    take_record_batch,
+    SortColumn, concat_batches, filter_record_batch, lexsort_to_indices, take_record_batch,
 };
 use arrow::datatypes::{Field, Int64Type, Schema, TimestampMicrosecondType};
-use datafusion::common::Result;
+use datafusion::common::{DFSchema, Result, internal_err};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::ident;
+use datafusion::physical_expr::PhysicalExpr;
 
 use super::candidates::{Candidate, Kind};
 use crate::summary::bands::Bands;
 use crate::summary::build::{
-    Banding, Cells, Combinations, Entry, MOST_ENTRIES, PartWriter, Run, Tally, encode,
+    BandOfColumn, Banding, Cells, Combinations, Entry, MOST_ENTRIES, PartWriter, Run, Tally, encode,
 };
 use crate::summary::state::State;
 use crate::summary::{Granularity, Manifest};
@@ -25,6 +27,8 @@ use crate::summary::{Granularity, Manifest};
 const BYTES_PER_VALUE: usize = 24;
 /// What an entry of a histogram takes while it is merged.
 const BYTES_PER_ENTRY: usize = 100;
+/// What it takes to number a series, and to note its latest times.
+const BYTES_PER_COMBINATION: usize = 128;
 /// However much memory there is, the tail of a shard should be small beside the pages that are read of it.
 const MOST_VALUES: usize = 4 << 20;
 
@@ -36,6 +40,14 @@ pub(super) trait Merger: Send {
     /// How many rows it may hold.
     fn capacity(&self, memory_bytes: usize) -> usize {
         MOST_VALUES.min(memory_bytes / BYTES_PER_VALUE) / self.schema().fields().len()
+    }
+
+    /// Turns `rows` of the table into a summary in which each stands for itself.
+    fn summary_of_each(&mut self, rows: RecordBatch, _: &SessionState) -> Result<RecordBatch> {
+        match rows.schema_ref().fields() == self.schema().fields() {
+            true => Ok(rows),
+            false => internal_err!("this summary cannot be made from rows"),
+        }
     }
 
     /// Adds `batch`, and returns how many rows it now holds.
@@ -67,12 +79,22 @@ impl Candidate {
             }
             Kind::Latest => {
                 let keys = keys.iter().map(|key| table.index_of(key.name()));
-                let keys = keys.collect::<Result<_, _>>()?;
+                let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
                 let banding =
                     pack.bands.iter().map(|(it, bands)| Ok((table.index_of(it)?, bands.clone())));
                 let banding =
                     Banding { bands: banding.collect::<Result<_>>()?, ..Banding::default() };
-                Box::new(OfLatestRows { schema: table.clone(), keys, banding, batches: Vec::new() })
+                Box::new(OfLatestRows {
+                    schema: table.clone(),
+                    combinations: Combinations::new(table, &keys[..self.dimensions])?,
+                    bands: banding.bands_of_columns(table.fields().len()),
+                    keys,
+                    banding,
+                    peaks: Vec::new(),
+                    batches: Vec::new(),
+                    held: 0,
+                    held_after_sifting: 0,
+                })
             }
         })
     }
@@ -83,6 +105,8 @@ struct OfRollups {
     combinations: Combinations,
     /// A cell's minimum tells which band all its values are in.
     banding: Banding,
+    /// Each column of the cell of one row, once that has been needed.
+    of_one_row: Vec<Arc<dyn PhysicalExpr>>,
 }
 
 impl OfRollups {
@@ -111,6 +135,7 @@ impl OfRollups {
             combinations: Combinations::new(cells.schema(), &dimensions)?,
             banding: Banding { bands: banding.collect::<Result<_>>()?, nulls_apart },
             cells,
+            of_one_row: Vec::new(),
         })
     }
 }
@@ -118,6 +143,25 @@ impl OfRollups {
 impl Merger for OfRollups {
     fn schema(&self) -> &Schema {
         self.cells.schema()
+    }
+
+    fn summary_of_each(
+        &mut self,
+        rows: RecordBatch,
+        session: &SessionState,
+    ) -> Result<RecordBatch> {
+        let (table, schema) = (rows.schema(), self.cells.schema());
+        if self.of_one_row.is_empty() {
+            let keys =
+                schema.fields()[..=self.cells.dimensions].iter().map(|it| Ok(ident(it.name())));
+            let states = self.cells.states().iter().map(|state| state.of_one_row(&table));
+            let input = DFSchema::try_from(table.clone())?;
+            let columns = keys.chain(states).map(|it| session.create_physical_expr(it?, &input));
+            self.of_one_row = columns.collect::<Result<_>>()?;
+        }
+        let columns =
+            self.of_one_row.iter().map(|it| it.evaluate(&rows)?.into_array(rows.num_rows()));
+        Ok(RecordBatch::try_new(Arc::new(schema.clone()), columns.collect::<Result<_>>()?)?)
     }
 
     fn add(&mut self, batch: RecordBatch) -> Result<usize> {
@@ -208,7 +252,59 @@ struct OfLatestRows {
     /// The columns of the dimensions, and then that of the time.
     keys: Vec<usize>,
     banding: Banding,
+    bands: Vec<BandOfColumn>,
+    combinations: Combinations,
+    /// The greatest time so far, by combination and within that by band.
+    peaks: Vec<i64>,
+    /// The rows that were the latest when they came. Those that have been passed are dropped now and then.
     batches: Vec<RecordBatch>,
+    held: usize,
+    held_after_sifting: usize,
+}
+
+impl OfLatestRows {
+    /// Keeps those rows of `batch` that no other so far has passed.
+    fn sift(&mut self, batch: &RecordBatch) -> Result<()> {
+        let time = batch.column(self.keys[self.keys.len() - 1]);
+        let (times, bands) =
+            (time.as_primitive::<TimestampMicrosecondType>().values(), &self.bands);
+        let (runs, outliers) = (self.combinations.runs(batch)?, self.banding.outliers(batch)?);
+        self.peaks.resize(self.combinations.count() * bands.len(), i64::MIN);
+        let mut keep = vec![false; batch.num_rows()];
+        for (place, band) in bands.iter().enumerate() {
+            let nulls = batch.column(band.column).nulls();
+            for Run { combination, rows } in &runs {
+                let peak = &mut self.peaks[combination.index() * bands.len() + place];
+                for row in rows.clone().rev() {
+                    if times[row] >= *peak
+                        && band.has(outliers[row])
+                        && nulls.is_none_or(|it| it.is_valid(row))
+                    {
+                        (*peak, keep[row]) = (times[row], true);
+                    }
+                }
+            }
+        }
+        let kept = filter_record_batch(batch, &BooleanArray::from(keep))?;
+        self.held += kept.num_rows();
+        // A view of a string would keep all of its page in memory.
+        let compact = |column: &ArrayRef| match column.as_string_view_opt() {
+            Some(strings) => Arc::new(strings.gc()) as ArrayRef,
+            None => column.as_binary_view_opt().map_or(column.clone(), |it| Arc::new(it.gc())),
+        };
+        if kept.num_rows() > 0 {
+            let columns = kept.columns().iter().map(compact).collect();
+            self.batches.push(RecordBatch::try_new(kept.schema(), columns)?);
+        }
+        Ok(())
+    }
+
+    fn sift_again(&mut self) -> Result<()> {
+        self.held = 0;
+        std::mem::take(&mut self.batches).into_iter().try_for_each(|batch| self.sift(&batch))?;
+        self.held_after_sifting = self.held;
+        Ok(())
+    }
 }
 
 impl Merger for OfLatestRows {
@@ -216,40 +312,30 @@ impl Merger for OfLatestRows {
         &self.schema
     }
 
-    fn add(&mut self, batch: RecordBatch) -> Result<usize> {
-        self.batches.push(batch);
-        Ok(self.batches.iter().map(RecordBatch::num_rows).sum())
+    fn capacity(&self, memory_bytes: usize) -> usize {
+        let columns = self.schema.fields().len();
+        (memory_bytes / (columns * BYTES_PER_VALUE + BYTES_PER_COMBINATION))
+            .min(MOST_VALUES / columns)
     }
 
-    fn finish(self: Box<Self>) -> Result<PartWriter> {
-        let OfLatestRows { keys, banding, batches, .. } = *self;
-        let (&time, dimensions) = keys.split_last().expect("time is a key");
-        let mut rows = concat_batches(&batches[0].schema(), &batches)?;
-        drop(batches);
-        let order = keys.iter().map(|&key| SortColumn {
-            values: Arc::clone(rows.column(key)),
-            options: Some(SortOptions::default().with_descending(key == time)),
-        });
-        rows = take_record_batch(&rows, &lexsort_to_indices(&Vec::from_iter(order), None)?)?;
-
-        let times = rows.column(time).as_primitive::<TimestampMicrosecondType>();
-        let groups = match dimensions {
-            [] => Vec::from_iter(Some(0..rows.num_rows())),
-            _ => partition(rows.project(dimensions)?.columns())?.ranges(),
-        };
-        let mut keep = Vec::with_capacity(rows.num_rows());
-        let (bands, outliers) =
-            (banding.bands_of_columns(rows.num_columns()), banding.outliers(&rows)?);
-        for group in groups {
-            let firsts = bands.iter().filter_map(|band| {
-                let values = rows.column(band.column);
-                group.clone().find(|&row| values.is_valid(row) && band.has(outliers[row]))
-            });
-            let peaks: Vec<_> = firsts.map(|row| times.value(row)).collect();
-            keep.extend(group.map(|row| peaks.contains(&times.value(row))));
+    /// Rows that may have been passed are not counted. There are no more of them than of the others.
+    fn add(&mut self, batch: RecordBatch) -> Result<usize> {
+        self.sift(&batch)?;
+        if self.held > 2 * self.combinations.count().max(self.held_after_sifting) {
+            self.sift_again()?;
         }
-        let mut part = PartWriter::new(dimensions.iter().copied());
-        part.write(&filter_record_batch(&rows, &BooleanArray::from(keep))?)?;
+        Ok(self.combinations.count().max(self.held_after_sifting))
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<PartWriter> {
+        self.sift_again()?;
+        let OfLatestRows { keys, batches, .. } = { *self };
+        let rows = concat_batches(&batches[0].schema(), &batches)?;
+        drop(batches);
+        let order =
+            keys.iter().map(|&it| SortColumn { values: rows.column(it).clone(), options: None });
+        let mut part = PartWriter::new(keys[..keys.len() - 1].iter().copied());
+        part.write(&take_record_batch(&rows, &lexsort_to_indices(&Vec::from_iter(order), None)?)?)?;
         Ok(part)
     }
 }

@@ -2,6 +2,7 @@
 //! one may be read, is decided in [`apiary_upkeep::packs`].
 
 mod candidates;
+mod from_rows;
 mod merge;
 mod mergers;
 mod shards;

@@ -3,67 +3,89 @@
 //! Each shard is merged by itself, in bounded memory, and is an object of its own. A series is in one shard
 //! for all of the pack's span, so a question about it opens only that.
 
-use apiary_exec::scan::ScanFile;
-use arrow::array::AsArray;
-use arrow::datatypes::{Field, Int64Type, Schema};
-use datafusion::common::{Result, ScalarValue};
-use datafusion::dataframe::DataFrame;
+use arrow::datatypes::{Field, Schema};
+use datafusion::common::hash_utils::{RandomState, create_hashes};
+use datafusion::common::{HashMap, Result, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Expr, ident, lit};
+use futures::TryStreamExt;
 
-use crate::summary::file_set::scan_of;
+use super::candidates::Candidate;
+use super::from_rows::ROWS_PER_CELL;
+use super::merge::read;
 
-/// The rows of the members' summaries that one shard is made from.
-pub(super) struct ShardInput {
-    pub(super) filter: Expr,
-    pub(super) rows: u64,
-}
+/// The rows of a dimension that has more values are counted for a sample of those.
+const MOST_COUNTED_VALUES: usize = 16 << 10;
 
-/// Divides `sources` into shards of at most `most_rows`, by the first of `dimensions` that has values
-/// enough for that. There are none if no dimension has.
+/// A filter for each shard of `candidate`, so that it has about `most_rows` at most. They go by the first of
+/// `dimensions` that has values enough for that. There are none if no dimension has.
 pub(super) async fn divide(
     session: &SessionState,
-    sources: &[ScanFile],
+    candidate: &Candidate,
     dimensions: &[Field],
     most_rows: u64,
-) -> Result<Vec<ShardInput>> {
+) -> Result<Vec<Expr>> {
     for dimension in dimensions {
-        let Some(starts) = starts(session, sources, dimension, most_rows).await? else { continue };
+        let Some(starts) = starts(session, candidate, dimension, most_rows).await? else {
+            continue;
+        };
         let value = || ident(dimension.name());
-        let shards = starts.iter().enumerate().map(|(number, (start, rows))| {
+        let shards = starts.iter().enumerate().map(|(number, start)| {
             let end = starts.get(number + 1);
-            let is_before_end = end.map_or(lit(true), |(end, _)| value().lt(lit(end.clone())));
-            let filter = match number {
+            let is_before_end = end.map_or(lit(true), |end| value().lt(lit(end.clone())));
+            match number {
                 0 => value().is_null().or(is_before_end),
                 _ => value().gt_eq(lit(start.clone())).and(is_before_end),
-            };
-            ShardInput { filter, rows: *rows }
+            }
         });
         return Ok(shards.collect());
     }
     Ok(Vec::new())
 }
 
-/// The value of `dimension` with which each shard begins, and its rows. NULL comes first.
+/// The value of `dimension` with which each shard begins. NULL comes first. The sample goes by a hash of the
+/// values, so it is the same in each step, in whatever order the rows are read.
 async fn starts(
     session: &SessionState,
-    sources: &[ScanFile],
+    candidate: &Candidate,
     dimension: &Field,
     most_rows: u64,
-) -> Result<Option<Vec<(ScalarValue, u64)>>> {
-    let counts = scan_of("members", Schema::new(vec![dimension.clone()]), sources.to_vec(), None)?
-        .aggregate([ident(dimension.name())], [count(lit(1i64)).alias("rows{}")])?
-        .sort([ident(dimension.name()).sort(true, true)])?;
-    let mut starts: Vec<(ScalarValue, u64)> = Vec::new();
-    for batch in DataFrame::new(session.clone(), counts.build()?).collect().await? {
-        let counts = batch.column(1).as_primitive::<Int64Type>().values();
-        for (row, rows) in counts.iter().map(|&rows| rows as u64).enumerate() {
-            match starts.last_mut() {
-                _ if rows > most_rows => return Ok(None),
-                Some((_, so_far)) if *so_far + rows <= most_rows => *so_far += rows,
-                _ => starts.push((ScalarValue::try_from_array(batch.column(0), row)?, rows)),
+) -> Result<Option<Vec<ScalarValue>>> {
+    // Weights are in raw rows. One value in `2^halvings` is counted.
+    let (mut weights, mut halvings) = (HashMap::<u64, (ScalarValue, u64)>::new(), 0);
+    for (objects, weight) in [(&candidate.sources, ROWS_PER_CELL), (&candidate.files, 1)] {
+        let schema = Schema::new(vec![dimension.clone()]);
+        let mut batches = read(session, schema, objects, lit(true)).await?;
+        while let Some(batch) = batches.try_next().await? {
+            let mut hashes = vec![0; batch.num_rows()];
+            create_hashes(batch.columns(), &RandomState::default(), &mut hashes)?;
+            for (row, hash) in hashes.into_iter().enumerate() {
+                if let Some((_, known)) = weights.get_mut(&hash) {
+                    *known += weight;
+                } else if hash.leading_zeros() >= halvings {
+                    weights
+                        .insert(hash, (ScalarValue::try_from_array(batch.column(0), row)?, weight));
+                }
             }
+            while weights.len() > MOST_COUNTED_VALUES {
+                halvings += 1;
+                weights.retain(|hash, _| hash.leading_zeros() >= halvings);
+            }
+        }
+    }
+    let mut weights = Vec::from_iter(weights.into_values());
+    weights.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("the values are of one type"));
+    // A sample may be a little out.
+    let most = most_rows * ROWS_PER_CELL / 8 * if halvings == 0 { 8 } else { 7 };
+    let (mut starts, mut so_far) = (Vec::new(), 0);
+    for (value, weight) in weights {
+        if weight > most {
+            return Ok(None);
+        }
+        so_far += weight << halvings;
+        if starts.is_empty() || so_far > most {
+            starts.push(value);
+            so_far = weight << halvings;
         }
     }
     Ok(Some(starts))

@@ -167,3 +167,40 @@ async fn files_whose_summaries_are_lost_are_packed_all_the_same() {
     assert!(check(&reader, &daily).await);
     assert_eq!(node.bucket.list("summaries").await.unwrap().len(), keys.len());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn files_with_few_rows_of_each_series_get_a_pack_by_series_from_their_rows() {
+    // In the second table no series repeats.
+    for (devices, is_packed) in [(7_000, true), (1_000_000, false)] {
+        let node = empty_farm().await;
+        node.ask("DROP TABLE readings").await.unwrap();
+        let create = "CREATE TABLE readings (ts TIMESTAMP NOT NULL, device VARCHAR, metric INT, \
+                      value DOUBLE, ticks INT) WITH (time_column = 'ts', series = 'device,metric')";
+        node.ask(create).await.unwrap();
+        for hour in 0..8 {
+            let rows = format!(
+                "INSERT INTO readings SELECT to_timestamp_millis(n * 150),
+                   CASE WHEN n % {devices} > 0 THEN 'a-long-named-device-' || n % {devices} END, n % 2,
+                   CASE WHEN n % 1009 = 0 THEN -999 WHEN n % 11 > 0 THEN n % 997 / 8.0 END, n % 1013
+                 FROM generate_series({hour} * 24000, {hour} * 24000 + 23999) AS numbers(n)"
+            );
+            node.ask(&rows).await.unwrap();
+            compact_into(&node, Some(hour..hour + 1)).await;
+        }
+        let questions = [
+            "SELECT device, metric, count(*), count(value), min(value), sum(ticks), max(ts), \
+             stddev(value) FROM readings GROUP BY 1, 2",
+            "SELECT device, avg(value) FROM readings WHERE value > -500 GROUP BY 1",
+            "SELECT DISTINCT ON (device) device, ts, value FROM readings ORDER BY device, ts DESC",
+            "SELECT DISTINCT ON (device) device, ts, value FROM readings WHERE value > -500 \
+             ORDER BY device, ts DESC",
+        ];
+        assert!(explain(&node, questions[0]).await.contains("8 files: raw"));
+        let reader = pack(&node).await;
+        for sql in questions {
+            let plan = explain(&reader, sql).await;
+            assert_eq!(plan.contains("packed"), is_packed, "{sql}: {plan}");
+            assert!(!is_packed || check(&reader, sql).await);
+        }
+    }
+}
