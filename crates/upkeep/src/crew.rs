@@ -1,6 +1,6 @@
 //! Handing a backlog of upkeep to the swarm, as a job that gives way to queries.
 
-use apiary_bucket::Bucket;
+use apiary_bucket::{Bucket, Moment};
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Activity, Fault, Jobs, Kind, Spec, Stage};
 use apiary_table::{Error, ErrorKind, Result};
@@ -65,7 +65,10 @@ pub(crate) fn fault(error: Error) -> Fault {
     }
 }
 
-/// What a node has done for jobs of upkeep. The bulk transfers of its own process are those of its upkeep.
-pub(crate) fn activity(bucket: &Bucket) -> Activity {
-    Activity { transferred_bytes: bucket.bulk_bytes(), ..Activity::default() }
+/// What a node has done for a job of upkeep that it `opened` then. The bulk transfers of its own process are
+/// those of its upkeep. Between them a task computes, at a low priority, so all its time counts as work.
+/// It is still raced once it has taken three times as long as is usual.
+pub(crate) fn activity(bucket: &Bucket, opened: Moment) -> Activity {
+    let (cpu, transferred_bytes) = (bucket.env().since(opened), bucket.bulk_bytes());
+    Activity { cpu, transferred_bytes, ..Activity::default() }
 }

@@ -163,8 +163,9 @@ impl Buffer {
         })
     }
 
-    /// Its rows in `order`, in batches of about `batch_bytes`. Equal ones keep their order.
-    pub(super) fn sorted(mut self, order: &Order, batch_bytes: usize) -> Sorted {
+    /// Its rows in `order`, in batches whose values, and whose strings, take about `batch_bytes`.
+    /// Equal rows keep their order.
+    pub(super) fn sorted(mut self, order: &Order, batch_bytes: (usize, usize)) -> Sorted {
         let (mut place_of_row, mut counts) = (PackedColumn::new(&DataType::Int64), vec![0]);
         for times in self.seal() {
             let places = order.places(&times);
@@ -209,7 +210,7 @@ pub(super) struct Sorted {
     taken: usize,
     /// How many rows of each block have not.
     unread: Vec<u16>,
-    batch_bytes: usize,
+    batch_bytes: (usize, usize),
 }
 
 fn integers(column: &PackedColumn, rows: &[u32]) -> Int64Array {
@@ -306,10 +307,10 @@ impl Sorted {
     fn fitting<'a>(&self, rows: &'a [u32]) -> &'a [u32] {
         let Buffer { columns, series, series_of_row, .. } = &self.buffer;
         let fixed_bytes = columns.len() * size_of::<u64>();
-        let rows = &rows[..(self.batch_bytes / fixed_bytes).clamp(1, rows.len())];
+        let rows = &rows[..(self.batch_bytes.0 / fixed_bytes).clamp(1, rows.len())];
         let texts = || columns.iter().flatten().filter(|it| it.longest_string_bytes() > 0);
         let longest_bytes: usize = texts().map(|it| it.longest_string_bytes()).sum();
-        if (longest_bytes + series.longest_key_bytes) * rows.len() <= self.batch_bytes {
+        if (longest_bytes + series.longest_key_bytes) * rows.len() <= 2 * self.batch_bytes.1 {
             return rows;
         }
         let (texts, mut bytes) = (Vec::from_iter(texts()), 0);
@@ -319,7 +320,7 @@ impl Sorted {
             if !series.columns.is_empty() {
                 bytes += series.keys.row(number as usize).data().len();
             }
-            bytes <= self.batch_bytes
+            bytes <= self.batch_bytes.1
         });
         &rows[..fitting.count().max(1)]
     }

@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::Bucket;
+use apiary_bucket::{Bucket, Moment};
 use apiary_swarm::jobs::{Activity, Assignment, Fault, Plan, Runner};
 use apiary_table::{
     Claim, Compaction, DataFile, Definition, Error, Result, Snapshot, TableName, Tables,
@@ -247,13 +247,14 @@ impl Merger {
 impl Runner for Merger {
     fn open(&self, plan: Bytes) -> std::result::Result<Arc<dyn Plan>, String> {
         let backlog = serde_json::from_slice(&plan).map_err(|error| error.to_string())?;
-        Ok(Arc::new(Job { merger: self.clone(), backlog }))
+        Ok(Arc::new(Job { merger: self.clone(), backlog, opened: self.bucket().env().now() }))
     }
 }
 
 struct Job {
     merger: Merger,
     backlog: Backlog,
+    opened: Moment,
 }
 
 #[async_trait]
@@ -272,6 +273,6 @@ impl Plan for Job {
     }
 
     async fn activity(&self) -> Option<Activity> {
-        Some(crew::activity(self.merger.bucket()))
+        Some(crew::activity(self.merger.bucket(), self.opened))
     }
 }

@@ -27,8 +27,12 @@ use super::policy::Sizes;
 /// The runs in memory may take this many times what a merge may read. Rows that compress far better in
 /// their files than in runs need more, and are then written out in several rounds, each sorted by itself.
 const RUNS_PER_MERGE_BYTES: usize = 3;
-/// The rows of a large batch lie closer together in their buffer, so more of them are found in the processor's cache.
-const SEGMENTS_PER_BATCH: usize = 4;
+/// Rows leave the buffer in stretches of this part of what a merge may read. Those of a long stretch
+/// lie closer together there, so more of them are found in the processor's cache.
+const STRETCHES_PER_MERGE: usize = 8;
+const BATCHES_PER_STRETCH: usize = 8;
+/// Each column of a batch has a fixed cost.
+const LEAST_BATCH_ROWS: usize = 256;
 /// The merge holds one decoded segment of each run. A small node has as many runs as a large one,
 /// so its segments are smaller.
 const SEGMENTS_PER_MERGE: usize = 128;
@@ -140,7 +144,7 @@ impl Sorter {
         let buffer = std::mem::replace(&mut self.buffer, Buffer::new(&self.order.definition)?);
         let (mut run, (_, long_bytes)) =
             (Stored::default(), segment_bytes(&self.order, self.sizes));
-        for batch in buffer.sorted(&self.order, long_bytes) {
+        for batch in buffer.sorted(&self.order, (long_bytes, long_bytes)) {
             self.store(self.segments(&batch?), &mut run)?;
         }
         self.runs.push(run);
@@ -175,8 +179,18 @@ impl Sorter {
 
 /// The rows of `buffer`, in order.
 pub(super) fn run_of(buffer: Buffer, order: &Order, sizes: Sizes) -> Run {
-    let (usual_bytes, long_bytes) = segment_bytes(order, sizes);
-    Box::new(buffer.sorted(order, long_bytes.min(SEGMENTS_PER_BATCH * usual_bytes)))
+    let bytes = segment_bytes(order, sizes).0.max(sizes.merge_bytes as usize / STRETCHES_PER_MERGE);
+    Box::new(buffer.sorted(order, (bytes, bytes / 4)).flat_map(|stretch| match stretch {
+        Ok(stretch) => {
+            let all = stretch.num_rows();
+            let rows = all.div_ceil(BATCHES_PER_STRETCH).max(LEAST_BATCH_ROWS);
+            (0..all)
+                .step_by(rows)
+                .map(|start| Ok(stretch.slice(start, rows.min(all - start))))
+                .collect()
+        }
+        Err(error) => vec![Err(error)],
+    }))
 }
 
 /// What a segment takes once it is decoded, as a rule and if its rows are long.

@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_bucket::Bucket;
+use apiary_bucket::{Bucket, Moment};
 use apiary_swarm::jobs::{Activity, Assignment, Fault, Plan, Runner};
 use apiary_table::{DataFile, Error, FileChecksum, Snapshot, TableName, Tables};
 use async_trait::async_trait;
@@ -147,7 +147,11 @@ pub(super) struct UpkeepRunner<K>(pub(super) Arc<Workshop<K>>, pub(super) Merger
 impl<K: Maker> Runner for UpkeepRunner<K> {
     fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String> {
         match serde_json::from_slice(&plan) {
-            Ok(backlog) => Ok(Arc::new(Job { workshop: self.0.clone(), backlog })),
+            Ok(backlog) => Ok(Arc::new(Job {
+                workshop: self.0.clone(),
+                backlog,
+                opened: self.0.bucket.env().now(),
+            })),
             Err(_) => self.1.open(plan),
         }
     }
@@ -156,6 +160,7 @@ impl<K: Maker> Runner for UpkeepRunner<K> {
 struct Job<K> {
     workshop: Arc<Workshop<K>>,
     backlog: Backlog,
+    opened: Moment,
 }
 
 impl<K: Maker> Job<K> {
@@ -206,6 +211,6 @@ impl<K: Maker> Plan for Job<K> {
     }
 
     async fn activity(&self) -> Option<Activity> {
-        Some(crate::crew::activity(&self.workshop.bucket))
+        Some(crate::crew::activity(&self.workshop.bucket, self.opened))
     }
 }

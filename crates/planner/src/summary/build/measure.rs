@@ -117,8 +117,11 @@ impl Extremes {
         self.0 = [self.0[0].min(other.0[0]), self.0[1].min(other.0[1])];
     }
 
-    fn add_all(&mut self, values: &Values, places: Range<usize>) {
-        for place in places {
+    /// `cell` has been given the same values, and none that lies between its ends can be an extreme.
+    fn add_all(&mut self, values: &Values, places: Range<usize>, cell: &Doubles) {
+        let (least, greatest) = (cell.least.value(), cell.greatest.value());
+        let doubles = places.clone().zip(&values.doubles[places]);
+        for (place, _) in doubles.filter(|&(_, &value)| !(value > least && value < greatest)) {
             let key = Extremes::key(&values.doubles, &values.whole, place);
             if key <= self.0[0].0 || !key <= self.0[1].0 {
                 let row = (key, ExtremeTime::encode(values.times[place], values.doubles[place]));
@@ -249,7 +252,9 @@ impl Measure {
             self.doubles[cell].add_all(&values.doubles[places]);
         }
         if let Some(extremes) = &mut self.extremes {
-            stretches.clone().for_each(|(cell, places)| extremes[cell].add_all(values, places));
+            stretches.clone().for_each(|(cell, places)| {
+                extremes[cell].add_all(values, places, &self.doubles[cell])
+            });
         }
         if let Some(whole) = &mut self.whole {
             for (cell, places) in stretches {
