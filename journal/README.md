@@ -70,7 +70,8 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 **Upkeep**
 - [How rows are laid out in a compacted file](file-layout.md), and [when to merge which files](compaction-levels.md)
 - [A copy of each file by series, or tiles](series-copies.md)
-- [Tidying a billion rows in two minutes](tidying-fast.md)
+- [Tidying a billion rows in two minutes](tidying-fast.md), and [bringing a history in](bringing-a-history-in.md)
+- [A million series](many-series.md)
 - [What a row costs to load and to tidy](what-a-row-costs.md), in CPU and in bytes
 - [Which rows a DELETE takes, and what makes a row old](delete-and-retention.md)
 - [One rule for deleting files](one-rule-for-deleting-files.md)
