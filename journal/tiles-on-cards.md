@@ -66,6 +66,8 @@ The tests of sharing by time gave their table statistics that could not be parse
 
 ## What is left
 
+[A later entry](scans-at-full-size.md) takes these up.
+
 - **Whole series are not on the cards.** Islands over six months of every sensor would download 53 GB and 64 times all the indexes: about 160 s the first time, in some 3 million requests.
   Running sums could carry each tile's total forward in a second pass. Rankings and as-of joins need the merged copies above.
 - A task that is taken over is read from the store, although its tiles each have a second holder. It would have to be split among them.

@@ -7,6 +7,8 @@
 
 use std::sync::Arc;
 
+use apiary_table::series_copy::SeriesCopy;
+use apiary_table::{Bound, ColumnStats, DataFile, Snapshot};
 use arrow::datatypes::Schema;
 use datafusion::common::stats::Precision;
 use datafusion::common::{JoinType, Result, Statistics};
@@ -21,12 +23,17 @@ use datafusion::physical_plan::operator_statistics::{
 };
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 
+use super::{ScanExec, Stretches, copy, skipping};
+
 /// One row in this many is taken to pass a filter, or to start a group.
 const FILTERED: usize = 4;
 const GROUPED: usize = 10;
 
 /// For a source that does not say, such as `generate_series`.
 const UNKNOWN_ROWS: usize = 100_000;
+
+/// A file with fewer rows than one for so many of the largest is small.
+const LARGE_ONE_IN: u64 = 8;
 
 const BYTES_PER_STRING: usize = 24;
 
@@ -38,6 +45,58 @@ pub fn registry() -> StatisticsRegistry {
 pub fn row_bytes(schema: &Schema) -> usize {
     let widths = schema.fields().iter().map(|field| field.data_type().primitive_width());
     widths.map(|width| width.unwrap_or(BYTES_PER_STRING)).sum::<usize>().max(1)
+}
+
+/// About how many values the series column `name` has, going by the largest file, if that has a copy.
+pub fn series_values(snapshot: &Snapshot, name: &str) -> Option<u64> {
+    // The entries of old files would have to be fetched.
+    (!snapshot.has_old_files()).then_some(())?;
+    let (table, file) = (snapshot.definition(), snapshot.files().max_by_key(|file| file.rows)?);
+    table.options.series.iter().find(|it| *it == name)?;
+    // A copy is in order of the series column that has the most values.
+    let most = u64::from(SeriesCopy::of(file)?.values);
+    Some(match file.column_stats(&table.schema, table.schema.index_of(name).ok()?) {
+        ColumnStats { min: Some(Bound::Int(least)), max: Some(Bound::Int(greatest)), .. } => {
+            most.min(greatest.abs_diff(*least).saturating_add(1))
+        }
+        _ => most,
+    })
+}
+
+/// About how many buckets of `micros` the table's rows fill, if `name` is its time column.
+pub fn buckets(snapshot: &Snapshot, name: &str, micros: u64) -> Option<u64> {
+    (!snapshot.has_old_files()).then_some(())?;
+    buckets_in(snapshot, snapshot.files().map(|it| &**it).collect(), name, micros)
+}
+
+fn buckets_in(
+    snapshot: &Snapshot,
+    mut files: Vec<&DataFile>,
+    name: &str,
+    micros: u64,
+) -> Option<u64> {
+    let table = snapshot.definition();
+    table.options.time_column.as_ref().filter(|it| *it == name)?;
+    // A few rows of 1970 would make a small file span decades.
+    let most_rows = files.iter().map(|file| file.rows).max()?;
+    files.retain(|file| file.rows * LARGE_ONE_IN >= most_rows);
+    let times: Stretches =
+        files.iter().map(|file| skipping::span(table, file)).collect::<Option<_>>()?;
+    Some(times.widened(micros as i64).micros() / micros)
+}
+
+impl ScanExec {
+    /// About how many values `column` has if it is a series column, or how many buckets of so many microseconds if it is the time.
+    pub fn values_of(&self, column: usize, bucket_micros: Option<u64>) -> Option<u64> {
+        let (snapshot, name) = (self.snapshot()?, self.columns().field(column).name());
+        let Some(micros) = bucket_micros else {
+            let named =
+                copy::NamedSeries::of(&self.selection).hashes(name).map(|it| it.len() as u64);
+            return named.or_else(|| series_values(snapshot, name));
+        };
+        let files = self.files.iter().filter_map(|file| Some(&**snapshot.file(&file.key)?));
+        buckets_in(snapshot, files.collect(), name, micros)
+    }
 }
 
 #[derive(Debug)]

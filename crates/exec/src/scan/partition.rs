@@ -361,7 +361,12 @@ impl Partition {
             let by_values = self.wanted_values.iter().map(|it| open.rows_with(index, it.0, it.1));
             let by_ranges =
                 in_ranges.iter().map(|(test, columns)| test.pages(columns, open, index));
-            by_values.chain(by_ranges).flatten().for_each(|it| plan.scan_selection(index, it));
+            let by_portion = self.selection.portions.iter().map(|it| it.pages(open, index));
+            by_values
+                .chain(by_ranges)
+                .chain(by_portion)
+                .flatten()
+                .for_each(|it| plan.scan_selection(index, it));
             if matches!(&plan.inner()[index], RowGroupAccess::Selection(it) if !it.selects_any()) {
                 plan.skip(index);
             }

@@ -11,9 +11,12 @@ use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Field, TimestampMicrosecondType};
 use datafusion::common::ScalarValue;
+use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use serde::{Deserialize, Serialize};
 
 use super::program::Footer;
+use super::reader::OpenFile;
 use super::row_groups::Bounds;
 
 /// A set of instants, in microseconds. A row that has no time counts as being at the earliest.
@@ -137,6 +140,33 @@ impl Portions {
             [only] if *only == span => Overlap::All,
             _ => Overlap::Some,
         }
+    }
+
+    /// The rows of the row group `index` whose pages may have a time in the file's portion, if its page index tells.
+    pub(super) fn pages(&self, open: &OpenFile, index: usize) -> Option<RowSelection> {
+        let (portion, file) = (self.by_key.get(&open.file.key)?, &open.metadata);
+        let footer = file.metadata();
+        let (bounds, offsets) = (footer.column_index()?, footer.offset_index()?);
+        let times =
+            StatisticsConverter::try_new(self.time.name(), file.schema(), file.parquet_schema())
+                .ok()?;
+        let firsts = times.data_page_mins(bounds, offsets, [&index]).ok()?;
+        let lasts = times.data_page_maxes(bounds, offsets, [&index]).ok()?;
+        let nulls = times.data_page_null_counts(bounds, offsets, [&index]).ok()?;
+        let rows = times.data_page_row_counts(offsets, footer.row_groups(), [&index]).ok()??;
+        let firsts = firsts.as_primitive_opt::<TimestampMicrosecondType>()?;
+        let spans = firsts.iter().zip(lasts.as_primitive_opt::<TimestampMicrosecondType>()?);
+        let pages = spans.zip(&nulls).zip(rows.values()).map(|(page, &rows)| match page {
+            ((Some(first), Some(last)), Some(0))
+                if portion.within(&(first..last.saturating_add(1))).is_empty() =>
+            {
+                RowSelector::skip(rows as usize)
+            }
+            _ => RowSelector::select(rows as usize),
+        });
+        let pages = Vec::from_iter(pages);
+        let all_rows: usize = pages.iter().map(|page| page.row_count).sum();
+        (all_rows == footer.row_group(index).num_rows() as usize).then(|| pages.into())
     }
 
     /// Which of `times` are in the portion of the file `key`.

@@ -16,6 +16,7 @@ pub(crate) mod pre_evaluation;
 mod ranked_limit;
 mod refine;
 mod repeatable;
+pub mod running_totals;
 pub mod series_order;
 mod session;
 mod single_value;

@@ -151,6 +151,21 @@ fn as_aggregate(call: &WindowFunction) -> Option<Expr> {
 /// Whether `plan` reads a large table, gives the same rows each time, and has series columns for
 /// `keys`, of which there are few enough values for a hash join.
 fn reads_series(plan: &LogicalPlan, keys: Vec<Column>) -> Result<bool> {
+    let Some((table, keys)) = table_columns(plan, keys)? else { return Ok(false) };
+    let definition = table.snapshot.definition();
+    let is_series = |key: &String| {
+        let field = definition.schema.field_with_name(key);
+        definition.options.series.contains(key)
+            && field.is_ok_and(|it| !it.data_type().is_floating())
+    };
+    Ok(table.rows() >= LEAST_ROWS && keys.iter().all(is_series))
+}
+
+/// The table that `plan` reads and its names for `keys`, if they are columns of it and `plan` gives the same rows each time.
+pub(super) fn table_columns(
+    plan: &LogicalPlan,
+    keys: Vec<Column>,
+) -> Result<Option<(&PinnedTable, Vec<String>)>> {
     let may_vary = |it: &Expr| {
         let is_subquery =
             matches!(it, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_));
@@ -158,7 +173,7 @@ fn reads_series(plan: &LogicalPlan, keys: Vec<Column>) -> Result<bool> {
     };
     for expr in plan.expressions() {
         if expr.exists(may_vary)? {
-            return Ok(false);
+            return Ok(None);
         }
     }
     let positions = keys.iter().map(|key| plan.schema().maybe_index_of_column(key));
@@ -174,16 +189,10 @@ fn reads_series(plan: &LogicalPlan, keys: Vec<Column>) -> Result<bool> {
             (&projection.input, positions.map(|it| it.and_then(source)).collect())
         }
         LogicalPlan::TableScan(scan) if scan.fetch.is_none() => {
-            let Some(table) = PinnedTable::of(scan) else { return Ok(false) };
-            let definition = table.snapshot.definition();
-            let is_series = |key: &Column| {
-                let field = definition.schema.field_with_name(key.name());
-                definition.options.series.contains(&key.name)
-                    && field.is_ok_and(|it| !it.data_type().is_floating())
-            };
-            return Ok(table.rows() >= LEAST_ROWS && keys.iter().all(is_series));
+            let names = keys.into_iter().map(|key| key.name).collect();
+            return Ok(PinnedTable::of(scan).map(|table| (table, names)));
         }
-        _ => return Ok(false),
+        _ => return Ok(None),
     };
-    sources.map_or(Ok(false), |keys| reads_series(input, keys))
+    sources.map_or(Ok(None), |keys| table_columns(input, keys))
 }

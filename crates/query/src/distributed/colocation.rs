@@ -120,7 +120,9 @@ fn without_shuffle(operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
     };
     let stored = key_where(&|it| it.is_stored_by_series());
     // Stretches of all series are not what the cards hold, so they are worth fetching only in place of raw rows.
-    let is_on_cards = |it: &Origin| stored.is_some() || it.scan.shared_by().is_none();
+    let is_on_cards = |it: &Origin| {
+        stored.is_some() || it.scan.shared_by().is_none() || tiles::is_in_one_share(it.scan)
+    };
     let is_time = |it: &Origin| {
         !it.route.looks_across_time
             && (is_on_cards(it) || !it.route.is_reduced)
@@ -246,7 +248,7 @@ pub(super) fn sources(operator: &Plan, column: usize) -> Option<Sources> {
 }
 
 /// The input of `operator`, and the column of that, whose values its `column` has in every row.
-fn source(operator: &Plan, column: usize) -> Option<(usize, usize)> {
+pub(super) fn source(operator: &Plan, column: usize) -> Option<(usize, usize)> {
     let first = *operator.children().first()?;
     let first_columns = first.schema().fields().len();
     let unprojected = |columns: Option<&[usize]>| columns.map_or(column, |it| it[column]);

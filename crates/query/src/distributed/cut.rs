@@ -258,8 +258,7 @@ impl<'a> Cutter<'a> {
         if tasks <= self.sizes.direct_tasks {
             return Ok(Mark::Exchange { stage: number, route }.on(top.plan));
         }
-        let sites = BTreeSet::from_iter(self.sizes.homes.iter().map(|home| home.site));
-        let relay = Relay::new(number, tasks, sites.len());
+        let relay = Relay::new(number, tasks, self.sizes.sites());
         self.stages.push(Stage {
             tasks: tasks.div_ceil(relay.fan_in),
             inputs: [vec![number], self.subqueries.clone()].concat(),

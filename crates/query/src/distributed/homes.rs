@@ -39,11 +39,16 @@ pub struct Home {
 /// A link that a whole site shares is about this many times slower than a card.
 pub(super) const SLOWNESS_WITHOUT_A_DISK: u8 = 16;
 
+/// A card that is only this slow keeps its tiles, and leaves more of them to their other holders. It is found slow
+/// in the midst of scans, which would have to download every tile that moved.
+pub(super) const SLOWNESS_THAT_MOVES_NOTHING: u8 = 2;
+
 impl Home {
     /// Of several homes, the one with the least distance from `name` is preferred. Every node must
     /// agree on that, so no floats are used.
     pub(super) fn distance(self, name: u64) -> u64 {
-        (XxHash64::oneshot(self.cache, &name.to_le_bytes()) >> 8) * u64::from(self.slowness)
+        let weight = if self.slowness <= SLOWNESS_THAT_MOVES_NOTHING { 1 } else { self.slowness };
+        (XxHash64::oneshot(self.cache, &name.to_le_bytes()) >> 8) * u64::from(weight)
     }
 
     #[cfg(test)]

@@ -37,6 +37,7 @@ mod homes;
 mod in_turn;
 mod input;
 mod islands;
+mod joins;
 mod mark;
 mod need;
 mod output;

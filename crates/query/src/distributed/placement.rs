@@ -137,6 +137,10 @@ mod tests {
         let mut homes = farm(4, 20);
         homes[0].slowness *= 2;
         homes[1].slowness *= 16;
+        let held =
+            |homes: &[Home]| (0..4_000).filter(|&it| holders(it, homes).any(|at| at == 0)).count();
+        let quick = Home { slowness: 1, ..homes[0] };
+        assert_eq!(held(&homes), held(&[&[quick], &homes[1..]].concat()));
         let loads = loads(&readers(&tiles(4_000), &homes, &[]));
         let percent = |at: usize| 100 * loads[&homes[at]] / loads[&homes[2]];
         assert!((45..55).contains(&percent(0)) && (4..8).contains(&percent(1)), "{loads:?}");

@@ -7,7 +7,7 @@ use apiary_dialect::passes;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{Forecast, ScanExec, expected_rows};
 use apiary_planner::optimizer::series_order::UseSeriesOrder;
-use apiary_planner::optimizer::{Planning, fusion, low_memory};
+use apiary_planner::optimizer::{Planning, fusion, low_memory, running_totals};
 use apiary_planner::sql;
 use apiary_upkeep::packs::is_pack_key;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
@@ -24,7 +24,6 @@ use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::displayable;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
@@ -32,11 +31,11 @@ use datafusion::physical_plan::union::UnionExec;
 use datafusion::sql::parser::Statement;
 use futures::future::try_join_all;
 
-use super::cut::{Cutter, files_of, is_shared, stage_inputs};
+use super::cut::{Cutter, files_of, stage_inputs};
 use super::exchange::hash_keys;
 use super::islands::OrderIslands;
+use super::joins::{BROADCAST_ROW_BYTES, ChooseBroadcasts};
 use super::mark::Mark;
-use super::need::can_broadcast;
 use super::proof::hash;
 use super::query_spec::QuerySpec;
 use super::sizes::{Sizes, Spread};
@@ -282,7 +281,8 @@ pub(super) async fn plan_for_tasks(
     let mut config = state.config().clone().with_target_partitions(sizes.partitions);
     let optimizer = &mut config.options_mut().optimizer;
     optimizer.hash_join_single_partition_threshold = sizes.broadcast_bytes;
-    optimizer.hash_join_single_partition_threshold_rows = sizes.broadcast_bytes / 16;
+    optimizer.hash_join_single_partition_threshold_rows =
+        sizes.broadcast_bytes / BROADCAST_ROW_BYTES;
     // These are memory shared between operators, which a cut may put on different nodes.
     optimizer.enable_dynamic_filter_pushdown = false;
     optimizer.enable_join_dynamic_filter_pushdown = false;
@@ -298,7 +298,7 @@ pub(super) async fn plan_for_tasks(
             rules.push(Arc::clone(rule));
         }
         if rule.name() == JoinSelection::new().name() {
-            rules.push(Arc::new(PartitionUnbroadcastableJoins(sizes.clone())));
+            rules.push(Arc::new(ChooseBroadcasts(sizes.clone())));
         }
     }
     let builder = SessionStateBuilder::new_from_existing(state);
@@ -307,6 +307,11 @@ pub(super) async fn plan_for_tasks(
     let mut query = planning.refine(planning.state.optimize(&query)?).await?.plan;
     if let Some(rows) = sizes.low_memory_group_rows {
         query = low_memory::rewrite(&planning.state, &query, rows)?.unwrap_or(query);
+    }
+    if let Some(by_days) = running_totals::rewrite(&planning.state, &query)?
+        && expected_rows(&planning.physical(&query).await?) > sizes.most_rows_of_whole_series()
+    {
+        query = by_days;
     }
     planning.physical(&mark_drawn_values(query)?).await
 }
@@ -339,36 +344,6 @@ impl PhysicalOptimizerRule for ReadFromCards {
 
     fn name(&self) -> &str {
         "read_from_cards"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
-}
-
-/// Threads can share the small side of any join, and tasks only of some. The rest would have to
-/// run in one task, so both of their sides are shuffled instead.
-#[derive(Debug)]
-struct PartitionUnbroadcastableJoins(Sizes);
-
-impl PhysicalOptimizerRule for PartitionUnbroadcastableJoins {
-    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let partition = |operator: Plan| match operator.downcast_ref::<HashJoinExec>() {
-            Some(join)
-                if !can_broadcast(*join.join_type())
-                    && !join.null_aware
-                    && join.right().exists(|it| Ok(is_shared(it, &self.0)))? =>
-            {
-                let join = join.builder().with_partition_mode(PartitionMode::Partitioned);
-                Ok(Transformed::yes(join.build_exec()?))
-            }
-            _ => Ok(Transformed::no(operator)),
-        };
-        plan.transform_up(partition).data()
-    }
-
-    fn name(&self) -> &str {
-        "partition_unbroadcastable_joins"
     }
 
     fn schema_check(&self) -> bool {

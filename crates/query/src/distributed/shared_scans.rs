@@ -30,8 +30,9 @@ impl<'a> SharedScans<'a> {
 
     /// Whether tasks have tiles that are placed on cards, and nothing but whole units besides.
     pub(super) fn are_on_cards(&self) -> bool {
-        let is_placed = |(sharing, scan): &(Sharing, &ScanExec)| {
-            !matches!(sharing, Sharing::ByTime { column: None, .. }) && scan.shared_by().is_some()
+        let is_placed = |(sharing, scan): &(Sharing, &ScanExec)| match sharing {
+            Sharing::ByTime { column: None, .. } => tiles::is_in_one_share(scan),
+            _ => scan.shared_by().is_some(),
         };
         self.0.iter().any(is_placed)
             && !self.0.iter().any(|(sharing, _)| matches!(sharing, Sharing::BySeries { .. }))

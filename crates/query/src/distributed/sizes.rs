@@ -1,5 +1,6 @@
 //! How much work goes into a task, and how work is dealt among tasks.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use apiary_exec::scan::Share;
@@ -78,6 +79,8 @@ pub(super) struct Sizes {
     pub share_rows: u64,
     /// A node scans this many rows over its share sooner than another would fetch them.
     pub slack_rows: u64,
+    /// Each site downloads up to this many rows of whole series, if that saves a second pass over the tiles.
+    pub downloaded_rows: u64,
     /// The shuffled bytes, uncompressed, that a task takes in.
     pub task_bytes: Range<u64>,
     /// If aggregates take their [low-memory](apiary_planner::optimizer::low_memory) forms, the rows of a large group.
@@ -115,6 +118,7 @@ impl Sizes {
             piece_rows: 1 << 20,
             share_rows: LEAST_SHARE_ROWS,
             slack_rows: 1_500_000 * spread.threads as u64,
+            downloaded_rows: 30_000_000,
             task_bytes: 16 << 20..96 << 20,
             low_memory_group_rows: None,
             broadcast_bytes: 16 << 20,
@@ -141,6 +145,14 @@ impl Sizes {
 
     pub(super) fn among(self, Homes { present, away }: Homes) -> Self {
         Self { homes: present, away, ..self }
+    }
+
+    pub(super) fn sites(&self) -> usize {
+        BTreeSet::from_iter(self.homes.iter().map(|home| home.site)).len()
+    }
+
+    pub(super) fn most_rows_of_whole_series(&self) -> u64 {
+        self.downloaded_rows * self.sites().max(1) as u64
     }
 
     pub(super) fn tasks_for_rows(&self, rows: u64) -> usize {

@@ -134,8 +134,12 @@ impl Placed {
 /// The column of `scan` by which its copies are ordered, if sharing by it keeps any series order whole.
 pub(super) fn stored_column(scan: &ScanExec) -> Option<usize> {
     let column = scan.columns().index_of(scan.shared_by()?).ok()?;
-    let is_key = scan.series_order_keys().is_none_or(|keys| keys.contains(&column));
-    (is_key || scan.named_hashes().is_some_and(|named| named.len() == 1)).then_some(column)
+    scan.series_order_keys().is_none_or(|keys| keys.contains(&column)).then_some(column)
+}
+
+/// Whether `scan` names one value of that column, so that one tile of each day has all of its rows.
+pub(super) fn is_in_one_share(scan: &ScanExec) -> bool {
+    scan.named_hashes().is_some_and(|named| named.len() == 1)
 }
 
 /// Whether `column` is the time of `scan`, and its files follow one another well enough to keep tasks busy.
@@ -263,9 +267,9 @@ impl Tiling {
         sizes: &Sizes,
     ) -> Tiling {
         let (mut pieces, granularity) = (Vec::new(), granularity_micros(reaches));
-        let placing = Days::placing(scan, sizes);
+        let (placing, is_placed) = (Days::placing(scan, sizes), by_series || is_in_one_share(scan));
         for file in scan.files() {
-            let place = placing(file).filter(|_| by_series);
+            let place = placing(file).filter(|_| is_placed);
             let piece_rows = if file.copy.is_some() { u64::MAX } else { sizes.piece_rows };
             for piece in homes::pieces(std::slice::from_ref(file), piece_rows) {
                 let (start, unit) = (scan.start_of(&piece), Unit::of(&piece));

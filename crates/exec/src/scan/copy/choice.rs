@@ -38,7 +38,7 @@ impl NamedSeries {
         NamedSeries(lists.collect())
     }
 
-    pub(super) fn hashes(&self, column: &str) -> Option<&[u32]> {
+    pub(in crate::scan) fn hashes(&self, column: &str) -> Option<&[u32]> {
         self.0.get(column).map(Vec::as_slice)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use apiary_table::series_copy::{Index, SeriesCopy};
 use arrow::datatypes::Field;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DataFusionError, Result, ScalarValue};
 
 use crate::scan::program::Footer;
 use crate::scan::reader::{Cause, Verified};
@@ -134,7 +134,7 @@ impl Reader {
         share: Share,
     ) -> Result<Option<(ScanFile, Vec<Range<u64>>)>> {
         let Some(copy) = &file.copy else { return Ok(None) };
-        let open = OpenCopy::of(file, copy, self).await.map_err(|it| self.blame_copy(file, it))?;
+        let open = OpenCopy::of(file, copy, self).await.map_err(DataFusionError::External)?;
         let mut ranges = open.ranges_of_share(share);
         ranges.push(copy.index_range());
         Ok(Some((open.object.clone(), ranges)))
@@ -149,6 +149,7 @@ impl Reader {
             let unopened = Unopened(open.object.clone(), copy);
             Ok(pages + self.prefetch(&unopened, [copy.index_range()].into()).await?)
         };
-        Ok(prefetch.await.map_err(|cause| self.blame_copy(file, cause))?)
+        // The copy is not noted as lost, since it may have been merged away since the node last looked.
+        prefetch.await.map_err(DataFusionError::External)
     }
 }

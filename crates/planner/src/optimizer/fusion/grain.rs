@@ -15,7 +15,7 @@ use super::Expr;
 const ZONES_SINCE: i64 = 15_340 * DAY_MICROS;
 
 /// The grain of `expr`, if it is a bucket or a part of a time column, in UTC or in a named zone.
-pub(in crate::optimizer) fn grain_of(expr: &Expr) -> Option<Grain> {
+pub fn grain_of(expr: &Expr) -> Option<Grain> {
     let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
     let constant = |index: usize| Some(call.args().get(index)?.downcast_ref::<Literal>()?.value());
     let (time, mut grain) = match (call.name(), call.args()) {

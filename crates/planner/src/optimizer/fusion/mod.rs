@@ -31,7 +31,7 @@
 
 mod aggregate;
 mod compute;
-pub(super) mod grain;
+pub mod grain;
 mod lookup;
 mod source;
 mod top_k;

@@ -65,10 +65,15 @@ pub(super) async fn run(worker: Worker, tables: Tables, member: Member, jobs: Jo
         }
         is_stocked &= !prefetcher.look_at_tables().await && !prefetcher.has_lost_its_worker().await;
         while !is_stocked && prefetcher.disks() == disks {
-            is_stocked = prefetcher.stock_some().await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot fetch this node's share of the tables");
-                true
-            });
+            match prefetcher.stock_some().await {
+                Ok(is_complete) => is_stocked = is_complete,
+                Err(error) => {
+                    // The next look at a table may be hours away, so this cannot wait for it.
+                    tracing::warn!(%error, "cannot fetch this node's share of the tables");
+                    env.sleep(SHORTEST_WAIT).await;
+                    break;
+                }
+            }
         }
     }
 }

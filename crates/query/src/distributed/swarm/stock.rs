@@ -4,17 +4,19 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use apiary_bucket::Env;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::Traffic;
-use apiary_exec::scan::{DiskCounts, ScanFile, Share, Stretches, skipping};
+use apiary_exec::scan::{DiskCounts, Reader, ScanFile, Share, Stretches, skipping};
 use apiary_exec::wire::Held;
 use apiary_table::Snapshot;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::distributed::homes::SLOWNESS_WITHOUT_A_DISK;
+use crate::distributed::homes::{SLOWNESS_THAT_MOVES_NOTHING, SLOWNESS_WITHOUT_A_DISK};
 use crate::distributed::tiles::{Days, LEAST_SHARE_ROWS, Placed};
 use crate::distributed::{Homes, placement};
 use crate::worker::{Call, Context};
@@ -23,6 +25,12 @@ use crate::worker::{Call, Context};
 const BYTES_PER_CALL: u64 = 64 << 20;
 /// The disk's queue has room for this much.
 const BYTES_AT_ONCE: u64 = 4 << 20;
+
+/// Fetching ahead pauses while the node's queries fetch this much in each pause, as a cold scan does, but only
+/// for so many pauses in a row.
+const BUSY_BYTES: u64 = 256 << 10;
+const PAUSE: Duration = Duration::from_secs(3);
+const MOST_PAUSES: usize = 10;
 
 /// A card that reads at least this fast takes a full share.
 const FULL_SPEED_BYTES_PER_S: u64 = 25_000_000;
@@ -128,7 +136,10 @@ impl Allotment {
 
     /// A power of two, so that it seldom changes.
     fn slowness(&self, disk: &DiskCounts) -> u8 {
-        let by_size = self.even_bytes.div_ceil(disk.share_capacity_bytes.max(1));
+        let by_size = match self.even_bytes.div_ceil(disk.share_capacity_bytes.max(1)) {
+            ..=1 => 1,
+            times => times.max(u64::from(SLOWNESS_THAT_MOVES_NOTHING) + 1),
+        };
         let by_speed = match disk.read_bytes_per_s {
             0 => 1,
             speed => FULL_SPEED_BYTES_PER_S.div_ceil(speed),
@@ -178,6 +189,7 @@ impl Call for StockCard {
                     Some((bytes, (part.file.key, part.share), ranges))
                 });
             }
+            let (missed_before, fetched_before) = (reader.counts().missed_bytes, fetched_bytes);
             // A copy that cannot be read is tried again at the next look, and scans do without it meanwhile.
             let fetched = Traffic::in_background(&resources.bucket, join_all(fetches)).await;
             for (bytes, key, ranges) in fetched.into_iter().flatten() {
@@ -185,6 +197,10 @@ impl Call for StockCard {
                 stock.insert(key, ranges);
             }
             disk.until_written().await;
+            let own_bytes = fetched_bytes - fetched_before;
+            if own_bytes > 0 && missing.peek().is_some() {
+                give_way(reader, missed_before + own_bytes, resources.bucket.env()).await;
+            }
         }
         disk.set_share(
             stock.values().flat_map(|(copy, all)| all.iter().map(|it| (copy.clone(), it.clone()))),
@@ -200,6 +216,18 @@ impl Call for StockCard {
         let is_refusing = disk.counts().written_bytes - counts.written_bytes < fetched_bytes / 2;
         let is_complete = missing.len() == 0;
         Ok((!is_refusing).then_some(Stocked { stock: held, is_complete, expects_rows, slowness }))
+    }
+}
+
+/// Pauses while queries are fetching much, which shows in misses beyond `missed_bytes`. A scan needs a few
+/// columns, and would otherwise share its link with the fetching of all of them.
+async fn give_way(reader: &Reader, mut missed_bytes: u64, env: &Env) {
+    for _ in 0..MOST_PAUSES {
+        let before = std::mem::replace(&mut missed_bytes, reader.counts().missed_bytes);
+        if missed_bytes < before + BUSY_BYTES {
+            return;
+        }
+        env.sleep(PAUSE).await;
     }
 }
 
@@ -234,6 +262,6 @@ mod tests {
             })
         };
         assert_eq!([0, 90, 40, 20, 1].map(|speed| slowness(200, speed)), [1, 1, 1, 2, 16]);
-        assert_eq!([150, 60, 0].map(|bytes| slowness(bytes, 40)), [2, 4, 16]);
+        assert_eq!([150, 60, 0].map(|bytes| slowness(bytes, 40)), [4, 4, 16]);
     }
 }

@@ -182,3 +182,36 @@ async fn a_task_is_the_sum_of_its_parts_and_one_that_is_missing_or_doubled_is_fo
     }
     assert!(cut >= 3);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn totals_are_sent_to_the_tiles_that_need_them() {
+    let mut rig = rig().await;
+    let sizes = [Sizes { downloaded_rows: 0, broadcast_bytes: 1 << 15, ..sizes(0) }];
+    let rows = "(SELECT * FROM t WHERE id % 3 = 0)";
+    let window = |calls: [&str; 2], order: &str| {
+        let w = format!("OVER (PARTITION BY sensor ORDER BY {order})");
+        let [a, b] = calls.map(|call| format!("{call} {w}"));
+        format!(
+            "SELECT count(a), count(b), sum(id % 101 * a), sum(id % 7 * b) FROM (SELECT id, {a} AS a, {b} AS b FROM {rows})"
+        )
+    };
+    let rare = "CASE WHEN x = 5 THEN id END";
+    let above_mean = |keys: &str, how: &str| {
+        let rows = "(SELECT *, ts::date AS day FROM t)";
+        format!(
+            "SELECT count(*) FROM {rows} a {how} JOIN
+               (SELECT {keys}, avg(x) AS mean FROM {rows} GROUP BY {keys}) b USING ({keys}) WHERE x > coalesce(mean, 0)"
+        )
+    };
+    for sql in [
+        window(["sum(x)", &format!("count({rare})")], "ts"),
+        window([&format!("sum({rare})"), "sum(x::double)"], "ts DESC"),
+        window(["row_number()", &format!("last_value({rare}) IGNORE NULLS")], "ts, id"),
+        window([&format!("max({rare} % 50)"), "min(x::double)"], "ts"),
+        above_mean("sensor", "LEFT"),
+        above_mean("field, day", "INNER"),
+    ] {
+        let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];
+        assert!(text.contains("In every task") && !text.contains(BY_SERIES), "{sql}\n{text}");
+    }
+}

@@ -50,12 +50,17 @@ async fn scans_of_the_farm_run_on_the_cards_and_no_task_reads_hundreds_of_others
     };
     let daily = "SELECT max(it) FROM
         (SELECT sum(x) OVER (PARTITION BY sensor, ts::date ORDER BY ts) AS it FROM t WHERE field = 3)";
+    let running = format!("SELECT count(*) FROM (SELECT x, sum(x) {w} AS it FROM t) WHERE x > it");
+    let above_mean = "SELECT count(*) FROM t
+        JOIN (SELECT sensor, avg(x * id) AS mean FROM t GROUP BY 1) m USING (sensor) WHERE x > mean";
     let (everywhere, one_a_day) = (690..=NODES, 150..=183);
     for (sql, tasks) in [
         ("SELECT field, corr(x, id) FROM t GROUP BY 1".to_owned(), &everywhere),
         (drops("t", w), &everywhere),
         (drops("t WHERE field = 3", w), &everywhere),
         (daily.to_owned(), &everywhere),
+        (running, &everywhere),
+        (above_mean.to_owned(), &everywhere),
         (islands("t"), &everywhere),
         (islands("t WHERE field = 3"), &everywhere),
         ("SELECT corr(x, id) FROM t WHERE sensor = 3".to_owned(), &one_a_day),
@@ -74,6 +79,7 @@ async fn scans_of_the_farm_run_on_the_cards_and_no_task_reads_hundreds_of_others
             stages[0].tasks
         );
         for stage in stages.iter().filter(|stage| stage.relay.is_none()) {
+            assert!(stage.scan_tasks == 0 || stage.has_parts, "{sql}");
             assert!(stage.inputs.iter().all(|&it| stages[it].tasks <= MAX_DIRECT_TASKS), "{sql}");
         }
     }

@@ -82,6 +82,8 @@ async fn generated_scans_agree_whatever_has_become_of_the_copies() {
             direct_tasks: *[2, 64].choose(rng).unwrap(),
             finish_bytes: *[0, 1 << 30].choose(rng).unwrap(),
             buffer_bytes: *[1 << 16, 1 << 22].choose(rng).unwrap(),
+            downloaded_rows: *[0, 1 << 30].choose(rng).unwrap(),
+            broadcast_bytes: *[0, 1 << 16].choose(rng).unwrap(),
             ..sizes(rng.random_range(0..4))
         };
         rig.taken_over = *[None, Some(1), Some(3)].choose(rng).unwrap();

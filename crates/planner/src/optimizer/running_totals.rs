@@ -1,0 +1,206 @@
+//! A running aggregate as the total of the days before, and one that begins again each day.
+//!
+//! ```sql
+//! SELECT ts, sum(rain) OVER (PARTITION BY sensor ORDER BY ts) FROM readings
+//! ```
+//!
+//! ```text
+//! Window: sum(rain) PARTITION BY sensor      =>      Projection: before + today
+//!   TableScan: readings                                Join: on sensor and day
+//!                                                        Window: sum(total) of the earlier days AS before
+//!                                                          Aggregate: sensor, day, sum(rain) AS total
+//!                                                            TableScan: readings
+//!                                                        Window: sum(rain) PARTITION BY sensor, day AS today
+//!                                                          TableScan: readings
+//! ```
+//!
+//! This is for tasks, whose cards hold some days of some series. Reading those twice costs far less than
+//! downloading whole series.
+
+use apiary_dialect::session::optimize_again;
+use apiary_exec::scan::estimate;
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
+use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::logical_expr::expr::{NullTreatment, Sort, WindowFunction};
+use datafusion::logical_expr::{
+    Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Window, WindowFrame, WindowFrameBound,
+    WindowFrameUnits, ident, lit, when,
+};
+
+use super::window_totals::table_columns;
+
+/// Every task downloads a total for each series and day.
+const MOST_TOTALS: u64 = 1_000_000;
+const DAY_MICROS: u64 = 86_400_000_000;
+const LEAST_DAYS: u64 = 2;
+
+/// `plan`, which is optimised, with every such window replaced, if it has any.
+pub fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    if !plan.exists(|node| Ok(matches!(node, LogicalPlan::Window(_))))? {
+        return Ok(None);
+    }
+    let rewritten = plan.clone().transform_up(|node| match &node {
+        LogicalPlan::Window(window) => {
+            Ok(by_days(state, window)?.map_or(Transformed::no(node), Transformed::yes))
+        }
+        _ => Ok(Transformed::no(node)),
+    })?;
+    rewritten.transformed.then(|| optimize_again(state, rewritten.data)).transpose()
+}
+
+/// How the value of a call follows from its value before the day, and its value within it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Carry {
+    Sum,
+    Least,
+    Greatest,
+    Latest,
+}
+
+impl Carry {
+    fn of(call: &WindowFunction, result: &DataType) -> Option<Carry> {
+        let (params, frame) = (&call.params, &call.params.window_frame);
+        let is_running =
+            frame.start_bound.is_unbounded() && frame.end_bound == WindowFrameBound::CurrentRow;
+        let is_plain = !params.distinct
+            && params.filter.is_none()
+            && !params.args.iter().any(Expr::is_volatile);
+        let is_number = matches!(result, DataType::Int64 | DataType::Float64);
+        let is_ordered =
+            is_number || result.is_integer() || matches!(result, DataType::Timestamp(..));
+        match call.fun.name() {
+            _ if !is_running || !is_plain => None,
+            "sum" | "count" | "row_number" if is_number => Some(Carry::Sum),
+            "min" if is_ordered => Some(Carry::Least),
+            "max" if is_ordered => Some(Carry::Greatest),
+            "last_value" if params.null_treatment == Some(NullTreatment::IgnoreNulls) => {
+                Some(Carry::Latest)
+            }
+            _ => None,
+        }
+    }
+
+    /// The aggregate that gives what `call` comes to in a day.
+    fn total(self, state: &SessionState, call: &WindowFunction) -> Result<Expr> {
+        let (name, arguments) = (call.fun.name(), call.params.args.clone());
+        match self {
+            _ if name == "row_number" => Ok(state.udaf("count")?.call(vec![lit(1_i64)])),
+            Carry::Latest => {
+                let (has_one, last) =
+                    (arguments[0].clone().is_not_null(), state.udaf(name)?.call(arguments));
+                last.order_by(call.params.order_by.clone()).filter(has_one).build()
+            }
+            _ => Ok(state.udaf(name)?.call(arguments)),
+        }
+    }
+
+    /// The window function that gives what `call` has come to before each day, from the days' `total`s.
+    fn before(
+        self,
+        state: &SessionState,
+        call: &WindowFunction,
+        total: Expr,
+        keys: &[Expr],
+    ) -> Result<Expr> {
+        let (day, series) = keys.split_last().expect("the day is a key");
+        let mut before = call.clone();
+        if self == Carry::Sum {
+            before.fun = state.udaf("sum")?.into();
+        }
+        let [first, last] =
+            [None, Some(1)].map(|it| WindowFrameBound::Preceding(ScalarValue::UInt64(it)));
+        before.params.args = vec![total];
+        before.params.partition_by = series.to_vec();
+        before.params.order_by = vec![Sort { expr: day.clone(), ..call.params.order_by[0] }];
+        before.params.window_frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, first, last);
+        Ok(before.into())
+    }
+
+    fn combine(self, state: &SessionState, before: Expr, today: Expr) -> Result<Expr> {
+        let (a, b) = (before.clone(), today.clone());
+        let both = match self {
+            Carry::Sum => a + b,
+            Carry::Least => state.udf("least")?.call(vec![a, b]),
+            Carry::Greatest => state.udf("greatest")?.call(vec![a, b]),
+            Carry::Latest => b,
+        };
+        when(before.clone().is_null(), today.clone()).when(today.is_null(), before).otherwise(both)
+    }
+}
+
+fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>> {
+    let (input, columns) = (LogicalPlan::clone(&window.input), window.input.schema().columns());
+    let results = &window.schema.fields()[columns.len()..];
+    let calls = window.window_expr.iter().zip(results).map(|(call, result)| {
+        let Expr::WindowFunction(call) = call.clone().unalias_nested().data else { return None };
+        Some((Carry::of(&call, result.data_type())?, *call))
+    });
+    let Some(calls) = calls.collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let Some((_, first)) = calls.first() else { return Ok(None) };
+    let (series, order) = (&first.params.partition_by, &first.params.order_by);
+    let is_alike =
+        |it: &WindowFunction| (&it.params.partition_by, &it.params.order_by) == (series, order);
+    if !calls.iter().all(|(_, call)| is_alike(call))
+        || order.iter().any(|it| it.expr.is_volatile())
+        || !is_worth_carrying(&input, series, order)?
+    {
+        return Ok(None);
+    }
+
+    // The number of input columns tells this window's names from those of one below it.
+    let name = |what: &str, index: usize| format!("__running_{}_{what}_{index}", columns.len());
+    let day = state.udf("date_trunc")?.call(vec![lit("day"), order[0].expr.clone()]);
+    let keys = [&series[..], std::slice::from_ref(&day)].concat();
+    let key_columns = Vec::from_iter((0..keys.len()).map(|it| ident(name("key", it))));
+    let (mut totals, mut before, mut today) = (Vec::new(), Vec::new(), Vec::new());
+    let mut outputs = Vec::from_iter(columns.iter().cloned().map(Expr::Column));
+    for (number, ((carry, call), result)) in calls.iter().zip(results).enumerate() {
+        let [total_name, before_name, today_name] =
+            ["total", "before", "today"].map(|it| name(it, number));
+        totals.push(carry.total(state, call)?.alias(&total_name));
+        before
+            .push(carry.before(state, call, ident(total_name), &key_columns)?.alias(&before_name));
+        let mut within_the_day = call.clone();
+        within_the_day.params.partition_by.clone_from(&keys);
+        today.push(Expr::from(within_the_day).alias(&today_name));
+        outputs.push(
+            carry.combine(state, ident(before_name), ident(today_name))?.alias(result.name()),
+        );
+    }
+    let groups =
+        keys.iter().enumerate().map(|(number, key)| key.clone().alias(name("key", number)));
+    let carried =
+        LogicalPlanBuilder::from(input.clone()).aggregate(groups, totals)?.window(before)?;
+    let rows = LogicalPlanBuilder::from(input).window(today)?;
+    let with_day =
+        rows.schema().columns().into_iter().map(Expr::Column).chain([day.alias(name("day", 0))]);
+    let rows = rows.project(with_day)?.build()?;
+
+    let column = |key: &Expr| key.try_as_col().cloned();
+    let own_keys = series.iter().filter_map(column).chain([Column::from_name(name("day", 0))]);
+    let on = (Vec::from_iter(key_columns.iter().filter_map(column)), Vec::from_iter(own_keys));
+    let joined =
+        carried.join_detailed(rows, JoinType::Inner, on, None, NullEquality::NullEqualsNull)?;
+    joined.project(outputs)?.build().map(Some)
+}
+
+/// Whether `series` and `order` are series columns and the time of a table that has some days of copies, but
+/// not too many totals.
+fn is_worth_carrying(input: &LogicalPlan, series: &[Expr], order: &[Sort]) -> Result<bool> {
+    let keys = series.iter().chain(order.first().map(|it| &it.expr));
+    let keys = keys.map(|key| key.try_as_col().cloned()).collect::<Option<Vec<_>>>();
+    let Some(keys) = keys.filter(|_| !series.is_empty() && !order.is_empty()) else {
+        return Ok(false);
+    };
+    let Some((table, names)) = table_columns(input, keys)? else { return Ok(false) };
+    let ((time, series), snapshot) =
+        (names.split_last().expect("there is the time"), &table.snapshot);
+    let days = estimate::buckets(snapshot, time, DAY_MICROS).filter(|&days| days >= LEAST_DAYS);
+    let totals = series.iter().map(|it| estimate::series_values(snapshot, it)).chain([days]);
+    Ok(totals
+        .into_iter()
+        .try_fold(1, |all: u64, it| all.checked_mul(it?))
+        .is_some_and(|it| it <= MOST_TOTALS))
+}
