@@ -37,3 +37,46 @@ These are on the simulated store and clock: `crates/bucket/tests/pacing.rs` and 
 Nothing is doubled or read ahead on `near`. The extra GETs come to about $4 for the farm's month of questions.
 
 The proxy has no TLS. With it, a copy on a new connection costs a handshake, so the gain on real links will be smaller and is not measured.
+
+## Planning ahead
+
+While the versions are read, the query is planned against the state that the node already has, and that plan's files are opened. In traces, footers and summaries then come in the second round, and pages in the third.
+It costs a second planning, and its gain was not timed by itself.
+
+In `2e935cd` the first planning was simply dropped when the head was found. That is about when its reads return, so a subquery's were made twice. They now go on, and the query takes them over.
+
+## On real nodes
+
+    apiary-lab farm --dense 2h --thinned-to 1h --files 1000 --sheds 1 --boards 15 --gateways 2 --only farm- --limit 12s
+
+Three runs of each build: the probes with `--asked-every 90s`, probes and corpus with `30s`, and the same with `--postgres`. The load was 110 to 200 on 32 cores, and the runs did not alternate. No checked answer was wrong.
+`d1b7406` lacks the taking over of reads, and also has a change to loading and packing.
+
+| | n in a run | `9a5ab5d` | `d1b7406` | aim |
+| --- | --- | --- | --- | --- |
+| look-up, idle: median, s | 4 | 0.89, 0.65, 0.97 | 0.54, 0.79, 0.67 | p99 1 |
+| its requests | | 70, 65, 53 | 80, 73, 59 | 25 |
+| look-up, in use: median, s | 11 | 0.57, 0.50, 0.44 | 0.50, 0.43, 0.49 | 0.25 |
+| the corpus's look-ups: median, s | 12 | 0.83, 1.02 | 0.66, 0.80 | |
+| the longest of them | | 1.7, 1.9 | 1.3, 1.3 | p99 1 |
+| the corpus's dashboards: median, s | 7 | 1.9, 2.1 | 2.0, 2.2 | p99 3 |
+| the headline question, empty disk: s | 1 | 6.0, 5.3, 9.2 | 3.1, 3.7, 4.3 | 2 |
+| its rounds | | 30, 24, 40 | 12, 13, 21 | |
+| its MB | | 21, 19, 19 | 12, 20, 14 | 8 |
+| the largest node, MiB | | 253, 308, 299 | 341, 352, 378 | |
+
+**Every aim is missed,** and dashboards have gained nothing. The growth in memory has not been traced; `2e935cd` by itself took 271 MiB in the first kind of run.
+
+## What an idle board asks for
+
+Farm runs had shown idle boards making 250 to 1,100 requests a minute. Those runs count the first minute of a node's life. In one trace, six boards that were not asked made 886 requests each in it.
+Of those, 56% read ledgers, since the prefetching of tiles opens every table and looks again after 30 s, and some of the six tend a table. Another 28% fetched tiles. The board and the leases took 5%.
+The prefetcher's later looks now do without a query's listing and second copies. The steady rate has not been measured again.
+
+Nothing here lowers [the bill](the-bill.md). With 700 nodes on call, polling for jobs takes $290 and scans over $150, so $500 needs a longer wait for scans.
+
+## What is left
+
+- A look-up reads the newest minute or so of rows raw: some 20 tiny files and up to 16 of 300 KB. That is 1 to 4 MB and 65 ms of processor, and it ends after the floor's check.
+- A node in use asks for each version and each new file, which is 50 requests after 5 s.
+- By Postgres, a statement that is described before it is bound still reads the ledger twice.
