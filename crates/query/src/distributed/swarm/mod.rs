@@ -326,6 +326,13 @@ impl Swarm {
         let Order { versions, schema, staged, references, .. } = Order::decode(&job.plan())?;
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
         let (outputs, snapshots) = tokio::join!(outputs, references.resolve(&self.tables));
+        let outputs = outputs.map_err(Error::from);
+        // The job's pins may have come too late to keep the versions that it refers to.
+        let mut errors = outputs.as_ref().err().into_iter().chain(snapshots.as_ref().err());
+        if let Some(gone) = errors.find(|error| error.kind() == ErrorKind::NotFound) {
+            rewrites.abandon_versions();
+            return Err(Error::outlasted(gone.to_string()));
+        }
         let outputs = Arc::new(outputs?);
         rewrites.note_last_step();
         let pins = job.keep_for_reading();
