@@ -25,6 +25,7 @@ struct Description {
     has_latest_by_band: bool,
     begins_with_first_row: bool,
     nulls_apart: Vec<String>,
+    counts: Option<StoredRollup>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -69,6 +70,7 @@ impl Manifest {
             has_latest_by_band,
             begins_with_first_row: self.begins_with_first_row,
             nulls_apart: self.nulls_apart,
+            counts: self.counts.map(stored),
         };
         STANDARD_NO_PAD.encode(postcard::to_stdvec(&description).expect("it is plain data"))
     }
@@ -78,7 +80,7 @@ impl Manifest {
             return serde_json::from_str(text).ok();
         }
         // A field that is added at the end then reads as false, or empty, where it is missing.
-        let bytes = [STANDARD_NO_PAD.decode(text).ok()?, vec![0; 3]].concat();
+        let bytes = [STANDARD_NO_PAD.decode(text).ok()?, vec![0; 4]].concat();
         let Description {
             time_column,
             dimensions,
@@ -90,6 +92,7 @@ impl Manifest {
             has_latest_by_band,
             begins_with_first_row,
             nulls_apart,
+            counts,
         } = postcard::from_bytes(&bytes).ok()?;
         let mut manifest = Manifest {
             rollups: rollups.into_iter().map(restored).collect(),
@@ -97,6 +100,7 @@ impl Manifest {
             has_latest_by_band,
             begins_with_first_row,
             nulls_apart,
+            counts: counts.map(|it| Rollup { mixes_bands: true, ..restored(it) }),
             ..Manifest::empty(time_column, dimensions, unmeasured, beat)
         };
         for (column, Reading { bands, histograms }) in readings {

@@ -54,6 +54,9 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) beat: Option<Granularity>,
     pub(crate) rollups: Vec<Rollup>,
+    /// A rollup by series and minute whose only state is the number of rows. Only a file has one.
+    #[serde(skip)]
+    pub(crate) counts: Option<Rollup>,
     pub(crate) latest: Option<Part>,
     /// Whether its latest rows include the last in each of its `bands`.
     #[serde(default)]
@@ -132,7 +135,7 @@ pub struct Rollup {
     /// Whether it has an [`extreme_time`] for the lowest and the highest value of each column that has bands.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) has_extreme_times: bool,
-    /// Whether a cell may have values from several bands, and NULLs. Only a pack has such rollups.
+    /// Whether a cell may have values from several bands, and NULLs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) mixes_bands: bool,
     #[serde(flatten)]
@@ -161,6 +164,7 @@ impl Manifest {
             unmeasured,
             beat,
             rollups: Vec::new(),
+            counts: None,
             latest: None,
             has_latest_by_band: false,
             dimensions_of_latest: None,
@@ -203,6 +207,13 @@ impl Manifest {
     ) -> impl Iterator<Item = Rollup> {
         let width = self.width_for(needed).unwrap_or(usize::MAX);
         self.rollups.iter().copied().filter(move |rollup| rollup.dimensions >= width)
+    }
+
+    pub(crate) fn counts_with<'a>(
+        &self,
+        needed: impl IntoIterator<Item = &'a String>,
+    ) -> Option<Rollup> {
+        self.counts.filter(|it| self.width_for(needed).is_ok_and(|width| it.dimensions >= width))
     }
 
     pub(crate) fn histograms_with<'a, 'n>(

@@ -232,6 +232,10 @@ impl Chooser<'_> {
         match self.form_of_rollups(source, &readings) {
             Ok(form) => {
                 let needs_bands = self.needs.wants_bands || !readings.is_empty();
+                if !needs_bands && self.states.iter().all(|it| *it == State::Rows) {
+                    let counts = manifest.counts_with(dimensions.iter().copied());
+                    adequate.extend(counts.map(|it| (it, Form::PLAIN)));
+                }
                 let rollups =
                     manifest.rollups_with(dimensions).filter(|it| !(needs_bands && it.mixes_bands));
                 adequate.extend(rollups.map(|it| (it, form.clone())));

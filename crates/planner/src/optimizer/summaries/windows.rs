@@ -1,6 +1,6 @@
 //! The latest readings of each sensor, or the first, put as a window function.
 
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Window, WindowFrameBound};
@@ -22,6 +22,8 @@ enum Meaning {
     Time,
     /// One of their values, in every row.
     Value,
+    /// A value of the row that is so many further from that end, in the order of a row number beside it.
+    Neighbour(u32),
 }
 
 /// `plan` over latest rows, if it keeps nothing of the window below it that the others bear on.
@@ -39,6 +41,9 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
         Some(meanings[index.checked_sub(schema.fields().len())?])
     };
 
+    let beyond =
+        meanings.iter().map(|it| if let Meaning::Neighbour(rows) = it { *rows } else { 0 });
+    let beyond = beyond.max().unwrap_or(0);
     let mut needs_only_ends = false;
     match plan {
         // `row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) = 1`, or `ts = max(ts) OVER (...)`.
@@ -51,8 +56,8 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
                 needs_only_ends |= match (meaning(&left), op, highest_allowed(op, &right)) {
                     (Some(Meaning::Rank), _, Some(rows @ 1..=MOST_ROWS))
                     | (Some(Meaning::DenseRank), _, Some(rows @ 1)) => {
-                        case.ends.rows = rows;
-                        true
+                        case.ends.rows = rows.saturating_add(beyond);
+                        case.ends.rows <= MOST_ROWS
                     }
                     (Some(Meaning::Time), Operator::Eq, _) => case.is_time(&right, schema)?,
                     (None, Operator::Eq, _) => {
@@ -87,11 +92,19 @@ fn numbers_rows(window: &Window) -> bool {
 /// `None` if any function of `window` would miss the rows that are left out.
 fn meanings(case: &mut Case, window: &Window) -> Result<Option<Vec<Meaning>>> {
     let (schema, mut meanings) = (window.input.schema(), Vec::new());
-    for expr in &window.window_expr {
-        let Expr::WindowFunction(function) = expr.clone().unalias_nested().data else {
-            return Ok(None);
-        };
-        let WindowFunction { fun, params } = *function;
+    let functions = window.window_expr.iter().map(|it| match it.clone().unalias_nested().data {
+        Expr::WindowFunction(function) => Some(*function),
+        _ => None,
+    });
+    let Some(functions) = functions.collect::<Option<Vec<_>>>() else { return Ok(None) };
+    // A rank is right only for the rows that it lets through, so nothing else may be beside it.
+    let is_alone = functions.len() == 1;
+    let has_only_neighbours = functions.iter().all(|it| {
+        (it.fun.name() == "row_number" || rows_ahead(it).is_some())
+            && it.params.partition_by == functions[0].params.partition_by
+            && it.params.order_by == functions[0].params.order_by
+    });
+    for function @ WindowFunction { fun, params } in &functions {
         let (start, end) = (&params.window_frame.start_bound, &params.window_frame.end_bound);
         let sees_itself = start.is_unbounded() && !matches!(end, WindowFrameBound::Preceding(_));
         let sees_all = sees_itself && end.is_unbounded();
@@ -100,10 +113,11 @@ fn meanings(case: &mut Case, window: &Window) -> Result<Option<Vec<Meaning>>> {
         }
         case.steady(&params.partition_by, schema)?;
         let mut is_by_time = |at_front| case.wants_end(&params.order_by, at_front, schema);
-        // A rank is right only for the rows that it lets through, so nothing else may be beside it.
-        let is_alone = window.window_expr.len() == 1;
         meanings.push(match fun.name() {
-            "row_number" | "rank" if is_alone && is_by_time(true)? => Meaning::Rank,
+            _ if has_only_neighbours && is_by_time(true)? => {
+                rows_ahead(function).map_or(Meaning::Rank, Meaning::Neighbour)
+            }
+            "rank" if is_alone && is_by_time(true)? => Meaning::Rank,
             "dense_rank" if is_alone && is_by_time(true)? => Meaning::DenseRank,
             "first_value" if sees_itself && is_by_time(true)? => Meaning::Value,
             "last_value" if sees_all && is_by_time(false)? => Meaning::Value,
@@ -116,4 +130,18 @@ fn meanings(case: &mut Case, window: &Window) -> Result<Option<Vec<Meaning>>> {
         });
     }
     Ok(Some(meanings))
+}
+
+/// How far ahead `function` looks, if it is `lead` or `lag` by a constant.
+fn rows_ahead(function: &WindowFunction) -> Option<u32> {
+    let offset = match function.params.args.get(1) {
+        None => 1,
+        Some(Expr::Literal(ScalarValue::Int64(Some(offset)), _)) => u32::try_from(*offset).ok()?,
+        Some(_) => return None,
+    };
+    match function.fun.name() {
+        "lead" => Some(offset),
+        "lag" => Some(0),
+        _ => None,
+    }
 }

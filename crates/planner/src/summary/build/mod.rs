@@ -7,6 +7,7 @@
 
 mod cells;
 mod combinations;
+mod counts;
 mod histograms;
 mod latest;
 mod measure;
@@ -38,6 +39,7 @@ use parquet::schema::types::ColumnPath;
 
 pub(super) use self::cells::Cells;
 pub(super) use self::combinations::{Combinations, Run};
+use self::counts::Counts;
 use self::histograms::{Histograms, Layout};
 use self::latest::Latest;
 pub(super) use self::range_detection::{BandOfColumn, Banding, Outliers};
@@ -46,7 +48,7 @@ use self::shape::Shape;
 pub(super) use self::shape::can_be_a_dimension;
 pub(super) use self::tally::{Entry, MOST_ENTRIES, Tally, encode};
 use super::extreme_time::ExtremeTime;
-use super::{Manifest, Part, Rollup};
+use super::{Granularity, Manifest, Part, Rollup};
 
 /// A smaller file is read raw in a millisecond.
 const LEAST_ROWS: i64 = 20_000;
@@ -163,7 +165,7 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
         )
     };
     let mut parts = Vec::new();
-    let Reading { rollups, latest, layout, combinations } =
+    let Reading { rollups, counts, latest, layout, combinations } =
         read(&source, (&shape, &banding), &measures)?;
     for (&(granularity, dimensions), cells) in shape.rollups.iter().zip(rollups) {
         let has_extreme_times = shape.with_extreme_times.contains(&(granularity, dimensions));
@@ -185,6 +187,15 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
         let of_column = histograms.of(column, manifest.bands.get(&name), &mut parts)?;
         manifest.histograms.extend((!of_column.is_empty()).then_some((name, of_column)));
     }
+    if let Some((dimensions, counts)) = shape.width_of_counts.zip(counts) {
+        manifest.counts = Some(Rollup {
+            granularity: Granularity::MINUTE,
+            dimensions,
+            has_extreme_times: false,
+            mixes_bands: true,
+            part: counts.finish(&mut parts)?,
+        });
+    }
     let description = manifest.into_description();
     Ok((!parts.is_empty()).then_some(Summaries { description, parts }))
 }
@@ -195,6 +206,7 @@ struct Reading {
     rollups: Vec<PartWriter>,
     /// If they are worth keeping.
     latest: Option<PartWriter>,
+    counts: Option<PartWriter>,
     layout: Layout,
     combinations: Combinations,
 }
@@ -214,14 +226,20 @@ fn read(
             (Vec::new(), new_rollups(0..0)?, new_rollups(0..usize::MAX)?);
     }
     let (mut latest, mut layout) = (Latest::new(source, shape, banding), Layout::default());
+    let counts = shape.width_of_counts.map(|width| Counts::new(source, &shape.dimensions[..width]));
+    let mut counts = counts.transpose()?;
     for batch in source.reader().build()? {
         let batch = batch?;
         let (runs, outliers) = (combinations.runs(&batch)?, banding.outliers(&batch)?);
         in_order.add(&batch, (&runs, &outliers), &combinations)?;
         latest.add(&batch, (&runs, &outliers));
         layout.add(source.times(&batch), &runs);
+        if let Some(counts) = &mut counts {
+            counts.add(source, (&batch, &runs), &combinations)?;
+        }
     }
     let mut rollups = in_order.finish(&combinations)?;
+    let counts = counts.map(|it| it.finish(&combinations)).transpose()?;
     let latest = latest.finish(&mut combinations)?;
     for rows in passes {
         for batch in source.reader().with_row_selection(rows).build()? {
@@ -234,7 +252,7 @@ fn read(
     rollups.extend(in_passes.finish(&combinations)?);
     rollups.sort_by_key(|(position, _)| *position);
     let rollups = rollups.into_iter().map(|(_, part)| part).collect();
-    Ok(Reading { rollups, latest, layout, combinations })
+    Ok(Reading { rollups, counts, latest, layout, combinations })
 }
 
 /// One summary, while it is being written.

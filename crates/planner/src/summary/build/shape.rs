@@ -29,6 +29,8 @@ const ROWS_PER_COARSE_CELL: u64 = 16;
 /// So are minutes, if they come to no more than a few megabytes a day.
 const FEW_CELLS_A_DAY: u64 = 50_000;
 const ROWS_PER_CELL_IF_FEW: u64 = 80;
+/// A count by itself is far smaller than a row.
+const ROWS_PER_COUNT: u64 = 12;
 /// The times of extremes add half to a cell. Where it stands for fewer rows than this, or than the next for a
 /// day, reading those rows is cheap enough.
 const ROWS_PER_CELL_WITH_TIMES: u64 = 128;
@@ -50,6 +52,8 @@ pub(super) struct Shape {
     pub(super) rollups: Vec<(Granularity, usize)>,
     /// Those of them that have the times of extremes.
     pub(super) with_extreme_times: Vec<(Granularity, usize)>,
+    /// How many dimensions its [counts](super::counts) have, if they are worth keeping.
+    pub(super) width_of_counts: Option<usize>,
     /// The coarsest granularity of which every time is a multiple.
     pub(super) beat: Option<Granularity>,
     /// About how many cells the largest rollup has, before outliers are set apart.
@@ -161,7 +165,14 @@ impl Shape {
                     && [first, last].iter().all(|time| extreme_time::TIMES.contains(time))
             };
             let leading = dimensions.iter().position(|it| series.first() == Some(it));
+            let by_series = dimensions.iter().rposition(|it| series.contains(it)).map(|it| it + 1);
+            let width_of_counts = by_series.filter(|&width| {
+                let counts = combinations[width].saturating_mul(buckets(Granularity::MINUTE));
+                counts <= rows / ROWS_PER_COUNT
+                    && !chosen.iter().any(|it| it.0 == Granularity::MINUTE && it.1 >= width)
+            });
             Ok(Shape {
+                width_of_counts,
                 combinations: combinations[combinations.len() - 1],
                 least_width_by_series: leading.map_or(usize::MAX, |place| place + 1),
                 dimensions,

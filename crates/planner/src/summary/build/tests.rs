@@ -62,6 +62,7 @@ async fn rollups_hold_the_states_as_they_are_defined() {
     let shape = Shape {
         dimensions: vec![1, 2],
         rollups: rollups.into(),
+        width_of_counts: None,
         with_extreme_times: Vec::new(),
         beat: None,
         cells: 100_000,

@@ -116,6 +116,47 @@ async fn no_whole_file_is_read_for_these_spellings() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn who_was_heard_from_in_each_minute_comes_from_counts() {
+    let node = farm().await;
+    let by_minute = |asked: &str| format!("SELECT date_trunc('minute', ts), {asked} GROUP BY ALL");
+    for (asked, has_counts) in [
+        ("count(*), count(DISTINCT sensor) FROM readings", true),
+        ("sensor, count(*) FROM readings WHERE field IS NULL OR field = 3", true),
+        ("field, count(DISTINCT sensor) FROM readings WHERE ts > '2026-10-24T01:27:31'", true),
+        ("sensor, count(moisture) FROM readings", false),
+        ("sensor, max(ts) FROM readings", false),
+        ("count(DISTINCT sensor) FROM readings WHERE moisture > -100", false),
+        ("count(DISTINCT sensor) FROM readings WHERE depth IS NULL", false),
+        ("count(DISTINCT ticks) FROM readings", false),
+    ] {
+        let request = Request { sql: by_minute(asked), ..Request::default() };
+        let plan = check_request(&node, request).await;
+        assert_eq!(plan.contains("by 1m [mode, field, sensor]"), has_counts, "{asked}\n{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_rows_before_the_latest_are_found_for_lead() {
+    let node = farm().await;
+    for (beside, is_found) in [
+        ("lead(depth) OVER w AS a", true),
+        ("lead(depth, 400, 0) OVER w AS a, lag(ts, 2) OVER w AS b", true),
+        ("lag(depth, -400) OVER w AS a", false),
+        ("lead(depth) IGNORE NULLS OVER w AS a", false),
+        ("lead(depth) OVER (ORDER BY sensor, ts DESC) AS a", false),
+    ] {
+        for (order, kept) in [("DESC", "n = 1"), ("ASC", "n <= 3")] {
+            let sql = format!(
+                "SELECT sensor, ts, {beside}, row_number() OVER w AS n FROM readings
+                 WINDOW w AS (PARTITION BY sensor ORDER BY ts {order}) QUALIFY {kept}"
+            );
+            let plan = check_request(&node, Request { sql, ..Request::default() }).await;
+            assert_eq!(plan.contains("first or last rows"), is_found, "{beside}\n{plan}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rows_that_each_series_has_at_another_time_are_read_by_series() {
     let node = farm().await;
     for sql in [

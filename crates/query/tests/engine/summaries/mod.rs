@@ -554,13 +554,20 @@ async fn a_test_for_null_is_free_in_files_that_have_none() {
         node.ask(&rows.replace("CAST(n % 100 /", &format!("CAST({depth} /"))).await.unwrap();
         compact_into(&node, None).await;
     }
-    for sql in [
-        "SELECT field, avg(moisture), count(*) FROM readings WHERE depth IS NOT NULL GROUP BY 1",
-        "SELECT DISTINCT ON (sensor) * FROM readings WHERE depth IS NOT NULL AND moisture IS NOT NULL ORDER BY sensor, ts DESC",
+    for (sql, read) in [
+        (
+            "SELECT field, avg(moisture), count(*) FROM readings WHERE depth IS NOT NULL GROUP BY 1",
+            "1 file: raw (depth is NULL in some rows)",
+        ),
+        // Latest rows would leave the same file raw, and a search by sensor reads less than that.
+        (
+            "SELECT DISTINCT ON (sensor) * FROM readings WHERE depth IS NOT NULL AND moisture IS NOT NULL ORDER BY sensor, ts DESC",
+            "3 files: rollups find the first or last rows",
+        ),
     ] {
         assert!(check(&node, sql).await, "{sql}");
         let plan = explain(&node, sql).await;
-        assert!(plan.contains("1 file: raw (depth is NULL in some rows)"), "{sql}\n{plan}");
+        assert!(plan.contains(read), "{sql}\n{plan}");
     }
 }
 
