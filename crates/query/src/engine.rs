@@ -28,6 +28,7 @@ use futures::{FutureExt, StreamExt};
 use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm};
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Plan, Planned};
+use crate::read_ahead::read_ahead;
 use crate::request::{Answer, Request};
 use crate::retry::{Attempt, Preparation};
 use crate::worker::{Client, Launcher, Permit, Session, Worker};
@@ -446,8 +447,10 @@ impl Engine {
                 BTreeSet::from_iter(source.needs.tables.keys().cloned().chain(behind_views));
             let anticipate = permit.call(Anticipate(likely.iter().cloned().collect())).shared();
             let read_ahead = async {
-                if doubts.is_some() && anticipate.clone().await.is_ok() {
-                    Box::pin(self.read_ahead(request, &likely)).await.ok();
+                let is_a_job =
+                    self.swarm.as_ref().is_some_and(|it| it.spreading == Spreading::Always);
+                if doubts.is_some() && !is_a_job && anticipate.clone().await.is_ok() {
+                    Box::pin(read_ahead(&self.worker, &self.tables, request, &likely)).await.ok();
                 }
                 std::future::pending().await
             };

@@ -12,41 +12,38 @@ use apiary_exec::runtime::Account;
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Statement, Views};
-use apiary_table::TableName;
+use apiary_table::{TableName, Tables};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::distributed::swarm::Spreading;
 use crate::query::Query;
-use crate::worker::{Call, Client, Context, Session};
-use crate::{Engine, Request};
+use crate::request::Request;
+use crate::worker::{Call, Client, Context, Session, Worker};
 
 /// A longer statement may take more than a round trip to plan.
 const LONGEST_SQL_BYTES: usize = 4 << 10;
 /// A worker with more statements than this has no processor to spare. A dashboard's panels count twice each.
 const MOST_RUNNING_PER_THREAD: usize = 3;
 
-impl Engine {
-    /// Reads ahead for `request`, whose `tables` somebody else must be reading. Dropping this stops the planning,
-    /// and leaves the reads that are under way for the query to take over.
-    pub(crate) async fn read_ahead(
-        &self,
-        request: &Request,
-        tables: &BTreeSet<TableName>,
-    ) -> Result<()> {
-        let is_suitable = request.sql.len() <= LONGEST_SQL_BYTES && !request.without_summaries;
-        let is_a_job = self.swarm.as_ref().is_some_and(|it| it.spreading == Spreading::Always);
-        if self.bucket.is_near() || tables.is_empty() || is_a_job || !is_suitable {
-            return Ok(());
-        }
-        let snapshots = tables.iter().map(|table| self.tables.until_recent_snapshot(table));
-        let snapshots = try_join_all(Vec::from_iter(snapshots)).await?;
-        let client = Client::new(self.worker.clone(), Account::of(request.account.user().clone()));
-        let session = Session::of_snapshots(&snapshots, request.time_zone.clone(), &client).await?;
-        let names = Vec::from_iter(tables.iter().map(TableName::to_string));
-        let views = sql::views_among(names.iter().zip(&snapshots));
-        client.call(ReadAhead { session, sql: request.sql.clone(), views }).await
+/// Reads ahead for `request`, while somebody else reads the ledgers of the tables with these `names`. Dropping
+/// this stops the planning, and leaves the reads that are under way for the query to take over.
+pub(crate) async fn read_ahead(
+    worker: &Worker,
+    tables: &Tables,
+    request: &Request,
+    names: &BTreeSet<TableName>,
+) -> Result<()> {
+    let is_suitable = request.sql.len() <= LONGEST_SQL_BYTES && !request.without_summaries;
+    if tables.member().bucket().is_near() || names.is_empty() || !is_suitable {
+        return Ok(());
     }
+    let snapshots = names.iter().map(|name| tables.until_recent_snapshot(name));
+    let snapshots = try_join_all(Vec::from_iter(snapshots)).await?;
+    let client = Client::new(worker.clone(), Account::of(request.account.user().clone()));
+    let session = Session::of_snapshots(&snapshots, request.time_zone.clone(), &client).await?;
+    let names = Vec::from_iter(names.iter().map(TableName::to_string));
+    let views = sql::views_among(names.iter().zip(&snapshots));
+    client.call(ReadAhead { session, sql: request.sql.clone(), views }).await
 }
 
 #[derive(Serialize, Deserialize)]
