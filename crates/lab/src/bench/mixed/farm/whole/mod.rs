@@ -7,6 +7,7 @@
 //! `apiary-lab history` loads the rows beforehand, and afterwards checks the answers that a run recorded.
 
 mod bill;
+mod downloads;
 mod report;
 pub mod run;
 pub mod shed;

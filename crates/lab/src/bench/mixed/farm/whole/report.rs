@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::super::report::{COLUMNS, Sample, against_target, row, write_each_question};
+use super::downloads::Download;
 use super::shed::Status;
 use crate::bench::farm::Millis;
 use crate::bench::fleet::census::Changes;
@@ -14,6 +15,8 @@ use crate::bench::fleet::timeline::Timeline;
 use crate::bench::fleet::traffic::Traffic;
 use crate::bench::questions::Class;
 use crate::proxy::Count;
+
+const DOWNLOADS_SHOWN: usize = 6;
 
 #[derive(Serialize)]
 pub(super) struct Figures {
@@ -24,6 +27,7 @@ pub(super) struct Figures {
     pub(super) machines: Machines,
     pub(super) traffic: Traffic,
     pub(super) samples: Vec<Sample>,
+    pub(super) downloads: Vec<Download>,
 }
 
 /// A fault, in seconds from the start of its act, and what followed it.
@@ -105,7 +109,11 @@ impl fmt::Display for Figures {
                  seconds from then until what was under way had ended: {cleared_s:.1?}"
             )?;
         }
-        write!(out, "  {}\n{}\n{}", self.nodes, self.machines, self.traffic)
+        write!(out, "  {}\n{}\n{}", self.nodes, self.machines, self.traffic)?;
+        for Download { key, bytes, boards } in self.downloads.iter().take(DOWNLOADS_SHOWN) {
+            write!(out, "\n  {:5} MB were read by {boards} boards of {key}", bytes / 1_000_000)?;
+        }
+        Ok(())
     }
 }
 

@@ -243,6 +243,7 @@ impl<'a> Farm<'a> {
         let figures = Figures {
             nodes: Census::take(&sheds.client()).await.since(&census),
             samples: self.samples(visits).await?,
+            downloads: sheds.largest_downloads().await?,
             aftermath: fault?.map(|during| Aftermath::of(opened, during, &timeline)),
             timeline,
             machines: Machines::of(&before, &after, took),

@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 
 use super::super::cost::{Trips, Waiting};
 use super::super::sheds::{TRUE_BOARDS_PER_SHED, card_bytes, card_bytes_per_s, fast_card, usage};
+use super::downloads::Download;
 use crate::bench::testbed::retire_nodes;
 use crate::cli::RigArgs;
 use crate::proxy::{Count, Label, Router, Trip};
@@ -89,6 +90,8 @@ pub(super) enum Order {
     Revive,
     /// Begins to record trips, and sets aside those so far for the orders below.
     TakeTrips,
+    /// Is answered with [`Download`]s.
+    LargestDownloads,
     /// Is answered with the cost of each.
     OwnCosts(Vec<Waiting>),
     /// Is answered with this shed's help to each of the `jobs` among the `waits`.
@@ -243,6 +246,9 @@ impl Boards {
                 self.until_ready().await?;
             }
             Order::TakeTrips => *self.trips.lock() = proxy.take_trips(),
+            Order::LargestDownloads => {
+                return Ok(json!(Download::largest_among(&self.trips.lock())));
+            }
             Order::OwnCosts(waits) => {
                 let trips = self.trips.lock();
                 let trips = Trips::of(&trips);

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::super::cost::{Cost, Waiting};
 use super::super::sheds::Asking;
+use super::downloads::Download;
 use super::shed::{FIRST_BOARD_PORT, ORDERS_PORT, Order, STORE_PORT, Status};
 use crate::proxy::Label;
 use crate::{Client, Counts};
@@ -75,6 +76,12 @@ impl Sheds {
 
     pub(super) async fn statuses(&self) -> Result<Vec<Status>> {
         self.ask_all(Order::Status).await
+    }
+
+    /// They are among the trips that [`Sheds::costs`] last took.
+    pub(super) async fn largest_downloads(&self) -> Result<Vec<Download>> {
+        let of_each_shed = self.ask_all::<Vec<Download>>(Order::LargestDownloads).await?;
+        Ok(Download::largest(of_each_shed.into_iter().flatten()))
     }
 
     async fn ask_all<T: DeserializeOwned>(&self, order: Order) -> Result<Vec<T>> {
