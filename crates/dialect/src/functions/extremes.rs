@@ -1,13 +1,5 @@
 //! `greatest` and `least`, where DataFusion is wrong or slow. It compares intervals part by part, and doubles
 //! by a call for each row.
-//!
-//! ```sql
-//! SELECT greatest(a, b), least(a, b, 2.5) FROM (VALUES (1e0, 'NaN'::DOUBLE), (NULL, 3e0), (4e0, NULL)) t(a, b)
-//! ----
-//! NaN 1.0
-//! 3.0 2.5
-//! 4.0 2.5
-//! ```
 
 use std::sync::Arc;
 
@@ -80,4 +72,22 @@ fn first_by(
             (0..columns[0].len()).map(first),
         ))),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nan_is_the_greatest_double_and_null_is_left_out() {
+        let column = |values: [Option<f64>; 4]| Float64Array::from_iter(values);
+        let first = column([Some(1.0), None, Some(-4.0), None]);
+        let second = column([Some(f64::NAN), Some(3.0), None, None]);
+        let args = [first, second].map(|it| ColumnarValue::Array(Arc::new(it)));
+        for (found, of_both) in [(greatest(&args), f64::NAN), (least(&args), 1.0)] {
+            let found = found.unwrap().unwrap().into_array(4).unwrap();
+            let expected = column([Some(of_both), Some(3.0), Some(-4.0), None]);
+            assert_eq!(found.to_data(), expected.to_data());
+        }
+    }
 }
