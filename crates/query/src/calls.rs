@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::distributed::swarm;
 use crate::engine::Engine;
 use crate::worker::{self, Handler, OWN_CALLS, Retirement, Worker, handler};
-use crate::{packer, pg_catalog, plan, read_ahead, views, write};
+use crate::{packer, pg_catalog, plan, planning, read_ahead, views, write};
 
 fn handlers() -> Vec<Handler> {
     let mut handlers = vec![
@@ -24,7 +24,7 @@ fn handlers() -> Vec<Handler> {
         handler::<plan::Anticipate>(),
         handler::<plan::Prefetch>(),
         handler::<plan::DiscardSummary>(),
-        handler::<plan::Plan>(),
+        handler::<planning::Plan>(),
         handler::<plan::Start>(),
         handler::<read_ahead::ReadAhead>(),
         handler::<swarm::Explain>(),

@@ -27,7 +27,8 @@ use futures::{FutureExt, StreamExt};
 
 use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm};
 use crate::packer::{self, Packer};
-use crate::plan::{Anticipate, DiscardSummary, Plan, Planned};
+use crate::plan::{Anticipate, DiscardSummary, Planned};
+use crate::planning::Plan;
 use crate::read_ahead::read_ahead;
 use crate::request::{Answer, Request};
 use crate::retry::{Attempt, Preparation};

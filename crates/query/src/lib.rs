@@ -17,6 +17,7 @@ mod engine;
 mod packer;
 mod pg_catalog;
 mod plan;
+mod planning;
 mod progress;
 mod query;
 mod read_ahead;

@@ -33,8 +33,6 @@ use futures::Stream;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
-use crate::distributed::by_shares;
-
 /// Cells are in order, so this many show whether a partial aggregate is going to merge any.
 const CELLS_PROBED: usize = 32_768;
 
@@ -46,6 +44,10 @@ const MANY_ROWS: u64 = 1_000_000;
 
 /// Up to this many rows, a thread can hold all the values of one share, and so needs no second pass for a quantile.
 const MOST_ROWS_TALLIED_BY_SHARES: u64 = 128_000_000;
+
+/// Rewrites a plan to take one share of its series at a time, given whether its aggregates keep every value.
+type ByShares =
+    fn(&Arc<dyn ExecutionPlan>, bool) -> datafusion::common::Result<Option<Arc<dyn ExecutionPlan>>>;
 
 /// Its tables are pinned and `now()` is fixed, so it gives the same answer however often it is run.
 pub(crate) struct Query {
@@ -60,6 +62,8 @@ pub(crate) struct Query {
     /// Of the answer.
     pub(crate) schema: SchemaRef,
     pub(crate) summaries: Report,
+    /// Set by whoever plans a query that will scan tables, since the rewrite belongs to a higher layer.
+    pub(crate) by_shares: ByShares,
 }
 
 impl Query {
@@ -84,6 +88,7 @@ impl Query {
         let physical = planning.physical(&logical).await?;
         let zone = TimeZone::of(planning.state.config_options());
         Ok(Query {
+            by_shares: |_, _| Ok(None),
             schema: with_zones(without_views(&physical.schema()), &meanings, &zone),
             expected_rows: apiary_exec::scan::expected_rows(&physical),
             opening_files: planning.open_ahead(&physical),
@@ -184,7 +189,7 @@ impl Query {
         let by_shares = rewrites.apply(Rewrite::SeriesOrder, || {
             match keeps_every_value && rows > MOST_ROWS_TALLIED_BY_SHARES {
                 true => Ok(None),
-                false => by_shares::wherever_it_suits(&physical, keeps_every_value),
+                false => (self.by_shares)(&physical, keeps_every_value),
             }
         })?;
         Ok(match (by_shares, two_passes) {

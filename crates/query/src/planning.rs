@@ -1,0 +1,51 @@
+//! The call that plans a query in the worker.
+
+use std::sync::Arc;
+
+use apiary_exec::error::Result;
+use apiary_exec::wire::{Columns, Held};
+use apiary_planner::optimizer::Planning;
+use apiary_planner::optimizer::summaries::partials::{Keeper, Keeping};
+use apiary_swarm::Build;
+use datafusion::sql::parser::Statement as Tree;
+use serde::{Deserialize, Serialize};
+
+use crate::distributed::by_shares;
+use crate::plan::Planned;
+use crate::query::Query;
+use crate::worker::{Call, Context, Session};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub(crate) session: Session,
+    pub(crate) tree: Held<Tree>,
+    pub(crate) without_summaries: bool,
+    pub(crate) keeping: Keeping,
+    pub(crate) build: Build,
+}
+
+impl Call for Plan {
+    type Reply = Planned;
+
+    async fn run(self, cx: Context) -> Result<Planned> {
+        let (resources, account) = (cx.resources(), cx.account());
+        let snapshots = self.session.tables.snapshots()?;
+        let packs = resources.packs.of(snapshots.iter().map(|it| &**it).collect());
+        let packs = match self.without_summaries {
+            true => None,
+            false => Some(account.time(|profile| &mut profile.ledger, packs).await),
+        };
+        let mut state = self.session.open(&cx)?;
+        state.config_mut().options_mut().extensions.insert(cx.rewrites());
+        let start_time = state.execution_props().query_execution_start_time;
+        let partials = Arc::clone(&resources.partials);
+        let keeper = Some(Keeper { partials, keeping: self.keeping, build: self.build });
+        let env = resources.bucket.env().clone();
+        let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
+        let plan = cx.run(Query::plan(planning, self.tree.take()?));
+        let mut query = account.time(|profile| &mut profile.plan, plan).await?;
+        query.by_shares = by_shares::wherever_it_suits;
+        let (columns, is_explain) = (Columns(Arc::clone(&query.schema)), query.is_explain());
+        Ok(Planned { query: Held::new(query), columns, start_time, is_explain })
+    }
+}
