@@ -37,6 +37,9 @@ The number of series and their density are true. The length is not, and the back
 | the same since some minute | 0.7 to 7.9, 26 | 1.6 to 6.5, 9.8 |
 | uploads of summaries, copies and packs, of the table | 53% | 41% |
 
+On `8862165`, which [sorts large writes](bringing-a-history-in.md), the 200,000 series took 122 s of CPU to load and tidy, against 182, and their data was uploaded once, against 2.4 times.
+Look-ups then took 0.2 to 0.8 s and routine questions 0.1 to 1.6, at a load of about 240. That is one run of 27 answers. The two runs did not alternate, and other changes lie between them.
+
 ## What is left
 
 - **Questions about every series miss their targets at a million.** Up to seven files are in no pack, and are read raw. Each pack has a latest row for every series.
