@@ -33,6 +33,19 @@ The peers had their own tables in order of sensor and time, and ClickHouse its d
 Two changes were too small to show through the noise, and are given by their share of the profile. Searching for the place of a late row, where all rows were sorted, took the merge from 11% of `lag` to 4%.
 Buckets of time took the as-of join's search from 0.17 s to 0.11. We had expected 0.05, but it now waits for memory and not for branches.
 
+## All together, on release builds
+
+`apiary-lab operators --rows 30000000 --repeats 2` gave 3.1 times ClickHouse before, at a load of 30 to 60, and [3.8 times](../docs/benchmarks.md#one-query-at-a-time) with `8862165`, at 200 to 400. The percentile now ties, 36 against 35.
+A node of each build was also asked at the same moment, in two rounds. These are CPU seconds:
+
+| | filter | `corr` | `lag` | islands | percentile | as-of join |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 0.10, 0.15 | 0.19, 0.20 | 0.74, 0.72 | 1.75, 1.49 | 1.12, 1.00 | 0.58, 0.48 |
+| `8862165` | 0.09, 0.10 | 0.16, 0.13 | 0.48, 0.59 | 1.32, 1.02 | 0.55, 0.46 | 0.44, 0.38 |
+
+With that build the three highest readings take 0.25 s, the islands 2.8, the as-of join by sensor 3.6, the self-join 6.5 and the median by sensor 1.4.
+We still do not know why ClickHouse is so much slower here than it was on tidy rows. Against [those figures](operators-on-runs.md#figures), our filter and `corr` would lose.
+
 ## Options that were not built
 
 - **A streaming merge join of two scans in series order.** The partitions of each scan advance together, so two scans could each wait for the other. Nor does a scan say how far it has come, so the rows of a series that only one side has could never be let go.
@@ -53,6 +66,6 @@ A ranking by groups of two or three rows drops nothing, and finds that out after
 | `lag`, islands | No function has over 8%. Rows are copied by the merge, again to put a series' last rows before them, and again to shift them. A running sum builds a frame and a 16-byte state for each row. |
 | percentile | The kernel has a quarter, for reading 139 MB from the disk's cache twice. The histogram has 9%. |
 | self-join | DataFusion's hash table, 30%. The as-of join's index over the same rows takes half the time, and could serve equal times too. |
-| median by sensor | The kernel, 43%: the lists are copied to states and back, in blocks that are mapped afresh. It is still three times ClickHouse's time. |
+| median by sensor | The kernel, 43%: the lists are copied to states and back, in blocks that are mapped afresh. It still takes twice ClickHouse's time. |
 
 Tasks of the swarm finish islands early and drop beaten rows, but do not go by shares or sort by runs. Nothing was run on aarch64; no code here names an instruction set.
