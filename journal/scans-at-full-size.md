@@ -71,7 +71,8 @@ Estimates took groups for a tenth of their rows, so a join of readings to their 
 ## Empty disks
 
 `--acts empty-disks` on that slice took 58 s, where the scan's 60 MB or so need 4 to 7. The nodes fetched 360 MB meanwhile, since they began at once to fetch all columns of their tiles again, and other questions were being asked.
-Fetching ahead now pauses while a node's queries fetch, for up to 30 s at a time. That has not been measured, so the aim of 1.25 times stands missed.
+Fetching ahead now pauses while a node's queries fetch, for up to 30 s at a time. A later run took 12.5 s and 76 MB, and kept the busiest link at work for 8.2 s: 1.5 times, where the aim is 1.25.
+That run had a quieter machine, other changes and no act before it, so it does not show what the pause gains by itself.
 
 ## Not done, and why
 
