@@ -40,6 +40,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [How many questions need no raw scan](fewer-raw-scans.md)
 - [One sensor's six months, over a thin link](one-sensor.md)
 - [Fetching only the cells that a question needs](pages-and-shards.md)
+- [The worst spellings of look-ups and value questions](the-worst-spellings.md)
 - [Half a million groups, and the round trips before them](a-long-answer.md)
 - [Our own scan, and time in microseconds](scan.md)
 - [Windows over the stored order](series-order.md)
