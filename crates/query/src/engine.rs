@@ -1,4 +1,4 @@
-//! The way in: SQL text to an answer.
+//! The engine's entry point, which takes a statement from SQL text to an answer, with its retries.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -40,9 +40,11 @@ const SLOW: Duration = Duration::from_secs(1);
 /// Metrics are given without the latest from a worker that takes longer than this.
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A job takes more round trips than this from landing to answering, so a look for one holds for that long.
+/// A job takes more than this many round trips from being posted to being answered. So after a look
+/// finds no job for a query id, no job can answer that id for this long.
 const JOB_TAKES_ROUND_TRIPS: u32 = 6;
-/// On a distant store these last for about three seconds. A longer query can afford a round trip at its end.
+/// How many times a running query repeats the look for a job with its id. On a distant store that
+/// covers about three seconds, and a longer query can afford one more round trip at its end.
 const MOST_LOOKS_FOR_A_JOB: usize = 10;
 
 /// Executes SQL on one node. Clones share everything.
@@ -51,7 +53,7 @@ pub struct Engine {
     pub(crate) tables: Tables,
     pub(crate) bucket: Bucket,
     pub(crate) worker: Worker,
-    /// The worker's, if that is in this process.
+    /// The worker's resources, if the worker runs in this process.
     local: Option<Resources>,
     buffers: Buffers,
     restorer: Arc<Restorer>,
@@ -138,7 +140,8 @@ impl Engine {
         if request.without_partials || self.keeping == Keeping::Never {
             rewrites.forgo(Rewrite::KeptPartials);
         }
-        // Tests take such a request for the reference, which should share little code with the rest.
+        // Tests use a request without summaries as their reference answer, so it should share
+        // little code with the optimised paths.
         if request.without_summaries {
             rewrites.forgo(Rewrite::SortedWindows);
         }
@@ -235,7 +238,8 @@ impl Engine {
         let statement = request.in_its_transaction(statement, rewrites).await?;
         match statement {
             Statement::Query(source) => {
-                // The last round trip to the ledger is made while the query runs.
+                // The snapshots' last check against the ledger is made while the query runs.
+                // `doubts` collects those checks, and no row is returned until they have passed.
                 let doubts = Doubts::default();
                 let planned = self.plan(
                     request,
@@ -247,7 +251,8 @@ impl Engine {
                 );
                 let id = request.query_id.as_deref();
                 let checked = OptionFuture::from(id.map(|id| self.tables.check_id_for_query(id)));
-                // `Err` is an answer that the id has had already, for which nothing need be planned.
+                // `Err` is not a failure here. It carries the answer that is already recorded for
+                // this query id, and makes `try_join!` drop the planning.
                 let unless_answered = async {
                     let (earlier, checked) = tokio::join!(self.earlier(request, rewrites), checked);
                     match checked.transpose().map_err(Error::from).and(earlier) {
@@ -297,8 +302,9 @@ impl Engine {
         }
     }
 
-    /// The outcome of `run`, and whether a recent look has found no job with the id of `request`, as one did that
-    /// began at `looked_at`. Others are made meanwhile, so that a short query need not end with a round trip for it.
+    /// Returns the outcome of `run`, and whether a recent look has found no job with the id of
+    /// `request`. The caller's own look began at `looked_at` and found none. The look is repeated
+    /// while `run` is under way, so that a short query need not end with a round trip for it.
     async fn watching_for_job<T>(
         &self,
         request: &Request,
@@ -348,7 +354,7 @@ impl Engine {
         })
     }
 
-    /// Waits for leave to run work of `class` in this process.
+    /// Waits until work of `class` is admitted to run in this process.
     ///
     /// # Panics
     /// Unless the engine was made by [`Engine::new`].
@@ -407,11 +413,13 @@ impl Engine {
         doubts: Option<&Doubts>,
         is_query: bool,
     ) -> Result<(Catalog, Planned)> {
-        // Somebody may have had the answer of the first job, and the id must not give another.
+        // If an earlier job has this query id, its snapshots are read again: a client may have had
+        // that job's answer, and one id must not give two answers.
         let read_snapshot = async {
             Result::Ok(match &self.swarm {
                 Some(swarm) if rewrites.abandoned_jobs() == 0 => {
-                    // A write has one outcome by its ledger.
+                    // A write needs no earlier snapshot, because the ledger already gives its id
+                    // only one outcome.
                     match is_query && !rewrites.has_abandoned_versions() {
                         true => swarm.read_snapshot_of_another_build(request, &self.tables).await?,
                         false => ReadSnapshot::default(),
@@ -424,7 +432,8 @@ impl Engine {
                 None => ReadSnapshot::default(),
             })
         };
-        // There is hardly ever such a job, so the ledgers are read meanwhile. `Err` ends that reading.
+        // There is hardly ever an earlier job, so the latest snapshots are read while it is looked
+        // for. If one is found, `Err` makes `try_join` drop that read.
         let unless_earlier = read_snapshot.map(|found| match found {
             Ok(found) if found.snapshots.is_empty() => Ok(found),
             found => Err(found),
@@ -487,7 +496,8 @@ impl Engine {
         }
     }
 
-    /// A job that is joined has its own plan, so it does not matter if planning has failed since.
+    /// Joins the `earlier` job with this query id if there is one, and otherwise runs `planned`. A
+    /// job has its own plan, so a planning error is ignored when one is joined.
     pub(crate) async fn run(
         &self,
         request: &Request,
@@ -543,8 +553,9 @@ impl Engine {
     }
 }
 
-/// `request` under the id of this attempt's job. Every node that is sent it comes to the same one,
-/// since each finds the earlier jobs to have failed in the same way.
+/// Returns `request` with the id of this attempt's job: each abandoned job is followed by one whose
+/// id is derived from its own. Every node that is sent the request arrives at the same id, since
+/// each finds the earlier jobs to have failed in the same way.
 fn as_a_job<'a>(request: &'a Request, rewrites: &Rewrites) -> Cow<'a, Request> {
     let mut request = Cow::Borrowed(request);
     for _ in 0..rewrites.abandoned_jobs() {

@@ -33,7 +33,8 @@ use futures::Stream;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
-/// Cells are in order, so this many show whether a partial aggregate is going to merge any.
+/// How many rows of a rollup a partial aggregate reads before deciding whether it is worth doing.
+/// The rows are sorted, so this many show whether it will merge any.
 const CELLS_PROBED: usize = 32_768;
 
 /// An answer of no more rows is nearly always whole before any of it has left.
@@ -49,17 +50,19 @@ const MOST_ROWS_TALLIED_BY_SHARES: u64 = 128_000_000;
 type ByShares =
     fn(&Arc<dyn ExecutionPlan>, bool) -> datafusion::common::Result<Option<Arc<dyn ExecutionPlan>>>;
 
-/// Its tables are pinned and `now()` is fixed, so it gives the same answer however often it is run.
+/// A planned query. Its tables are pinned and `now()` is fixed, so it gives the same answer however
+/// often it is run.
 pub(crate) struct Query {
     pub(crate) planning: Planning,
-    /// Optimised.
+    /// The logical plan, after optimisation.
     pub(crate) logical: LogicalPlan,
-    /// For this node alone. The first run takes it, because a physical plan can run only once.
+    /// The physical plan for running on this node alone. The first run takes it, because a physical
+    /// plan can run only once.
     physical: Mutex<Option<Arc<dyn ExecutionPlan>>>,
     opening_files: Option<SpawnedTask<()>>,
     /// What its scans are expected to read.
     expected_rows: u64,
-    /// Of the answer.
+    /// The schema of the answer.
     pub(crate) schema: SchemaRef,
     pub(crate) summaries: Report,
     /// Set by whoever plans a query that will scan tables, since the rewrite belongs to a higher layer.
@@ -224,7 +227,9 @@ impl Query {
     }
 }
 
-/// What is read before any row comes of it does not count, since the query can still start again then.
+/// The memory that scans in series order need for the texts of overlapping files. Scans below a
+/// sort or aggregate that emits only at its end are left out: if they lack memory no row has been
+/// sent, so the query can still start again.
 fn overlapping_text_bytes(plan: &Arc<dyn ExecutionPlan>) -> usize {
     let gathers = plan.is::<SortExec>() || plan.is::<AggregateExec>();
     if gathers && plan.properties().emission_type == EmissionType::Final {
@@ -234,7 +239,8 @@ fn overlapping_text_bytes(plan: &Arc<dyn ExecutionPlan>) -> usize {
     own_bytes + plan.children().into_iter().map(overlapping_text_bytes).sum::<usize>()
 }
 
-/// Many views can show one long string, which the answer has to spell out for each.
+/// Cuts `batch` into slices that stay small once Arrow's string views are expanded. Many views can
+/// point to one long string, which the answer must copy for each row.
 fn parts(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
     let longest = |column: &ArrayRef| match column.data_type() {
         DataType::Utf8View => column.as_string_view().lengths().max(),

@@ -1,8 +1,9 @@
 //! Fetching what a query will need while the head of the ledger is being found.
 //!
-//! A node knows its tables as they were a few versions ago one round trip before it knows the head, and those have
-//! nearly the same files. So on a distant store the query is first planned against them, and the files of that plan are
-//! opened. The plan is thrown away: this only warms the cache, and any of it may fail.
+//! One round trip before a node finds the head, it already has a state of each table that is a few
+//! versions old, with nearly the same files. So on a distant store the query is first planned
+//! against those states, and the files of that plan are opened. The plan is thrown away: this only
+//! warms the cache, and any of it may fail.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

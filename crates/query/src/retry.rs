@@ -11,7 +11,8 @@ use apiary_exec::runtime::Class;
 use apiary_upkeep::packs::is_pack_key;
 use apiary_upkeep::partials::is_partial_key;
 
-/// A node that joins a restarted job may have to pass several earlier jobs that came to nothing.
+/// How many times a statement starts again because a version that it read is no longer kept. A node
+/// that joins a restarted job may have to pass several earlier jobs that came to nothing.
 const MOST_CHANGES_OF_VERSIONS: usize = 4;
 
 /// How often a statement is run again because its worker died of something else.

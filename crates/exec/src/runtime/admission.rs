@@ -1,6 +1,6 @@
 //! Who may run now.
 //!
-//! There are three admission classs. Every statement starts in the first, which only bounds how many are under way,
+//! There are three admission classes. Every statement starts in the first, which only bounds how many are under way,
 //! and which none may stay in for long. The places of the second are [grants](super::memory) of memory.
 //! Queries for the swarm have the third, which keeps one node from filling the board. Beside those are a
 //! few places in the [fast path](super::fast_path), and for queries that only wait for a slow client.

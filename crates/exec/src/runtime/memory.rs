@@ -440,7 +440,7 @@ struct Held {
     grant: Option<Place>,
     /// The bytes of that grant.
     granted: usize,
-    /// What it holds in the admission classs apart from that grant.
+    /// What it holds in the admission classes apart from that grant.
     place: Option<Place>,
     may_borrow: bool,
     /// The part of the total that is taken from the reserve.

@@ -27,7 +27,7 @@ pub async fn light(runner: &Runner) -> Permit {
     runner.admit(Class::Light, &Account::default()).await.unwrap()
 }
 
-/// Takes a light statement through the admission classs, as the node does.
+/// Takes a light statement through the admission classes, as the node does.
 async fn serve<T, F>(
     runner: &Runner,
     account: &Account,

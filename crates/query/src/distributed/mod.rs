@@ -15,9 +15,9 @@
 //! 4. Every descriptor carries a checksum of the rows that were read to make it. No task, and no
 //!    answer, begins until its inputs add up to exactly the snapshot's files ([`proof`]).
 //!
-//! Scans are cut into [`tiles`] of series and time, which go to the nodes whose cards hold them ([`placement`]).
-//! Other files go where they are likeliest to be cached ([`homes`]). Which node does run a task, and which
-//! attempt wins, is not decided here.
+//! Scans are cut into [`tiles`] of series and time, which go to the nodes whose disks hold them
+//! ([`placement`]). Other files go where they are likeliest to be cached ([`homes`]). Which node
+//! does run a task, and which attempt wins, is not decided here.
 //!
 //! An operator whose keys follow the tiles needs no shuffle ([`colocation`]). Windows by series are shared
 //! [`by_time`] where their frames allow it, and so are the running counts that find [`islands`].
@@ -90,7 +90,7 @@ pub struct StagedPlan {
     /// Tells this query's outputs from any other's, and salts its checksums.
     id: u64,
     query_spec: QuerySpec,
-    /// Of the marked plan that the query spec gave on the node that took the query.
+    /// The fingerprint of the marked plan that the query spec gave on the node that took the query.
     fingerprint: u64,
     sizes: Sizes,
     /// The table that each scan reads, by the number in its mark.
@@ -115,7 +115,7 @@ pub struct Stage {
     pub relay: Option<Relay>,
     /// Whether [`Joins::Merged`] would make a difference to its tasks.
     pub has_joins: bool,
-    /// The input of which it reads the boundaries, and not the other rows.
+    /// The input stage, if any, of which this stage reads only the boundary rows.
     mends: Option<usize>,
     /// Whether its tasks can be cut into parts, for the other holders of their tiles.
     has_parts: bool,
@@ -130,7 +130,8 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// Whether the size of its inputs says all about its cost, so that it may be left undone.
+    /// Whether the stage only reads other stages' outputs. Their size then gives its cost, so if
+    /// they are small the node that answers can run it, without tasks.
     fn is_optional(&self) -> bool {
         self.scan_tasks == 0 && !self.inputs.is_empty()
     }

@@ -4,10 +4,11 @@
 //! weight for every row that it really decoded, or ruled out by statistics. The ledger says what
 //! the sum must be. Addition ignores order, so it does not matter which task read what.
 //!
-//! A task that reads a part of another's output takes over a *share* of its checksums. Shares are
-//! pseudo-random numbers made so that those of any tiling add up to one, and nothing else does but
-//! by a chance of about 2^-60. So the checksums of each stage's outputs add up to the ledger's sum
-//! again exactly if, at every stage below, every part was consumed once.
+//! A task that reads a part of another's output takes over that output's checksums, multiplied by
+//! the part's *share*. Shares are pseudo-random numbers that add up to one if the parts cover the
+//! output with no gap or overlap, and otherwise do so only by a chance of about 2^-60. So the
+//! checksums of each stage's outputs add up to the ledger's sum again exactly if, at every stage
+//! below, every part was consumed once.
 //!
 //! A scan or an exchange that is cut short by the operator above it, such as a limit that has rows
 //! enough, counts as read: leaving those rows out is the query's own decision.
@@ -45,7 +46,9 @@ pub(super) fn of_files(id: u64, files: &[ScanFile]) -> Checksum {
     files.iter().map(|file| of_rows(id, file, file.rows)).sum()
 }
 
-/// The share of whoever takes the items `taken` out of `of`. Those of neighbours telescope.
+/// The share of a task that takes the items `taken` out of `of`. It is the difference of a hash at
+/// the two ends of the range, so the hashes cancel between adjacent ranges, and the whole adds up
+/// to one.
 pub(super) fn share(taken: Range<usize>, of: usize) -> Checksum {
     let up_to = |item: usize| match item {
         0 => Wrapping(0),
@@ -112,7 +115,8 @@ impl Witness {
         Arc::new(Self { id, partitions, pieces, finished: Mutex::default() })
     }
 
-    /// To be asked once the operators above the scan have finished.
+    /// The scan's checksum, to be asked for once the operators above it have finished. If they
+    /// stopped any partition early, as a limit does, all of the scan's pieces count as read.
     pub(super) async fn checksum(&self, context: &TaskContext) -> Result<Checksum> {
         let finished = self.finished.lock().clone();
         if finished.len() == self.partitions {

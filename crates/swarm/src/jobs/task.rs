@@ -38,11 +38,14 @@ pub(super) const DEATHS_BEFORE_QUARANTINE: usize = 3;
 /// bad luck, so only a limit can stop it. Chance does not reach this one: if every other attempt
 /// lost its node, it would fail one task in 65,000.
 const MOST_DEATHS: usize = 16;
-/// A fault is a node's own until it has been met this many times, by as many nodes if there are.
+/// A failure is blamed on the node, and not on the task, until it has happened this many times, on
+/// as many different nodes if the swarm has them.
 pub(super) const FAULTS_THAT_AGREE: usize = 4;
-/// In case the nodes that have yet to try never come.
+/// The task fails after this many failed attempts in all, in case the nodes that have yet to try
+/// never do.
 const MOST_FAULTS: usize = 32;
-/// Interruptions are nobody's fault, but even they must end.
+/// The task fails after this many attempts were handed back. They say nothing against it, but it
+/// must not be retried for ever.
 const MOST_HAND_BACKS: usize = 32;
 
 /// One node's try at a task.
@@ -120,13 +123,15 @@ pub(super) struct State {
 pub(super) enum Change {
     /// Starts an attempt, unless somebody else has since the claimant decided to.
     Claim { attempts_seen: usize, job_known_for: Duration },
-    /// Ends the task. Only under a hold.
+    /// Ends the task. A node may publish only while its lease names this chain, so that fencing the
+    /// node also stops this.
     Publish(Ending),
-    /// Ends the node's attempt, and counts against the task. That fails for this reason if nobody is
-    /// running it, and it has now failed so many `times`, on so many different `nodes`.
+    /// Ends the node's attempt, and counts against the task. The task itself fails with `why` if
+    /// nobody is running it, and it has now failed at least `times` times, on at least `nodes`
+    /// different nodes.
     Fail { reason: String, why: Failure, times: usize, nodes: usize },
-    /// Ends the node's attempt, and does not. A node that outlives its fence says so in this way,
-    /// since then the task evidently did not kill it.
+    /// Ends the node's attempt without counting against the task. A node that finds itself alive
+    /// after being fenced also hands back, to record that the task did not kill it.
     HandBack(String),
     /// Shuts the node out. It is made by others in the node's name.
     Fence,
@@ -200,7 +205,8 @@ impl State {
         died.enumerate().filter(had_started).count()
     }
 
-    /// Whether the task will have cost all the nodes that it may, if its holders turn out to be dead.
+    /// Whether the task would reach `MOST_DEATHS` if every node that is running it turned out to be
+    /// dead.
     pub(super) fn is_at_death_limit(&self) -> bool {
         self.deaths() + self.holders().count() >= MOST_DEATHS
     }
@@ -223,7 +229,7 @@ impl State {
                 attempt.into_iter().for_each(|attempt| attempt.state = Expired);
                 next.fenced.push(node);
             }
-            // The node takes up an attempt that it had dropped without a word.
+            // The node resumes an attempt of its own whose end it never recorded.
             (Change::Claim { .. }, Some(attempt)) => attempt.state = Running,
             (Change::PresumeDead, Some(attempt)) => attempt.state = Expired,
             (Change::Claim { attempts_seen, job_known_for }, None)
@@ -352,7 +358,8 @@ impl Closer for TaskCloser {
             cursor.append(node, &Change::Fence).await.map(drop)
         };
         match fence.await {
-            // Damage fails the job, and must not keep the node in the roster as well.
+            // A damaged chain fails the job anyway. It counts as closed, or the fencing would never
+            // end and the node would stay in the roster.
             Err(error) if error.is_damage() => Ok(()),
             fenced => fenced,
         }

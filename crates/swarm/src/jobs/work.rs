@@ -7,10 +7,10 @@
 //! for a sleeping swarm to do what that node could have done meanwhile.
 //!
 //! Standing by is one rule: *if a task's attempts have not changed for long enough, make one.* That
-//! is work stealing when there is no attempt, a race when there is a slow one, and recovery when
-//! there is a dead one. It needs no word from the holder, so it also covers a node whose heart beats
-//! while its disk is stalled. Long enough is longer for a task whose data its own node has cached, and
-//! for a node that [reports progress](super::reports).
+//! is work stealing when there is no attempt, speculative execution when there is a slow one, and
+//! recovery when there is a dead one. The rule needs no word from the node that runs the task, so
+//! it also covers one that sends heartbeats while its disk is stalled. The wait is longer for a
+//! task whose data its own node has cached, and for a node that [reports progress](super::reports).
 //!
 //! A node that is slow with the first of several tasks will be slower still with the rest. So as soon as
 //! that one is overdue they all are, and each goes to another node.
@@ -41,8 +41,9 @@ const OWN_AT_ONCE: usize = 16;
 const ADOPTED_AT_ONCE: usize = 8;
 const FIRST_ADOPTION: Duration = Duration::from_secs(3);
 const TIME_PER_ADOPTER: Duration = Duration::from_secs(1);
-/// In a large swarm adopters cost real money. They are seldom needed unless many nodes have died,
-/// and then nearly every node has had to take some task over. Until it has, it adopts more slowly.
+/// In a large swarm the adopters' polls cost real money. They are seldom needed unless many nodes
+/// have died, and then nearly every node has had to take some task over. So a node that has taken
+/// none over adopts more slowly, by a factor of the number of nodes divided by this.
 const NODES_PER_SLOWING: f64 = 50.0;
 const MOST_SLOWING: f64 = 8.0;
 
@@ -58,22 +59,27 @@ const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(6);
 /// A slow attempt may be a dead node, and the task what killed it. So once two attempts have come to
 /// nothing, another node is risked only after their deaths would have been noticed.
 const BEFORE_THIRD_NODE: Duration = Duration::from_secs(15);
-/// Three holders that stay alive for that long have a long task, and a fourth will hardly be quicker.
+/// The wait before a fourth node runs a task beside three others. If all three stay alive for this
+/// long, the task is simply long, and a fourth will hardly be quicker.
 const BEFORE_FOURTH_HOLDER: Duration = Duration::from_secs(75);
 /// How long others go first, at a task that this node has tried in vain or that might kill it.
 const HOLD_BACK: Duration = Duration::from_secs(4);
-/// Each fault doubles that, so many times at most. It will most likely recur, and others may be busy.
+/// Each repeated failure on this node doubles `HOLD_BACK`, at most this many times. The failure
+/// will most likely recur here, and the other nodes may be busy.
 const MOST_DOUBLINGS: usize = 3;
-/// Most attempts are over sooner than this, and watching a lease costs requests.
+/// How long an attempt runs before its node's lease is watched. Most attempts are over sooner, and
+/// watching costs requests.
 const WATCH_AFTER: Duration = Duration::from_secs(3);
 /// A task that has waited this long for this node to be idle gets its turn with the rest.
 const SPARE_FOR: Duration = Duration::from_secs(3);
-/// A board's share of a shed's line. It turns the bytes that a stand-by would fetch into a wait.
+/// The assumed bandwidth of one computer on its site's shared link. It turns the bytes that a
+/// stand-by would have to fetch into extra time for the node that has them cached.
 const FETCHED_BYTES_PER_SECOND: f64 = 1e6;
 /// A node that is later than this with its own task is in trouble, whatever it has cached.
 const LONGEST_GRACE: Duration = Duration::from_secs(1);
-/// Even the client's node leaves a task that takes this long to fetch until its own node can have woken.
-/// Only then is a dead node told from a sleeper and rested, and it would cost the next job as much again.
+/// If a task's data takes this long to fetch, even the node with the client waits until the task's
+/// owner has had time to see the job. Only then can a dead owner be told from one that polls
+/// slowly, and be left out of later jobs. Otherwise it would delay the next job as much again.
 const WORTH_WAKING_FOR: Duration = Duration::from_millis(400);
 const SLOWEST_LOOK: Duration = Duration::from_secs(2);
 /// On a slow store jobs last long and gather stand-bys, whose looks would crowd out the work itself.
@@ -149,7 +155,8 @@ impl Work {
 
     async fn run_own(&self, task: TaskId) {
         let Some(inputs) = self.view.inputs(task, Pace::Eager).await else { return };
-        // Staked before the wait for a task permit, so that one heartbeat names all of this node's tasks.
+        // The hold on the task's chain is asked for before the wait for a task permit, so that one
+        // heartbeat names all of this node's tasks.
         let stake = Stake::new(&self.worker, &self.view, task);
         let mut reported = self.reports.take_in_hand(&self.view, task);
         self.backlog.change(|backlog| *backlog += 1);
@@ -161,7 +168,9 @@ impl Work {
         self.stand_by(task, 0).await;
     }
 
-    /// Each node draws a lot for each task, and lots come up at a fixed rate for the whole swarm.
+    /// Waits until this node should adopt a task. `lot` is a hash of the node and the task, and
+    /// sets the wait. The wait is scaled by the number of nodes, so that a task gains adopters no
+    /// faster in a larger swarm.
     async fn await_adoption(&self, lot: u64) {
         loop {
             let (roster, participant_set) =
@@ -175,7 +184,8 @@ impl Work {
             let wait = TIME_PER_ADOPTER
                 .max(self.slow_look())
                 .mul_f64(slowing * nodes * lot as f64 / u64::MAX as f64);
-            // Otherwise every lot would have come up by the end of an outage.
+            // The wait starts again after an outage, or every node would adopt every task as soon
+            // as the store came back.
             let started = self.started.max(self.worker.board.followed_since());
             let left = started + FIRST_ADOPTION + wait - self.env().now();
             // Trouble, or a roster that shrinks, may bring our turn forward meanwhile.
@@ -228,7 +238,8 @@ impl Work {
                 let earliest = kept.max(left.map(|&(until, _)| until));
                 self.deadline(task, rank, seen, since).max(earliest.unwrap_or(since))
             };
-            // Asking before the deadline, too, finds the claim that starts the real clock.
+            // The task is polled before the deadline too, because a claim that is found moves the
+            // deadline.
             let routine = (env.since(ready) / 2).max(self.step() * 4).min(SLOWEST_LOOK);
             let pause = (deadline(&seen, since) - env.now()).min(routine);
             let news = async {
@@ -257,7 +268,8 @@ impl Work {
             if was_away && (state.attempts != seen.attempts || state.holders().count() > 0) {
                 (seen, since) = (state, env.now());
             } else if state.has_only_lost_holders_since(&seen) {
-                // The wait is for those who are left, and they have had it since their claims.
+                // The wait does not start again, since the remaining holders have been running
+                // since their own claims.
                 seen = state;
             } else if state.attempts != seen.attempts {
                 (since, seen) = (self.changed_by(&state), state);
@@ -424,7 +436,8 @@ impl Work {
         let alone = seen.unexplained() + 1 >= DEATHS_BEFORE_QUARANTINE;
         let is_orphan =
             seen.holders().count() == 0 && (!seen.attempts.is_empty() || self.has_lost_owner(task));
-        // While the swarm sleeps, the client's node is all there is, and should use every task permit.
+        // Until the other nodes have had time to see the job, only the node with the client can
+        // work on it, so it should use every task permit.
         let is_only_hope = self.view.has_client() && asked < self.all_awake();
         let is_due = is_orphan || is_only_hope || self.view.is_owner_behind(task);
         let idle_for = if is_due { Duration::ZERO } else { SPARE_FOR };

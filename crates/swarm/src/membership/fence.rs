@@ -2,9 +2,10 @@
 //!
 //! A watcher reads the slot of the node's next heartbeat directly; listings play no part. It fences
 //! only after a whole lease time in which that slot stayed empty *and its own requests were
-//! answered promptly*. Otherwise an outage, or the watcher's own pause, would end with everybody
-//! burying everybody. Such a trouble stops the count and does not undo it, or frequent troubles would
-//! keep the dead alive. Being wrong costs the node its id and some work, never an answer.
+//! answered promptly*. Otherwise an outage, or the watcher's own pause, would end with healthy
+//! nodes fencing each other. An outage or pause suspends the count of silent time without resetting
+//! it, since frequent ones would otherwise keep a dead node from ever being fenced. Fencing a live
+//! node by mistake costs it its id and some work, but never causes a wrong answer.
 //!
 //! A node of an older format is fenced whether or not it is silent. It is only given the time to hear
 //! that the format has been raised, and to exit.
@@ -34,7 +35,8 @@ const FIRST_POLL: Duration = Duration::from_millis(250);
 /// How far two nodes' estimates of the store's time may differ. They only steer the polling.
 const CLOCK_ERROR: Duration = Duration::from_secs(2);
 const SLOWEST_POLL: Duration = Duration::from_secs(5);
-/// A node that said it would be long may have taken up work since, and died at it.
+/// The longest sleep between looks at a node that may be given work. Though it announced a long
+/// interval, it may since have taken up work and died.
 const LONGEST_SLEEP: Duration = Duration::from_secs(45);
 /// A node whose beat is overdue needs no more time than this to get it through.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(50);
@@ -45,7 +47,7 @@ const TIME_TO_EXIT: Duration = Duration::from_secs(1);
 /// Cursors are only a saving, so a full table is simply emptied.
 const MOST_CURSORS: usize = 4_096;
 
-/// What passes between the watch of a node and whoever keeps it. All of it is hints.
+/// Hints that pass between the loop that watches a node and its caller. They affect only timing.
 pub(crate) trait Watcher: Sync {
     /// Is told whether the node looks late.
     fn note_overdue(&self, _is_overdue: bool) {}
@@ -153,7 +155,8 @@ impl Fencer {
         Ok(Some((from, head)))
     }
 
-    /// How the lease ended, or `None` if we have strayed into its deleted part.
+    /// Follows `node`'s lease and returns how it ended. `None` if the slot that was read proves to
+    /// be below the lease's floor, in which case the caller starts again.
     async fn follow(&self, node: NodeId, watcher: &impl Watcher) -> Result<Option<NodeState>> {
         let chain = lease::chain(&self.bucket, node);
         let (mut next, mut entry) = match self.head(node).await? {
@@ -184,7 +187,9 @@ impl Fencer {
                 },
                 Entry::Fence { mut holdings, floors_read } => {
                     tracing::info!(%node, "fencing a silent node");
-                    // This fence may be a stale write. If so the holder has stopped, but with more than it names.
+                    // This fence may be a stale write. If so, the node has stopped, but it may have
+                    // held more chains than the fence names, so every chain that it could have held
+                    // is closed.
                     if self.floors.recent().await?.may_be_too_low(floors_read) {
                         holdings.extend(self.possible_holdings().await?);
                     }
@@ -194,7 +199,8 @@ impl Fencer {
                 Entry::Closed(state) => return Ok(Some(state)),
                 Entry::Damaged => {
                     let mut beat = self.guess_beat(node, Slot(next.0 - 1)).await?;
-                    // The damaged beat may have been the first to name any of them.
+                    // The damaged heartbeat may have named new holdings, so every possible one is
+                    // assumed.
                     beat.holdings.extend(self.possible_holdings().await?);
                     entry = Entry::Beat(beat);
                     continue;
@@ -226,8 +232,8 @@ impl Fencer {
         Ok(())
     }
 
-    /// A newer entry once `next` is filled, or `None` after a lease time of witnessed
-    /// silence.
+    /// Returns a newer entry once the slot `next` is filled, or `None` once it has stayed empty for
+    /// a lease time during which the store answered this watcher promptly.
     async fn await_beat(
         &self,
         node: NodeId,
@@ -246,7 +252,8 @@ impl Fencer {
                 .min(env.now().max(expected) + LONGEST_PATIENCE)
         };
 
-        // Looking a little late finds the beat with one GET. One long overdue may have many after it.
+        // Polling a little after the heartbeat is due finds it with one GET. If it is long overdue,
+        // many more may have followed it, so the head of the chain is searched for instead.
         let (is_behind, margin) = (is_overdue(), step.min(CLOCK_ERROR));
         let (mut deadline, mut pause, mut looked_at) = (give_up_at(), FIRST_POLL, env.now());
         let mut was_answered = true;
@@ -256,10 +263,12 @@ impl Fencer {
         } else {
             LONGEST_SLEEP
         };
-        // After a trouble, a node that rests is in no hurry.
+        // After an outage, a node that may rest retries its heartbeat only seldom. It is not
+        // reported as overdue before this moment.
         let mut excused_until = None;
         loop {
-            // In an outage every node is late, and each watcher would take on ever more of them.
+            // Lateness is reported only while the store answers. In an outage every node is late,
+            // and each watcher would start to watch ever more of them.
             if was_answered && excused_until.is_none_or(|until| until < env.now()) {
                 watcher.note_overdue(is_overdue());
             }
@@ -277,7 +286,8 @@ impl Fencer {
             env.sleep_until(due).await;
             let read = chain.read(next).map_ok(|entry| Some((next, entry?)));
             let newer = match is_behind {
-                // Its watchers rest too, and few of them are at it when an outage ends.
+                // The watchers of a node that may rest give up quickly and back off too, so that
+                // few of their requests are under way when an outage ends.
                 false if last.may_rest => (env.timeout(lease::short_try(&self.bucket), read).await)
                     .unwrap_or_else(|| Err(Error::Unavailable("no prompt answer".into()))),
                 false => read.await,
@@ -285,7 +295,8 @@ impl Fencer {
             };
             pause = step.min(pause * 2);
             was_answered = newer.is_ok();
-            // Nobody waits for the idle nodes of a large swarm, whose watchers would all come back at once.
+            // Nobody waits for the idle nodes of a large swarm, so their watchers back off after a
+            // failure. Otherwise they would all return to the store at once.
             if !was_answered && last.interval() > FASTEST_IDLE {
                 env.sleep(env.jitter(REST_AFTER_FAILURE)).await;
             }
@@ -355,7 +366,8 @@ impl Fencer {
         Ok(holdings)
     }
 
-    /// Stands for the beat before the first, of a node that has made its id known but has no lease.
+    /// A stand-in for the last heartbeat of a node that has made its id known but has yet to write
+    /// one.
     fn unborn(&self) -> Beat {
         let (at, next_in_ms) = (self.bucket.store_time(), FASTEST_URGENT.as_millis() as u64);
         let (holdings, floors_read) = (BTreeSet::new(), Slot::FIRST);

@@ -27,7 +27,8 @@ use tokio::sync::Notify;
 use crate::floors::FloorChain;
 use crate::{NodeId, NodeState, keys};
 
-/// Holds come several at once, and one that just missed a beat would wait two round trips for the next.
+/// How long a heartbeat waits for more holds. They come several at once, and one that just missed a
+/// heartbeat would wait two round trips for the next.
 const GATHER_HOLDS_FOR: Duration = Duration::from_millis(1);
 /// How many round trips to the store a late beat is allowed.
 pub(crate) const ROUND_TRIPS: u32 = 8;
@@ -35,12 +36,13 @@ pub(crate) const ROUND_TRIPS: u32 = 8;
 const TRY_AFRESH_AFTER: Duration = Duration::from_millis(2_500);
 /// How often a node makes sure that the bucket still has its heartbeats, at the cost of one GET.
 const LOOK_BACK_EVERY: Duration = Duration::from_secs(20);
-/// How often it makes sure that no lost entry is hiding later floors, at the cost of six.
+/// How often a node makes sure that no lost entry is hiding later floors, at the cost of six GETs.
 const LOOK_PAST_GAPS_EVERY: Duration = Duration::from_secs(15 * 60);
 const RETRY: Duration = Duration::from_millis(500);
 /// A holder that [may rest](Beat::may_rest) does so once its beat is this late.
 const REST_AFTER: Duration = Duration::from_secs(10);
-/// It then tries about this often, and at most half as long again goes by between two tries.
+/// A resting holder retries its heartbeat about this often. With jitter, the gap is at most half as
+/// long again.
 const REST_FOR: Duration = Duration::from_secs(20);
 pub(crate) const LONGEST_REST: Duration = Duration::from_secs(30);
 
@@ -134,7 +136,7 @@ impl Beat {
     }
 }
 
-/// How long a request is kept up by whoever will try again.
+/// The timeout of a request whose caller will try again.
 pub(crate) fn short_try(bucket: &Bucket) -> Duration {
     TRY_AFRESH_AFTER + bucket.round_trip()
 }
@@ -239,8 +241,9 @@ impl Lease {
     }
 
     /// Resolves at once, unless by this node's own clock the lease has run out; then it waits to
-    /// learn from the next heartbeat whether it was fenced meanwhile. This spares the store writes
-    /// that are bound to fail. It is not what makes them fail.
+    /// learn from the next heartbeat whether it was fenced meanwhile. This only saves sending
+    /// writes that are bound to fail. Safety does not depend on it, since the fence in their slots
+    /// is what stops them.
     pub async fn renewed(&self) -> Result<(), LeaseLost> {
         let env = self.0.bucket.env();
         let is_good = |state: &State| state.good_until.is_some_and(|until| env.now() < until);
@@ -275,7 +278,7 @@ impl Lease {
         self.0.state.read(|state| state.under_way.clone())
     }
 
-    /// Also resolves if the lease ends first.
+    /// Resolves once a heartbeat has landed after `moment`, or the lease has ended.
     pub(crate) async fn until_beat_lands_after(&self, moment: Moment) {
         self.wait_until(|state| state.last_landed.is_some_and(|at| at > moment)).await.ok();
     }
@@ -344,7 +347,9 @@ impl Lease {
             }
             let Entry::Beat(beat) = entry else { return true };
             let look_back = async {
-                // Later beats look back to the first, which may itself have gone to the wrong bucket.
+                // The first heartbeat may itself have gone to the wrong bucket, so the bucket's
+                // identity is checked. Later ones need only check that an earlier heartbeat is
+                // still there.
                 if slot == Slot::FIRST {
                     self.settle(|| bucket.check_identity_after_loss()).await;
                 } else if env.since(looked_back.1) >= LOOK_BACK_EVERY {
@@ -482,7 +487,7 @@ impl Lease {
         }
     }
 
-    /// The same, with long rests between short tries until somebody wants a beat.
+    /// Like `settle`, but with long rests between short tries, until somebody asks for a heartbeat.
     async fn settle_at_leisure<T, F>(&self, request: impl Fn() -> F) -> T
     where
         F: Future<Output = apiary_bucket::Result<T>>,
@@ -494,7 +499,8 @@ impl Lease {
                 return answer;
             }
             if env.timeout(env.jitter(REST_FOR), self.0.beat_now.notified()).await.is_some() {
-                // What is wanted is a beat that is sent after this one.
+                // The caller needs a heartbeat that is sent after it asked, so the signal is kept
+                // for the next one.
                 self.0.beat_now.notify_one();
                 return self.settle(request).await;
             }

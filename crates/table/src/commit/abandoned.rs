@@ -9,7 +9,7 @@ use tokio::sync::watch;
 /// sent, or its lease has been lost.
 pub(crate) type UnderWay = watch::Receiver<()>;
 
-/// Those of one process.
+/// The abandoned requests of one process.
 #[derive(Debug, Default)]
 pub(crate) struct Abandoned {
     doubts: Mutex<Vec<Doubt>>,
@@ -40,7 +40,9 @@ impl Abandoned {
         let doubts = self.doubts.lock().clone();
         for Doubt { under_way, lease } in doubts {
             under_way.closed().await;
-            // Its commit request may be in the write queue, where it is carried ahead of the fence.
+            // The lease is lost, but the commit request may be in the write queue, where it would
+            // be committed ahead of the fence. So its outcome is final only once the node has been
+            // fenced.
             if lease.is_lost() {
                 member.watch(lease.node()).await;
             }

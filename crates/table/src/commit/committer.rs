@@ -1,9 +1,10 @@
 //! The committer: the node that is turning commit requests into versions.
 //!
-//! Being the committer is a habit, not an office. A node starts carrying when a commit request that it waits
-//! on seems forgotten, goes on for as long as it wins each version, and stops at its first loss or
-//! when it has been idle for [`LINGER`]. Two committers at once waste a little work and nothing more,
-//! because each builds version N+1 from its state after N and only one of them gets the slot.
+//! The committer is not elected and holds no lock. A node becomes one when a commit request that it
+//! waits on seems forgotten, goes on for as long as it wins each version, and stops at its first
+//! loss or when it has been idle for [`LINGER`]. Two committers at once waste a little work and
+//! nothing more, because each builds version N+1 from its state after N and only one of them gets
+//! the slot.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -40,10 +41,12 @@ const SLOWEST_PACE: Duration = Duration::from_millis(250);
 const CROWD: usize = 32;
 /// Commit requests that one listing showed are read side by side. The last is waited for only this long.
 const LONGEST_BURST: Duration = Duration::from_millis(50);
-/// Between looks at whether the work that all the commit requests wait for is done.
+/// The shortest pause before drafting again, when every waiting commit request is held up by
+/// background work on its keys.
 const LEAST_PAUSE: Duration = Duration::from_millis(2);
 
-/// The rows in one version are limited so that uploading them is not mistaken for our death.
+/// The rows in one version are limited, because other writers would take a long upload for the
+/// committer's death, and take over.
 const LEAST_LOAD_BYTES: usize = 256 << 10;
 const MOST_LOAD_BYTES: usize = 8 << 20;
 const QUICK_UPLOAD: Duration = Duration::from_millis(400);
@@ -55,7 +58,7 @@ struct Committer<'a> {
     queue_poller: QueuePoller,
     found: mpsc::UnboundedReceiver<Queued>,
     waiting: VecDeque<Found>,
-    /// How many of those, at the front, could not share the last version.
+    /// How many commit requests at the front of `waiting` could not share the last version.
     left_over: usize,
     keys: Lookup,
     ranges: RangeFetcher<'a>,
@@ -70,13 +73,14 @@ struct Committer<'a> {
     file_nonce: u64,
 }
 
-/// What a state says of a node that would build the next version.
+/// Whether the ledger's state shows that a node which would build the next version has been fenced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Standing {
     Open,
     Fenced,
-    /// A node whose fence has been forgotten looks like one that never had a write queue. Only a heartbeat
-    /// that lands after the state was read can tell them apart.
+    /// The ledger forgets fenced write queues in time, so a node that it does not list may be new
+    /// or may have been fenced long ago. Only a heartbeat that lands after the state was read
+    /// proves that the node is not fenced.
     Unknown,
 }
 
@@ -90,8 +94,9 @@ impl Standing {
     }
 }
 
-/// Carries until another node wins a version, or there is nothing to do. `own_commit_requests` are those
-/// that this node puts in write queues, which need not be searched for.
+/// Acts as the committer until another node wins a version, or there is nothing to do.
+/// `own_commit_requests` are those that this node puts in write queues, which need not be searched
+/// for.
 pub(crate) async fn carry(
     context: &Context,
     mut own_commit_requests: mpsc::UnboundedReceiver<Found>,
@@ -101,8 +106,9 @@ pub(crate) async fn carry(
     match Standing::of(context.lease.node(), &state) {
         Standing::Open => {}
         Standing::Unknown => context.lease.confirm().await?,
-        // The follower may have skipped the version that says so, and would wait for ever. No
-        // heartbeat would tell us either, if the write queue was closed for its age and the lease is sound.
+        // The lease is given up here because nothing else may notice the fence. The follower may
+        // have skipped the version that records it, and would wait for ever. Heartbeats go on
+        // succeeding too, if the write queue was closed only because its base version was too old.
         Standing::Fenced => {
             context.lease.abandon();
             return Err(LeaseLost(context.lease.node()).into());
@@ -135,7 +141,8 @@ impl Committer<'_> {
     async fn gather(&mut self, own_commit_requests: &mut mpsc::UnboundedReceiver<Found>) -> bool {
         let bucket = &self.context.ledger.bucket;
         let env = bucket.env();
-        // A node that stepped in for a commit request which proves to be committed already has no job here.
+        // A node that has yet to try for a version gives up soon: the commit request for which it
+        // took over may prove to be committed already.
         let idle_limit = if self.last_round.is_some() {
             LINGER
         } else {
@@ -162,7 +169,8 @@ impl Committer<'_> {
                 () = env.sleep_until(deadline) => break,
             }
         }
-        // The version of a left-over rewrite is extra, and does not put off the next one of appends.
+        // A version for left-over commit requests, such as a rewrite, is an extra one. It does not
+        // restart the pacing, so that it does not delay the next version of appends.
         if self.left_over == 0 {
             self.last_round = Some(env.now());
         }
@@ -182,7 +190,9 @@ impl Committer<'_> {
     async fn commit(&mut self) -> Result<bool> {
         let Context { ledger, lease, common, .. } = self.context;
         lease.renewed().await?;
-        // If we slept through a trim, the post-commit work have seen the floor by now. Stale writes help nobody.
+        // If this node was paused while old versions were deleted, its post-commit work has read
+        // the new floor by now. A claim below the floor would only be a stale write, so the
+        // committer stops.
         if ledger.floor.mark().lowest_kept().0 > self.state.next.0 {
             return Ok(false);
         }
@@ -230,7 +240,8 @@ impl Committer<'_> {
         self.ranges.learn(&after, &entry, &commit_requests);
         self.overlaps.forget(&commit_requests);
         self.overlaps.begin(&after, std::mem::take(&mut self.overlapping));
-        // Until it has won a version, a node is one of several that may have stepped in together.
+        // The search widens to everybody's write queues only after a win. Until then this node may
+        // be one of several that took over together.
         self.queue_poller.widen();
         self.context.won(Won { entry, before, after });
         Ok(!self.state.is_fenced(lease.node()))
@@ -263,7 +274,9 @@ impl Committer<'_> {
         let at_ms = ledger.bucket.store_time().timestamp_millis();
         let (stamp, state) = (Stamp { committer: lease.node(), at_ms }, self.state.clone());
         let draft = match used_keys {
-            // If the run is gone because a later version replaced it, this version will lose its race.
+            // A run of idempotency keys cannot be read. If it is only gone because a later version
+            // replaced it, this draft will lose the race for its slot, and so refuses nobody
+            // wrongly.
             Err(Error::Bucket(apiary_bucket::Error::Damaged { key, reason })) => {
                 Draft::without_keys(&state, stamp, Damage { key, reason })
             }

@@ -1,4 +1,6 @@
-//! The rules by which commit requests become a version. No I/O, no clock, no chance.
+//! The rules by which commit requests become a version. They are deterministic, and use no I/O,
+//! clock or randomness. Each request is judged before any of it is applied, so it is applied whole
+//! or not at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,9 +35,10 @@ pub(crate) struct Found {
 pub(crate) struct Draft<'a> {
     state: &'a State,
     stamp: Stamp,
-    /// Has every key of the offered commit requests that was used before, and gains those used here.
+    /// The idempotency keys of the offered commit requests that earlier versions have used. Keys
+    /// that this version uses are added, so that a retry within one version also counts once.
     used_keys: BTreeMap<KeyName, UsedKey>,
-    /// What kept those keys from being looked up, if anything did.
+    /// The damage that kept the idempotency keys from being looked up, if there was any.
     damaged_keys: Option<Damage>,
     write_queues: BTreeMap<NodeId, Slot>,
     fenced: Vec<NodeId>,
@@ -61,7 +64,7 @@ pub(crate) struct Draft<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     Undecided,
-    /// Goes with appends and with rewrites.
+    /// Housekeeping can share a version with appends or with rewrites.
     Housekeeping,
     Append,
     Rewrite,
@@ -71,7 +74,8 @@ enum Purpose {
 impl Purpose {
     fn of(operation: &Operation) -> Purpose {
         match operation {
-            // It has a version to itself, in which it may do both.
+            // A transaction has a version to itself, in which it may change both the table's
+            // definition and its rows.
             Operation::Transact(_) => Purpose::Define,
             Operation::Create(_) | Operation::Drop { .. } | Operation::Alter { .. } => {
                 Purpose::Define
@@ -84,7 +88,8 @@ impl Purpose {
         }
     }
 
-    /// The purpose of a version that has both, if one can.
+    /// The purpose of a version that serves both `self` and `next`, or `None` if they cannot share
+    /// one.
     fn with(self, next: Purpose) -> Option<Purpose> {
         match (self, next) {
             (Purpose::Undecided, _) => Some(next),
@@ -127,18 +132,20 @@ impl<'a> Draft<'a> {
         Draft { damaged_keys: Some(damage), ..Draft::new(state, stamp, BTreeMap::new()) }
     }
 
-    /// The same draft, knowing that no version before `floor` has to be kept any more.
+    /// Tells the draft that no version before `floor` has to be kept any more.
     pub(crate) fn above(self, floor: Version) -> Self {
         Draft { floor, ..self }
     }
 
-    /// The same draft, knowing the files that are `nearby` to every commit request that it will be offered, and
-    /// perhaps a key by which its rows are unique.
+    /// Gives the draft what it needs to check primary keys: the `nearby` files, which may hold the
+    /// keys of any commit request that it will be offered, and perhaps a key by which the table's
+    /// rows are known to be unique.
     pub(crate) fn knowing(self, nearby: Nearby, unique_key: Option<RowKey>) -> Self {
         Draft { nearby: Some(nearby), unique_key, ..self }
     }
 
-    /// Decides `found`, or says that it must wait for the next version.
+    /// Decides `found` in this version, or drops it if its write queue is closed. Returns false if
+    /// it must wait for the next version.
     #[must_use]
     pub(crate) fn admit(&mut self, &Found { node, slot, ref commit_request }: &Found) -> bool {
         let known = self.state.write_queues.get(&node).map(|write_queue| write_queue.next);
@@ -278,8 +285,8 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// The rule for keys. A request that is applied must have been matched against every row that has
-    /// one of its keys.
+    /// Whether applying `request` leaves at most one row for each primary key. For that, the
+    /// request must have been matched against every row that has one of its keys.
     fn keeps_keys_apart(&self, request: &Request) -> bool {
         let Some(table) = &self.state.definition else { return true };
         match (&request.operation, &request.key_check) {
@@ -423,7 +430,9 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Whether `request`, which has been applied, may leave a statement's key in a table that forgets too soon.
+    /// Whether `request`, which has been applied, may leave a statement's idempotency key in a
+    /// table whose `key_retention` is shorter than such keys must be kept. A *reminder* is an extra
+    /// key that marks the version, so that its keys are kept for long enough.
     fn needs_reminder(&self, request: &Request) -> bool {
         let is_compact_header =
             |table: &Arc<Definition>| table.options.key_retention < STATEMENTS_KEPT_FOR;

@@ -1,9 +1,10 @@
 //! Shutting a node out of a table.
 //!
-//! The fence goes into the first empty slot of the node's write queue, where it stops the next commit request.
-//! There it is a commit request like any other, so the committer commits it after the node's earlier ones,
-//! and that version stops the node's next *version*: a version that it built before is for a slot
-//! now taken, and on its way to a later slot it must read the fence.
+//! A fenced node must be stopped both as a writer and as a committer. The fence goes into the first
+//! empty slot of the node's write queue, so the node's next commit request loses that slot. The
+//! committer then commits the fence like any other commit request, after the node's earlier ones.
+//! That stops the node from committing too: a version that it had already built is for a slot that
+//! is now taken, and to build a later one it must first read the version that fences it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,8 +33,9 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
         if state.is_fenced(node) {
             return Ok(());
         }
-        // Answered commit requests are deleted, so an empty slot may be one that the write queue had already left
-        // behind. The ledger's position in the write queue is the floor that tells.
+        // Answered commit requests are deleted, so our fence may have filled a slot that was
+        // already used, where it stops nothing. If the ledger's position in the write queue is past
+        // the fence, the fence is placed again.
         let next = state.write_queue(node).next;
         placed.take_if(|(slot, _)| *slot < next);
         let (slot, takeover_timer) = match &mut placed {

@@ -1,4 +1,5 @@
-//! A writer learns what became of its commit requests by following the ledger while it has any out.
+//! A writer learns what became of its commit requests by reading each new version of the ledger,
+//! for as long as any of them is unanswered. This is where a write is acknowledged.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,9 +24,11 @@ const SKIP_AFTER: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 16;
 /// After this many versions in a row, loading the table's state is likely to be quicker than reading on.
 const LONG_STREAK: u64 = 32;
-/// A writer that is not in a hurry reads so many versions one by one.
+/// A writer that waits for the committer's next listing reads this many versions one at a time
+/// before it starts to read ahead.
 const READ_SINGLY: u64 = 6;
-/// After a version without a compact header, so many are read whole. Versions too full for one come in runs.
+/// After a version without a compact header, this many versions are read whole. A version that is
+/// too full for a compact header is usually followed by more of the kind.
 const READ_WHOLE: u64 = 100;
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -57,7 +60,8 @@ pub(crate) struct Outstanding {
     /// Only a commit request that is known to be in its slot may be committed from memory.
     pub(crate) has_landed: bool,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
-    /// Holds the watermark back, if it is the write queue's first.
+    /// The first commit request of a write queue has a pin, which keeps the watermark from passing
+    /// its base version.
     pub(crate) _pin: Option<Hold>,
 }
 
@@ -73,7 +77,8 @@ pub(crate) struct Unanswered {
 /// When a commit result is expected.
 #[derive(Clone, Copy)]
 struct Due {
-    /// A head hint that is asked for by now can hardly have it.
+    /// A head hint that is asked for by this time is unlikely to be past the commit result, so the
+    /// follower can still skip to it.
     earliest_head_hint: Moment,
     latest: Moment,
 }
@@ -81,7 +86,8 @@ struct Due {
 struct Follower<'a> {
     context: &'a Context,
     head_hint: HeadHint,
-    /// What we have read from here on has yet to pass the floor's check.
+    /// The versions read from this position on have yet to be checked against the floor. Until then
+    /// they may be stale writes, and no client is answered from them.
     unchecked_from: Position,
     /// How many versions have been read since one was last found missing.
     streak: u64,
@@ -132,14 +138,16 @@ impl Follower<'_> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let env = ledger.bucket.env();
         if is_behind {
-            // The later the head hint, the fewer versions follow it. But it must not have our commit result.
+            // A later head hint leaves fewer versions to read, so the follower waits before asking
+            // for one. It waits no longer, because a hint that is past our commit result cannot be
+            // used.
             if let Some(due) = self.commit_result_due() {
                 env.sleep_until(due.earliest_head_hint).await;
             }
             self.skip_ahead().await?;
         }
-        // The commit result is as likely at any time until it is due. Halving what is left of that time
-        // takes few looks, and adds least to the longest waits.
+        // The commit result is equally likely to appear at any moment until it is due. Sleeping for
+        // half of the time that is left takes few polls, and adds least to the longest waits.
         let due = self.commit_result_due();
         if let Some(due) = due.filter(|_| is_behind || self.streak == 0) {
             env.sleep((due.latest - env.now()) / 2).await;
@@ -177,8 +185,9 @@ impl Follower<'_> {
         Ok(())
     }
 
-    /// Up to `most` versions, or as much of them as concerns us. Writers in a hurry have versions so
-    /// full of commit results that they have no compact headers.
+    /// Reads up to `most` versions. On a table with many write queues it reads only their compact
+    /// headers, which say what concerns this node. A busy writer does not try that, because busy
+    /// writers fill a version with too many commit results for it to have a compact header.
     async fn read(&mut self, most: u64) -> Result<Vec<Arc<Entry>>> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let from = self.head_hint.next;
@@ -196,7 +205,8 @@ impl Follower<'_> {
         ledger.read(from, most).await
     }
 
-    /// If our commit request waits for the committer's next listing, when it should have its commit result.
+    /// When our oldest commit request should have its commit result. `None` unless the committer is
+    /// expected to find it by its next listing of the write queues.
     fn commit_result_due(&self) -> Option<Due> {
         let Context { ledger, unanswered, .. } = self.context;
         let commit_requests = unanswered.commit_requests.lock();
@@ -260,7 +270,9 @@ impl Follower<'_> {
         {
             let answered = {
                 let mut commit_requests = unanswered.commit_requests.lock();
-                // An earlier one that is still here was answered in a version that has been trimmed.
+                // An earlier commit request that is still waiting was answered in a version that
+                // has since been deleted. Dropping it tells its clients that their outcome is
+                // unknown.
                 commit_requests.retain(|commit_request| commit_request.slot >= commit_result.slot);
                 commit_requests.pop_front_if(|oldest| oldest.slot == commit_result.slot)
             };
@@ -291,7 +303,8 @@ impl Follower<'_> {
         Ok(())
     }
 
-    /// Does what the wait for the oldest commit request calls for, and says how long to pause.
+    /// Wakes the committer or takes over from it, if the oldest commit request has waited long
+    /// enough for either. Returns how long to pause before polling the ledger again.
     async fn watch_for_takeover(&mut self) -> Result<Duration> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let oldest = (unanswered.commit_requests.lock().front())
@@ -309,7 +322,8 @@ impl Follower<'_> {
             Advice::StepIn if self.context.is_carrying() => {}
             Advice::StepIn => {
                 self.context.step_in();
-                // What looks like silence may be the edge of a part of the ledger that was deleted.
+                // The ledger may only seem to stand still, because the version that we are polling
+                // for was written and has since been deleted.
                 if !ledger.is_intact_after(self.unchecked_from).await? {
                     self.start_afresh().await?;
                 }
@@ -318,9 +332,10 @@ impl Follower<'_> {
         Ok(pause)
     }
 
-    /// Goes to the head of the ledger after being overtaken by a trim, or stopped by damage. Commit requests
-    /// that were answered in the meantime have an unknown outcome, which their clients settle by key,
-    /// unless the commit result is in one of the next few versions that are still kept.
+    /// Goes to the head of the ledger, after the floor has passed this follower or damage has
+    /// stopped it. A commit request that was answered in the meantime gets its commit result if
+    /// that is in one of the next few versions that are still kept. Otherwise its outcome is
+    /// unknown, and its client finds out by sending it again with the same idempotency key.
     async fn start_afresh(&mut self) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let state = ledger.partial_latest(Care::Usual).await?;
@@ -336,7 +351,9 @@ impl Follower<'_> {
         for entry in in_hand.iter().filter(|entry| entry.version >= floor) {
             self.answer(entry)?;
         }
-        // A write queue that is behind our oldest commit request has lost versions, and waits for commit requests that are gone.
+        // If the ledger expects an earlier slot than our oldest unanswered one, the store has lost
+        // versions. The commit requests that they answered are gone, so this write queue cannot
+        // advance.
         let is_set_back = unanswered.oldest() > Some(state.write_queue(lease.node()).next);
         if state.is_fenced(lease.node()) || is_set_back {
             return Err(LeaseLost(lease.node()).into());
@@ -373,7 +390,8 @@ impl Unanswered {
             .any(|commit_request| commit_request.table_when_sent.is_some())
     }
 
-    /// What was taken for the head may have been the edge of a part that was trimmed.
+    /// Forgets which table was at the head when each commit request was sent. The empty slot that
+    /// was taken for the end of the ledger may have been a deleted version.
     fn forget_head(&self) {
         self.commit_requests
             .lock()

@@ -1,4 +1,5 @@
-//! The committer's check that the version which it is about to claim is not a hole.
+//! The committer's check that the version which it is about to claim is not a *hole*: a slot that
+//! is empty only because the store has lost the version that was in it.
 //!
 //! A committer begins at the checked end of the ledger, and from then on only claims. If it is paused,
 //! another takes over, and if the store then loses that one's first version, the claim would succeed
@@ -32,9 +33,11 @@ pub(super) struct LossCheck {
 struct Progress {
     /// Where the committer is.
     head: Position,
-    /// A check of an earlier version says nothing, since the committer was held up on its way here.
+    /// The version at which the committer began, or went on after a delay. Checks made before it do
+    /// not count, since another committer may have taken over during the delay.
     resumed_at: Version,
-    /// The committer has only read the ledger to its end.
+    /// True until the first check has ended. Before that the committer has only read the ledger to
+    /// its first empty slot.
     is_unchecked: bool,
     /// `None` once the committer is found below the floor, or replaced.
     last_check: Result<Option<Passed>>,
@@ -74,7 +77,8 @@ impl LossCheck {
         self.progress.until(verdict).await
     }
 
-    /// Takes note that the committer has won a version, on a check that was good until then.
+    /// Records that the committer has won a version, relying on a check that was valid until
+    /// `good_until`. If the win came later than that, the next claim waits for a thorough check.
     pub(super) fn advance(&self, head: Position, good_until: Moment) {
         let was_held_up = self.ledger.bucket.env().now() > good_until;
         self.progress.change(|progress| {
@@ -93,8 +97,9 @@ async fn keep_checking(ledger: Arc<Ledger>, progress: Arc<Watched<Progress>>, mu
         let resumed =
             env.timeout(last + CHECK_EVERY - env.now(), progress.until(has_resumed)).await;
         let (began, head) = (env.now(), progress.read(|progress| progress.head));
-        // Rivals are more patient with a slow store. That is judged now, since after a pause any
-        // store would seem slow.
+        // Other writers wait longer before taking over on a slow store, so a check lasts longer
+        // there. The round trip is read before the check, since after a pause any store would seem
+        // slow.
         let good_until = began + PATIENCE + ledger.bucket.round_trip() * 8;
         let was_away = resumed.is_some() || began - last > PATIENCE;
         let care = if was_away { Care::Thorough } else { Care::Usual };

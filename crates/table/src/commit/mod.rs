@@ -1,4 +1,5 @@
-//! Group commit through the bucket: the winner of a version carries everybody.
+//! Group commit through the bucket: the node that wins a version commits every writer's waiting
+//! requests in it. The code calls acting as that committer *carrying*.
 //!
 //! ```text
 //! writer                         bucket                          committer (any writer)
@@ -59,5 +60,6 @@ pub(crate) use follower::Decision;
 pub(crate) use head_hint::HeadHint;
 pub(crate) use writer::{OwnWriteQueue, Writer};
 
-/// The kind under which a lease names a table: the node's write queue, and the ledger.
+/// The kind of holding by which a lease names a table. It covers both the node's write queue and
+/// the table's ledger, so fencing the node closes both.
 pub(crate) const HOLDING_KIND: &str = "table";

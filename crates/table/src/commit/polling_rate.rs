@@ -1,5 +1,5 @@
-//! How much of a hurry a write queue is in. Its writer and the committer each judge this for themselves, by
-//! the same measures, and spend requests accordingly.
+//! How often a write queue is being written. Its writer and the committer each judge this for
+//! themselves, by the same measures, and poll the store accordingly.
 
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ pub(crate) enum PollingRate {
 }
 
 impl PollingRate {
-    /// Of a commit request that follows the one before it by `gap`.
+    /// The polling rate for a commit request that follows the one before it by `gap`.
     pub(crate) fn after(gap: Option<Duration>) -> PollingRate {
         match gap {
             Some(gap) if gap < BUSY_GAP => PollingRate::Busy,

@@ -226,7 +226,8 @@ impl WriteQueues {
                 bucket.env().sleep(pause).await;
             }
             while !rung.is_empty() {
-                // Where one has rung, others may have been drowned out.
+                // This wake-up hint may have overwritten other writers' hints, and a listing finds
+                // their commit requests too.
                 self.list_now.notify_one();
                 for node in rung {
                     self.tell(node, |clues, now| {
@@ -257,7 +258,8 @@ impl WriteQueues {
             let pays = self.awake() > FEW_WRITE_QUEUES;
             self.rely_on_listing(pays && matches!(listed, Ok(Some(_))));
             let pause = match listed {
-                // Under heavy traffic a listing runs to pages, and rhythm finds the commit requests.
+                // Under heavy traffic a listing takes several pages, and probing each write queue
+                // when its next commit request is expected finds them anyway.
                 Ok(Some(commit_requests)) => {
                     list_every.max(Duration::from_millis(commit_requests as u64 / 2))
                 }
@@ -407,7 +409,8 @@ impl Shared {
 
         let keen = round_trip.clamp(Duration::from_millis(5), Duration::from_millis(25));
         let keen_for = round_trip * 4 + Duration::from_millis(100);
-        // A ring is sent along with its commit request, and may have overtaken it.
+        // A wake-up hint is written at the same time as its commit request, and may have landed
+        // first.
         if clues.rung.is_some_and(|rung| now - rung < keen_for) {
             return Some(keen);
         }

@@ -1,5 +1,6 @@
-//! When a node that waits on a commit request should ring for the committer, and when it should take over.
-//! This is all a matter of speed: any answer would be safe.
+//! When a node that waits on a commit request should write a wake-up hint (*ring*), and when it
+//! should take over as the committer (*step in*). This affects only speed: any choice is safe,
+//! because only one committer can win each version.
 
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ use crate::Version;
 
 /// How long the ledger may stand still before the committer is presumed dead, round trips apart.
 pub(super) const PATIENCE: Duration = Duration::from_millis(1_200);
-/// The time over which waiting writers step in after that.
+/// Once `PATIENCE` has run out, the waiting writers' takeovers are spread over this long, so that
+/// they do not all race for one version.
 const STAGGER: Duration = Duration::from_millis(1_000);
 /// How long a commit request may be passed over by one committer that is alive. If a new one did not get this
 /// long too, the writers of a backlog would unseat each other before any had found the others' commit requests.
@@ -45,7 +47,8 @@ pub(crate) struct TakeoverTimer {
 }
 
 impl TakeoverTimer {
-    /// Begins when the commit request has landed. A write queue that the committer may not be watching rings sooner.
+    /// Starts the timer, once the commit request is in the bucket. The wake-up hint is due sooner
+    /// for a write queue that the committer may not be watching.
     pub(crate) fn new(bucket: Bucket, polling_rate: PollingRate) -> TakeoverTimer {
         let (env, round_trip) = (bucket.env(), bucket.round_trip());
         let ring_after = match polling_rate {
@@ -77,7 +80,8 @@ impl TakeoverTimer {
         let committer = head_hint.stamp.map_or(this_node, |stamp| stamp.committer);
         self.committer.take_if(|(known, _)| *known != committer);
         let (_, waiting_since) = *self.committer.get_or_insert((committer, now));
-        // A version that we saw arrive is from a committer at work, however long it was on its way.
+        // A version's age shows that its committer has left only at the first look. One that
+        // arrives while we watch is from a committer at work, however old its stamp is.
         let has_left = head_hint.stamp.is_some_and(|stamp| {
             let age_ms = self.bucket.store_time().timestamp_millis() - stamp.at_ms;
             is_first_look && age_ms > (LINGER - CLOCK_ERROR).as_millis() as i64

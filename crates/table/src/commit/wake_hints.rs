@@ -22,7 +22,8 @@ const SIDE_WAKE_HINTS: u64 = 48;
 struct Ring {
     #[serde(rename = "lane")]
     write_queue: NodeId,
-    /// Tells this ring from the same write queue's last.
+    /// Makes this hint differ from the last one for the same write queue, so that the committer
+    /// sees a change.
     nonce: u64,
 }
 
@@ -32,7 +33,8 @@ pub(crate) enum Loudness {
     SideWakeHintToo,
 }
 
-/// Asks the committer to look at `write_queue`. Failure is no worse than being drowned out.
+/// Asks the committer to look at `write_queue`. A failed PUT is no worse than a hint that another
+/// writer overwrites: in both cases the writer asks again.
 pub(crate) async fn ring(
     bucket: &Bucket,
     table: &TableName,

@@ -1,5 +1,6 @@
-//! One node's dealings with one table, under one lease: it posts commit requests in the node's write queue,
-//! follows the ledger for their commit results, and carries when nobody else does.
+//! One node's writes to one table, under one lease. The writer posts commit requests in the node's
+//! write queue, follows the ledger for their commit results, and acts as the committer when no
+//! other node does.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,9 +30,10 @@ const CONFIRM_WITHIN: Duration = Duration::from_secs(30);
 const MOST_WAITING_BYTES: usize = 32 << 20;
 /// A commit request takes no more requests once it is this large.
 const FULL_COMMIT_REQUEST_BYTES: usize = 128 << 10;
-/// How often a request is sent, if its commit requests keep being refused for damage.
+/// How many times in all a request is sent, if its commit requests keep being refused for damage.
 const MOST_SENDINGS: usize = 3;
-/// A base version that was recent still is after this long.
+/// If the pin on a recent base version lands within this time, the version still counts as recent
+/// and need not be read again.
 const PROMPT_PIN: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -49,7 +51,8 @@ pub(crate) struct Writer {
 #[derive(Debug)]
 pub(crate) struct OwnWriteQueue {
     pub(crate) lease: Lease,
-    /// Taken before anything is written to the table.
+    /// The lease's hold on the table. It is taken before anything is written, so that whoever
+    /// fences this node knows to close this table to it.
     hold: OnceCell<Hold>,
     /// The slot for the next commit request, and the base version of them all.
     next: Mutex<(Slot, Version)>,
@@ -71,7 +74,7 @@ pub(crate) struct Context {
     write_queue: Arc<OwnWriteQueue>,
     /// The table as last seen. It may since have been dropped.
     definition: Mutex<Option<Arc<Definition>>>,
-    /// Open while this node is carrying.
+    /// The channel to this node's own committer, which is open only while that is running.
     to_committer: Mutex<Option<mpsc::UnboundedSender<Found>>>,
     stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<Found>>,
     wins: mpsc::UnboundedSender<Won>,
@@ -138,13 +141,14 @@ impl Writer {
         Writer { context, queue, memory, _work: work, post_commit_work }
     }
 
-    /// Whether every request that it was given has been answered or given up before it was in a commit request.
+    /// Whether every submitted request has either been answered, or been given up by its client
+    /// before it was put in a commit request.
     pub(crate) fn is_idle(&self) -> bool {
         self.memory.available_permits() == MOST_WAITING_BYTES
     }
 
-    /// Stops a writer that is idle, and returns the write queue for another to go on with. If it was carrying
-    /// for others, they step in.
+    /// Stops an idle writer, and returns its write queue so that a later writer can go on from the
+    /// same slot. If this node was the committer, another waiting writer takes over.
     pub(crate) fn retire(self) -> Arc<OwnWriteQueue> {
         self.post_commit_work.detach();
         self.context.write_queue.clone()
@@ -154,13 +158,16 @@ impl Writer {
         &self.context
     }
 
-    /// Has the ledger decide `request`.
+    /// Sends `request` to be committed, and waits until a version of the ledger records its
+    /// outcome. `Error::Unconfirmed` means that the outcome is unknown: the request may still be
+    /// applied.
     pub(crate) async fn submit(&self, request: Request) -> Result<Decision> {
         self.context.ledger.bucket.check_may_write()?;
         let env = self.context.ledger.bucket.env();
         let began = env.now();
         let send = async {
-            // Nothing in a commit request that is refused for damage was applied, and the next may be sound.
+            // Sending again is safe, because nothing in a commit request that is refused for damage
+            // was applied. The next copy may arrive intact.
             for _ in 1..MOST_SENDINGS {
                 match self.send(request.clone()).await {
                     Err(error) if error.is_damage() => {
@@ -212,11 +219,15 @@ impl Context {
             .map(drop)
     }
 
-    /// Holds the table, and returns the write queue's base version. A heartbeat comes after the reading, so any
-    /// fence in this node's write queue is in that version or a later one.
+    /// Names the table in the lease, and returns the write queue's base version with a pin. A
+    /// heartbeat lands after the base version is read, which proves that the node had not been
+    /// fenced by then. So any fence in this write queue is committed in that version or a later
+    /// one.
     ///
-    /// A write queue whose base version is behind the watermark is closed at once, which costs this node its lease. The pin
-    /// stops every collector that sees it. The others stay short of a version that was recent when it landed.
+    /// The committer closes a new write queue whose base version is below the watermark, which
+    /// costs this node its lease. Two things keep the watermark from passing it: a collector that
+    /// sees the pin stops there, and one that has missed the pin stays below any version that was
+    /// recent when the pin landed.
     async fn open_write_queue(&self) -> std::result::Result<(Version, Hold), LeaseLost> {
         let (ledger, env) = (&self.ledger, self.ledger.bucket.env());
         let base_version = self.read_base_version().await;
@@ -247,9 +258,10 @@ impl Context {
         }
     }
 
-    /// Logs why background work that `began` then has failed. Waiting will not mend damage, so that also ends the
-    /// wait of every client that had come by then. Their commit requests stay, and their outcome is unknown.
-    /// A later client waits for the next attempt, since the damage may have been mended before it came.
+    /// Logs the failure of background work that started at `began`. Waiting will not mend damage,
+    /// so damage is also returned to every client that was already waiting at `began`. Their commit
+    /// requests stay in the write queue, and their outcome is unknown. A later client waits for the
+    /// next attempt, since the damage may have been mended before it came.
     pub(crate) fn report(&self, what: &str, began: Moment, error: Error) {
         tracing::warn!(table = %self.ledger.table, %error, "{what}");
         if error.is_damage() {
@@ -304,11 +316,13 @@ impl Context {
             }
             let now = bucket.env().now();
             let polling_rate = PollingRate::after(last_posted.replace(now).map(|last| now - last));
-            // The commit request may be answered, and this writer retired, before its PUT is.
+            // The slot is advanced first, because the ledger may answer the commit request, and
+            // this writer be retired, before the reply to the PUT arrives.
             *self.write_queue.next.lock() = (slot.next(), base_version);
             self.post(slot, base_version, taken, polling_rate, pin).await?;
             slot = slot.next();
-            // Requests that come close together share a commit request, and the committer can keep up.
+            // Pausing lets requests that come close together share a commit request, so that the
+            // committer can keep up.
             if bytes < FULL_COMMIT_REQUEST_BYTES {
                 bucket.env().sleep_until(now + bucket.round_trip() * 3 / 2).await;
             }
@@ -344,7 +358,8 @@ impl Context {
             self.ring(node, Loudness::MainWakeHint);
         }
 
-        // The slot cannot be left in doubt: the next commit request depends on it.
+        // The PUT is retried until its outcome is known. The committer reads slots in order, so a
+        // slot that was left empty would hide every later commit request.
         loop {
             match bucket.claim(&key, bytes.clone()).await {
                 Ok(Claim::Won) => break,
@@ -372,7 +387,7 @@ impl Context {
         ringing.insert(write_queue, ring);
     }
 
-    /// Asks whoever is carrying to look at `write_queue`, in the background.
+    /// Writes wake-up hints in the background, to ask the committer to look at `write_queue`.
     pub(crate) fn ring_again(&self, write_queue: NodeId) {
         self.ring(write_queue, Loudness::SideWakeHintToo);
     }
@@ -381,7 +396,7 @@ impl Context {
         self.to_committer.lock().as_ref().is_some_and(|committer| !committer.is_closed())
     }
 
-    /// Starts carrying, with our own commit requests first, unless we already are.
+    /// Makes this node a committer, unless it is one already. Its own commit requests go first.
     pub(crate) fn step_in(&self) {
         assert!(self.is_held(), "a ledger is named in the lease before it is written");
         let mut to_committer = self.to_committer.lock();

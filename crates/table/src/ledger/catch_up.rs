@@ -28,8 +28,9 @@ use crate::{Result, Version};
 const MOST_WORTH_READING: u64 = 16;
 /// About how long the manifest list takes to follow the version that it is due for.
 const LIST_DELAY: Duration = Duration::from_secs(1);
-/// A ledger has stopped once its last version is this old, and several times its pace. A version is dated
-/// before its rows are uploaded.
+/// A table is taken to be no longer written once its last version is older than this, and than
+/// several of its usual gaps between versions. The margin allows for a version being dated before
+/// its rows are uploaded.
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// A table that has gone this long without a manifest list worth loading is no longer busy.
 const LISTED_WITHIN: Duration = Duration::from_secs(60);
@@ -37,18 +38,20 @@ const LISTED_WITHIN: Duration = Duration::from_secs(60);
 const WARM_FOR: Duration = Duration::from_secs(10);
 /// How many versions are expected where there is nothing to go by.
 const FEW: u64 = 3;
-/// Readings for queries begin at least this part of a round trip apart, so that a burst shares two.
+/// At most this many readings of the ledger for queries begin in one round trip, so that a burst of
+/// queries shares two readings.
 const READINGS_PER_ROUND_TRIP: u32 = 8;
 
-/// The chance that a snapshot was read from below the floor or up to a lost version, and so is stale
-/// or never was. Nothing that comes of the snapshot may be shown or written until this has been
-/// settled.
+/// A check of a snapshot that may still be under way. The snapshot may have been read from below
+/// the floor, or only up to a version that the store has lost, and so be stale or never have been
+/// the table's state. Nothing that is computed from it may be shown or written until the check has
+/// passed.
 #[must_use]
 #[derive(Debug, Clone)]
 pub struct Doubt(Option<Shared<BoxFuture<'static, Result<bool>>>>);
 
 impl Doubt {
-    /// Whether the snapshot is the real thing.
+    /// Waits for the check, and returns true if the snapshot is valid.
     pub async fn is_unfounded(self) -> Result<bool> {
         match self.0 {
             Some(check) => check.await,
@@ -66,7 +69,7 @@ enum FloorCheck {
 /// The check that a state has yet to pass: where its reader set out, and where it stopped.
 type Unchecked = (Position, End);
 
-/// A state that is known to be true.
+/// A state that has passed its checks, and so is known to be part of the table's history.
 #[derive(Debug, Clone)]
 pub(super) struct Known {
     pub(super) state: Arc<State>,
@@ -97,9 +100,10 @@ struct Start {
 /// The readings that queries share.
 #[derive(Debug, Default)]
 pub(super) struct SharedReadings {
-    /// One that has yet to ask for any version, and so serves whoever comes now.
+    /// A reading that has yet to ask for any version. A query that arrives now can share it, and
+    /// still see every write that was acknowledged before it arrived.
     upcoming: Option<WeakShared<BoxFuture<'static, Result<Likely>>>>,
-    /// When the last began, if it is under way.
+    /// When the last reading began, if it is still under way.
     began_at: Option<Moment>,
 }
 
@@ -111,7 +115,7 @@ impl Ledger {
         self.read_to_end(Care::Usual).await
     }
 
-    /// The same, with a [thorough](Care::Thorough) look for lost versions.
+    /// Like `latest`, with a [thorough](Care::Thorough) look for lost versions.
     pub(crate) async fn surely_latest(&self) -> Result<Arc<State>> {
         self.read_to_end(Care::Thorough).await
     }
@@ -121,7 +125,8 @@ impl Ledger {
         if fetch_all(state.files.manifests()).await? {
             return Ok(state);
         }
-        // The manifest list may name others by now.
+        // A manifest could not be fetched. The manifest list may name newer ones by now, so the
+        // reader starts again from the bucket.
         self.forget_state();
         let state = Box::pin(self.partial_latest(care)).await?;
         state.fetch(state.files.manifests()).await.map(|()| state)
@@ -164,7 +169,8 @@ impl Ledger {
         }
         let seen = self.known_files();
         let start = self.start().await;
-        // A query that comes from now on may have been asked after a write that these GETs miss.
+        // No more queries may share this reading: one that arrives from now on may follow a write
+        // that these GETs miss.
         *self.shared_readings.lock() = SharedReadings { upcoming: None, began_at: Some(env.now()) };
         let start = start?;
         let prefetch = |keys: Vec<String>| {
@@ -320,7 +326,8 @@ impl Ledger {
                     }
                     self.judge(base.position(), end, care).await
                 }
-                // What lies below the floor need not make sense.
+                // Damage counts only at or above the floor. Below it a slot may hold a stale write,
+                // which need not fit the versions before it.
                 Err(error) if error.is_damage() => {
                     match self.is_intact_after(base.position()).await {
                         Ok(false) => Ok(Reading::BelowFloor),
@@ -383,7 +390,8 @@ impl Ledger {
         Duration::from_millis(age_ms as u64)
     }
 
-    /// Takes note of a true `state` that was the head `at` that moment, and returns the furthest known.
+    /// Records a valid `state` that was the head at the moment `at`, and returns the newest state
+    /// that is known.
     fn learn(&self, state: Arc<State>, at: Moment) -> Known {
         self.note_reach(state.next);
         let written_at = self.bucket.env().now().earlier_by(self.age_of(&state));

@@ -45,7 +45,7 @@ pub(super) const LONGEST_PROBED_HOLE: u64 = 4;
 /// How hard a reader looks for versions beyond the slot at which it stops.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Care {
-    /// For polls and upkeep, which an old version can only cost time.
+    /// For polls and upkeep, where reading an old version costs only time.
     Usual,
     /// For whoever answers a client from the version, or is about to fill the slot.
     Thorough,
@@ -55,7 +55,7 @@ pub(crate) enum Care {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Position {
     pub(crate) next: Version,
-    /// Of the version before that, if the reader knows it.
+    /// The stamp of the version before `next`, if the reader knows it.
     pub(crate) stamp: Option<Stamp>,
 }
 
@@ -86,7 +86,7 @@ pub(super) struct Asked {
     head_hint: Task<apiary_bucket::Result<Option<HeadHint>>>,
 }
 
-/// What a reading of the ledger is worth.
+/// The outcome of checking a reading of the ledger against the floor and the witnesses.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reading {
     Whole,
@@ -121,15 +121,17 @@ type LastListed = Option<(Version, String)>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Objection {
     None,
-    /// Only from those that a thorough reader asks besides. They may be answered well after the slot
-    /// was, and then object whenever the ledger is busy, so a reader that read on for them might never finish.
+    /// An objection only from the extra witnesses that a thorough reader asks. Their answers may
+    /// come well after the empty slot was read, so on a busy ledger they nearly always show later
+    /// versions. A reader that read on each time might never finish.
     UnlessFilledSince,
     Firm,
 }
 
 impl Ledger {
-    /// Whether what was read from `start` onwards, before this call, was the real thing. Beyond
-    /// [`Ledger::is_intact_from`], it fails if the version on which the reader stood is gone.
+    /// Whether the versions that were read from `start` onwards, before this call, are part of the
+    /// table's history. Beyond [`Ledger::is_intact_from`], it fails if the version before `start`
+    /// is gone.
     pub(crate) async fn is_intact_after(&self, start: Position) -> Result<bool> {
         self.check_after(start, Care::Usual).await
     }
@@ -149,7 +151,8 @@ impl Ledger {
         }
     }
 
-    /// The same for a reader that has come to `end`. It also fails if the ledger does not end there.
+    /// Like `is_intact_after`, for a reader that has come to `end`. It also fails if the ledger
+    /// does not end there.
     pub(super) async fn judge(&self, start: Position, end: End, care: Care) -> Result<Reading> {
         let version = end.version;
         match futures::try_join!(self.check_after(start, care), self.objection(end, care))? {
@@ -394,7 +397,7 @@ impl Ledger {
         let (bucket, table, now) =
             (self.bucket.urgent(), self.table.clone(), self.bucket.env().now());
         let task = self.bucket.spawn(async move {
-            // A listing that failed is a witness the fewer, and no reason to fail.
+            // A failed listing only leaves one witness fewer, so it does not fail the read.
             let last = list_from(&bucket, &table, first).await.unwrap_or_default();
             (last, now + bucket.env().since(now) * LISTING_SERVES_FOR)
         });

@@ -82,17 +82,18 @@ pub(crate) struct Ledger {
     pub(crate) floor: Floor,
     recent_entries: Mutex<BTreeMap<Version, Arc<Entry>>>,
     known: Mutex<Option<Known>>,
-    /// Changes whenever that does.
+    /// Signalled whenever a reader updates `known`.
     learnt: Watched<()>,
     /// The furthest that the ledger has been seen to reach, by any means, and when it last was.
     reach: Mutex<Option<(Version, Moment)>>,
     witnesses: Mutex<Witnesses>,
     /// Held by whoever brings an old state up to date.
     cold_start: tokio::sync::Mutex<()>,
-    /// Held by whoever loads a state to set out from.
+    /// Held while a reader loads its starting state from the manifest list or a checkpoint, so that
+    /// others can use that state instead of loading it too.
     skipping: tokio::sync::Mutex<()>,
     shared_readings: Mutex<SharedReadings>,
-    /// Those that were last loaded or written.
+    /// The manifests that were last loaded or written.
     last_manifests: Mutex<Vec<Arc<Manifest>>>,
     /// The head as [`Ledger::checkpoint_if_passed`] last saw it.
     last_tended: Mutex<Option<Arc<State>>>,
@@ -133,7 +134,8 @@ impl Ledger {
         self.known.lock().as_ref().map(|known| known.state.files.clone()).unwrap_or_default()
     }
 
-    /// A client waits for a thorough reader.
+    /// The handle with which to read. A thorough reader's requests are urgent, because a client is
+    /// waiting for it.
     fn bucket_for(&self, care: Care) -> Bucket {
         if care == Care::Thorough { self.bucket.urgent() } else { self.bucket.clone() }
     }
@@ -150,7 +152,7 @@ impl Ledger {
         }
     }
 
-    /// Frees what it holds in memory, for a table that is closed while its post-commit work go on.
+    /// Frees the ledger's caches, for a table that is closed while its post-commit work goes on.
     pub(crate) fn forget_all(&self) {
         self.forget_entries();
         self.forget_state();
@@ -195,7 +197,8 @@ impl Ledger {
         Version(self.floor.mark().lowest_kept().0)
     }
 
-    /// Whether what was read or won from `version` onwards, before this call, was the real thing.
+    /// Whether the floor is still at or below `version`. If so, no slot from there on had been
+    /// deleted before this call, so nothing that was read or won there was a stale write.
     pub(crate) async fn is_intact_from(&self, version: Version) -> Result<bool> {
         Ok(self.read_floor().await? <= version)
     }
@@ -213,8 +216,9 @@ impl Ledger {
         Ok(entries)
     }
 
-    /// The same from the [compact headers](crate::compact_header) of those versions, with only what concerns the writer on
-    /// `node`. `None` if one of them has no compact header.
+    /// Like `read`, but reads only the [compact headers](crate::compact_header) of the versions,
+    /// and keeps only what concerns the writer on `node`. `None` if one of them has no compact
+    /// header.
     pub(crate) async fn read_compact_headers(
         &self,
         from: Version,
@@ -268,13 +272,15 @@ impl Ledger {
         entry
     }
 
-    /// Races for `entry`'s version, and says whether it won.
+    /// Writes `entry` to its version's slot with put-if-absent, and says whether it won. This is
+    /// the commit point, provided that the slot is not below the floor.
     pub(crate) async fn claim(&self, entry: &Arc<Entry>) -> Result<bool> {
         let key = self.table.version_key(entry.version);
         match self.bucket.claim(&key, entry.encode(&self.table)).await? {
             Claim::Won => drop(self.remember(entry.clone())),
-            // The loser discards its files. Whatever does not read as another committer's version
-            // may be our own, damaged in the store or on its way here.
+            // A committer that loses deletes the file that it uploaded, so a loss is reported only
+            // if the slot clearly holds another committer's version. Anything else may be our own
+            // version, damaged in the store or on its way here.
             Claim::Lost(theirs) => {
                 return match Entry::decode(&self.table, entry.version, &theirs.bytes)? {
                     theirs if theirs.stamp != entry.stamp => Ok(false),

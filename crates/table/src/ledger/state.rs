@@ -28,7 +28,7 @@ const NANOS_PER_MILLI: u32 = 1_000_000;
 pub(crate) struct State {
     pub(crate) table: TableName,
     pub(crate) next: Version,
-    /// Of the version before that. A checkpoint does not record it.
+    /// The stamp of the version before `next`. A checkpoint does not record it.
     pub(crate) stamp: Option<Stamp>,
     /// About how far apart the last versions were, for guessing how many have followed.
     pub(crate) pace: Duration,
@@ -43,7 +43,8 @@ pub(crate) struct State {
     /// The idempotency keys that are not yet in a run, by the version that used them.
     pub(crate) recent_keys: OrdMap<Version, Arc<[UsedKey]>>,
     pub(crate) key_runs: Arc<[Run]>,
-    /// What has a [base version](crate::collect) below this is in the ledger already, or never will be.
+    /// An upload whose [base version](crate::collect) is below this is either in the ledger already
+    /// or will never be admitted.
     pub(crate) watermark: Version,
     /// What repairs have lost of this table, in case it comes back.
     pub(crate) given_up: Option<RecordId>,
@@ -113,7 +114,8 @@ impl State {
         self.write_queue(node).fenced_in.is_some()
     }
 
-    /// Whether the file or run with this name is from before the watermark.
+    /// Whether the file or run of keys with this name has a base version below the watermark, and
+    /// so may no longer be added to the table.
     pub(crate) fn condemns(&self, name: &str) -> bool {
         leading_version(name).is_some_and(|base_version| base_version < self.watermark)
     }
