@@ -193,8 +193,9 @@ async fn damage_a_file(profile: Profile) {
         node.exited().await.unwrap();
         outcome
     };
-    // No summary holds a median, so the file itself has to be read.
-    let everything = "SELECT max(ts), sum(field), max(sensor), median(moisture), median(temperature), sum(batch) FROM t";
+    // No summary can test a formula of two readings, so the file itself has to be read.
+    let everything = "SELECT max(ts), sum(field), max(sensor), median(moisture), median(temperature), sum(batch) FROM t \
+                      WHERE coalesce(moisture * temperature, 0) < 1e300";
     let assert_named = |outcome: Result<_, ClientError>, what: &str| match outcome {
         Err(error) => assert!(error.to_string().contains(path.as_ref()), "{what}: {error}"),
         Ok::<apiary_lab::Answer, _>(answer) => {
