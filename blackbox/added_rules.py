@@ -7,8 +7,6 @@ CURED = 30  # damage.md gives no time for a good copy to take effect
 
 def allows(op, a, damages):
     """Statuses that the plain rules would not."""
-    if op["kind"] == "tight_join":
-        return a["status"] == 422  # counted; as in the scenarios, a refusal is no wrong answer
     return op.get("table") == "hurt" and a["status"] == 500 and '"damaged"' in a["error"] and any(f["t0"] < a["t1"] and a["t0"] < f["t1"] + CURED for f in damages)
 
 
@@ -103,6 +101,10 @@ def join_doubles_a_row(ops, wins):
     [o for o in ops if o["kind"] == "tight_join" and o["got"] == o["expected"]][0].update(name="planted", got=-1)
 
 
+def join_refused(ops, wins):
+    _last(ops, "tight_join", "")["attempts"][-1].update(status=422, error="planted")
+
+
 def line_dated_1970(ops, wins):
     _last(ops, "see_untimed", "untimed")["seen"][0][1] = 60
 
@@ -113,4 +115,4 @@ def slow_look(ops, wins):
 
 PLANTS = {good_reading_deleted: "delete_took_a_good_reading", newest_deleted: "delete_took_the_newest", kept_row_expired: "expired_400_days_early",
           row_lost_to_damage: "damage_lost_a_write", reloaded_row_dropped: "late_drop_took_the_next_table", join_doubles_a_row: "wrong_join:planted",
-          line_dated_1970: "line_got_a_wrong_time", slow_look: "query_took_over_60s"}
+          line_dated_1970: "line_got_a_wrong_time", slow_look: "query_took_over_60s", join_refused: "undocumented_error_422"}

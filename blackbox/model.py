@@ -67,6 +67,8 @@ def _moving(value, aggregate, test, keep):
 
 LOCAL_TIME = {
     "local_days": _local("extract(epoch FROM date_trunc('day', ts AT TIME ZONE ZONE_) AT TIME ZONE ZONE_)", "Europe/Madrid", _midnight),
+    "local_dates": _local("extract(epoch FROM date_trunc('day', ts AT TIME ZONE ZONE_))", "Europe/Madrid",  # a wall-clock time, which Postgres counts as if in UTC
+                          lambda t: _midnight(t.replace(tzinfo=datetime.timezone.utc))),
     "local_hours": _local("extract(hour FROM ts AT TIME ZONE ZONE_)", "America/New_York", lambda t: t.hour),
     "local_buckets": _local("extract(epoch FROM time_bucket('1 day', ts, ZONE_))", "Europe/London", _midnight),
     "odd_offset": _local("extract(epoch FROM time_bucket('6 hours', ts, ZONE_))", "Asia/Kathmandu",

@@ -86,8 +86,9 @@ def a_load_of_any_form_that_is_killed_again_and_again_adds_each_row_once(s, t):
 @pair
 def a_load_from_a_pipe_is_finished_however_the_pipe_is_read(s, t):
     """P105. The program before the pipe dies at the end of a line the first time, or the load does."""
-    data, wrong = [(x, "v" * (x % 40 + 1)) for x in range(6000)], {}
-    for k, (form, content) in enumerate((("csv", as_csv(data)), ("ndjson", files(data)["plain.ndjson"]), ("arrow", files(data)["coded.arrow"]))):
+    many, wrong = [(x, "v" * (x % 40 + 1)) for x in range(60_000)], {}  # no CSV is sent until its first MiB has been searched for the header
+    few = many[:6000]
+    for k, (form, data, content) in enumerate((("csv", many, as_csv(many)), ("ndjson", few, files(few)["plain.ndjson"]), ("arrow", few, files(few)["coded.arrow"]))):
         s.sql(f"CREATE TABLE {t}{k} (x BIGINT, s VARCHAR)")
         command = "load", "-", "--table", f"{t}{k}", "--format", form, "--batch-size", "16KiB", "--id", "june"
         process = launch(s, *command, stdin=subprocess.PIPE)
@@ -120,18 +121,26 @@ def a_load_is_finished_wherever_its_bad_line_was_mended_or_removed(s, t):
 
 @pair
 def a_load_whose_files_changed_doubles_nothing_and_hides_no_loss(s, t):
-    """P105. cli.md: "If a file has changed, the first batch that differs from what was committed stops the load". If it succeeds, the table has each row of the files once."""
+    """P105. cli.md: "If a file has changed, the first batch that differs from what was committed stops the load". If it succeeds, the table has each row of the files once.
+    A file with the contents of an earlier one adds nothing "and says so", unless `--again` is given."""
     base, wrong = [(x, "v" * 50) for x in range(1000)], {}
     changes = dict(grown=([base[:500]], [base]), moved=([base[:500], base[500:]], [base[:400], base[400:]]), swapped=([base[:500], base[500:]], [base[500:], base[:500]]),
-                   was_empty=([[], base[500:]], [base[:500], base[500:]]), now_empty=([base[:500], []], [[], base]), equal=([base, base], [base, base]), alike=([base[:1] * 999], [base[:1] * 999]))
+                   was_empty=([[], base[500:]], [base[:500], base[500:]]), now_empty=([base[:500], []], [[], base]), equal=([base, base], [base, base]), alike=([base[:1] * 999], [base[:1] * 999]),
+                   known=([base, base], [base, base]))
     for (name, (first, second)), form in itertools.product(changes.items(), ("plain.csv", "groups.parquet")):
         name += form[:1]
         s.sql(f"CREATE TABLE {name} (x BIGINT, s VARCHAR)")
         for parts in (first, second):
             paths = [s.cluster.work / f"{k}{form}" for k in range(len(parts))]
             [path.write_bytes(files(part)[form] if part else b"x,s\n" if form == "plain.csv" else empty_parquet()) for path, part in zip(paths, parts)]
-            code = apiary(s, "load", "--table", name, "--batch-size", "8KiB", "--id", name, *paths)[0]
-        got = differ(sum(second if not code else first, []), rows(s, f"SELECT * FROM {name}"))
+            load = launch(s, "load", "--table", name, "--batch-size", "8KiB", "--id", name, *["--again"] * name.startswith("equal"), *paths)
+            said, code = load.communicate()[1].decode(), load.returncode
+            print("   ", name, code, said)
+        expected = sum(second if not code else first, [])
+        if name.startswith("known"):
+            expected = base
+            wrong |= {} if not code and f"1{form}: all 1,000 rows were loaded" in said else {f"{name} said": said}
+        got = differ(expected, rows(s, f"SELECT * FROM {name}"))
         wrong |= {name: (code, got)} if got else {}
     return {}, wrong
 
@@ -256,11 +265,13 @@ def tokens_that_change_at_once_over_a_bad_link_are_neither_lost_nor_revived(s, t
     assert len(made) > 8 and None not in made.values()
     time.sleep(60)
     seen = [[status(s, token, node) for token in made] for node in (0, 1)]
-    new = str(s.cluster.work / "new")
-    codes = [apiary(s, *args)[0] for args in (["backup", "--to", "archive"], ["restore", "--from", "archive", "--bucket", new], ["repair", "--yes", "--bucket", new])]
-    s.cluster.url = new
-    s.restart(0)
-    return ([0] * 3, [list(made.values())] * 3), (codes, seen + [[status(s, token, 0) for token in made]])
+    codes = [apiary(s, "backup", "--to", "archive")[0]]
+    for name, flags in ("kept", ["--keep-tokens"]), ("revoked", []):
+        new = s.cluster.url = str(s.cluster.work / name)
+        codes += [apiary(s, *args)[0] for args in (["restore", "--from", "archive", "--bucket", new, *flags], ["repair", "--yes", "--bucket", new])]
+        s.restart(0)
+        seen.append([status(s, token, 0) for token in made])
+    return ([0] * 5, [list(made.values())] * 3 + [[401] * len(made)]), (codes, seen)
 
 
 @probe_on(nodes=3, spread=["auto", "always"])

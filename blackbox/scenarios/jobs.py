@@ -515,7 +515,7 @@ def one_id_has_one_version_after_its_kept_partial_results_are_deleted(s, t):
     assert ask(s, f"DELETE FROM {t} WHERE x % 1000 = 1")[0] == 200
     until(lambda: not first_files & files(), 60)
     for path in kept:
-        path.unlink()
+        path.unlink(missing_ok=True)  # upkeep may have been first
     s.restart(1, "--keep-partials", "always")
     answers += [once("once", 1), once("once", 0)]
     return 1, len({answer for answer in answers if answer[0] == 200})

@@ -162,22 +162,31 @@ def a_checkpoint_or_a_run_of_keys_that_holds_an_earlier_ones_bytes_loses_and_dou
     return [], wrong
 
 
-@tended
+@untended
 def a_checkpoint_that_holds_an_earlier_ones_bytes_loses_no_row(s, t):
-    """P80, P110, P111. As above, but no later version removes a file, which would give the mistake away: the nodes are stopped as soon as the second checkpoint is there."""
+    """P80, P110, P111. As above, but no later version removes a file, which would give the mistake away: there is no upkeep.
+    It is asked again without the manifest list, since a node that has that reads no checkpoint."""
     do(s, f"CREATE TABLE {t} (x INT)")
     checkpoints, sent, end = lambda: files(s.cluster.root, "checkpoint.parquet"), 0, time.time() + 200
     while len(checkpoints()) < 2:
         assert time.time() < end and persist(s, f"/v1/tables/{t}/rows", f"x\n{sent}".encode(), CSV)[0]["status"] == 200
         sent += 1
-    [node.stop() for node in s.nodes]
     first, second = checkpoints()
+    while json.loads((second.parent / "_last_checkpoint").read_bytes())["version"] != int(second.name[:20]):
+        assert time.time() < end
+        time.sleep(0.1)
+    [node.stop() for node in s.nodes]
     later = [p for p in files(second.parent, ".json") if p.name[:20] > second.name[:20]]
     assert not any(b'"remove"' in p.read_bytes() for p in later)
     second.write_bytes(first.read_bytes()), restart_all(s)
     print("   ", first.name, second.name, len(later), sent, got := ask(s, f"SELECT count(*) FROM {t}", patience=0))
     check(s)
-    return [(sent,)], [(sent,)] if error_or([(sent,)], got) else got
+    [node.stop() for node in s.nodes], (s.cluster.root / "hints" / t / "manifest-list").unlink(missing_ok=True), second.write_bytes(first.read_bytes())
+    with s.rule("slow", f"^GET .*{second.name}", secs=0.01):
+        restart_all(s)
+        print("    without the list:", unlisted := ask(s, f"SELECT count(*) FROM {t}", patience=0))
+        assert s.cluster.control("/counts").get("slow"), "no node read the checkpoint"
+    return [], [answer for answer in (got, unlisted) if not error_or([(sent,)], answer)]
 
 
 @probe_on(nodes=3, spread=["always"], flags=["--no-upkeep"])

@@ -705,13 +705,14 @@ def the_demo_works_and_leaves_nothing_behind(s, t):
 
         os.kill(int(nodes[0]), signal.SIGKILL)
         asked, before = apiary(s, "sql", re.search(r'sql "(.*)"', said)[1], APIARY_URL=urls), rows()
-        cases = [("the farm", (4, 4, True, True), (len(nodes), len(family(process)), console, before >= 10_000_000)),
+        # The demo, and three nodes with a query worker each.
+        cases = [("the farm", (4, 7, True, True), (len(nodes), len(family(process)), console, before >= 10_000_000)),
                  ("without a node", 0, asked.returncode),
                  ("the sensors go on", True, until(lambda: rows() > before, PATIENCE, pause=1)), ("a folder", 1, len(os.listdir(folder)))]
         os.killpg(process.pid, signal.SIGINT)
         cases.append(("Ctrl-C", (True, []), (until(lambda: not family(process), 15), os.listdir(folder))))
     with demo(s, "killed") as (process, _, _):
-        assert len(family(process)) == 5
+        assert until(lambda: len(family(process)) == 9, 15), family(process)
         process.kill()
         cases.append(("killed", True, until(lambda: not family(process), 15)))
     with demo(s, "exit", "--exit") as (process, said, folder):
@@ -772,13 +773,17 @@ def a_directory_is_synced_before_a_write_is_acknowledged_or_shown(s, t):
     calls, root, faults = traced_calls(trace), s.cluster.root, set()
     syncs = [(began, ended, re.search("<(.*)>", args)[1]) for began, ended, name, args in calls if name in ("fsync", "fdatasync")]
     synced = lambda path, after, before: any(after <= began and ended <= before and it == str(path) for began, ended, it in syncs)
-    made = {paths[-1]: (began, paths[0]) for began, _, name, args in calls if re.match("link|rename|mkdir", name) and (paths := re.findall('"([^"]*)"', args))}
+    namings = [(began, name, paths[0], paths[-1]) for began, _, name, args in calls if re.match("link|rename|mkdir", name) and (paths := re.findall('"([^"]*)"', args))]
+    made = {}
+    for began, name, _, path in namings:
+        if path not in made or not name.startswith("rename"):  # a hedged copy of a PUT takes a name that is there already
+            made[path] = began
     for version, log in enumerate(sorted(root.glob(f"tables/{t}/_delta_log/*.json"))):
         if first := min((when for when, _, named in told if named >= version), default=None):
             for path in [log, *(log.parent.parent / name for name in re.findall(r'"add":\{"path":"([^"]+)', log.read_text()))]:
-                if not synced(made[str(path)][1], 0, made[str(path)][0]):
+                if {synced(staged, 0, began) for began, _, staged, it in namings if it == str(path)} != {True}:
                     faults.add(f"the bytes of {path.name}")
-                faults |= {f"the name of {it.name}" for it in (path, *path.parents) if str(it) in made and not synced(it.parent, made[str(it)][0], first)}
+                faults |= {f"the name of {it.name}" for it in (path, *path.parents) if str(it) in made and not synced(it.parent, made[str(it)], first)}
     print(f"    {len(syncs)} syncs; versions named by each node: {sorted({(node, version) for _, node, version in told})}")
     assert len({version for _, node, version in told if node == 1}) >= 4
     return [], sorted(faults)

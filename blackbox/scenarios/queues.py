@@ -222,12 +222,12 @@ def clients_that_take_nothing_are_cut_off_and_slow_ones_are_not(s, t):
 
 @probe_on(nodes=1, spread=["never"], flags=QUIET)
 def heavy_queries_take_turns_and_hold_up_no_light_one(s, t):
-    """P62. sql.md: up to three heavy queries run at once, "the others wait without holding up light ones", "clients take turns by their address",
+    """P62. sql.md: nine queries run long, and the rest wait for one of up to three grants without holding up light ones; "clients take turns by their address",
     and "a minute's wait is answered with 429". A light one may take the README's 1 s for a look-up, and the 429 may be 5 s early or late.
     A second client's query may be passed by those that run when it comes, and by as many again.
 
     674a16c holds. With the harness's threads and memory it runs one heavy query at a time, and no light one takes 0.1 s.
-    Later builds queue none of these, so it waits only until the node has them all. "Up to three run" is of 674a16c's sql.md, and is not in P62.
+    It had only the grants, so five queries filled its queue. Nine more are now sent, and the scenario fails unless some of them wait.
     """
     node = s.nodes[0]
     fill(s, t, 8, 4_000_000), fill(s, "small", 1, 1000)
@@ -240,16 +240,16 @@ def heavy_queries_take_turns_and_hold_up_no_light_one(s, t):
     in_hand = lambda: metric(node, "queries_running") + metric(node, "queries_queued")
 
     with ThreadPoolExecutor(16) as pool:
-        long = [heavy(hashes(40), 70) for _ in range(5)]
-        assert until(lambda: in_hand() >= 5, 10)
+        long = [heavy(hashes(40), 70) for _ in range(14)]
+        assert until(lambda: in_hand() >= 14 and metric(node, "queries_queued") >= 2, 10)
         time.sleep(1)
         at_once, lights = int(metric(node, "queries_running")), light(64)
         refused = [reply for asked in long if (reply := asked.result()).status]
-        print(f"    of five long ones {at_once} ran; the rest:", [(reply.status, round(took(reply), 1), reply.retry_after) for reply in refused])
+        print(f"    of 14 long ones {at_once} ran; the rest:", [(reply.status, round(took(reply), 1), reply.retry_after) for reply in refused])
         assert all(reply.status != 200 for reply in refused) and until(lambda: not in_hand(), 20)
 
         greedy = [heavy(hashes(1), 70) for _ in range(14)]
-        assert until(lambda: in_hand() >= 11, 10)
+        assert until(lambda: in_hand() >= 11 and metric(node, "queries_queued"), 10)
         other = ask(node, hashes(1), source="127.0.0.2")
         passed = sum(reply.status == 200 and other.began < reply.ended < other.ended for asked in greedy if (reply := asked.result()))
         print(f"    the second client got {other.status} in {took(other):.1f} s, after {passed} of the first one's 14")
@@ -261,8 +261,8 @@ def heavy_queries_take_turns_and_hold_up_no_light_one(s, t):
     print(f"    {len(lights)} light ones: median {statistics.median(map(took, lights)):.2f} s, longest {max(map(took, lights)):.2f} s,",
           f"beside the last {max(map(took, beside)):.2f} s; {collections.Counter(reply.status for reply in lights)}")
     return false({"light ones are not held up": all(rows_of(reply) == [{"n": 4950}] and took(reply) <= 1 for reply in lights),
-                  "a minute's wait gets 429": [(r.status, 55 <= took(r) <= 65, bool(r.retry_after)) for r in refused] == [(429, True, True)] * (5 - at_once),
-                  "up to three run": 1 <= at_once <= 3, "clients take turns": other.status == 200 and passed <= 2 * min(at_once, 3)})
+                  "a minute's wait gets 429": [(r.status, 55 <= took(r) <= 65, bool(r.retry_after)) for r in refused] == [(429, True, True)] * (14 - at_once),
+                  "up to twelve run": 1 <= at_once <= 12, "clients take turns": other.status == 200 and passed <= 2 * min(at_once, 3)})
 
 
 @probe_on(nodes=1, spread=["never"], flags=QUIET)

@@ -108,7 +108,8 @@ def version(s, t):
 def repair_of_a_sound_bucket(s, t, *rules, rounds=5):
     """P122, P123, P124. Nothing in the bucket is damaged, so a repair may fail, but no row may go or come twice."""
     create(s, t, ", history = '5 seconds'")
-    ask(s, f"INSERT INTO {t} SELECT to_timestamp(value * 7919 % 100003), -1 - value * 104729 % 1000003 FROM range(60000)")
+    # A line replaces a row that has its time, so these keep off the whole seconds.
+    ask(s, f"INSERT INTO {t} SELECT to_timestamp_millis(value * 7919 % 100003 * 1000 + 500), -1 - value * 104729 % 1000003 FROM range(60000)")
     bulk = ask(s, f"SELECT count(*), sum(x) FROM {t}")
     with writers(s, t) as acked:
         time.sleep(12)
