@@ -437,18 +437,22 @@ def a_node_that_slept_through_a_restore_in_place_spoils_nothing(s, t):
 
 @probe_on(nodes=3, spread=["auto"], sweep="10s")
 def nodes_whose_reads_and_listings_are_garbled_lose_and_double_nothing(s, t):
-    """P110, P76, P19, P21, P45. For 100 s one reply in thirty has a bit wrong, beside compaction, collection, DELETEs and retries through every door. Nothing in the bucket may be the worse for it."""
+    """P110, P76, P19, P21, P45. For 100 s one reply in thirty has a bit wrong, beside compaction, collection, DELETEs and retries through every door. Nothing in the bucket may be the worse for it.
+    A line with a time puts its deleted point back, so those are sent again only at the end, and exactly they must return."""
     create(s, t, ", history = '5 seconds', retention = '1 day'")
     rng, deleted, wrong = random.Random(12), set(), []
+    points = lambda: {x for x in deleted if x % 4 == 2}
     with writers(s, t) as acked:
         time.sleep(5)
         with s.rule("flip", "^GET", chance=1 / 30):
             end = time.time() + 100
             while time.time() < end:
                 deleted.add(x := rng.choice(sorted(acked.keys() - deleted)))
-                wrong += [got for got in [ask(s, f"DELETE FROM {t} WHERE x = {x}", f"d{x}")] if got != [1]] + again(s, t, rng.sample(sorted(acked), 8))
+                wrong += [got for got in [ask(s, f"DELETE FROM {t} WHERE x = {x}", f"d{x}")] if got != [1]] + again(s, t, rng.sample(sorted(acked.keys() - points()), 8))
                 before, got = set(acked) - deleted, xs(s, t, x)
                 wrong += [found for found in [(before - set(got), deleted & set(got), len(got) - len(set(got)))] if isinstance(got, list) and any(found)]
     print("   ", len(acked), "rows,", len(deleted), "deleted; nodes that ended:", [node.process.poll() for node in s.nodes[:LINK]])
     move_to(s, s.cluster.url)
-    return ([], [], ([], []), 0), (wrong[:5], again(s, t, acked), differ(acked.keys() - deleted, xs(s, t)), cli(s, "check")[0])
+    kept = again(s, t, acked.keys() - points()), differ(acked.keys() - deleted, xs(s, t))
+    put_back = again(s, t, points()), differ(acked.keys() - deleted | points(), xs(s, t))
+    return ([], ([], ([], [])), ([], ([], [])), 0), (wrong[:5], kept, put_back, cli(s, "check")[0])
