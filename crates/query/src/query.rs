@@ -20,7 +20,6 @@ use apiary_planner::optimizer::{
 use apiary_planner::sql;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::runtime::SpawnedTask;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::LogicalPlan;
@@ -59,7 +58,6 @@ pub(crate) struct Query {
     /// The physical plan for running on this node alone. The first run takes it, because a physical
     /// plan can run only once.
     physical: Mutex<Option<Arc<dyn ExecutionPlan>>>,
-    opening_files: Option<SpawnedTask<()>>,
     /// What its scans are expected to read.
     expected_rows: u64,
     /// The schema of the answer.
@@ -94,7 +92,6 @@ impl Query {
             by_shares: |_, _| Ok(None),
             schema: with_zones(without_views(&physical.schema()), &meanings, &zone),
             expected_rows: apiary_exec::scan::expected_rows(&physical),
-            opening_files: planning.open_ahead(&physical),
             physical: Mutex::new(Some(physical)),
             planning,
             logical,
@@ -143,6 +140,8 @@ impl Query {
                 Some(physical) => physical,
                 None => state.query_planner().create_physical_plan(&logical, &state).await?,
             };
+            // Not while planning, since the query may then go to the swarm, and be read on other nodes.
+            let _opening_files = this.planning.open_ahead(&physical);
             if class != Class::Alone && this.expected_rows >= MANY_ROWS {
                 physical = this.for_many_rows(physical).await?;
             }
@@ -177,7 +176,8 @@ impl Query {
     }
 
     pub(crate) async fn until_files_are_open(self) {
-        OptionFuture::from(self.opening_files).await;
+        let physical = self.physical.into_inner();
+        OptionFuture::from(physical.and_then(|plan| self.planning.open_ahead(&plan))).await;
     }
 
     /// `physical`, which is this query's plan, or one that holds fewer of its rows at once.
