@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use apiary_dialect::session;
 use arrow::compute::concat_batches;
-use datafusion::prelude::{DataFrame, SessionContext, ident};
+use datafusion::prelude::{DataFrame, Expr, SessionContext, ident};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 
 use super::*;
@@ -34,6 +34,21 @@ async fn merged(cells: DataFrame, keys: &[String], states: &[State]) -> RecordBa
     let states = states.iter().map(|state| state.merged().alias(format!("all {}", state.name())));
     let cells = cells.aggregate(keys.iter().map(ident).collect(), states.collect()).unwrap();
     collect(cells.sort_by(keys.iter().map(ident).collect()).unwrap()).await
+}
+
+/// A cell's time is the `start` of its bucket, or else the time of the first row of the cells that were
+/// written with it, which is no later than its own first row.
+async fn assert_times_of_cells(cells: DataFrame, start: Expr) {
+    let first = ident(State::Min("ts".into()).name());
+    let times = collect(cells.select([start.alias("start"), ident("ts"), first]).unwrap()).await;
+    let [starts, times, firsts] = [0, 1, 2].map(|at| {
+        arrow::array::downcast_array::<arrow::array::TimestampMicrosecondArray>(times.column(at))
+    });
+    let all_firsts = std::collections::BTreeSet::from_iter(&firsts);
+    for ((start, time), first) in starts.iter().zip(&times).zip(&firsts) {
+        let is_a_first_row = start < time && time <= first && all_firsts.contains(&time);
+        assert!(time == start || is_a_first_row, "{start:?}, {time:?}, {first:?}");
+    }
 }
 
 fn assert_close(name: &str, built: &dyn arrow::array::Array, defined: &dyn arrow::array::Array) {
@@ -82,10 +97,12 @@ async fn rollups_hold_the_states_as_they_are_defined() {
         let bytes = Bytes::from(part.parquet.unwrap().finish().unwrap());
         let cells = ParquetRecordBatchReader::try_new(bytes, BATCH_ROWS).unwrap();
         let cells = context.read_batches(cells.map(|batch| batch.unwrap())).unwrap();
-        let built = merged(cells, &keys, &states).await;
+        let bucket = format!("date_bin(INTERVAL '{} seconds', ts)", granularity.0);
+        let start = cells.parse_sql_expr(&bucket).unwrap();
+        assert_times_of_cells(cells.clone(), start.clone()).await;
+        let built = merged(cells.with_column("ts", start).unwrap(), &keys, &states).await;
 
         let raw = context.read_batch(rows.clone()).unwrap();
-        let bucket = format!("date_bin(INTERVAL '{} seconds', ts)", granularity.0);
         let mut columns = Vec::from_iter(keys[..dimensions].iter().map(ident));
         columns.push(raw.parse_sql_expr(&bucket).unwrap().alias("ts"));
         columns.extend(
