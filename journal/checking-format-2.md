@@ -74,6 +74,9 @@ Its first runs found two bugs, both mended: a panic when a transaction inserted 
 | `9bb2d1f`, by hand at a load of 100 to 220 | Six tests failed: a cold node missed damaged versions, and one each of the cache, of 100,000 series and of the order of modules, which were all mended; and two of quarantine. In the history checker eight queries took 60 to 77 s |
 | `e558d00`, by hand at a load of up to 150 | Two tests of pacing failed, and were mended. A third of quarantine failed. The history checker passed, at a load of 45 |
 | `02f39f3` | A test of the upgrade failed in its own code: it listed the store, and then read an object that had been deleted meanwhile. It now takes such an object for absent. A test of quarantine failed again |
+| `9a5ab5d` | Every suite passed. The history checker found [a job's end won twice](bugs/new-a-cancelled-job-is-swept-unannounced.md). On seeds 2 and 3, at a load of 200, queries took over 60 s, and one run did too little to prove anything |
+| `d1b7406`, 22 suites by hand at a load of up to 460 | `short_lines_for_many_wide_tables_fit_the_smallest_node` ran out of time. That was not traced, and it passed in the later runs |
+| `8862165`, 11 suites, and `be0d481`, all of them | Three tests of quarantine failed every time, since the asking node now opened a plan's files before handing it to the swarm. That was mended. Two tests of damaged files asked a question that summaries had learnt to answer, and one test pinned the old definition of a cell's time. Those were rewritten, the last without an independent review |
 
 The tests of quarantine kill any node that reads one file, taking it for the task's holder. Each of their failures is what one death too many would give, and they began when a node that catches up
 started to fetch new files by guess. A node now guesses only from a table's 64th version on, and the tests are unchanged. **The cause is inferred:** 28 runs that were made to study it did not reproduce it.

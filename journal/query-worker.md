@@ -75,6 +75,17 @@ Those of 256 were over it in 8 of 16,000 samples, once at 343, if every child pr
 The run found that a table with lines gets no packs, since its summaries name the hidden column of nanoseconds. That is [mended](bugs/new-a-table-with-tags-gets-no-packs.md).
 The checker also reported a lost keyed write. The record shows that a racing write in the same version had set the old values back, so the checker's rule is too narrow.
 
+A second run of 90 minutes, on `9a5ab5d` (seed 3702, load 20 to 480), also named each child in its samples. That showed our error: a child that has been started but has not yet
+run its program shares the node's pages, and we had counted them twice. Each sample over the limit had a child whose heap equalled the node's. The first run's samples cannot be told apart in that way.
+
+| `--memory` | peak without such children | the node's median heap in each quarter of an hour, for the one that grew most | workers |
+| --- | --- | --- | --- |
+| 256 MiB, three nodes | 247 | 43, 53, 60, 66, 69, 74 | 46 to 87 |
+| 640 MiB, two nodes | 485 | 48, 56, 66, 70, 76, 80 | 5 and 8 |
+
+No node died, and none of 240,000 requests got 422. **Three heaps levelled off, and two still gained 4 and 5 MiB in the last quarter.** The tables grow throughout, and a count of the texts in one heap showed no
+single kind piling up. On the small nodes the program's pages take some 100 MiB, so the worker is left about 60, and in the last half hour it ended about twice a minute.
+
 ## What it costs
 
 Medians in ms on a directory bucket, alternating with `e253b37`, at a load of 150 on 32 cores. The newer build has many other changes too, and a quiet machine was not to be had.
