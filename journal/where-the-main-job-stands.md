@@ -1,6 +1,45 @@
 # Where the main job stands
 
-## On a slice of the farm
+## At `be0d481`
+
+**Every class still misses its target at the farm's peak.** [The rehearsal on four sheds](the-whole-farm.md) is the best measure. `e253b37` and `be0d481` were also timed alternately, three times each,
+on a machine of 32 cores that ran nothing else. The density of the last day, the links, the cards and the ingest were true. The table had 241 million rows in 3,000 files, and boards were asked three times as often as on the farm.
+
+    apiary-lab farm --dense 26h --thinned-to 1h --files 3000 --acts probes,corpus --only farm- --asked-every 30s --check-for 10s --limit 12s
+
+| median of each run, s | `e253b37` | `be0d481` | its rounds | its MB | aim |
+| --- | --- | --- | --- | --- | --- |
+| `look-up-idle` | 2.0, 1.9, 2.1 | 0.55, 0.71, 0.71 | 3-4 | 1.4-1.6 | p99 1 s, 2 rounds |
+| `look-up-in-use` | 0.84, 0.76, 0.83 | 0.37, 0.35, 0.36 | 2 | 0.2 | 0.25 s, 1 round |
+| `sensor-five-minutes` | 3.3, 3.5, 3.7 | 0.59, 0.53, 0.61 | 3 | 1.6-1.7 | 0.5 MB |
+| `sensor-day-by-five-minutes` | over 12 | 1.5, 1.8, 1.6 | 5-6 | 10 | 3 MB, 1 s |
+| `sensors-unaligned-day` | 8.5, 8.7, 8.1 | 1.3, 1.3, 1.4 | 4 | 7.8-8.6 | 4 MB |
+| `sensor-season-by-hour` | 6.6, 7.0, 6.7 | 1.6, 1.9, 1.7 | 3-4 | 14 | 1 MB, 1 s |
+| `fields-season-empty-disk` | 4.3, 4.9, 3.9 | 3.6, 3.3, 3.1 | 7-8 | 20 | 8 MB, 2 s |
+| `lowest-battery` | over 12 | 1.8, 1.9, 2.0 | 6-10 | 9-11 | 3 s |
+
+| class, and how many in a run | `e253b37`: median | failed or over 12 s | `be0d481`: median | longest |
+| --- | --- | --- | --- | --- |
+| look-up, 12 | 6.4, 5.4, 5.1 | 2, 4, 2 | 1.1, 1.1, 0.87 | 2.2, 1.6, 1.7 |
+| routine, 16 | over 12, over 12, 11 | 9, 10, 7 | 1.8, 1.7, 1.5 | **one over 12 in each run** |
+| value, 12 | 10, over 12, 11 | 6, 7, 6 | 1.8, 1.5, 1.6 | 3.7, 3.7, 3.5 |
+| dashboard, 7 | over 12 | 7, 6, 6 | 3.2, 2.7, 2.8 | 5.7, 5.2, 5.1 |
+| write, 141 to 188 | 1.5, 1.7, 1.5 | none | 1.7, 1.4, 1.4 | 3.2, 2.4, 2.6 |
+
+Of 852 answers, 625 were checked, and none was wrong. The host was short of processors during the first run of `be0d481` and the second of `e253b37`. A node of `e253b37` died in its first run.
+
+What got worse: the largest node took 331 to 356 MiB, against 297 to 318, and the cards moved twice the bytes. **In its first 20 s an idle board made 1,300 to 1,600 requests a minute, against 46 to 49,**
+since it now opens every table and fetches its tiles.
+
+The next bottlenecks, worst first:
+
+1. **Scans fill the links with what is not on the cards:** Parquet files, and [the jobs' own objects](the-whole-farm.md#scans), which every board reads whole. The latter grow with the number of tasks.
+2. **Writes wait behind scans,** for up to 176 s around an outage.
+3. **The query worker is replaced for holding memory** about once in two minutes on each board at the peak, and loses its cache.
+4. **A look-up reads the newest minute raw:** some 20 tiny files, and up to 16 of 300 KB.
+5. **Questions over the season fetch 14 to 20 MB.**
+
+## On a slice of the farm, at `b559bca`
 
 **Every class misses its target.** [The farm run](../docs/benchmarks.md#the-farm-run) has the figures of `e253b37` on 68 boards behind thin links, from a busy machine. The medians alone are
 4.7 s for a look-up (the target for the p99 is 1), 3.6 for a routine question (2), 4.9 for a value question (3) and 4.3 for a dashboard (3). Writes have a median of 1.3 s and a longest wait of 5.7 (2).
@@ -36,11 +75,11 @@ Those are the figures of `e253b37`. The work since was measured piece by piece, 
 | `fields-season-empty-disk` | 4.2, 4.4 | **6.3, 7.5** |
 | `lowest-battery` | 5.2, 6.8; 4 of 8 timed out | 6.0, 5.9; 1 of 8 |
 
-**The headline question got slower from an empty disk:** 41 MB in 34 to 39 rounds, against 23 MB in 15 or 16. It has not been traced, and comes before all that follows.
+**The headline question got slower from an empty disk:** 41 MB in 34 to 39 rounds, against 23 MB in 15 or 16. [Pacing was a cause](a-look-up-in-three-short-rounds.md).
 Idle boards made 248 to 450 requests a minute just after starting, against about 50. The largest node took 387 MiB, against 232. One load of the full slice took 1,039 s, against 728.
-A try at full size failed because `farm --corpus` is parsed as `--files`, which is not mended.
+A try at full size failed because `farm --corpus` is parsed as `--files`, which has since been mended.
 
-The next bottlenecks:
+The bottlenecks then:
 
 1. **A look-up fetches some 25 small files and 20 summaries,** and a node that opens a table fetches every manifest.
 2. **Idle boards made 951 requests a minute in one run, against 163.** That is not explained, and the runs above show a like rise on a freshly loaded bucket.
@@ -164,3 +203,33 @@ One run of each at `7bd2c6b`, on the same kind of machine.
   and what missed were the single queries beside peers.
 - We allowed for checking to take half as long as a run. Scans then became twice as fast, so there were twice as many to check, and
   the second and third runs of `scans` were never made.
+
+## The headline figures that e253b37 was released with
+
+This is [the mixed run](../docs/benchmarks.md#the-mixed-run): a billion untidy rows, a reading a second from each sensor, and 112 questions by an author who saw only the schemas.
+Thirty people ask while 300 boards write, to 8 nodes of 4 threads and 1 GiB. All is on one idle 32-core machine, with the store 20 to 30 ms away behind a proxy.
+DuckDB had the rows in its own tables, the same cores and users, and no writers. A query fails at 60 s.
+
+    apiary-lab mixed --density real --duration 790s --peer-duration 45s --check-for 45s      one run, of commit c5e1b19
+
+| seconds | asked | median | p99 | longest | target | DuckDB's median | and its failures |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| look-up | 1,138 | 0.12 | 0.57 | 1.2 | 1 | 3.7 | 1 of 15 |
+| routine aggregate | 890 | 0.15 | 1.1 | 14 | 2 | 13 | 5 of 21 |
+| dashboard of five | 561 | 0.25 | 1.1 | 3.7 | 3 | over 60 | 3 of 5 |
+| thresholds and percentiles | 432 | 0.22 | 1.0 | 1.9 | 3 | 49 | 4 of 11 |
+| scan of raw rows | 429 | 1.1 | **over 60** | 6 failed | 30 | 32 | 2 of 6 |
+| write | 47,400 | 0.35 | 0.94 | 1.6 | 1 | | |
+
+A p99 of under 1,000 samples is rough. No node passed 972 MiB. Checking is slow at this size, so only 75 answers were checked; in six runs of 200 million rows, 14,027 of 14,684 were. Two differed, both by a bug of DuckDB's.
+
+- **These are warm nodes near the store.** On [a slice of the real farm](../docs/benchmarks.md#the-farm-run), with thin links and nodes that are seldom asked, every class of question misses its target.
+- **Scans miss their target:** a window over every row can take more than a minute in this crowd.
+- **We tuned on these questions.** Of 55 others that we had never run, two are slow enough to miss the targets: on 200 million rows, one routine question took up to 2.8 s and a percentile 5.1.
+- **These speeds are of our own benchmark.** On other data and SQL (300 million rows, `674a16c`, 30 users) look-ups had a p99 of 16 to 26 s and routine questions 2.3 to 4.8 s, against targets of 1 and 2.
+- **They are from before the latest fixes.** In three small runs of `674a16c` and `b7c7245` in turn, a write took 0.22 s on both. The main job now takes 0.24 to 0.26 s against 0.21 to 0.22, and the median look-up 0.12 s against 0.08, for 11% more GETs. [Every run](what-the-fixes-cost.md) is in the journal.
+- Asked one at a time, questions take about as long as in DuckDB. The gain is in the crowd, since most of them read summaries and leave the processors free.
+
+[The journal](the-mixed-run.md#the-figures-of-c5e1b19) has every figure and every miss, and [sizing](../docs/sizing.md) the bill. On [tidier rows](where-the-main-job-stands.md), hourly moisture by field over
+six months takes 0.2 s: 14 to 17 times as fast as DuckDB on the bucket, and 1.2 to 1.6 times the wait of ClickHouse on a hand-made rollup (`1a7e0d8`). On the older `557b915`, 300 nodes writing flat out
+committed 1,200 batches a second to one table, where delta-rs committed 4.
