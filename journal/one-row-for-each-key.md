@@ -97,9 +97,18 @@ Each cell has the figure without a key, and then with one. Requests then include
 With a million series one node peaked at 224 MiB without a key. With one it peaked at 265, and at 339 once a million rows had been repeated and corrected.
 
 Corrections had become twice as slow without anyone noticing. Of the 81 s, the paced download of 38 MB took 21 and rewriting 9. The paced upload took 45, since 31 MB of copy by series went with the file.
-A correction is now not paced, and leaves that copy to upkeep. By arithmetic that is about 35 s; it has not been measured on real nodes. It fills its shed's uplink meanwhile, as a large write does, and upkeep must write the whole file once more.
+A correction is now not paced, and leaves that copy to upkeep. It fills its shed's uplink meanwhile, as a large write does, and upkeep must write the whole file once more.
 
-Old rows that are sent again can lie in several row groups, which were fetched one after another. They are now fetched together, which is also unmeasured.
+Old rows that are sent again can lie in several row groups, which were fetched one after another. They are now fetched together.
+
+One run of `be0d481` followed, at a load of about 15: `apiary-lab writes --scenarios keys --nodes 60 -- --memory 640MiB`.
+
+| | without a key | with |
+| --- | --- | --- |
+| 3,600 writes of new readings: p99; requests for each; GETs of data files beside upkeep's | 1.86 s; 16.0; 0 | 2.02 s; 16.0; 0 |
+| a new batch again, and 1,000 old rows again: the longest of 15 | 1.6 s, 1.6 s | 2.2 s, 2.8 s |
+| two corrections | | 31 and 32 s |
+| a shed's backlog; requests for each write | 40 s; 17 | 45 s; 22 |
 
 ## Checks
 
