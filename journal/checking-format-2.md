@@ -77,6 +77,8 @@ Its first runs found two bugs, both mended: a panic when a transaction inserted 
 | `9a5ab5d` | Every suite passed. The history checker found [a job's end won twice](bugs/new-a-cancelled-job-is-swept-unannounced.md). On seeds 2 and 3, at a load of 200, queries took over 60 s, and one run did too little to prove anything |
 | `d1b7406`, 22 suites by hand at a load of up to 460 | `short_lines_for_many_wide_tables_fit_the_smallest_node` ran out of time. That was not traced, and it passed in the later runs |
 | `8862165`, 11 suites, and `be0d481`, all of them | Three tests of quarantine failed every time, since the asking node now opened a plan's files before handing it to the swarm. That was mended. Two tests of damaged files asked a question that summaries had learnt to answer, and one test pinned the old definition of a cell's time. Those were rewritten, the last without an independent review |
+| `be0d481`, the history checker | Seeds 1 to 4 passed their minute. **Ten minutes on seed 4601, with 181 faults, failed three of 35 checks.** Nothing was lost or answered wrongly. A poisonous file killed all eight nodes, which fits the early opening of files above; the scene `poison` passed once that was mended. Two dead nodes were [still listed as alive](bugs/new-a-dead-node-is-listed-for-over-two-minutes.md) after 123 and 197 s. And no write queue was fenced, so the run shows nothing of that |
+| `ebb3ed4` | Everything passed, in 26 minutes |
 
 The tests of quarantine kill any node that reads one file, taking it for the task's holder. Each of their failures is what one death too many would give, and they began when a node that catches up
 started to fetch new files by guess. A node now guesses only from a table's 64th version on, and the tests are unchanged. **The cause is inferred:** 28 runs that were made to study it did not reproduce it.
