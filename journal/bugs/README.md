@@ -1,7 +1,7 @@
 # Every known bug
 
 One entry for each: how it showed, its cause, the fix, its test and what the fix cost. The numbered ones were seen on 674a16c, and are in order of harm.
-Whatever is not wholly fixed is in the README's [known issues](../../README.md#known-issues).
+Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md).
 
 | | | |
 | --- | --- | --- |

@@ -104,6 +104,15 @@ class Zones(unittest.TestCase):
 
         asyncio.run(described_first())
 
+    def test_a_timestamp_keeps_its_day_west_of_greenwich(self) -> None:
+        """A known issue, so this is expected to fail: the column is described as a timestamptz."""
+        sql("CREATE TABLE midnight (ts TIMESTAMP)")
+        sql("INSERT INTO midnight VALUES ('2026-07-01 00:00')")
+        with connect(options="-c TimeZone=America/New_York") as db:
+            [(ts,)] = db.execute("SELECT ts FROM midnight").fetchall()
+        with self.assertRaises(AssertionError):
+            self.assertEqual(ts.date(), date(2026, 7, 1))
+
     def test_other_nodes_work_in_the_zone_of_the_connection(self):
         sql("CREATE TABLE c (at TIMESTAMPTZ)")
         sql("CREATE TABLE days (day DATE, n BIGINT)")

@@ -295,6 +295,15 @@ class Commands(WithFiles):
         self.fail_with("only one answer", "sql", "--output", "a.parquet", self.archive("packed") + "SELECT 7")
         self.assertEqual(pq.read_table(self.folder / "a.parquet")["x"].to_pylist(), [1001, 1002])
 
+    def test_a_file_that_has_grown_adds_only_its_new_rows(self) -> None:
+        """A known issue, so this is expected to fail: only a whole file is recognised."""
+        sql("CREATE TABLE grown_log (x INT)")
+        for text in ("x\n1\n", "x\n1\n2\n"):
+            (self.folder / "grown_log.csv").write_text(text)
+            self.succeed("load", "grown_log.csv")
+        with self.assertRaises(AssertionError):
+            self.assertEqual(column("SELECT x FROM grown_log ORDER BY x"), [1, 2])
+
     def test_no_export_is_made_under_the_name_of_a_format_that_it_does_not_have(self):
         script = self.archive("misnamed")
         for name in ("a.ndjson", "a.arrow", "a.csv.gz"):
@@ -455,6 +464,17 @@ class Postgres(unittest.TestCase):
 
     def ask(self, query, *parameters):
         return [row[0] for row in self.db.execute(query, parameters or None)]
+
+    def test_an_alias_of_random_is_drawn_once_for_having(self) -> None:
+        """A known issue, so this is expected to fail: DataFusion puts the formula in the place of its alias."""
+        draws = self.ask("SELECT random() AS r FROM generate_series(1, 1000) t(k) GROUP BY k HAVING r < 0.5")
+        with self.assertRaises(AssertionError):
+            self.assertLess(max(draws), 0.5)
+
+    def test_a_distance_beyond_1e154_is_finite(self) -> None:
+        """A known issue, so this is expected to fail: DataFusion's sum of squares overflows."""
+        with self.assertRaises(AssertionError):
+            self.assertEqual(self.ask("SELECT array_distance(ARRAY[1e200], ARRAY[0e0])"), [1e200])
 
     def test_parameters_without_a_type_take_that_of_their_context(self):
         self.db.execute("CREATE TABLE untyped (v DOUBLE, sensor VARCHAR)")
