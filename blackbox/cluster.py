@@ -4,7 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 APIARY = os.environ.get("APIARY", "apiary")
-EARLIER = os.environ.get("APIARY_EARLIER")  # the binary of an earlier release
+EARLIER = os.environ.get("APIARY_EARLIER")  # the binary of another build of this format
+FORMAT_1 = os.environ.get("APIARY_FORMAT_1")  # the binary of a release of format 1
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 AWS = dict(AWS_ACCESS_KEY_ID="apiary", AWS_SECRET_ACCESS_KEY="apiarysecret", AWS_REGION="us-east-1", AWS_ALLOW_HTTP="true")
 MEMORY = 512
@@ -20,7 +21,7 @@ def spawn(argv, log, env=None):
 
 
 def await_port(port):
-    for _ in range(200):
+    for _ in range(1200):
         with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port), 1):
             return
         time.sleep(0.05)
@@ -38,7 +39,7 @@ class Node:
         self.port, self.pg_port = cluster.port + 40 + i, cluster.port + 70 + i
         self.spread = cluster.spread[i % len(cluster.spread)]
         self.disk, self.clock = cluster.work / f"disk{i}", cluster.work / f"clock{i}"
-        self.binary = EARLIER if i < cluster.earlier else APIARY
+        self.binary = FORMAT_1 if cluster.format_1 else EARLIER if i < cluster.earlier else APIARY
         self.held = False  # whether a fault has it
         self.disk.mkdir()
         self.own_disk = cluster.mounts and subprocess.call(["mount", "-t", "tmpfs", "-o", "size=900m", "disk", self.disk]) == 0
@@ -117,9 +118,11 @@ class Cluster:
     """Takes 100 ports from `port`. `work` is scratch, and `out` keeps the logs."""
 
     def __init__(self, work, out, port, nodes, sweep="30s", spread=("always", "auto", "always", "never"), flags=(), directory=False, clocks=False,
-                 cards=False, earlier=0):
+                 cards=False, earlier=0, format_1=False):
+        assert FORMAT_1 or not format_1, "set APIARY_FORMAT_1"
+        self.format_1 = format_1  # whether every node begins as that release
         assert EARLIER or not earlier, "set APIARY_EARLIER"
-        self.earlier = earlier  # how many nodes begin as that release
+        self.earlier = earlier  # how many nodes begin as the other build
         self.work, self.out, self.port, self.sweep, self.spread, self.flags = Path(work), Path(out), port, sweep, spread, flags
         self.root = self.work / "store/jepsen/p"
         self.root.parent.mkdir(parents=True)

@@ -61,7 +61,9 @@ def main():
         port, began = ports.get(), time.time()
         with open(out / name / "scenario.log", "w") as log:
             command = ["timeout", "-s", "KILL", "900", sys.executable, "-u", __file__, "--play", name, "--out", out / name, "--port", str(port)]
-            verdict = VERDICTS.get(subprocess.call(command, stdout=log, stderr=log), "COULD NOT RUN")
+            verdict = VERDICTS.get(status := subprocess.call(command, stdout=log, stderr=log), "COULD NOT RUN")
+            if status not in (0, 1, 2):
+                print(f"the scenario's process ended with status {status}", file=log)
         ports.put(port)
         last = (out / name / "scenario.log").read_text(errors="replace").strip().rsplit("\n", 1)[-1]
         print(f"{verdict:13} {name} ({time.time() - began:.0f} s)" + ("" if verdict == "held" else f": {last[:160]}"), flush=True)

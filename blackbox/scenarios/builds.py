@@ -1,4 +1,4 @@
-"""An earlier release beside this build, and before it. $APIARY_EARLIER is its binary, and the first `earlier` nodes begin as that."""
+"""A release of format 1 ($APIARY_FORMAT_1) before this build, and another build of this format ($APIARY_EARLIER) beside it, on the first `earlier` nodes."""
 import json, os, subprocess, time
 import model
 from clients import attempt, encode, sql_body
@@ -37,7 +37,7 @@ QUESTIONS = [f"SELECT {key} AS k, {what} FROM odd GROUP BY 1 ORDER BY 1" for key
     "SELECT count(*) FROM odd WHERE v > 1000", "SELECT count(*) FROM odd WHERE v = 'NaN'", "SELECT count(*) FROM odd WHERE big = 9007199254740995"]
 
 
-@probe_on(nodes=2, spread=["always"], earlier=2)
+@probe_on(nodes=2, spread=["always"], format_1=True)
 def a_bucket_of_the_earlier_release_opens_with_nothing_lost(s, t):
     """P126. Its nodes are killed, and this build starts on their disks. Rows and versions are the same, summaries agree with rows, and whatever is sent again changes nothing."""
     requests = [("/v1/sql", sql_body(sql, f"id{k}")) for k, sql in enumerate([

@@ -165,7 +165,7 @@ def a_checkpoint_or_a_run_of_keys_that_holds_an_earlier_ones_bytes_loses_and_dou
 @untended
 def a_checkpoint_that_holds_an_earlier_ones_bytes_loses_no_row(s, t):
     """P80, P110, P111. As above, but no later version removes a file, which would give the mistake away: there is no upkeep.
-    It is asked again without the manifest list, since a node that has that reads no checkpoint."""
+    It is asked again without the manifest list, since a node that has that reads no checkpoint. The checkpoint is above the floor, so an error does not pass."""
     do(s, f"CREATE TABLE {t} (x INT)")
     checkpoints, sent, end = lambda: files(s.cluster.root, "checkpoint.parquet"), 0, time.time() + 200
     while len(checkpoints()) < 2:
@@ -186,7 +186,7 @@ def a_checkpoint_that_holds_an_earlier_ones_bytes_loses_no_row(s, t):
         restart_all(s)
         print("    without the list:", unlisted := ask(s, f"SELECT count(*) FROM {t}", patience=0))
         assert s.cluster.control("/counts").get("slow"), "no node read the checkpoint"
-    return [], [answer for answer in (got, unlisted) if not error_or([(sent,)], answer)]
+    return [], [answer for answer in (got, unlisted) if answer != [(sent,)]]
 
 
 @probe_on(nodes=3, spread=["always"], flags=["--no-upkeep"])

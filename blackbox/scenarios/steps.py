@@ -142,7 +142,7 @@ def at_each_step(s, play, most=48):
         try:
             link, wrong = play(case, at)
         finally:
-            case.node.stop(), free.put(case.node), [shutil.rmtree(path) for path in case.root.parent.glob(f"case{at}-*")], shutil.rmtree(case.root, ignore_errors=True)
+            case.node.stop(), free.put(case.node), [shutil.rmtree(path, ignore_errors=True) for path in case.root.parent.glob(f"case{at}-*")], shutil.rmtree(case.root, ignore_errors=True)
         step = link.seen[at] if at is not None and at < len(link.seen) else None
         print(f"    step {at}: {step}: {wrong or 'right'}", *(case.said if wrong or at is None else ()), sep="\n")
         return link.seen, step, wrong
