@@ -58,6 +58,8 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--extras", type=names(EXTRAS), default=EXTRAS, help=f"all (the default), none, or some of {','.join(EXTRAS)}"
     )
+    parser.add_argument("--links", choices=["near", "rural"], default="near", help="the profile between faults")
+    parser.add_argument("--format-1", type=Path, metavar="PROGRAM", help="begin on this apiary, and upgrade under load")
     staged = parser.add_argument_group("scenes, each on a small swarm of its own, in place of random faults")
     staged.add_argument("--scenes", type=names(SCENES), default=(), help=f"all, or some of {','.join(SCENES)}")
     staged.add_argument("--at-once", type=int, default=3, help="how many scenes run side by side (default: 3)")
@@ -75,6 +77,8 @@ def arguments() -> argparse.Namespace:
         parser.error("an earlier run has used that --table")
     if "upgrade" in args.scenes and not args.upgrade_from:
         parser.error("the upgrade scene needs --upgrade-from")
+    if args.format_1 and (args.scenes or args.nodes_at):
+        parser.error("--format-1 is for random faults in the lab")
     return args
 
 
@@ -111,7 +115,7 @@ def main() -> int:
     settings = Settings(
         nodes, args.duration, args.seed, args.history, args.load, args.delete_gap, args.sweep, args.table, args.packs
     )
-    settings = replace(settings, extras=args.extras, scene="".join(args.scenes), only=args.only)
+    settings = replace(settings, extras=args.extras, scene="".join(args.scenes), only=args.only, links=args.links)
 
     def announce(about: str) -> None:
         (folder / "about.txt").write_text(f"{settings}, {about}\n")
@@ -127,7 +131,7 @@ def main() -> int:
             print("this system allows no mount namespace, so no disk will be full")
         print(f"the store has {'a higher priority than' if priority.is_taken() else 'the same priority as'} the nodes")
         built, older = args.bin_dir.resolve(), args.upgrade_from and args.upgrade_from.resolve()
-        programs = Programs(built / "apiary-lab", built / "apiary", older)
+        programs = Programs(built / "apiary-lab", built / "apiary", older, args.format_1 and args.format_1.resolve())
         run_in_lab(programs, folder, settings, SCENES.get(settings.scene, random_faults))
     print(f"load average over 1 and 5 minutes, on {os.cpu_count()} cores: %.0f, %.0f" % os.getloadavg()[:2])
     return 0 if judge(folder) else 1

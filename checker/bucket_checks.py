@@ -74,7 +74,13 @@ class _Retired:
                 return any(floor["leases"].get(node, 0) > int(slot) for floor in floors("_swarm"))
             case ["roster" | "board" as chain, slot]:
                 return any(floor[chain] > int(slot) for floor in floors("_swarm"))
-            case ["jobs", _, nonce, "tasks" | "end" | "last-step" | "answered" | "answered.copy" | "kept" | "kept.copy", *_]:
+            case [
+                "jobs",
+                _,
+                nonce,
+                "tasks" | "end" | "last-step" | "answered" | "answered.copy" | "kept" | "kept.copy",
+                *_,
+            ]:
                 return any(int(nonce, 16) in floor["jobs"] for floor in floors("_swarm"))
             case ["jobs", _, "job"]:
                 sweeps = self._job_sweeps.get(win.key, [])

@@ -47,6 +47,7 @@ class Nemesis:
         self._store_lock, self._profile_lock = threading.Lock(), threading.Lock()
         self._names = (f"fault-{n}" for n in range(10**9))
         self._end = 0.0
+        self._links = settings.links
         # kind: (whom it strikes, what it does)
         self._kinds: dict[str, tuple[str, Action]] = {
             "pause": ("worker", self._pause),
@@ -333,7 +334,7 @@ class Nemesis:
         with self._profile_lock:
             self._lab.order("profile", name=name)
             time.sleep(random.uniform(15, 25) if name == "hostile" else random.uniform(5, 10))
-            self._lab.order("profile", name="near")
+            self._lab.order("profile", name=self._links)
 
     def _throttle(self, random: Random, _: list[Node]) -> None:
         self._lab.order("throttle", requests_per_second=random.choice([2, 10]) * len(self._lab.nodes))

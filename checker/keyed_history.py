@@ -218,7 +218,9 @@ class KeyedHistory:
     def _covering(self, version: int, effects: set[Effect]) -> set[Effect]:
         """Writes that may have followed those effects, and set a value back to what it was before the version."""
         keys = {key for effect in effects for key in effect.write.keys}
-        stamps = {stamp for key in keys for stamp in (self.rows.at(version, key) or Row())[:2] if isinstance(stamp, int)}
+        stamps = {
+            stamp for key in keys for stamp in (self.rows.at(version, key) or Row())[:2] if isinstance(stamp, int)
+        }
         return {Effect(write) for stamp in stamps for write in self.by_stamp[stamp] if version in write.versions}
 
     def _explain(self, version: int) -> None:

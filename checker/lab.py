@@ -43,6 +43,7 @@ class Programs(NamedTuple):
     lab: Path
     apiary: Path
     older: Path | None = None  # A build to upgrade from.
+    format_1: Path | None = None  # A release that the run begins on, before the step to today's format.
 
 
 class Lab(Swarm):

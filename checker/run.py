@@ -18,7 +18,7 @@ import duckdb
 import pyarrow.dataset
 from deltalake import DeltaTable
 
-from . import observer, queries, rows
+from . import format_step, observer, queries, rows
 from .faults import Nemesis
 from .lab import Lab, Programs
 from .other_tables import Poisoned
@@ -30,6 +30,7 @@ from .swarm import Swarm
 from .workload import Workload
 
 PATIENCE = 120.0  # How long clients go on trying in a phase without faults.
+_IN_FORMAT_1 = 40.0
 _CRASH = re.compile("panicked at|it has crashed with")
 
 Drive = Callable[[Stage, Lab, Nemesis], None]
@@ -72,8 +73,14 @@ def random_faults(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
     """Load and faults, then healing, then the loss of every node."""
     settings = stage.settings
     memory = "256MiB" if settings.packs else "1GiB"
+    lab.program = lab.programs.format_1 or lab.program
     lab.start_nodes(settings.nodes, settings.sweep, memory, keeps_partials=settings.has_analysts)
-    workload = load(stage, meanwhile=nemesis.run)
+
+    def faults() -> None:
+        lab.order("profile", name=settings.links)
+        nemesis.run()
+
+    workload = _load_across_formats(stage, lab, nemesis, faults) if lab.programs.format_1 else load(stage, faults)
     with limited(stage):
         workload.finish_analyses()
     with limited(stage):
@@ -115,6 +122,22 @@ def load(stage: Stage, meanwhile: Callable[[], None]) -> Workload:
     with limited(stage):
         workload.prepare()
     with at_work(stage, workload.start()):
+        meanwhile()
+    return workload
+
+
+def _load_across_formats(stage: Stage, lab: Lab, nemesis: Nemesis, meanwhile: Callable[[], None]) -> Workload:
+    """The same clients work before, during and after the step. Those that need format 2 join after it."""
+    workload = Workload(stage)
+    with limited(stage):
+        workload.prepare_format_1()
+    clients = workload.start_format_1()
+    with at_work(stage, clients):
+        time.sleep(_IN_FORMAT_1)
+        format_step.take(stage, lab, nemesis)
+        with limited(stage):
+            workload.prepare_format_2()
+        clients += workload.start_format_2()
         meanwhile()
     return workload
 

@@ -24,6 +24,7 @@ class Settings:
     extras: tuple[str, ...] = ()
     scene: str = ""
     only: str = ""
+    links: str = "near"
 
     @property
     def has_analysts(self) -> bool:

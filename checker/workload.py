@@ -33,9 +33,14 @@ class Workload:
         self._keyed = KeyedClients(stage) if "keyed-writes" in stage.settings.extras else None
         self._materialized = MaterializedClients(stage) if "materialized-view" in stage.settings.extras else None
         self.poisoned = Poisoned(stage)
+        self._preparer = stage.client("prepare")
 
     def prepare(self) -> None:
-        client = self._stage.client("prepare")
+        self.prepare_format_1()
+        self.prepare_format_2()
+
+    def prepare_format_1(self) -> None:
+        client = self._preparer
         self._writers.prepare(client)
         self._archive.prepare(client)
         self._fleeting.prepare(client)
@@ -44,13 +49,19 @@ class Workload:
         self.poisoned.prepare(client)
         if self._stage.settings.has_analysts:
             self._analysts.prepare(client)
+
+    def prepare_format_2(self) -> None:
         if self._keyed:
             self._keyed.prepare()
         if self._materialized:
             self._materialized.prepare()
 
     def start(self) -> list[Future[None]]:
-        groups = self._writers, self._askers, self._side, self._fleeting, self._archive, self._agents
+        return self.start_format_1() + self.start_format_2()
+
+    def start_format_1(self) -> list[Future[None]]:
+        """The clients whose requests mean the same in both formats."""
+        groups = self._writers, self._askers, self._side, self._fleeting, self._archive
         roles = [role for group in groups for role in group.roles()]
         if self._stage.settings.packs:
             roles += self._chronicle.roles()
@@ -60,6 +71,10 @@ class Workload:
             roles += Visitors(self._stage, self._stage.swarm).roles()
         if self._stage.settings.has_analysts:
             roles += self._analysts.roles()
+        return set_going(self._stage, roles)
+
+    def start_format_2(self) -> list[Future[None]]:
+        roles = self._agents.roles()
         if self._keyed:
             roles += self._keyed.roles()
         if self._materialized:
