@@ -1,6 +1,6 @@
 # Past verdicts on the promises
 
-The ids are those of [the frozen list](../docs/internals/frozen-promises.md). All of these commits are from before `e253b37`.
+The ids are those of [the frozen list](../docs/internals/promises.md). All of these commits are from before `e253b37`.
 
 | | held | BROKEN | doubtful, or not judged |
 | --- | --- | --- | --- |

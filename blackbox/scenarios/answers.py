@@ -1,6 +1,6 @@
 """Silently wrong answers, and DELETEs that take the wrong rows.
 
-THE RULE is P142 of docs/internals/frozen-promises.md: where Postgres and DuckDB both accept a statement and agree on its answer, Apiary gives that answer or
+THE RULE is P142 of docs/internals/promises.md: where Postgres and DuckDB both accept a statement and agree on its answer, Apiary gives that answer or
 refuses the statement. It never silently gives another. Wherever a scenario cites it, Postgres 15 and DuckDB both gave the expected rows.
 A refusal (400 or 422) passes unless the scenario says otherwise. Each scenario returns the statements that were wrong, against an empty list.
 """

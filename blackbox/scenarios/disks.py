@@ -1,4 +1,4 @@
-"""Violations of the documents' promises that were found on 674a16c by checking it against docs/internals/frozen-promises.md, each at its least."""
+"""Violations of the documents' promises that were found on 674a16c by checking it against docs/internals/promises.md, each at its least."""
 import contextlib, json, os, subprocess, time
 from pathlib import Path
 from clients import attempt, sql_body

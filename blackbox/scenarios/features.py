@@ -11,6 +11,7 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import threading
 import time
@@ -503,3 +504,49 @@ def one_id_at_two_nodes_that_both_spread_has_one_answer(s: Swarm, t: str) -> Ver
 def one_id_at_a_node_that_spreads_and_one_that_does_not_has_one_answer(s: Swarm, t: str) -> Verdict:
     """P30."""
     return race_one_id(s, t)
+
+
+@probe_on(nodes=2, spread=["never", "always"])
+def a_copy_by_series_changes_no_answer_when_damaged_and_goes_with_its_file(s: Swarm, t: str) -> Verdict:
+    """P170. Nodes start with empty disks after each harm, so that they must ask the store."""
+    columns = "ts TIMESTAMP, sensor INT, v BIGINT"
+    do(s, f"CREATE TABLE {t} ({columns}) WITH (time_column = 'ts', series = 'sensor', history = '10 seconds')")
+    rows = "SELECT to_timestamp(1790000000 + value / 100), value % 100, value * 7919 % 1009 FROM range(600000)"
+    do(s, f"INSERT INTO {t} {rows}")
+    rise = f"SELECT sensor, v - lag(v) OVER (PARTITION BY sensor ORDER BY ts) AS rise FROM {t}"
+    questions = [f"SELECT sum(v * sensor) AS n FROM {t}", f"SELECT sum(abs(rise)) AS n FROM ({rise})"]
+
+    def copies() -> list[Any]:
+        return list(s.cluster.root.glob(f"summaries/{t}/*.series"))
+
+    def is_read() -> bool:
+        return bool(re.search("series_copies=[1-9]", str(ask(s, f"EXPLAIN {questions[0]}", summaries=False))))
+
+    def differences(name: str, sensors: int = 100) -> list[Any]:
+        v = {x: x * 7919 % 1009 for x in range(600_000) if x % 100 < sensors}
+        right = [sum(v[x] * (x % 100) for x in v), sum(abs(v[x] - v[x - 100]) for x in v if x >= 100)]
+        replies = [
+            (attempt(node, "/v1/sql", sql_body(sql, summaries=False))[1], n)
+            for node in s.nodes
+            for sql, n in zip(questions, right, strict=True)
+        ]
+        return [(name, data, n) for data, n in replies if json.loads(data) != [{"n": n}]]
+
+    assert until(lambda: copies() and is_read(), PATIENCE)
+    wrong, sound = differences("sound"), {path: path.read_bytes() for path in copies()}
+    harms: dict[str, Callable[[bytes], bytes]] = {
+        "pages flipped": lambda data: bytes(b ^ (at % 997 == 0 and at < len(data) // 2) for at, b in enumerate(data)),
+        "cut short": lambda data: data[: len(data) // 2],
+        "emptied": lambda _: b"",
+    }
+    for name, harm in harms.items():
+        for node in s.nodes:
+            node.stop(signal.SIGTERM)
+            node.wipe()
+        for path, data in sound.items():
+            path.write_bytes(harm(data))
+        s.cluster.start_nodes()
+        wrong += differences(name)
+    do(s, f"DELETE FROM {t} WHERE sensor >= 90")
+    wrong += differences("after the DELETE", sensors=90)
+    return [], wrong + ["the old copy stays"] * (not until(lambda: not sound.keys() & copies(), PATIENCE))

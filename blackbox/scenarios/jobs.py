@@ -71,7 +71,7 @@ def readings_and_alarms(s, readings, alarms, every):
 
 @probe_on(nodes=1, spread=["auto"], flags=QUIET)
 def a_join_on_a_range_that_is_short_of_memory_gives_each_row_once(s, t):
-    """sql.md: "Sorts, aggregates and joins spill to its disk. What cannot spill ... is refused". promises.md 37b.
+    """sql.md: "Sorts, aggregates and joins spill to its disk. What cannot spill ... is refused". P61.
 
     674a16c: a nested loop join whose build side is refused memory (31 MB for a light query at 512 MiB) falls back on spilling, in which
     each thread decides by itself which rows had no match; DataFusion's source admits it. LEFT JOIN and NOT EXISTS give every row once
@@ -127,7 +127,7 @@ def two_sheds(s, rows, files, north, south):
 
 @probe_on(nodes=1, spread=["auto"], flags=QUIET)
 def a_join_that_spills_tests_the_columns_that_its_condition_names(s, t):
-    """promises.md 37b: "A join that outgrows a task spills, and gives the same rows". sql.md: "Sorts, aggregates and joins spill to its disk."
+    """P61: "A join that outgrows a task spills, and gives the same rows". sql.md: "Sorts, aggregates and joins spill to its disk."
 
     674a16c: a local query that runs out of memory is planned again with merge joins. DataFusion pushes a projection through such a join
     and leaves the column numbers of its filter as they were. So `battery < battery` compares `moisture`, and the answer is 200 with
@@ -145,7 +145,7 @@ def a_join_that_spills_tests_the_columns_that_its_condition_names(s, t):
 
 @probe_on(nodes=1, spread=["auto"], flags=QUIET)
 def a_join_that_spills_takes_minus_zero_for_zero(s, t):
-    """promises.md 37b, as above. Rounding makes -0.0 of any small negative number, such as a temperature just under freezing.
+    """P61, as above. Rounding makes -0.0 of any small negative number, such as a temperature just under freezing.
 
     674a16c: the sorts under a merge join put -0.0 before 0.0, and the join takes them for equal. With a second key the rows are then out
     of order, and most matches are silently lost. The same join gives the right count while it fits in memory.
@@ -175,7 +175,7 @@ def a_task_whose_join_spills_takes_minus_zero_for_zero(s, t):
 
 @probe_on(nodes=3, spread=["never", "always", "always"], flags=QUIET)
 def a_spread_query_can_be_ordered_by_columns_that_it_does_not_select(s, t):
-    """promises.md 28: "The answer is the same on one node or many".
+    """P58: "The answer is the same on one node or many".
 
     674a16c: where one ORDER BY key uses two columns that are not selected, DataFusion adds them in the order of a HashSet, which differs
     each time that it plans. Tasks and the answering node refuse with "plans the query differently", as 500 or as 400 invalid_sql.
@@ -232,7 +232,7 @@ def an_insert_that_is_shown_as_succeeded_has_been_applied(s, t):
 
 @probe_on(nodes=2, spread=["always"], flags=QUIET)
 def a_resent_insert_puts_each_value_in_the_column_that_it_names(s, t):
-    """promises.md 19: "A table made again gets nothing of the old one's". 56: ALTER TABLE fails no write that is under way.
+    """P28: "A table made again gets nothing of the old one's". P55: ALTER TABLE fails no write that is under way.
 
     674a16c: an INSERT ... SELECT that is sent again joins its job, whose rows are laid out for the table as it was, and appends them by
     position to the table as it is. After DROP and CREATE the values are stored in each other's columns, with 200. After ADD COLUMN it is 400.
@@ -256,7 +256,7 @@ def a_resent_insert_puts_each_value_in_the_column_that_it_names(s, t):
 
 @probe_on(nodes=2, spread=["never"], flags=QUIET)
 def an_insert_that_is_shown_as_cancelled_is_not_applied(s, t):
-    """http.md: DELETE /v1/queries/{id} "cancels it unless it is over". promises.md 35: cancelled queries stay cancelled.
+    """http.md: DELETE /v1/queries/{id} "cancels it unless it is over". P37: cancelled queries stay cancelled.
 
     674a16c: another node answers `cancelled` as soon as it has written that, but the INSERT's node looks only once a second, and never
     before it commits. So the rows arrive after the cancel was confirmed.
@@ -278,7 +278,7 @@ def an_insert_that_is_shown_as_cancelled_is_not_applied(s, t):
 
 @probe_on(nodes=1, spread=["always"], flags=QUIET)
 def a_cancelled_window_gives_its_threads_back(s, t):
-    """promises.md 35: "A query can be cancelled, and work that nobody wants stops."
+    """P37: "A query can be cancelled, and work that nobody wants stops."
 
     674a16c: a window whose frames are costly, such as a running median, does not yield for minutes. Once it is cancelled its node takes
     other tasks, for which it has no thread, so they hang. In a swarm the stand-bys race such a task, and are caught as well.
@@ -299,7 +299,7 @@ def a_cancelled_window_gives_its_threads_back(s, t):
 
 @probe_on(nodes=2, spread=["always"])
 def one_id_has_one_version_after_a_partial_result_is_lost_and_its_files_are_collected(s, t):
-    """http.md: the same id and SQL, at any node, "gives the same rows of the same versions, or the same failure". promises.md 32 and 60.
+    """http.md: the same id and SQL, at any node, "gives the same rows of the same versions, or the same failure". P30.
 
     The job runs on one node, which so has all its files cached. Then those are replaced and collected, and the job's partial results are
     lost. A cold node and the warm one are asked in turn, each while the other is frozen. An error is fair; a second version is not.
@@ -327,7 +327,7 @@ def one_id_has_one_version_after_a_partial_result_is_lost_and_its_files_are_coll
 
 @probe_on(nodes=2, spread=["always"], flags=QUIET)
 def a_long_answer_is_not_swept_from_under_its_reader(s, t):
-    """sql.md: "There is no limit on how long a query runs". promises.md 45: upkeep "deletes nothing that a version or a query still needs".
+    """sql.md: "There is no limit on how long a query runs". P76: upkeep "deletes nothing that a version or a query still needs".
 
     674a16c: a job leaves the board when its tasks are done, and is deleted one --sweep later, though its rows are still being read. So an
     export or an INSERT ... SELECT that takes that long always fails, each time that it is tried. Here --sweep is 5 s for 20 minutes.
@@ -376,7 +376,7 @@ def one_workers_full_disk_does_not_fail_a_query(s, t):
 
 @probe_on(nodes=3, spread=["never", "always", "always"], flags=QUIET)
 def one_workers_broken_disk_does_not_fail_a_query_while_the_others_are_busy(s, t):
-    """cache.md: "The disk cannot hurt a query". promises.md 42: "Nothing on a disk is needed".
+    """cache.md: "The disk cannot hurt a query". P14: "Nothing on a disk is needed".
 
     674a16c: a node that cannot spill fails at once, so it is the only idle one, and takes the same task again every 4 s. Its fourth failure
     ends the job with 500, although the two sound nodes, which are at their own tasks behind a thin link, never had a try.
@@ -411,7 +411,7 @@ def one_small_worker_does_not_fail_a_query_that_the_others_can_run(s, t):
 
 @probe_on(nodes=6, spread=["always"], flags=QUIET)
 def two_stuck_nodes_do_not_pass_a_task_back_and_forth(s, t):
-    """promises.md 33: "A stuck node, or one with a stalled disk, does not hold a task". The brief: the query completes within 60 s.
+    """P11: "A stuck node, or one with a stalled disk, does not hold a task". The brief: the query completes within 60 s.
 
     Two nodes of six get no data files, as behind a link that loses large packets, while their small requests pass. The rest are idle and well.
     674a16c: each gives up after 15 s and is at once first in line again, and every such change restarts the others' wait. So the two

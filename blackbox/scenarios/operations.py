@@ -539,7 +539,7 @@ def outlines_are_damaged(s, spoils):
 
 @untended
 def a_damaged_outline_costs_only_time(s, t):
-    """B61, P81. promises.md 54: a hint that is corrupt "only costs time".
+    """B61, P81: a hint that is corrupt "only costs time".
 
     674a16c gets over an outline that does not parse. One wrong bit in the table's id gives 409 "was dropped", on which senders drop their batch.
     One in `next` gives a node 503 for over a minute. One in `lowest_kept` stops the writes of every node, and fails queries with 500.
@@ -612,7 +612,7 @@ def floor_is_damaged(s, t, chain):
 
 @beating
 def a_damaged_floor_of_a_table_is_passed_over_or_named(s, t):
-    """B61, P80. promises.md 54: "A corrupt or missing object in the bucket is an error that names it ... `apiary check` finds damage."
+    """B61, P80: "A corrupt or missing object in the bucket is an error that names it ... `apiary check` finds damage."
 
     On 674a16c every write to the table gets 503 "not confirmed in time", which names nothing. `check` does name the entry.
     """

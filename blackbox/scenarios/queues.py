@@ -308,7 +308,7 @@ def a_second_client_takes_its_turn_beside_a_crowd(s, t):
 @probe_on(nodes=9, spread=["always"], flags=QUIET)
 def a_task_that_kills_its_nodes_kills_three(s, t):
     """P68. Whichever process asks the store for one file is killed: a node's child if it has one, or else the node. jobs.md: three nodes die,
-    and the job fails with "3 nodes in turn died". docs/internals/promises.md, 34: "The 500 must come within 60 s of the third node's death".
+    and the job fails with "3 nodes in turn died". P68: "The 500 must come within 60 s of the third node's death".
 
     674a16c holds: three nodes and one child die, and the 500 comes 14 s after the third node.
     """

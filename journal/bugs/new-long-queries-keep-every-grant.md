@@ -18,7 +18,7 @@ On a quiet machine and an optimised build (5eab633), `queues/a_crowd` held. But 
 The threads went to whichever query had had least, and among equals to the oldest. The first client's queries came out of the queue one after another, each older and with less, so each passed the second client's.
 Now a client's long queries have only every other turn beside one that another client has sent since. `a_long_query_takes_turns_with_those_that_another_client_had_sent_before_it` shows that, and
 `a_long_query_stands_still_for_a_smaller_one_that_another_client_sends_after_it` that nothing changes for a later question. In one run each, the second client's query ended after 8 of the 14 before, and after none with this.
-That scenario still fails its claim that up to three run, which the first release's `sql.md` said and P62's wording lacks. [The frozen list](../../docs/internals/frozen-promises.md) has it among the sentences that were weakened. The late 429s are [mended](new-a-second-minute-in-the-queue.md).
+That scenario still fails its claim that up to three run, which the first release's `sql.md` said and P62's wording lacks. [The frozen list](../../docs/internals/promises.md) has it among the sentences that were weakened. The late 429s are [mended](new-a-second-minute-in-the-queue.md).
 
 **Cost.** The work of a query that makes way is thrown away. It gets 429 if it has no grant again a minute after it came, and so at once if it had run for longer.
 A long query may have half of the threads, and not all, beside a larger one that another client sent later.
