@@ -17,6 +17,7 @@
 //! in which real processes send them, so it makes runs alike and not identical.
 
 mod counts;
+mod hot_keys;
 mod journey;
 mod limits;
 mod listener;

@@ -1,8 +1,9 @@
 //! One S3 endpoint for a bucket that is sharded by key over several real stores.
 //!
 //! A request for one key goes untouched to that key's shard, so the real store still checks its
-//! signature and decides its condition. A listing or a batch delete concerns many shards. The router
-//! makes those requests itself, with the lab's keys, and puts the answers together.
+//! signature and decides its condition; only reads of [`HotKeys`] may share a request. A listing or
+//! a batch delete concerns many shards. The router makes those requests itself, with the lab's keys,
+//! and puts the answers together.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use object_store::{ObjectStore, RetryConfig};
 use quick_xml::escape::escape;
 use tokio::net::TcpListener;
 
+use super::hot_keys::HotKeys;
 use super::journey::s3_error;
 use super::listing::{Entry, PageQuery};
 use super::request::{Operation, Verb};
@@ -35,6 +37,7 @@ const SPARE_KEYS: usize = 16;
 #[derive(Debug)]
 pub struct Router {
     shards: Vec<(Relay, AmazonS3)>,
+    hot_keys: HotKeys,
 }
 
 impl Router {
@@ -46,7 +49,8 @@ impl Router {
             let client = s3_client(&format!("http://{address}")).with_retry(once).build()?;
             Ok((Relay::to(address.clone()), client))
         };
-        Ok(Router { shards: addresses.iter().map(shard).collect::<Result<_>>()? })
+        let shards = addresses.iter().map(shard).collect::<Result<_>>()?;
+        Ok(Router { shards, hot_keys: HotKeys::default() })
     }
 
     /// Serves until it is dropped.
@@ -77,7 +81,8 @@ impl Router {
             }
             _ => {
                 let (relay, _) = &self.shards[self.shard_of(&operation.keys[0])];
-                return relay.send(Request::from_parts(head, body)).await;
+                let request = Request::from_parts(head, body);
+                return self.hot_keys.share(request, |it| relay.send(it)).await;
             }
         };
         Ok(Response::builder().header(CONTENT_TYPE, "application/xml").body(xml.into())?)
