@@ -115,6 +115,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Queries full of ties](queries-full-of-ties.md)
 - [Tiles on cards, and shuffles that are left out](tiles-on-cards.md)
 - [What scans would have moved at the farm's size](scans-at-full-size.md)
+- [Why scans fetched Parquet beside full cards](parquet-beside-full-cards.md)
 - [Giving tasks the refined plan](summaries-in-tasks.md)
 - [Keeping partial aggregates](kept-partials.md)
 - [Running a query without the rewrite that failed](failed-rewrites.md)

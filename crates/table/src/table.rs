@@ -1,7 +1,7 @@
 //! One table name, as this process knows it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -70,6 +70,8 @@ pub(crate) struct Table {
     pub(crate) common: Arc<Common>,
     /// Whether this node's last compaction found one of its inputs replaced.
     pub(crate) was_overtaken: AtomicBool,
+    /// The rows of the last snapshot that a job has referred to.
+    pub(crate) rows_referred_to: AtomicU64,
     /// Held by the write on this node whose turn it is to replace rows.
     pub(crate) correcting: Arc<tokio::sync::Mutex<()>>,
     /// Those of this node's last write, if they are few.
@@ -104,6 +106,7 @@ impl Table {
             ledger,
             common,
             was_overtaken: AtomicBool::new(false),
+            rows_referred_to: AtomicU64::new(0),
             correcting: Arc::default(),
             last_keys: Default::default(),
             member,

@@ -250,6 +250,16 @@ impl Tables {
         table?.ledger.known_definition()
     }
 
+    /// The table's rows as they were last read, or as a job has had them since the last call if those are more.
+    /// Zero if it is not in memory. That costs no request.
+    pub fn take_rows_seen(&self, name: &TableName) -> u64 {
+        let Some(table) = self.0.known.lock().open.get(name).cloned() else { return 0 };
+        let of_job = table.rows_referred_to.swap(0, std::sync::atomic::Ordering::Relaxed);
+        let read =
+            table.ledger.known_definition().map(|_| table.ledger.known_files().totals().rows);
+        of_job.max(read.unwrap_or(0))
+    }
+
     /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
     /// It is [partial](Tables::partial_snapshot).
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, Doubt)> {

@@ -74,6 +74,7 @@ use serde::{Deserialize, Serialize};
 
 use self::partition::Partition;
 pub use cache::{Disk, DiskCounts};
+pub use copy::SLOWNESS_WITHOUT_A_DISK;
 pub use forecast::Forecast;
 pub use gather::Gather;
 pub use nan::{ONE_NAN_NAME, one_nan};
@@ -234,8 +235,9 @@ struct Selection {
     /// Exactly the rows are wanted whose value in each of these columns is in its share.
     shares: Vec<(FieldRef, Share)>,
     may_read_copies: bool,
-    /// Whether it runs as tasks, which find the copies on their cards and would have to fetch Parquet.
     is_for_tasks: bool,
+    /// Whether those tasks find the copies on their cards, and would have to fetch Parquet.
+    is_on_cards: bool,
 }
 
 impl Selection {
@@ -292,6 +294,7 @@ impl ScanExec {
             shares: Vec::new(),
             may_read_copies: true,
             is_for_tasks: false,
+            is_on_cards: false,
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }

@@ -146,8 +146,9 @@ fn slices_read(
     filter: &Arc<dyn PhysicalExpr>,
 ) -> Option<Vec<bool>> {
     let time = schema.field_with_name(table.options.time_column.as_ref()?).ok()?;
-    let edge = |file: &DataFile, slice: usize| {
-        let Range { start, end } = span(table, file)?;
+    let spans = Vec::from_iter(files.iter().map(|file| span(table, file)));
+    let edge = |span: &Option<Range<i64>>, slice: usize| {
+        let &Range { start, end } = span.as_ref()?;
         Some(if slice == SLICES {
             end - 1
         } else {
@@ -155,9 +156,9 @@ fn slices_read(
         })
     };
     let edges = |shift: usize| {
-        files
+        spans
             .iter()
-            .flat_map(|file| (0..SLICES).map(move |slice| edge(file, slice + shift)))
+            .flat_map(|span| (0..SLICES).map(move |slice| edge(span, slice + shift)))
             .collect()
     };
     let pruner = PruningPredicateBuilder::new().with_file_schema(Arc::clone(schema));

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use apiary_exec::scan::{Piece, ScanFile};
+use apiary_exec::scan::{Piece, SLOWNESS_WITHOUT_A_DISK, ScanFile};
 use apiary_swarm::{Node, Roster};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
@@ -36,9 +36,6 @@ pub struct Home {
     pub slowness: u8,
 }
 
-/// A link that a whole site shares is about this many times slower than a card.
-pub(super) const SLOWNESS_WITHOUT_A_DISK: u8 = 16;
-
 /// A card that is only this slow keeps its tiles, and leaves more of them to their other holders. It is found slow
 /// in the midst of scans, which would have to download every tile that moved.
 pub(super) const SLOWNESS_THAT_MOVES_NOTHING: u8 = 2;
@@ -47,8 +44,12 @@ impl Home {
     /// Of several homes, the one with the least distance from `name` is preferred. Every node must
     /// agree on that, so no floats are used.
     pub(super) fn distance(self, name: u64) -> u64 {
-        let weight = if self.slowness <= SLOWNESS_THAT_MOVES_NOTHING { 1 } else { self.slowness };
-        (XxHash64::oneshot(self.cache, &name.to_le_bytes()) >> 8) * u64::from(weight)
+        (XxHash64::oneshot(self.cache, &name.to_le_bytes()) >> 8) * u64::from(self.holds_one_in())
+    }
+
+    /// It holds one in this many of a full share of the tiles.
+    pub(super) fn holds_one_in(self) -> u8 {
+        if self.slowness <= SLOWNESS_THAT_MOVES_NOTHING { 1 } else { self.slowness }
     }
 
     #[cfg(test)]
@@ -112,14 +113,14 @@ pub(super) struct Unit {
     pub name: u64,
     /// The work of scanning it.
     pub rows: u64,
-    /// Whether it is put on [cards](super::placement) before anyone asks.
-    pub is_placed: bool,
+    /// If it is put on [cards](super::placement) before anyone asks, the [`scanning_nodes`] of its table.
+    pub placed_among: Option<usize>,
 }
 
 impl Unit {
     pub(super) fn of(piece: &Piece) -> Unit {
         let name = XxHash64::oneshot(piece.part as u64, piece.file.key.as_bytes());
-        Unit { name, rows: piece.effort_rows(), is_placed: false }
+        Unit { name, rows: piece.effort_rows(), placed_among: None }
     }
 }
 

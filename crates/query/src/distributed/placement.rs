@@ -26,12 +26,21 @@ pub(super) fn holders(name: u64, homes: &[Home]) -> impl Iterator<Item = usize> 
     first.into_iter().chain(second)
 }
 
+/// The [`holders`] of `unit` among `all`, of which the first are `present`. A query has the nodes of its largest
+/// table, and a smaller table's tiles are on the first of those alone.
+fn holders_of(unit: &Unit, present: &[Home], all: &[Home]) -> Vec<usize> {
+    let Some(nodes) = unit.placed_among else { return Vec::new() };
+    let Some(last) = present.get(nodes - 1) else { return holders(unit.name, all).collect() };
+    let scanning = all.iter().copied().enumerate().filter(|(_, home)| home.cache <= last.cache);
+    let (positions, homes): (Vec<_>, Vec<_>) = scanning.unzip();
+    holders(unit.name, &homes).map(|at| positions[at]).collect()
+}
+
 /// The node that reads each of `units` from its card. `None` for one that no node which is `present` holds.
 pub(super) fn readers(units: &[Unit], present: &[Home], away: &[Home]) -> Vec<Option<Home>> {
     let all = [present, away].concat();
-    let choices = units.iter().map(|unit| match unit.is_placed {
-        true => holders(unit.name, &all).filter(|&at| at < present.len()).collect(),
-        false => Vec::new(),
+    let choices = units.iter().map(|unit| {
+        holders_of(unit, present, &all).into_iter().filter(|&at| at < present.len()).collect()
     });
     let (mut choices, mut loads): (Vec<Vec<usize>>, _) =
         (choices.collect(), vec![0; present.len()]);
@@ -60,7 +69,7 @@ pub(super) fn readers(units: &[Unit], present: &[Home], away: &[Home]) -> Vec<Op
 /// The node that could read `unit` from its card in place of `reader`. One that is away may only be resting.
 pub(super) fn other_reader(unit: &Unit, reader: Home, sizes: &Sizes) -> Option<Home> {
     let all = [&sizes.homes[..], &sizes.away].concat();
-    let holders = holders(unit.name, &all).filter(|_| unit.is_placed);
+    let holders = holders_of(unit, &sizes.homes, &all).into_iter();
     holders.map(|at| all[at]).find(|&home| home != reader)
 }
 
@@ -95,7 +104,7 @@ mod tests {
     }
 
     fn tiles(count: u64) -> Vec<Unit> {
-        (0..count).map(|name| Unit { name, rows: 1, is_placed: true }).collect()
+        (0..count).map(|name| Unit { name, rows: 1, placed_among: Some(usize::MAX) }).collect()
     }
 
     fn loads(readers: &[Option<Home>]) -> BTreeMap<Home, usize> {
@@ -130,6 +139,14 @@ mod tests {
         let unheld =
             readers(&tiles, &homes[..90], &homes[90..]).into_iter().filter(Option::is_none);
         assert!(unheld.count() < tiles.len() * 2 / 100);
+    }
+
+    #[test]
+    fn a_smaller_table_is_read_from_its_own_cards_in_a_query_of_a_larger() {
+        let homes = farm(40, 700);
+        let smaller = tiles(500).into_iter().map(|it| Unit { placed_among: Some(256), ..it });
+        let smaller = Vec::from_iter(smaller);
+        assert_eq!(readers(&smaller, &homes, &[]), readers(&tiles(500), &homes[..256], &[]));
     }
 
     #[test]

@@ -289,7 +289,7 @@ pub(super) async fn plan_for_tasks(
     optimizer.enable_topk_dynamic_filter_pushdown = false;
     optimizer.enable_aggregate_dynamic_filter_pushdown = false;
 
-    let mut rules = vec![Arc::new(ReadFromCards) as _];
+    let mut rules = vec![Arc::new(ReadFromCards { has_cards: sizes.has_cards() }) as _];
     for rule in state.physical_optimizers() {
         let for_tasks = Arc::new(UseSeriesOrder { is_for_tasks: true });
         if rule.name() == for_tasks.name() {
@@ -331,12 +331,14 @@ fn mark_drawn_values(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// Tells each scan that it is [for tasks](ScanExec::for_tasks).
 #[derive(Debug)]
-struct ReadFromCards;
+struct ReadFromCards {
+    has_cards: bool,
+}
 
 impl PhysicalOptimizerRule for ReadFromCards {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         let tell = |operator: Plan| match operator.downcast_ref::<ScanExec>() {
-            Some(scan) => Ok(Transformed::yes(Arc::new(scan.for_tasks()) as Plan)),
+            Some(scan) => Ok(Transformed::yes(Arc::new(scan.for_tasks(self.has_cards)) as Plan)),
             None => Ok(Transformed::no(operator)),
         };
         plan.transform_up(tell).data()

@@ -71,11 +71,18 @@ impl<'a> SharedScans<'a> {
             return placement::of_shares(&sizes.homes, tasks);
         }
         let rows_of = |units: &Vec<Unit>| units.iter().map(|unit| unit.rows).sum::<u64>();
-        let units = self.units(sizes).max_by_key(rows_of).unwrap_or_default();
+        let mut others = Vec::from_iter(self.units(sizes));
+        others.sort_by_cached_key(rows_of);
+        let units = others.pop().unwrap_or_default();
         let tasks = sizes.tasks_for_rows(rows).min(units.len());
 
         let readers = placement::readers(&units, &sizes.homes, &sizes.away);
         let mut nodes = BTreeSet::from_iter(readers.iter().flatten().copied());
+        // The tiles of the other scans would be downloaded if their readers had no task.
+        for other in others.iter().filter(|it| rows_of(it) > sizes.downloaded_rows) {
+            nodes
+                .extend(placement::readers(other, &sizes.homes, &sizes.away).into_iter().flatten());
+        }
         if nodes.is_empty() {
             return homes::of_tasks(&sizes.homes, &units, tasks);
         }

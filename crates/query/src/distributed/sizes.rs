@@ -147,6 +147,11 @@ impl Sizes {
         Self { homes: present, away, ..self }
     }
 
+    /// Whether most nodes have cards that hold a full share of the tiles.
+    pub(super) fn has_cards(&self) -> bool {
+        2 * self.homes.iter().filter(|home| home.holds_one_in() == 1).count() > self.homes.len()
+    }
+
     pub(super) fn sites(&self) -> usize {
         BTreeSet::from_iter(self.homes.iter().map(|home| home.site)).len()
     }

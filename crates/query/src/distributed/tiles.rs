@@ -17,7 +17,7 @@ use apiary_table::{DataFile, Snapshot};
 
 use super::homes::{self, Unit};
 use super::proof::{self, Checksum};
-use super::sizes::Sizes;
+use super::sizes::{Sizes, scanning_nodes};
 
 const DAY_MICROS: i64 = 86_400_000_000;
 /// A day that is doubled this often is longer than any table.
@@ -37,12 +37,15 @@ pub(super) const LEAST_SHARE_ROWS: u64 = 48 * 1024;
 pub(super) struct Placed {
     day: i64,
     pub shares: usize,
+    /// The [`scanning_nodes`] of their table.
+    nodes: usize,
 }
 
 /// For each day on which some file of a table begins, the rows of the largest such file and of them all.
 pub(super) struct Days {
     rows: BTreeMap<i64, (u64, u64)>,
     share_rows: u64,
+    nodes: usize,
 }
 
 impl Days {
@@ -57,7 +60,7 @@ impl Days {
             let (most, all) = rows.entry(start.div_euclid(DAY_MICROS)).or_default();
             (*most, *all) = (file.rows.max(*most), *all + file.rows);
         }
-        Days { rows, share_rows }
+        Days { rows, share_rows, nodes: scanning_nodes(snapshot.rows()) }
     }
 
     /// How each file of `scan` is placed, if it is read from its copy.
@@ -84,7 +87,11 @@ impl Days {
 
     fn on(&self, day: i64) -> Placed {
         let shares = self.rows.get(&day).map_or(1, |(most, _)| most / self.share_rows);
-        Placed { day, shares: 1 << shares.clamp(1, Share::STORED as u64).ilog2() }
+        Placed {
+            day,
+            shares: 1 << shares.clamp(1, Share::STORED as u64).ilog2(),
+            nodes: self.nodes,
+        }
     }
 
     /// Every day whose holders keep a file of so many `rows` at these `times`. A file of late rows spans several,
@@ -106,7 +113,7 @@ impl Placed {
 
     /// All tiles of its day, and all of the next.
     pub(super) fn and_the_next_day(self) -> [Placed; 2] {
-        [self.day, self.day + 1].map(|day| Placed { day, shares: Share::STORED })
+        [self.day, self.day + 1].map(|day| Placed { day, shares: Share::STORED, ..self })
     }
 
     /// The share of each tile that a scan reads, and the shares that go with it. Those are the neighbours that
@@ -126,7 +133,8 @@ impl Placed {
 
     fn units(self, rows: u64, named: Option<&[u32]>) -> impl Iterator<Item = Unit> + use<> {
         let rows = rows.div_ceil(self.shares as u64);
-        let unit = move |(share, _)| Unit { name: self.tile(share), rows, is_placed: true };
+        let unit =
+            move |(share, _)| Unit { name: self.tile(share), rows, placed_among: Some(self.nodes) };
         self.tiles(named).into_iter().map(unit)
     }
 }
@@ -249,7 +257,7 @@ impl Stretch {
         let reaches =
             |file: &&ScanFile| !times.is_empty() && scan.span_of(file).contains(&times.start);
         let rows = scan.files().iter().filter(reaches).map(|file| file.rows).sum();
-        let unit = Unit { name: times.start as u64, rows, is_placed: false };
+        let unit = Unit { name: times.start as u64, rows, placed_among: None };
         (rows > 0).then(|| Stretch { pieces: vec![(times.start, rows)], times, place: None, unit })
     }
 

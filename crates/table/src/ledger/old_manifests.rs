@@ -18,8 +18,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{Change, Entry, Files, Ledger, Manifest, State};
 use crate::{Error, Result};
 
-/// Seven months of a dense table, whose manifests take about half a second of a rural link.
-pub(crate) const RECENT_FILES: usize = 16_384;
+/// Seven months of a dense table at four files an hour, whose manifests take about half a second of a rural link.
+pub(crate) const RECENT_FILES: usize = 20_480;
 const CONCURRENT_READS: usize = 16;
 
 /// Fetches `manifests`, and says whether none was lost or damaged.

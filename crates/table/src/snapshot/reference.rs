@@ -1,6 +1,7 @@
 //! Telling other nodes of a snapshot in a few kilobytes, however many files it has.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,7 @@ impl Tables {
         let Reference { changes, totals } =
             postcard::from_bytes(&plain).map_err(Error::internal)?;
         let (description, mut manifests) = changes.open()?;
+        self.table(&description.table).rows_referred_to.store(totals.rows, Ordering::Relaxed);
         let sent = BTreeSet::from_iter(manifests.iter().map(|manifest| manifest.id));
         if description.files.manifests.iter().all(|id| sent.contains(id)) {
             return description.into_snapshot(None, &manifests);

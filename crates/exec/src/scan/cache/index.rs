@@ -26,8 +26,8 @@ const SHARE_PERCENT: u64 = 80;
 /// File systems hand out whole blocks.
 pub(super) const BLOCK_BYTES: u64 = 4096;
 
-/// The index takes some 200 bytes of memory for each file. On a large disk small files therefore count
-/// for more than they take, so that there are never more than this many.
+/// The index takes some 200 bytes of memory for each file. So there are never more than this many, and
+/// they are divided as the bytes are.
 const MOST_FILES: u64 = 128 << 10;
 
 #[derive(Debug)]
@@ -65,6 +65,16 @@ struct Queue {
     bytes: u64,
 }
 
+impl Queue {
+    fn files(&self) -> u64 {
+        self.by_turn.len() as u64
+    }
+}
+
+fn weight(extent: Extent) -> u64 {
+    extent.file_bytes().next_multiple_of(BLOCK_BYTES)
+}
+
 impl Index {
     pub(super) fn new(capacity_bytes: u64) -> Index {
         let (entries, on_trial, proven, in_share, share) = Default::default();
@@ -83,8 +93,9 @@ impl Index {
         self.capacity_bytes / 100 * SHARE_PERCENT
     }
 
-    fn weight(&self, extent: Extent) -> u64 {
-        extent.file_bytes().max(self.capacity_bytes / MOST_FILES).next_multiple_of(BLOCK_BYTES)
+    fn has_too_much_proven(&self) -> bool {
+        self.proven.bytes > (self.capacity_bytes - self.in_share.bytes) / 100 * PROVEN_PERCENT
+            || self.proven.files() > (MOST_FILES - self.in_share.files()) / 100 * PROVEN_PERCENT
     }
 
     /// The files that have some of `wanted`, in order.
@@ -142,7 +153,8 @@ impl Index {
 
     fn fits_in_share(&self, extent: Extent) -> bool {
         self.is_of_share(extent)
-            && self.in_share.bytes + self.weight(extent) <= self.share_capacity_bytes()
+            && self.in_share.bytes + weight(extent) <= self.share_capacity_bytes()
+            && self.in_share.files() < MOST_FILES / 100 * SHARE_PERCENT
     }
 
     /// If all of `wanted` is here, notes a use of the files that have it, and names them.
@@ -150,7 +162,7 @@ impl Index {
         let files =
             self.missing(wanted).is_empty().then(|| Vec::from_iter(self.overlapping(wanted)))?;
         files.iter().for_each(|&file| self.place(file, Standing::Proven));
-        while self.proven.bytes > (self.capacity_bytes - self.in_share.bytes) / 100 * PROVEN_PERCENT
+        while self.has_too_much_proven()
             && let Some((_, &idlest)) = self.proven.by_turn.first_key_value()
         {
             self.insert(idlest, now);
@@ -161,7 +173,7 @@ impl Index {
     /// Forgets and names enough files for `extent` to fit, or none if too few may go.
     pub(super) fn make_room(&mut self, extent: Extent, now: Moment) -> Option<Vec<Extent>> {
         let comes_first = self.fits_in_share(extent);
-        self.evict_for(self.weight(extent), |standing| match standing {
+        self.evict_for(weight(extent), |standing| match standing {
             Standing::Inherited => true,
             Standing::OnTrial { until } => comes_first || now >= until,
             Standing::Proven => comes_first,
@@ -172,9 +184,10 @@ impl Index {
     fn evict_for(&mut self, bytes: u64, may_go: impl Fn(Standing) -> bool) -> Option<Vec<Extent>> {
         let (mut total, mut evicted) = (self.held_bytes() + bytes, Vec::new());
         let mut candidates = self.on_trial.by_turn.values().chain(self.proven.by_turn.values());
-        while total > self.capacity_bytes {
+        let files = self.entries.len() as u64 + u64::from(bytes > 0);
+        while total > self.capacity_bytes || files - evicted.len() as u64 > MOST_FILES {
             let file = *candidates.next().filter(|file| may_go(self.entries[file].standing))?;
-            total -= self.weight(file);
+            total -= weight(file);
             evicted.push(file);
         }
         for &file in &evicted {
@@ -190,10 +203,9 @@ impl Index {
     /// Whether it was here.
     pub(super) fn remove(&mut self, extent: Extent) -> bool {
         let Some(Entry { standing, turn }) = self.entries.remove(&extent) else { return false };
-        let weight = self.weight(extent);
         let queue = self.queue(standing);
         queue.by_turn.remove(&turn);
-        queue.bytes -= weight;
+        queue.bytes -= weight(extent);
         true
     }
 
@@ -202,10 +214,10 @@ impl Index {
         self.remove(extent);
         self.turns += 1;
         let standing = if self.fits_in_share(extent) { Standing::InShare } else { standing };
-        let (entry, weight) = (Entry { standing, turn: self.turns }, self.weight(extent));
+        let entry = Entry { standing, turn: self.turns };
         let queue = self.queue(standing);
         queue.by_turn.insert(entry.turn, extent);
-        queue.bytes += weight;
+        queue.bytes += weight(extent);
         self.entries.insert(extent, entry);
     }
 
@@ -277,6 +289,14 @@ mod tests {
         assert_eq!(scan(&mut index, 20..120, start), (ROOM, 0));
         let hits = (1..10).map(|round| scan(&mut index, 500..560, start + TRIAL * round).0);
         assert_eq!(hits.max(), Some(60));
+    }
+
+    #[test]
+    fn small_files_take_only_their_blocks_but_are_limited_in_number() {
+        let (mut index, start) = (Index::new(1 << 40), Env::system().now());
+        assert_eq!(index.inherit((0..u128::from(MOST_FILES) + 5).map(extent)).len(), 5);
+        assert_eq!(index.held_bytes(), MOST_FILES * BLOCK_BYTES);
+        assert_eq!(index.make_room(extent(u128::MAX), start), Some(vec![extent(5)]));
     }
 
     #[test]

@@ -19,15 +19,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Env, Task, is_hex};
+use apiary_bucket::{Env, Moment, Task, is_hex};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
 
 use self::extent::{Extent, ObjectId};
 use self::index::{BLOCK_BYTES, Index};
-use self::reads::{ReadQueue, Speed};
+use self::reads::{PATIENCE, ReadQueue, Speed};
 use super::ScanFile;
 use crate::runtime::DiskCache;
 
@@ -45,6 +46,10 @@ const SPARE_BYTES: u64 = 256 << 20;
 
 /// A file takes whole blocks, and its folder may need some more to name it.
 const SLACK_BLOCKS: u64 = 4;
+
+/// A worker is often started for a scan, which would download all that the disk has. So for this long, reads
+/// wait for the directory to be listed.
+const LONGEST_LISTING: Duration = Duration::from_secs(1);
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
 
@@ -106,16 +111,17 @@ pub struct Disk {
     writes: mpsc::UnboundedSender<Queued>,
     /// A permit for each byte that may wait in `writes`.
     backlog: Arc<Semaphore>,
+    listing_due: Moment,
     _writer: Task<()>,
 }
 
 impl Disk {
-    /// Returns at once. Until the directory has been listed, the cache seems empty.
+    /// Returns at once. Until the directory has been listed, the cache seems empty to all but the first reads.
     pub(super) fn open(config: DiskCache, backlog_bytes: usize, env: Env) -> Disk {
         // The directory also has the cache's id, which takes a block.
         let index = Mutex::new(Index::new(config.size_bytes.saturating_sub(BLOCK_BYTES)));
-        let (counts, speed) = Default::default();
-        let files = Arc::new(Files { dir: config.dir, env: env.clone(), index, counts, speed });
+        let (dir, (counts, speed, listed)) = (config.dir, Default::default());
+        let files = Arc::new(Files { dir, env: env.clone(), index, counts, speed, listed });
         let (writes, queue) = mpsc::unbounded_channel();
         Disk {
             io: Handle::current(),
@@ -123,6 +129,7 @@ impl Disk {
             long_reads: ReadQueue::new(&env),
             writes,
             backlog: Arc::new(Semaphore::new(backlog_bytes)),
+            listing_due: env.now() + LONGEST_LISTING,
             _writer: env.spawn(write_behind(Arc::clone(&files), queue)),
             files,
         }
@@ -130,6 +137,11 @@ impl Disk {
 
     /// Each of `ranges`, if the disk has all of it and is not stalled.
     pub async fn get(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
+        if !self.files.listed.is_cancelled() && self.files.env.now() < self.listing_due {
+            let (files, left) = (Arc::clone(&self.files), self.listing_due - self.files.env.now());
+            let wait = async move { files.env.timeout(left, files.listed.cancelled()).await };
+            Task::from(self.io.spawn(wait)).await;
+        }
         let object = ObjectId::of(file);
         let held = |range| {
             let wanted = object?.extent(range);
@@ -155,6 +167,18 @@ impl Disk {
             self.files.counts.lock().reads_given_up += 1;
             vec![None; ranges.len()]
         })
+    }
+
+    /// Resolves once reads have stood still for about so long, which no busy disk lets them.
+    pub async fn until_stalled_for(&self, time: Duration) {
+        let has_stood =
+            || [&self.short_reads, &self.long_reads].iter().any(|it| it.has_stood_for(time));
+        // A queue that was idle seems to have stood, for the moment between a turn and its note.
+        let mut looks = 0;
+        while looks < 2 {
+            self.files.env.sleep(PATIENCE / 2).await;
+            looks = if has_stood() { looks + 1 } else { 0 };
+        }
     }
 
     /// Whether it has all of the range, which does not count as a use.
@@ -218,6 +242,7 @@ impl Disk {
 async fn write_behind(files: Arc<Files>, mut queue: mpsc::UnboundedReceiver<Queued>) {
     // Without knowing what is there already, the cache could not keep to its size.
     while !files.attempt(Files::list).await {}
+    files.listed.cancel();
     while let Some(first) = queue.recv().await {
         files.env.sleep(GATHER_FOR).await;
         let (mut writes, mut markers) = (Vec::new(), Vec::new());
@@ -261,6 +286,7 @@ struct Files {
     index: Mutex<Index>,
     counts: Mutex<DiskCounts>,
     speed: Mutex<Speed>,
+    listed: CancellationToken,
 }
 
 impl Files {

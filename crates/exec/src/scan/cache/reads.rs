@@ -61,6 +61,12 @@ impl ReadQueue {
         self.turns.available_permits() == 0 && self.progress.patience_left(&self.env).is_zero()
     }
 
+    /// Whether some read is under way, and none has begun or moved for so long.
+    pub(super) fn has_stood_for(&self, time: Duration) -> bool {
+        self.turns.available_permits() < READS_AT_ONCE
+            && self.env.since(*self.progress.0.lock()) >= time
+    }
+
     /// Runs `read` on a thread, when its turn has come. It calls its argument whenever it has made
     /// progress. `None` if the queue stands still before that turn, or `read` does after it.
     pub(super) async fn run<T: Send + 'static>(
@@ -101,7 +107,8 @@ impl Speed {
     pub(super) fn note_call(&mut self, bytes: usize, began: Moment, ended: Moment) {
         // Calls overlap, and the time that they share counts once.
         let since = self.last_call_ended.replace(ended).map_or(began, |last| last.max(began));
-        if bytes >= Speed::SHORTEST_CALL_BYTES {
+        // A stall passes, but a disk that has been found slow loses its tiles for good.
+        if bytes >= Speed::SHORTEST_CALL_BYTES && ended - since < PATIENCE {
             self.bytes += bytes as u64;
             self.busy += ended - since;
         }

@@ -4,7 +4,7 @@ use std::path::Path;
 use futures::future::join_all;
 use rustix::fs::{CWD, FileType, Mode};
 
-use super::reads::{PATIENCE, READS_AT_ONCE};
+use super::reads::READS_AT_ONCE;
 use super::*;
 
 const RANGE_BYTES: u64 = 10_000;
@@ -57,6 +57,11 @@ async fn a_restart_keeps_what_fits_and_gives_none_of_it_to_another_file() {
     fill(&open(dir.path(), 1 << 20), 0..10).await;
 
     let disk = open(dir.path(), 1 << 20);
+    assert_eq!(
+        held(&disk, 0..20).await,
+        Vec::from_iter(0..10),
+        "the first read waits for the list"
+    );
     fill(&disk, 10..11).await;
     assert_eq!(held(&disk, 0..20).await, Vec::from_iter(0..11));
     let other = ScanFile { key: "t/b.parquet".into(), ..file() };
@@ -148,6 +153,7 @@ async fn a_stalled_disk_holds_few_threads_little_memory_and_no_query() {
     disk.files.env.sleep(PATIENCE).await;
     let at_once = futures::poll!(std::pin::pin!(held(&disk, 1..2)));
     assert_eq!(at_once, std::task::Poll::Ready(vec![]));
+    disk.until_stalled_for(PATIENCE).await;
 
     let ends = [&read, &written].map(|pipe| File::options().read(true).write(true).open(pipe));
     let [read_end, _written_end] = ends.map(Result::unwrap);
@@ -156,6 +162,24 @@ async fn a_stalled_disk_holds_few_threads_little_memory_and_no_query() {
     while held(&disk, 1..2).await.is_empty() {
         disk.files.env.sleep(PATIENCE / 10).await;
     }
+    while disk.short_reads.has_stood_for(Duration::ZERO) {
+        disk.files.env.sleep(PATIENCE / 10).await;
+    }
+    assert_eq!(
+        disk.files.env.timeout(2 * PATIENCE, disk.until_stalled_for(Duration::ZERO)).await,
+        None
+    );
+}
+
+#[test]
+fn a_stall_does_not_make_a_disk_slow() {
+    let (mut speed, mut now) = (Speed::default(), Env::system().now());
+    for call in 0..100 {
+        let began = now;
+        now = now + Duration::from_millis(if call == 50 { 45_000 } else { 5 });
+        speed.note_call(200_000, began, now);
+    }
+    assert!(speed.bytes_per_s().abs_diff(40_000_000) <= 1);
 }
 
 #[test]

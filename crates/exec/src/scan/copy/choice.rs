@@ -15,6 +15,10 @@ use crate::scan::{ScanExec, ScanFile, Selection, Share, series_order, skipping};
 
 /// A row takes about this many times as many bytes in Parquet.
 const SAVING: f64 = 2.5;
+/// A link that a whole site shares is about this many times slower than a card.
+pub const SLOWNESS_WITHOUT_A_DISK: u8 = 16;
+/// A few tasks fetch this many rows of Parquet sooner than all the holders of their tiles could be asked.
+const MOST_FETCHED_ROWS: u64 = 8_000_000;
 /// With no more values of the first series column than this, Parquet has their rows in a few pages.
 const FEW_VALUES: usize = 8;
 
@@ -89,8 +93,11 @@ impl Selection {
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));
         let are_together =
             !self.is_for_tasks && first_named.is_some_and(|it| it.len() <= FEW_VALUES);
+        let (mut wanted_rows, mut copied_rows) = (0, 0.0);
         let saving = |((number, copy), rows_in_time): (&(usize, SeriesCopy), u64)| {
             let fraction = named.fraction_of(copy) * self.share_of(&copy.column).fraction();
+            wanted_rows += rows_in_time;
+            copied_rows += files[*number].rows as f64 * fraction;
             match are_together && fraction == 1.0 {
                 true => -1.0,
                 false => rows_in_time as f64 * SAVING - files[*number].rows as f64 * fraction,
@@ -99,6 +106,9 @@ impl Selection {
         let savings = Vec::from_iter(copies.iter().zip(in_time).map(saving));
         // In series order, Parquet is read once for each pass, so the ends of a range are best left to the copies too.
         let takes_all = self.series_order.is_some() && savings.iter().sum::<f64>() >= 0.0;
+        let link_rows = wanted_rows as f64 * SAVING * f64::from(SLOWNESS_WITHOUT_A_DISK);
+        let takes_all = takes_all
+            || self.is_on_cards && wanted_rows > MOST_FETCHED_ROWS && link_rows >= copied_rows;
         for ((number, copy), saving) in copies.into_iter().zip(savings) {
             files[number].copy = (takes_all || saving >= 0.0).then(|| Arc::new(copy));
         }
@@ -162,9 +172,9 @@ impl ScanExec {
         self.changed(|selection| selection.shares.push((field, share)))
     }
 
-    /// The same scan for tasks, on whose cards the copies have been placed.
-    pub fn for_tasks(&self) -> ScanExec {
-        self.changed(|selection| selection.is_for_tasks = true)
+    /// The same scan for tasks, which says whether it `is_on_cards` of their nodes.
+    pub fn for_tasks(&self, is_on_cards: bool) -> ScanExec {
+        self.changed(|it| (it.is_for_tasks, it.is_on_cards) = (true, is_on_cards))
     }
 
     /// The hashes of the values that its filter allows in the column that it is [shared by](Self::shared_by), in order.

@@ -18,6 +18,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use twox_hash::XxHash64;
 
+pub use self::choice::SLOWNESS_WITHOUT_A_DISK;
 pub(super) use self::choice::{NamedSeries, shared_by};
 pub(super) use self::open::OpenCopy;
 use super::decode::Decoder;

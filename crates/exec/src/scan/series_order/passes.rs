@@ -4,6 +4,7 @@
 //! instant. Instead it makes several *passes* through time, each for a share of the keys.
 
 use apiary_table::series_copy::SeriesCopy;
+use arrow::datatypes::Schema;
 
 use super::most_bytes_at_one_instant;
 use crate::scan::copy::{NamedSeries, shared_by};
@@ -21,16 +22,21 @@ pub(in crate::scan) fn passes<'a>(
     let Some(column) = shared_by(files) else { return Some(Vec::new()) };
     let (snapshot, order) = (selection.snapshot.as_ref()?, selection.series_order.as_ref()?);
     let (named, schema) = (NamedSeries::of(selection), &selection.output_schema);
-    let most_held = |rows: &dyn Fn(&ScanFile, &SeriesCopy) -> u64| {
+    let most_held = |columns: &Schema, rows: &dyn Fn(&ScanFile, &SeriesCopy) -> u64| {
+        let row_bytes = estimate::row_bytes(columns) as u64;
         let held = files.iter().filter_map(|file| {
-            let bytes = rows(file, file.copy.as_ref()?) * estimate::row_bytes(schema) as u64;
+            let bytes = rows(file, file.copy.as_ref()?) * row_bytes;
             Some((&**snapshot.file(&file.key)?, bytes))
         });
         most_bytes_at_one_instant(snapshot.definition(), held)
     };
-    // However many passes there are, one of them has all the rows of the commonest value.
-    (most_held(&|_, copy| copy.most_rows.into()) <= 2 * PASS_BYTES).then_some(())?;
-    let bytes = most_held(&|file, copy| {
+    // However many passes there are, one of them has all the rows of the commonest value. Those are long
+    // runs, so the columns that name a series take no room.
+    let series = &snapshot.definition().options.series;
+    let readings = schema.fields().iter().filter(|field| !series.contains(field.name()));
+    let readings = Schema::new(Vec::from_iter(readings.cloned()));
+    (most_held(&readings, &|_, copy| copy.most_rows.into()) <= 2 * PASS_BYTES).then_some(())?;
+    let bytes = most_held(schema, &|file, copy| {
         let fraction = named.fraction_of(copy) * selection.share_of(&copy.column).fraction();
         (file.rows as f64 * fraction) as u64
     });
@@ -43,7 +49,11 @@ pub(in crate::scan) fn passes<'a>(
     let shared: u64 = files.iter().filter(is_shared).map(|file| file.rows).sum();
     let others = files.iter().map(|file| file.rows).sum::<u64>() - shared;
     let is_key = order.keys.iter().any(|&key| schema.field(key).name() == column);
-    let pays = passes <= 4 * Share::STORED && others * (passes as u64 - 1) <= shared;
+    // A task will make only the passes of its own tiles.
+    let is_to_be_cut =
+        selection.is_for_tasks && selection.shares.is_empty() && selection.portions.is_none();
+    let own_passes = if is_to_be_cut { passes.div_ceil(Share::STORED) } else { passes };
+    let pays = own_passes <= 4 * Share::STORED && others * (own_passes as u64 - 1) <= shared;
     let share = |pass| (column, selection.share_of(column).part(pass, passes));
     (is_key && pays).then(|| (0..passes).map(share).collect())
 }

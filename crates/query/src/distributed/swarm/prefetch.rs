@@ -3,7 +3,8 @@
 //! The node follows the tables and the roster, and its worker, which has the cache, fetches what
 //! [placement](crate::distributed::placement) gives it. That only warms a cache, so any of it may fail.
 //!
-//! New rows go to the few nodes that hold the newest day. Only those look at the table often.
+//! New rows go to the few nodes that hold the newest day. Only those look at the table often, unless it grows
+//! as it does when a history is loaded.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +30,9 @@ const SHORTEST_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_WAIT_FOR_NEW_ROWS: Duration = Duration::from_secs(5 * 60);
 const LONGEST_WAIT: Duration = Duration::from_secs(4 * 60 * 60);
 const LONGEST_WAIT_FOR_TABLES: Duration = Duration::from_secs(30 * 60);
+/// A table that has grown by this part, and by so many rows, may have new tiles for any node.
+const GROWTH_ONE_IN: u64 = 16;
+const LEAST_GROWTH_ROWS: u64 = 1 << 19;
 /// A bucket of thousands of tables is gone through slowly.
 const LOOKS_PER_TICK: usize = 16;
 /// Tables that are not known to have tiles take turns, this many at each look. Otherwise the bill of an
@@ -96,7 +100,18 @@ struct Followed {
     /// `None` if it has no copies by series.
     snapshot: Option<Snapshot>,
     look: Option<Look>,
+    /// How many it had when it was last found to have grown or shrunk.
+    rows: u64,
     expects_rows: bool,
+}
+
+impl Followed {
+    /// Notes that it has so many `rows` if that is far more than it had, and says whether it is.
+    fn note_growth(&mut self, rows: u64) -> bool {
+        let has_grown = rows > self.rows + LEAST_GROWTH_ROWS.max(self.rows / GROWTH_ONE_IN);
+        self.rows = if has_grown { rows } else { self.rows };
+        has_grown
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -127,7 +142,8 @@ impl Prefetcher {
     /// All that placement goes by. It is empty if this node has no part in it, or is alone.
     fn disks(&self) -> Vec<(u64, u32, u8)> {
         let homes = self.homes(u64::MAX).all();
-        let mut disks = Vec::from_iter(homes.iter().map(|it| (it.cache, it.site, it.slowness)));
+        let mut disks =
+            Vec::from_iter(homes.iter().map(|it| (it.cache, it.site, it.holds_one_in())));
         disks.sort_unstable();
         let takes_part = disks.len() > 1 && disks.iter().any(|it| Some(it.0) == self.cache());
         if takes_part { disks } else { Vec::new() }
@@ -148,6 +164,11 @@ impl Prefetcher {
                 self.followed.entry(name.clone()).or_default();
             }
         }
+        for (name, table) in &mut self.followed {
+            if table.note_growth(self.tables.take_rows_seen(name)) {
+                table.look = None;
+            }
+        }
         let (large, mut small): (Vec<_>, Vec<_>) =
             self.followed.iter_mut().partition(|(_, table)| table.snapshot.is_some());
         if small.len() > SMALL_TABLES_PER_LOOK {
@@ -166,10 +187,16 @@ impl Prefetcher {
             let has_copies =
                 |it: &Snapshot| it.recent_files().any(|it| SeriesCopy::of(it).is_some());
             let snapshot = match self.tables.partial_snapshot(name).await {
-                Ok(snapshot) => Some(snapshot).filter(has_copies),
+                Ok(snapshot) => Some(snapshot),
                 Err(apiary_table::Error::NotFound(_)) => None,
                 Err(_) => continue,
             };
+            let rows = snapshot.as_ref().map_or(0, Snapshot::rows);
+            table.rows = table.rows.min(rows);
+            if table.note_growth(rows) {
+                table.look = Some(Look { at: env.now(), wait: SHORTEST_WAIT });
+            }
+            let snapshot = snapshot.filter(has_copies);
             has_changed |= table.snapshot.is_some() || snapshot.is_some();
             table.snapshot = snapshot;
         }

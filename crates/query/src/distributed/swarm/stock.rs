@@ -9,14 +9,16 @@ use std::time::Duration;
 use apiary_bucket::Env;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::Traffic;
-use apiary_exec::scan::{DiskCounts, Reader, ScanFile, Share, Stretches, skipping};
+use apiary_exec::scan::{
+    DiskCounts, Reader, SLOWNESS_WITHOUT_A_DISK, ScanFile, Share, Stretches, skipping,
+};
 use apiary_exec::wire::Held;
 use apiary_table::Snapshot;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::distributed::homes::{SLOWNESS_THAT_MOVES_NOTHING, SLOWNESS_WITHOUT_A_DISK};
+use crate::distributed::homes::SLOWNESS_THAT_MOVES_NOTHING;
 use crate::distributed::tiles::{Days, LEAST_SHARE_ROWS, Placed};
 use crate::distributed::{Homes, placement};
 use crate::worker::{Call, Context};
@@ -34,6 +36,8 @@ const MOST_PAUSES: usize = 10;
 
 /// A card that reads at least this fast takes a full share.
 const FULL_SPEED_BYTES_PER_S: u64 = 25_000_000;
+/// A card that reads at least this fast keeps its tiles. A busy processor makes any card seem slow.
+const LEAST_BYTES_PER_S_TO_KEEP: u64 = 4_000_000;
 
 /// For each share of a data file that has been fetched, the copy and the ranges of it that hold that share.
 pub(crate) type Stock = Mutex<BTreeMap<(Arc<str>, Share), (ScanFile, Vec<Range<u64>>)>>;
@@ -92,6 +96,7 @@ impl Allotment {
             let Some(copy) = &file.copy else { continue };
             let times = skipping::span(snapshot.definition(), entry).unwrap_or(Stretches::ALL_TIME);
             self.even_bytes += copy.size_bytes / homes.len().max(1) as u64;
+            let index_bytes = copy.size_bytes - copy.index_range().start;
             for place in days.holding(&times, file.rows) {
                 let share_bytes = copy.size_bytes.div_ceil(place.shares as u64);
                 let runs = known
@@ -103,7 +108,7 @@ impl Allotment {
                 {
                     let (first, Some(rank)) = run[0] else { continue };
                     let share = Share::among(first..first + run.len(), place.shares);
-                    let bytes = share_bytes * run.len() as u64;
+                    let bytes = share_bytes * run.len() as u64 + index_bytes;
                     self.parts[rank].push(Part {
                         file: file.clone(),
                         share,
@@ -118,18 +123,19 @@ impl Allotment {
         self.expects_rows.push(coming.any(|place| ranks_in(place).iter().any(|it| it.1.is_some())));
     }
 
-    /// What to keep in `capacity_bytes`, the most useful first. A part has all columns. If even the first
-    /// holder's parts do not fit, the card is better left to cache the columns that scans do read.
+    /// What to keep in `capacity_bytes`, the most useful first. A part has all columns. So unless all of the first
+    /// holder's parts fit, or then half of the second's, the room is better left to the columns that scans do read.
     fn within(self, mut capacity_bytes: u64) -> Vec<Part> {
         let mut kept = Vec::new();
-        for mut parts in self.parts {
-            let Some(rest) = capacity_bytes.checked_sub(parts.iter().map(|it| it.bytes).sum())
-            else {
+        for (mut parts, one_in) in self.parts.into_iter().zip([1, 2]) {
+            if parts.iter().map(|it| it.bytes).sum::<u64>() / one_in > capacity_bytes {
                 break;
-            };
+            }
             parts.sort_by_key(|part| Reverse(part.start));
-            kept.extend(parts);
-            capacity_bytes = rest;
+            kept.extend(parts.into_iter().map_while(|part| {
+                capacity_bytes = capacity_bytes.checked_sub(part.bytes)?;
+                Some(part)
+            }));
         }
         kept
     }
@@ -142,6 +148,9 @@ impl Allotment {
         };
         let by_speed = match disk.read_bytes_per_s {
             0 => 1,
+            speed @ LEAST_BYTES_PER_S_TO_KEEP.. => {
+                FULL_SPEED_BYTES_PER_S.div_ceil(speed).min(SLOWNESS_THAT_MOVES_NOTHING.into())
+            }
             speed => FULL_SPEED_BYTES_PER_S.div_ceil(speed),
         };
         by_size.max(by_speed).min(SLOWNESS_WITHOUT_A_DISK.into()).next_power_of_two() as u8
@@ -239,7 +248,7 @@ mod tests {
         let file = ScanFile::unchecked("t/0".into(), 0, 0);
         let part = |start| Part { file: file.clone(), share: Share::ALL, bytes: 100, start };
         Allotment {
-            parts: [vec![part(1), part(2)], vec![part(3)]],
+            parts: [vec![part(1), part(2)], vec![part(3), part(4), part(5)]],
             even_bytes: 200,
             expects_rows: Vec::new(),
         }
@@ -248,7 +257,8 @@ mod tests {
     #[test]
     fn a_small_card_gives_up_second_copies_and_then_all() {
         let kept = |bytes| Vec::from_iter(allotment().within(bytes).iter().map(|it| it.start));
-        assert_eq!([kept(300), kept(299), kept(199)], [vec![2, 1, 3], vec![2, 1], vec![]]);
+        assert_eq!([kept(500), kept(499)], [vec![2, 1, 5, 4, 3], vec![2, 1, 5, 4]]);
+        assert_eq!([kept(349), kept(199)], [vec![2, 1], vec![]]);
     }
 
     #[test]
@@ -261,7 +271,7 @@ mod tests {
                 ..Default::default()
             })
         };
-        assert_eq!([0, 90, 40, 20, 1].map(|speed| slowness(200, speed)), [1, 1, 1, 2, 16]);
+        assert_eq!([0, 90, 40, 20, 5, 1].map(|it| slowness(200, it)), [1, 1, 1, 2, 2, 16]);
         assert_eq!([150, 60, 0].map(|bytes| slowness(bytes, 40)), [4, 4, 16]);
     }
 }

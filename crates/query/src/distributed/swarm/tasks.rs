@@ -1,5 +1,6 @@
 //! Running the swarm's tasks within this node's memory, and saying who is to blame when one fails.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use apiary_table::Tables;
 use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::error::DataFusionError;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,9 @@ use crate::worker::{Call, Client, Context, Worker};
 /// the second has as much memory as the node that took the query, and otherwise on more.
 const NODES_TO_AGREE: usize = 2;
 const SMALL_NODES_TO_AGREE: usize = 8;
+
+/// A card that has yielded nothing for this long is unlikely to be back before its tiles could be read elsewhere.
+const LONGEST_STALL: Duration = Duration::from_secs(2);
 
 /// How a worker begins a task. Each try writes under its own number.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -129,6 +134,8 @@ pub(crate) struct RunTask {
     staged: Held<Arc<StagedPlan>>,
     assignment: Assignment,
     effort: Effort,
+    /// Whether it is handed back if the card stalls, so that its tiles are read from their other holders.
+    needs_card: bool,
 }
 
 impl Call for RunTask {
@@ -139,7 +146,13 @@ impl Call for RunTask {
         let (resources, account, staged) = (cx.resources(), cx.account(), self.staged.get()?);
         let time_for_others = || resources.runner.compute.time_for_others(account);
         let before = time_for_others();
-        let outcome = run_task(resources, &staged, &self.assignment, account, self.effort).await;
+        let card = resources.reader.disk().filter(|_| self.needs_card);
+        let stall = OptionFuture::from(card.map(|card| card.until_stalled_for(LONGEST_STALL)));
+        let outcome = tokio::select! {
+            biased;
+            outcome = run_task(resources, &staged, &self.assignment, account, self.effort) => outcome,
+            Some(()) = stall => Err(Fault::Transient("the node's disk has stalled".into())),
+        };
         Ok((outcome, time_for_others().saturating_sub(before)))
     }
 }
@@ -190,6 +203,7 @@ impl jobs::Runner for TaskRunner {
             is_small: self.worker.node_bytes() < order.takers_memory_bytes,
             client: Client::new(self.worker.clone(), Account::default()),
             in_worker: Default::default(),
+            begun: Mutex::default(),
             time_for_others: Mutex::default(),
         }))
     }
@@ -204,6 +218,8 @@ struct OpenPlan {
     /// One for all the job's tasks, so that each does not come in as a new and small query.
     client: Client,
     in_worker: tokio::sync::Mutex<Option<Held<Arc<StagedPlan>>>>,
+    /// The tasks that this node has begun as a whole.
+    begun: Mutex<BTreeSet<TaskId>>,
     time_for_others: Mutex<Duration>,
 }
 
@@ -253,8 +269,14 @@ impl OpenPlan {
     ) -> Result<Result<Bytes, Fault>, Error> {
         let staged = self.in_worker().await?;
         let before = *self.time_for_others.lock();
+        // A task that comes here again has found no better node, and is read from the store.
+        let task @ TaskId { stage, index } = assignment.task;
+        let needs_card = assignment.part.is_none()
+            && self.staged.stages()[stage].has_parts
+            && self.staged.cached_bytes(stage, index) > self.staged.sizes.task_bytes.start
+            && self.begun.lock().insert(task);
         let (outcome, for_others) =
-            self.client.call(RunTask { staged, assignment, effort }).await?;
+            self.client.call(RunTask { staged, assignment, effort, needs_card }).await?;
         // Two tasks that run together see the same time pass.
         let mut clock = self.time_for_others.lock();
         *clock = (*clock).max(before + for_others);

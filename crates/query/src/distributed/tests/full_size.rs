@@ -1,39 +1,78 @@
 //! The plans of scans of six months on 700 nodes. Only the table's entries are there, and no rows.
 
+use apiary_exec::scan::SLOWNESS_WITHOUT_A_DISK;
 use chrono::DateTime;
 use serde_json::Value;
 
 use super::copies::rig;
+use super::rig::Rig;
 use crate::distributed::sizes::{MAX_DIRECT_TASKS, Sizes};
 use crate::distributed::{Home, Homes, Spread};
 
 const FILES: i64 = 13_105;
 const FILE_SECONDS: i64 = 1_200;
 const NODES: usize = 700;
+const COPY_TAG: &str = "apiary.seriesCopy";
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn scans_of_the_farm_run_on_the_cards_and_no_task_reads_hundreds_of_others() {
+/// A table of so many `files` with copies, each of so many `seconds` and `rows`, of which one sensor has a tenth.
+/// After them comes one of two million rows that has no copy.
+async fn history(files: i64, seconds: i64, rows: i64) -> Rig {
     let mut rig = rig().await;
-    rig.edit_files("t", |files| {
+    rig.edit_files("t", |all| {
         let model =
-            files.iter().find(|it| it["tags"].to_string().contains("xxh64\\")).unwrap().clone();
+            all.iter().find(|it| it["tags"].to_string().contains("xxh64\\")).unwrap().clone();
         let file = |number: i64| {
-            let (mut file, first) = (model.clone(), number * FILE_SECONDS);
+            let (mut file, first) = (model.clone(), number * seconds);
             let time = |seconds| DateTime::from_timestamp(seconds, 0).unwrap().to_rfc3339().into();
-            let mut stats: Value = serde_json::from_str(file["stats"].as_str().unwrap()).unwrap();
-            stats["numRecords"] = (FILE_SECONDS * 2_500).into();
+            let parsed = |text: &Value| text.as_str().unwrap().parse::<Value>().unwrap();
+            let (mut stats, mut copy) = (parsed(&file["stats"]), parsed(&file["tags"][COPY_TAG]));
+            (stats["numRecords"], copy["most"]) = (rows.into(), (rows / 10).into());
             stats["minValues"]["ts"] = time(first);
-            stats["maxValues"]["ts"] = time(first + FILE_SECONDS - 1);
+            stats["maxValues"]["ts"] = time(first + seconds - 1);
+            if number == files {
+                (stats["numRecords"], copy) = (2_000_000.into(), Value::Null);
+            }
             file["stats"] = stats.to_string().into();
+            file["tags"][COPY_TAG] = copy.to_string().into();
+            file["tags"]["apiary.sliceMinutes"] = "5".into();
             file["path"] = format!("data/{number}.parquet").into();
             file
         };
-        *files = (0..FILES).map(file).collect();
+        *all = (0..=files).map(file).collect();
     });
-    let home = |number| Home { site: number as u32 % 40, ..Home::numbered(number) };
-    let homes = Homes { present: (0..NODES as u64).map(home).collect(), away: Vec::new() };
-    let sizes = Sizes::of(&Spread { nodes: NODES, threads: 4, force: false }).among(homes);
+    rig
+}
 
+fn farm(slowness: u8) -> Sizes {
+    let home = |number| Home { site: number as u32 % 40, slowness, ..Home::numbered(number) };
+    let homes = Homes { present: (0..NODES as u64).map(home).collect(), away: Vec::new() };
+    Sizes::of(&Spread { nodes: NODES, threads: 4, force: false }).among(homes)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_files_of_uneven_series_and_slivers_of_many_files_are_read_from_the_cards() {
+    let rig = history(12, 21_600, 16_000_000).await;
+    let is_on_cards =
+        async |sql: &str, sizes| rig.plan(sql, sizes).await.unwrap().stages()[0].has_parts;
+    let window = "SELECT sum(id * field) FROM
+        (SELECT *, lag(x) OVER (PARTITION BY sensor ORDER BY ts) AS before FROM t WHERE ts > '1970-01-03 12:00')
+        WHERE x < before";
+    assert!(is_on_cards(window, farm(1)).await);
+
+    let slivers = |files: i64| {
+        let sliver =
+            |first| format!("ts BETWEEN to_timestamp({first}) AND to_timestamp({first} + 60)");
+        let slivers = Vec::from_iter((0..files).map(|file| sliver(file * 21_600)));
+        format!("SELECT corr(x, id) FROM t WHERE {}", slivers.join(" OR "))
+    };
+    assert!(is_on_cards(&slivers(12), farm(1)).await);
+    assert!(!is_on_cards(&slivers(3), farm(1)).await, "so few rows are fetched sooner");
+    assert!(!is_on_cards(&slivers(12), farm(SLOWNESS_WITHOUT_A_DISK)).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scans_of_the_farm_run_on_the_cards_and_no_task_reads_hundreds_of_others() {
+    let (rig, sizes) = (history(FILES, FILE_SECONDS, FILE_SECONDS * 2_500).await, farm(1));
     let w = "OVER (PARTITION BY sensor ORDER BY ts)";
     let drops = |rows: &str, w: &str| {
         format!(
