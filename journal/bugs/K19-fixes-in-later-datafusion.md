@@ -24,17 +24,17 @@ or a data file that Apiary does not have, or differ on purpose. The wrong answer
 | a frame of 2^64 - 1 rows wrapped round | refused, as by both peers |
 | `trunc(x, 2^63 - 1)` rounded to tens | the places are limited first |
 | a 32-bit or 64-bit decimal from `arrow_cast` was compared with an integer as an integer | both become 128-bit decimals |
+| an alias of `random()` that `HAVING` or `QUALIFY` names was drawn again there | `workarounds/named_draws.rs` |
 | `to_char` of a constant with a column of patterns; fractions of a second before 1970 in `to_timestamp_seconds` | with K4 |
 
 A fix whose only test is in Rust was not tried.
 
-**Tests.** `results_that_datafusion_corrected_after_release_55_are_right`, the examples that open those files, and the end of `verdicts/numbers.txt`.
+**Tests.** `results_that_datafusion_corrected_after_release_55_are_right`, `a_random_output_has_one_value_wherever_it_is_named`, the examples that open those files, and the end of `verdicts/numbers.txt`.
 
 ## Left as they are
 
 Postgres and DuckDB do not both accept any of these.
 
-- An alias of `random()` that `HAVING` or `QUALIFY` names is drawn again there.
 - `array_distance`, `array_normalize` and `cosine_distance` overflow beyond 1e154, and `approx_distinct` of a struct can be far out.
 - `trunc(-0.0)` loses its sign, `array_concat` of a NULL and an array of arrays adds a NULL item, and -0.0 is not equal to 0.0 in a 16-bit float or a dictionary.
 - Comparisons through `arrow_cast` to a coarser type can be made in the finer one.

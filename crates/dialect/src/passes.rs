@@ -42,7 +42,7 @@ use crate::workarounds::{
     PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RemoveRepeatedKeys, RemoveUsingMarks,
     ScreenFromProjections, SkipBeforeChoosing, SkipFilteredTotals, SortAfresh, SpellOutUnknowns,
     WaitForPeers, choose_types, frame_offsets, lists_a_formula, literals, name_clashes,
-    query_syntax, with_checked_arithmetic, with_guarded_operands, with_plain_keys,
+    named_draws, query_syntax, with_checked_arithmetic, with_guarded_operands, with_plain_keys,
     with_varying_lists,
 };
 use crate::{functions, rewrite};
@@ -72,7 +72,7 @@ async fn plan_with_our_types(
     literals::mark(&mut tree);
     let state = &literals::reading_decimals(state);
     let plan = query_syntax::with_every_column(name_clashes::plan(state, tree).await?)?;
-    let (plan, meanings) = localize(plan, state)?;
+    let (plan, meanings) = localize(named_draws::with_columns(plan)?, state)?;
     Ok((choose_types(plan)?, meanings))
 }
 

@@ -466,10 +466,8 @@ class Postgres(unittest.TestCase):
         return [row[0] for row in self.db.execute(query, parameters or None)]
 
     def test_an_alias_of_random_is_drawn_once_for_having(self) -> None:
-        """A known issue, so this is expected to fail: DataFusion puts the formula in the place of its alias."""
         draws = self.ask("SELECT random() AS r FROM generate_series(1, 1000) t(k) GROUP BY k HAVING r < 0.5")
-        with self.assertRaises(AssertionError):
-            self.assertLess(max(draws), 0.5)
+        self.assertLess(max(draws), 0.5)
 
     def test_a_distance_beyond_1e154_is_finite(self) -> None:
         """A known issue, so this is expected to fail: DataFusion's sum of squares overflows."""

@@ -28,11 +28,11 @@ use datafusion::logical_expr::planner::RawBinaryExpr;
 use datafusion::logical_expr::{Expr, lit};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Query, UnaryOperator, Value, VisitorMut, WindowType,
+    self, BinaryOperator, Query, Select, UnaryOperator, Value, VisitorMut, WindowType,
 };
 
 use super::column_types::double_written_casts;
-use super::offsets_of;
+use super::{named_draws, offsets_of};
 use crate::functions::own::Own;
 use crate::walk::VisitMut;
 
@@ -74,6 +74,11 @@ impl VisitorMut for Marker {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         double_written_casts(query);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        named_draws::mark(select);
         ControlFlow::Continue(())
     }
 

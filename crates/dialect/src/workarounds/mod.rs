@@ -29,6 +29,7 @@ mod membership;
 mod microseconds;
 mod multisets;
 pub(crate) mod name_clashes;
+pub(crate) mod named_draws;
 mod namesakes;
 mod nested_unions;
 mod null_keys;

@@ -38,7 +38,7 @@ use datafusion::sql::sqlparser::ast::BinaryOperator::{
 };
 
 use super::coercion::{as_type, unify};
-use super::{literals, substrings, untyped};
+use super::{literals, named_draws, substrings, untyped};
 use crate::functions::arrays::CONTAINS;
 use crate::functions::time::wall_clock;
 use crate::functions::{named, span};
@@ -74,8 +74,8 @@ impl ExprPlanner for Operators {
         mut raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        if let Some(number) = literals::plan(&raw) {
-            return Ok(PlannerResult::Planned(number));
+        if let Some(marked) = literals::plan(&raw).or_else(|| named_draws::plan(&raw)) {
+            return Ok(PlannerResult::Planned(marked));
         }
         // The planner would refuse `span > '1 day'` before any rule could give the text a type.
         // Beside a number it can wait, and must: the planner may be mistaken about the kind of number.

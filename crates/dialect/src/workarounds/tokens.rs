@@ -27,7 +27,7 @@
 //! The parser has a switch for such joins, but with it takes whatever follows a `NATURAL JOIN` to be nested too.
 
 use datafusion::sql::sqlparser::keywords::Keyword::{
-    AS, BOTH, CREATE, CROSS, EXCLUDE, FOLLOWING, FROM, FULLTEXT, INDEX, INTERVAL, JOIN, KEY,
+    ARRAY, AS, BOTH, CREATE, CROSS, EXCLUDE, FOLLOWING, FROM, FULLTEXT, INDEX, INTERVAL, JOIN, KEY,
     LEADING, MATERIALIZED, NATURAL, NOT, NoKeyword, ON, PRECEDING, ROW, SELECT, SPATIAL, TRAILING,
     TRIM, USING, VALUES, WITH,
 };
@@ -84,6 +84,7 @@ pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
                 let name = Token::make_word(&tokens[at + 1].to_string().to_lowercase(), Some('"'));
                 (2, vec![first.clone(), TokenWithSpan::new(name, tokens[at + 1].span)])
             }
+            _ if let Some(pair) = json_path_operator(&tokens[at..]) => (2, pair.into()),
             _ => {
                 respelled.push(first.clone());
                 at += 1;
@@ -94,6 +95,30 @@ pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
         (at, has_changed) = (at + taken, true);
     }
     bracket_nested_joins(&respelled).or(has_changed.then_some(respelled))
+}
+
+/// The tokenizer takes the `#` of `doc#>>'{a}'` for a part of the name. This gives it to the operator if a path follows.
+fn json_path_operator(tokens: &[TokenWithSpan]) -> Option<[TokenWithSpan; 2]> {
+    let [TokenWithSpan { token: Token::Word(word), span }, sign, path, ..] = tokens else {
+        return None;
+    };
+    let name = word.value.strip_suffix('#').filter(|_| word.quote_style.is_none())?;
+    let operator = match sign.token {
+        Token::Gt => Token::HashArrow,
+        Token::ShiftRight => Token::HashLongArrow,
+        _ => return None,
+    };
+    let is_path = match &path.token {
+        Token::SingleQuotedString(text) => text.starts_with('{'),
+        Token::Word(word) => word.keyword == ARRAY,
+        _ => false,
+    };
+    is_path.then(|| {
+        [
+            TokenWithSpan::new(Token::make_word(name, None), *span),
+            TokenWithSpan::new(operator, sign.span),
+        ]
+    })
 }
 
 /// The joins within one pair of brackets.

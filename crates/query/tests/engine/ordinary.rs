@@ -290,6 +290,47 @@ async fn results_that_datafusion_corrected_after_release_55_are_right() {
 }
 
 #[tokio::test]
+async fn a_random_output_has_one_value_wherever_it_is_named() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (k BIGINT)", "INSERT INTO t SELECT * FROM range(2000)"]).await;
+    let half = "max(r) < 0.5 AND count(*) BETWEEN 800 AND 1200";
+    for (holds, rows) in [
+        (half, "random() AS r FROM t GROUP BY k HAVING r < 0.5"),
+        (
+            half,
+            "count(*) * random() AS R, count(*) OVER () FROM t GROUP BY k HAVING r < 0.5 ORDER BY k",
+        ),
+        (
+            half,
+            "DISTINCT ON (k) random() AS r FROM t GROUP BY k HAVING r BETWEEN 0 AND 0.5 ORDER BY k, r",
+        ),
+        (half, "random() AS r, count(*) FROM t GROUP BY r HAVING r < 0.5"),
+        (half, "random() AS r, count(*) FROM t GROUP BY ROLLUP (k) HAVING r < 0.5"),
+        (half, "random() AS r FROM t QUALIFY r < 0.5 AND rank() OVER (ORDER BY k) > 1"),
+        (
+            "bool_and(r < s) AND count(*) > 800",
+            "random() AS r, random() AS s FROM t GROUP BY k HAVING r < s",
+        ),
+        ("max(r) > 0.5 AND count(*) > 800", "random() AS r FROM t GROUP BY k HAVING r < random()"),
+        ("max(id) < '8'", "uuid() AS id FROM t GROUP BY k HAVING id < '8'"),
+        (
+            "max(r) < 0.2 AND count(*) = 10",
+            "random() AS r, sum(k) OVER () FROM t QUALIFY row_number() OVER (PARTITION BY k % 10 ORDER BY r) = 1",
+        ),
+        ("count(*) = 7", "random() AS k FROM t GROUP BY k HAVING k < 7"),
+    ] {
+        let answer = node.ask(&format!("SELECT {holds} FROM (SELECT {rows}) drawn")).await;
+        assert_eq!(answer.unwrap_or_else(|error| panic!("{rows}: {error}")), ["true"], "{rows}");
+    }
+}
+
+#[tokio::test]
+async fn a_path_into_json_needs_no_space_before_its_operator() {
+    let sql = r#"SELECT j#>>'{a,1}', j::jsonb#>'{a,0}', n#>2 FROM (SELECT '{"a":[1,"b"]}' AS j, 3 AS n#) t"#;
+    assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), ["b 1 true"]);
+}
+
+#[tokio::test]
 async fn distinct_rows_of_several_columns_are_counted_in_little_memory() {
     let node = Node::start(&store());
     let rows = "SELECT 'sensor ' || value AS s, value / 7e0 AS x FROM range(100000)";

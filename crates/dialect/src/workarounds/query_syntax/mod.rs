@@ -13,7 +13,7 @@ pub(super) mod rows;
 mod spellings;
 mod table_functions;
 mod unnamed_tables;
-mod volatile;
+pub(super) mod volatile;
 mod with_names;
 
 use std::ops::ControlFlow;

@@ -47,7 +47,7 @@ pub(super) fn check(query: &Query) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn calls_volatile_function(part: &impl Visit) -> bool {
+pub(crate) fn calls_volatile_function(part: &impl Visit) -> bool {
     let found = visit_expressions(part, |expr| match expr {
         Expr::Function(call) if VOLATILE_FUNCTIONS.contains(&folded(&call.name)) => {
             ControlFlow::Break(())
