@@ -22,11 +22,12 @@ Postgres, DuckDB and `e253b37` were the judges. There were 23 findings.
 | `OR` did not guard a division in a subquery | mended for `IN`. A correlated subquery becomes a join, and is still worked out for every row, so the query fails |
 | A driver outside UTC shifts a `TIMESTAMP` (two findings) | **left**; see below |
 | A large `UPDATE ... FROM` gets 53200 | **left**: it needs random access to its matches, and spill files are read in order |
-| `DELETE ... USING`, `TRUNCATE`, `RETURNING`, `CREATE INDEX`, `set_config`, `ADD PRIMARY KEY` in a transaction, keys in `pg_catalog`, and some rarer forms (five findings) | **left**: each is refused, or missing from the catalog, and changes no row |
+| `DELETE ... USING`, `TRUNCATE`, `RETURNING`, `CREATE INDEX`, `set_config`, `ADD PRIMARY KEY` in a transaction, keys in `pg_catalog`, and some rarer forms (five findings) | those named were added later. [Rarer forms](bugs/new-ordinary-sql-that-is-refused.md) are still refused, and change no row |
 
 The released manual says that a `TIMESTAMP` column is described as `timestamptz`. Drivers convert such a value to and from their own zone, whatever the server sends.
 Describing it as `timestamp` would cure that, but Python programs would get naive times where they now get aware ones, and a Java program in Madrid would read every stored instant two hours off.
 We kept the released type. One case is worse than in `e253b37`: psycopg is now told the session's zone, so west of Greenwich it labels a stored midnight as the evening before. The instant is the same.
+[The cures were later tried](session-time-zones.md#drivers-that-convert-for-themselves) with the real drivers, and each broke a program that follows the released manual.
 
 ## As an operator
 
@@ -41,7 +42,7 @@ This review cut power, removed and returned objects, moved clocks, killed the wo
 | `repair` failed for good if a lost `ADD COLUMN` returned after the name was used with another type | mended |
 | Rows that were sent again and then updated are doubled when their lost file returns | **left** in tables without a key, where nothing shows that the two are one row. The report warns of it |
 | With two nodes, the race found two real gateways without shared locks in only 3 of 8 starts. No fork was seen in 1,504 racing writes | mended: each pair of a small swarm races several times. See [K12](bugs/K12-a-store-that-is-atomic-only-within-a-gateway.md) |
-| A leap of the clocks under a running node expires nothing, but `apiary gaps` lists it only after a node next starts | **left** |
+| A leap of the clocks under a running node expires nothing, but `apiary gaps` lists it only after a node next starts | the manual was mended. A running node records its time every four minutes, and the gap is listed then: `a_leap_under_a_running_node_is_listed_as_a_gap_within_five_minutes`. The review probably looked sooner |
 
 No row was lost or doubled in three interrupted upgrades, one with a paused old node waking, or by any kill of the worker. K16, Spark and MinIO were not tried.
 

@@ -36,4 +36,6 @@ plans are compared. The query is cut in two on the syntax tree, so that the live
 ## What is left
 
 A key is forgotten with its row, so a point that is sent again after it has expired counts twice. Refusing writes into expired time would close that, and would also refuse honest late rows.
+Keeping each expired file's key ranges would too, since a range covers the times that a series lacks. An exact test needs every expired key, which is a list as long as the rows that retention is meant to remove.
+A correction would need the old values besides, to take them out of a sum or a minimum. So it is a known issue, with a test that is expected to fail.
 Figures of one hour from several expiries are never merged with each other. With rows that mostly come on time there are one or two.

@@ -48,6 +48,29 @@ by local time instead would be wrong in the repeated hour. `AS OF` is read befor
 
 A struct has one kind for all its times. So in `selector_first(ts, at)['value']`, which mixes the two kinds of column, `ts` follows the session's zone.
 
+## Drivers that convert for themselves
+
+A program in Madrid that gives its driver a bare 14:00 for a `TIMESTAMP` column stores 14:00 in Postgres, and 12:00 UTC here. The manual of `e253b37` says that such a column holds instants,
+is a `timestamptz` on the wire, and stores text by its offset. So other programs give the instant 12:00 UTC, and must go on storing and reading that.
+
+We looked for a cure that serves both, with a proxy that changed the types which a node describes. The drivers were asyncpg 0.32.0 and JDBC 42.7.8 in Madrid, and psycopg 3.3.11 with a session in Los Angeles.
+
+| | as it is | parameters as `timestamp` | columns too |
+| --- | --- | --- | --- |
+| asyncpg stores a naive 14:00 as | **12:00** | 14:00 | 14:00 |
+| asyncpg stores 12:00 UTC as | 12:00 | **the driver raises an error** | **the same** |
+| JDBC's `setTimestamp` stores 14:00 as | **12:00** | **12:00** | **12:00** |
+| JDBC reads a stored 12:00 UTC as | 12:00 UTC | 12:00 UTC | **10:00 UTC** |
+| psycopg reads midnight of 1 July as | the same instant, **on 30 June** | the same | midnight, **without a zone** |
+
+Nor can a node choose for each value. **The two programs send the same bytes:** the proxy saw equal `Bind` messages for the bare 14:00 and for 12:00 UTC, from asyncpg in binary and from JDBC as `2026-07-01 14:00:00+02`.
+Whatever mends one silently shifts the other. A `setTimestamp` does come back as it was given, which `TimeZones.java` checks.
+
+psycopg labels every `timestamptz` with the zone that the node last reported. Always reporting UTC would give the wrong day to `TIMESTAMPTZ` columns instead. Reporting it only after an answer of `TIMESTAMP` columns
+would leave mixed answers wrong, and a pooler takes such a report for the session's setting and applies it to later writes. Neither was built.
+
+So the released meaning stays. To store bare digits, write `$1::timestamp` in asyncpg, and pass a `LocalDateTime` in JDBC.
+
 ## What it costs
 
 Processor time of daily averages from raw rows, in an unoptimised build on a busy machine, three times each in turn. An optimised build was not measured.

@@ -45,6 +45,14 @@ public class TimeZones {
                 }
                 same(rows, 4);
             }
+
+            // A Timestamp is an instant, and a TIMESTAMP column keeps that instant.
+            PreparedStatement update = db.prepareStatement("UPDATE t SET ts = ?");
+            update.setTimestamp(1, Timestamp.from(LOCAL));
+            update.execute();
+            ResultSet kept = plain.executeQuery("SELECT ts FROM t WHERE ts = at");
+            same(kept.next(), true);
+            same(kept.getTimestamp(1), Timestamp.valueOf(WALL));
             plain.execute("DROP TABLE t");
         }
     }

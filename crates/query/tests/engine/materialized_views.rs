@@ -116,6 +116,19 @@ impl Node {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn a_key_that_is_sent_again_after_it_has_expired_counts_once() {
+    let node = Node::start(&store());
+    node.must("CREATE TABLE r (ts TIMESTAMP, PRIMARY KEY (ts)) WITH (retention = '1ms')").await;
+    node.must("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r").await;
+    let write = "INSERT INTO r VALUES ('2026-07-01') ON CONFLICT DO NOTHING";
+    node.must(write).await;
+    node.expire_all().await;
+    node.must(write).await;
+    assert_eq!(node.must("SELECT * FROM v").await, ["1"], "a known issue");
+}
+
+#[tokio::test]
 async fn rows_count_once_before_and_after_they_expire_however_late_they_come() {
     let node = Node::start(&store());
     node.make_views(&QUERIES).await;

@@ -157,6 +157,21 @@ async fn history_runs_out_over_several_lives_and_no_sooner_for_a_leap_between_th
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_leap_under_a_running_node_is_listed_as_a_gap_within_five_minutes() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let member = nodes[0].member.clone();
+    let sweeping = async move { apiary_swarm::keep_sweeping(&member, days(1)).await };
+    let _sweeping = store.env().spawn(sweeping);
+    sleep(seconds(1_000)).await;
+    for leaps in 1..=4 {
+        store.leap_everywhere(days(31));
+        sleep(seconds(300)).await;
+        assert_eq!(store.connect().0.gaps().await?.len(), leaps);
+    }
+    Ok(())
+}
+
 /// The dates that it gives meanwhile are those of days which really passed, and were measured.
 #[tokio::test(start_paused = true)]
 async fn history_outlasts_a_clock_that_is_months_behind_and_is_put_right() -> Result<()> {
