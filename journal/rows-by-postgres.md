@@ -29,6 +29,18 @@ The build was unoptimised, the bucket a directory and the machine very busy, so 
 Each one-row `INSERT` went to the worker to be parsed and planned. A plan cannot be kept, because parameters are written into the text. Storing the values without the planner would need a second copy of the rules of assignment.
 So the rows of a pipeline are joined into one statement, and run singly only if that fails. `to_sql` of 1,000 rows then took 0.9 to 1.0 s on the same unoptimised node.
 
+An optimised build of `5730ad9` took these seconds for `to_sql` of 1,000 rows and four columns into a new table, five times each, on 32 cores that others were using.
+
+| bucket | the machine's load | psycopg | psycopg2 |
+| --- | --- | --- | --- |
+| versitygw on loopback | 36 | 0.36 to 0.48 | 0.24 to 0.29 |
+| a directory | 120, falling | 0.37 to 0.54 | 0.20 to 0.33 |
+| a directory | 94, on its way to 300 | 0.94 to 1.19 | 0.41 to 0.73 |
+| versitygw 25 ms away | 41 | 1.25 to 1.50 | 1.12 to 1.34 |
+
+In the last, the time goes on the round trips that make the table. With psycopg2 a frame of one row took 1.01 s there, and appending 1,000 to an existing table 0.41 and 0.46 s.
+The same build took 0.21 to 0.23 s for psql's `\copy` of 500,000 rows into a directory, and 0.22 to 0.24 s for the same file at the rows endpoint, three times in turn.
+
 Where the joins fall depends on what the client has prepared, so a transaction that is sent again under its id could have had another text. Each original statement is therefore noted, and not the joint one.
 
 ## The catalog
@@ -39,6 +51,13 @@ Building those tables ourselves removed the renumbering, that cutting, and the s
 `CREATE INDEX` and `COMMENT ON` succeed with a notice, since pandas and Telegraf stop otherwise. Advisory locks do not, since a program would rely on one.
 
 Postgres's names for columns are read from tokens, since the node does not parse. The first version kept each item's last token, which doubled the memory of a prepared statement that ends in a long text. A test of readers' limits caught that.
+
+## R, MQTT and Home Assistant in the tests
+
+All three are installed under `target/`, without root. RPostgres was not to be had from Debian or conda-forge, so R has Debian's RPostgreSQL, unpacked with all that it needs (171 MB, 16 s).
+Home Assistant with all its dependencies took four minutes to install on a busy machine, so it gets only those that its core and its InfluxDB integration import.
+
+None found a fault in Apiary. RPostgreSQL writes a time in R's zone without an offset, so in Madrid it stored 14:00 UTC for 14:00 until `PGTZ` told the node its zone.
 
 ## JSON
 

@@ -6,8 +6,9 @@ mod quick;
 mod release;
 mod suites;
 
+use std::path::PathBuf;
 use std::process::Command;
-use std::thread;
+use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use xtask::{run, workspace_root};
@@ -16,17 +17,19 @@ const USAGE: &str = "usage: cargo xtask TASK
   test [FILTER...]                  check formatting and lints, and run every test
   quick CRATE[/SUITE] [FILTER...]   build one crate's tests unoptimised, and run them
   check-history [FLAG...]           run the history checker
+  scenarios                         play the quick scenarios of blackbox/ on the last release build
   lint-python                       run ruff and mypy
   tools                             install the programs that tests need
   package [ARCH | BINARY]...        make tarballs, .debs and the wheel, in target/packages
   board                             build for a single-board computer";
 
 fn main() -> Result<()> {
-    let args: Vec<String> = std::env::args().skip(1).collect();
+    let args: Vec<String> = env::args().skip(1).collect();
     match args.split_first() {
         Some((task, filters)) if task == "test" => test(filters),
         Some((task, [target, filters @ ..])) if task == "quick" => quick::test(target, filters),
         Some((task, [])) if task == "tools" => install_tools(),
+        Some((task, [])) if task == "scenarios" => run(&mut quick_scenarios()?),
         Some((task, [])) if task == "lint-python" => lint_python::check(),
         Some((task, sources)) if task == "package" => release::package(sources),
         Some((task, [])) if task == "board" => board::build(),
@@ -47,6 +50,10 @@ fn install_tools() -> Result<()> {
     println!("{}", xtask::postgres()?.display());
     println!("{}", xtask::arrow_drivers()?.display());
     println!("{}", xtask::jdbc()?.display());
+    println!("{}", xtask::rscript()?.display());
+    println!("{}", xtask::home_assistant()?.display());
+    println!("{}", xtask::mqtt()?.display());
+    println!("{}", xtask::blackbox()?.display());
     println!("{}", xtask::chromium()?.display());
     println!("{}", xtask::cargo_deny()?.display());
     Ok(())
@@ -68,36 +75,60 @@ fn test(filters: &[String]) -> Result<()> {
     })?;
     let checks = ["check", "licenses", "bans", "sources"];
     run(Command::new(xtask::cargo_deny()?).args(checks).current_dir(workspace_root()))?;
-    let failed = suites::run_all(suites, filters);
-    run(cargo("test --release --workspace --doc --no-fail-fast --").args(filters))?;
+    let mut doctests = cargo("test --release --workspace --doc --no-fail-fast --");
+    doctests.args(filters);
+    let mut others = vec![("doctests", doctests)];
+    if filters.is_empty() {
+        others.insert(0, ("blackbox", quick_scenarios()?));
+        others.push(("checker", python(&["-m", "unittest"])?));
+    }
+    let failed = suites::run_all(suites, filters, others);
     ensure!(failed.is_empty(), "tests failed in {}", failed.join(", "));
     if filters.is_empty() {
         // Last and alone, since it holds the swarm to its promises about time.
-        run(&mut cargo("build --release --workspace --all-targets"))?;
-        python(&["-m", "unittest"])?;
         check_history(&["--nodes", "8", "--duration", "60s", "--seed", "1"])?;
     }
     Ok(())
 }
 
-/// Runs the history checker on the binaries beside this one.
 fn check_history(args: &[&str]) -> Result<()> {
-    let this = std::env::current_exe()?;
-    let binaries =
-        this.parent().and_then(|folder| folder.to_str()).context("no folder of binaries")?;
-    python(&[&["-m", "checker", "--bin-dir", binaries], args].concat())
+    run(python(&["-m", "checker", "--bin-dir"])?.arg(binaries()?).args(args))
 }
 
-fn python(args: &[&str]) -> Result<()> {
-    run(Command::new(xtask::python()?).args(args).current_dir(workspace_root()))
+/// Plays the scenarios that `blackbox/quick.txt` lists.
+fn quick_scenarios() -> Result<Command> {
+    let names = include_str!("../../blackbox/quick.txt").lines();
+    let store = xtask::versitygw()?.with_file_name("");
+    let path = env::var_os("PATH").unwrap_or_default();
+    let mut command = Command::new(xtask::blackbox()?);
+    command
+        .args(["blackbox/scripted.py", &format!("--jobs={}", suites::at_once())])
+        .args(names.filter(|name| !name.is_empty() && !name.starts_with('#')))
+        .env("APIARY", binaries()?.join("apiary"))
+        .env("APIARY_SOURCE", workspace_root())
+        .env("PYTHONDONTWRITEBYTECODE", "1")
+        .env("PATH", env::join_paths([store].into_iter().chain(env::split_paths(&path)))?)
+        .current_dir(workspace_root());
+    Ok(command)
+}
+
+/// The folder of this program, where Cargo puts the workspace's others.
+fn binaries() -> Result<PathBuf> {
+    Ok(env::current_exe()?.parent().context("no folder of binaries")?.to_owned())
+}
+
+fn python(args: &[&str]) -> Result<Command> {
+    let mut command = Command::new(xtask::python()?);
+    command.args(args).current_dir(workspace_root());
+    Ok(command)
 }
 
 fn cargo(args: &str) -> Command {
-    let mut command = Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
     command.args(args.split(' ')).current_dir(workspace_root());
     // `cargo run` describes this package in the environment. Build scripts that watch those
     // variables would take them for a change, and rebuild all that depends on them.
-    for (name, _) in std::env::vars() {
+    for (name, _) in env::vars() {
         if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
             command.env_remove(name);
         }

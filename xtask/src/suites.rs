@@ -37,28 +37,45 @@ pub(crate) fn build(flags: &str) -> Result<Vec<Suite>> {
 
 /// Returns the names of the suites that failed. Cargo would run them one after another, but tests
 /// on real processes spend most of their time waiting out pauses and leases, so they overlap well.
-pub(crate) fn run_all(mut suites: Vec<Suite>, filters: &[String]) -> Vec<String> {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let suites_at_once = cores.div_ceil(8);
-    let tests_at_once = (cores / 2).clamp(2, 12);
+/// The named commands in `others` come last, and take the places that the final suites leave free.
+pub(crate) fn run_all(
+    mut suites: Vec<Suite>,
+    filters: &[String],
+    others: Vec<(&str, Command)>,
+) -> Vec<String> {
+    let tests_at_once = (cores() / 2).clamp(2, 12);
 
     suites.sort_by_key(|suite| suite.name != LONGEST);
-    let waiting = Mutex::new(suites.into_iter());
+    let commands = suites.iter().map(|suite| {
+        let mut command = suite.command(filters);
+        command.arg(format!("--test-threads={tests_at_once}"));
+        (suite.name.as_str(), command)
+    });
+    let waiting = Mutex::new(commands.chain(others));
     let next = || waiting.lock().expect("no worker panics").next();
     let failed = Mutex::new(Vec::new());
     thread::scope(|scope| {
-        for _ in 0..suites_at_once {
+        for _ in 0..at_once() {
             scope.spawn(|| {
-                while let Some(suite) = next() {
-                    if let Err(error) = suite.run(tests_at_once, filters) {
-                        println!("{}: {error:#}", suite.name);
-                        failed.lock().expect("no worker panics").push(suite.name);
+                while let Some((name, command)) = next() {
+                    if let Err(error) = run(name, command) {
+                        println!("{name}: {error:#}");
+                        failed.lock().expect("no worker panics").push(name.to_owned());
                     }
                 }
             });
         }
     });
     failed.into_inner().expect("no worker panics")
+}
+
+/// How many suites run side by side.
+pub(crate) fn at_once() -> usize {
+    cores().div_ceil(8)
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl Suite {
@@ -85,24 +102,21 @@ impl Suite {
             .stdin(Stdio::null());
         command
     }
+}
 
-    /// Prints the output in one piece, so that suites do not interleave.
-    fn run(&self, tests_at_once: usize, filters: &[String]) -> Result<()> {
-        let started = Instant::now();
-        let (mut reader, writer) = std::io::pipe()?;
-        let mut child = self
-            .command(filters)
-            .arg(format!("--test-threads={tests_at_once}"))
-            .stdout(writer.try_clone()?)
-            .stderr(writer)
-            .spawn()
-            .context("could not start")?;
-        let mut output = Vec::new();
-        reader.read_to_end(&mut output)?;
-        let status = child.wait()?;
-        let output = String::from_utf8_lossy(&output);
-        println!("=== {} ({:.0?})\n{}\n", self.name, started.elapsed(), output.trim());
-        ensure!(status.success(), "{status}");
-        Ok(())
-    }
+/// Prints the output in one piece, so that suites do not interleave.
+fn run(name: &str, mut command: Command) -> Result<()> {
+    let started = Instant::now();
+    let (mut reader, writer) = std::io::pipe()?;
+    command.stdin(Stdio::null()).stdout(writer.try_clone()?).stderr(writer);
+    let mut child = command.spawn().context("could not start")?;
+    // The command would keep the pipe open.
+    drop(command);
+    let mut output = Vec::new();
+    reader.read_to_end(&mut output)?;
+    let status = child.wait()?;
+    let output = String::from_utf8_lossy(&output);
+    println!("=== {name} ({:.0?})\n{}\n", started.elapsed(), output.trim());
+    ensure!(status.success(), "{status}");
+    Ok(())
 }

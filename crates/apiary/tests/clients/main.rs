@@ -107,6 +107,9 @@ async fn tools_for_postgres_do_their_everyday_jobs() {
         ("PYTHONPATH", std::env::join_paths(packages).unwrap().into()),
         ("TELEGRAF", xtask::telegraf().unwrap()),
         ("JDBC", xtask::jdbc().unwrap()),
+        ("MQTT", xtask::mqtt().unwrap()),
+        ("RSCRIPT", xtask::rscript().unwrap()),
+        ("HOME_ASSISTANT", xtask::home_assistant().unwrap()),
     ];
     run_with(&start(1, Profile::DIRECT, &[]).await, "tools", &programs).await;
 }

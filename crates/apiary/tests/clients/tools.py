@@ -1,7 +1,8 @@
-"""The everyday jobs of pandas, Polars, ADBC, SQLAlchemy, JDBC, psql and Telegraf, with their defaults."""
+"""The everyday jobs of pandas, Polars, ADBC, SQLAlchemy, R, JDBC, psql, Telegraf and Home Assistant, with their defaults."""
 
 import json
 import os
+import re
 import subprocess
 import unittest
 from pathlib import Path
@@ -14,7 +15,7 @@ import sqlalchemy
 from influxdb_client import InfluxDBClient
 from psycopg import errors
 
-from cluster import CLUSTER, NODES, URLS, call, sql
+from cluster import CLUSTER, NODES, ROOT, URLS, call, eventually, sql
 from postgres import NOON, PSQLS, address, connect, psql
 
 
@@ -32,6 +33,15 @@ class Frames(unittest.TestCase):
             found = pd.read_sql_table(driver, engine, index_col="index").sort_index()
             pd.testing.assert_frame_equal(found, frame, check_names=False, check_dtype=False)
             engine.dispose()
+
+    def test_r_writes_a_frame_appends_to_it_and_replaces_it(self) -> None:
+        host, port = NODES[0]["postgres"].split(":")
+        environment = {"PGHOST": host, "PGPORT": port, "LC_ALL": "C.UTF-8"}
+        for zone, hour in [("UTC", 14), ("Europe/Madrid", 12)]:
+            environment |= {"TZ": zone, "PGTZ": zone}
+            subprocess.run([os.environ["RSCRIPT"], "frames.R"], env=os.environ | environment, check=True)
+            self.assertEqual(sql("SELECT * FROM from_r"), [(1, f"2026-07-01T{hour}:00:00Z", "2026-07-01", "Süd", 0.1, True)])
+            sql("DROP TABLE from_r")
 
     def test_writes_return_their_rows_to_either_driver(self) -> None:
         for driver in ("psycopg", "psycopg2"):
@@ -131,7 +141,34 @@ class Catalog(unittest.TestCase):
             self.db.execute("SELECT pg_advisory_xact_lock(1)")
 
 
+def first_rows(table: str, columns: str) -> list[tuple]:
+    eventually(lambda: call(f"{URLS[0]}/v1/tables/{table}")[0] == 200)
+    return eventually(lambda: sql(f'SELECT {columns} FROM "{table}"'))
+
+
 class Agents(unittest.TestCase):
+    def start(self, *command: str | Path) -> subprocess.Popen:
+        """A program that runs until the test ends."""
+        process = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(process.kill)
+        return process
+
+    def test_the_recipes_bring_mqtt_and_chirpstack_through_telegraf(self) -> None:
+        # The node's loopback address is this cluster's own, so the port is free.
+        broker, config = NODES[0]["postgres"].split(":")[0] + ":11883", Path(CLUSTER["dir"]) / "recipes.conf"
+        inputs = "".join(re.findall(r"```toml\n(.*?)```", (ROOT / "docs/recipes.md").read_text(), re.DOTALL))
+        config.write_text(f"""
+            agent = {{ omit_hostname = true, flush_interval = "1s" }}
+            {inputs.replace("127.0.0.1:1883", broker)}
+            [[outputs.influxdb_v2]]
+            urls = ["{URLS[0]}"]
+        """)
+        self.assertEqual(self.start(os.environ["MQTT"], "broker.py", broker).stdout.readline(), "ready\n")
+        self.start(os.environ["TELEGRAF"], "--config", config)
+        self.assertEqual(first_rows("moisture", "DISTINCT sensor, value"), [("north", 0.25)])
+        uplinks = first_rows("uplinks", 'time, "deviceInfo_deviceName", "object_BatV", "object_water_SOIL"')
+        self.assertEqual(uplinks, [("2026-07-01T12:00:00.500Z", "Gewächshaus 7", 3.3, "23.10")])
+
     def test_telegrafs_postgres_output_makes_a_table_and_adds_a_column(self) -> None:
         lines, config = Path(CLUSTER["dir"]) / "lines", Path(CLUSTER["dir"]) / "telegraf.conf"
         config.write_text(f"""
@@ -148,6 +185,12 @@ class Agents(unittest.TestCase):
             self.assertNotIn(" E! ", done.stderr)
         rows = [("2026-07-01T12:00:00Z", "a", 0.25, None), ("2026-07-01T12:00:00Z", "b", 0.5, True)]
         self.assertEqual(sql("SELECT time, probe, moisture, ok FROM soil ORDER BY probe"), rows)
+
+    def test_home_assistant_makes_a_table_for_each_unit(self) -> None:
+        # Without -I, the influxdb.py of this folder would hide the package.
+        self.start(os.environ["HOME_ASSISTANT"], "-I", "home_assistant.py", URLS[0], CLUSTER["dir"])
+        found = [first_rows(table, "DISTINCT entity_id, value") for table in ("degc", "percent", "w_m2")]
+        self.assertEqual(found, [[("air", 3.5)], [("damp", 80)], [("sun", 400)]])
 
     def test_influxdbs_client_finds_the_node_healthy(self) -> None:
         self.assertEqual(json.loads(call(f"{URLS[0]}/health")[1])["status"], "pass")
