@@ -13,7 +13,7 @@ once the cards were full. The figures are the boards' `apiary_cache_missed_bytes
 | `pump-starts` | 17.1 | 1.2 |
 | `gateway-reboots`, asked after it | 10.8 | 1.7 |
 | `moisture-outside-irrigation` | 20.2 | 21.3, since its rows are too few here for the new rule |
-| each of the 24 others | 2.2 at most | |
+| each of the 24 others | 2.2 at most | two were run again: 6.5 for `station-restarts`, which was the first to read the new tail, and 0 |
 
 The tables had gained 85 s of live rows between the runs.
 
@@ -42,15 +42,18 @@ That 64 of 70 boards held tiles is by design: four billion rows call for 64, and
 
 A new query worker took its card for empty until it had listed it, and the rehearsal replaced 96 in 195 s. Reads now wait up to a second for the list.
 Boards looked for tiles every four hours. They now look at once when a query or a task shows a sixteenth more rows, which costs no request to find out.
+Eight boards that had run for five minutes had all tiles of a new table within 30 s of being asked about it.
 
 ## A stalled card
 
 Its task fetched everything from the store: with a quarter of the cards stalled, 14 GB for a scan of three columns. The task is now handed back after 2 s, and done in parts by the other holders.
-A quarter of those have stalled too, so at least 3.5 GB remain.
+A quarter of those have stalled too, so at least 3.5 GB remain. With the farm's limits on the eight boards, a scan of eight columns took 4.5 s. With one card stalled it took 8.5 s, gave the same answer and fetched 0.6 MB.
+No automated test covers this hand-back, or the looks after growth.
 
 ## Not done, and why
 
 - **Bounding each card's tiles,** or tiles of six hours, would even the cards out. The first makes one board's coming move others' tiles, and the second gives a window four times the boundaries.
+- **Remembering each tile's holders.** Every task works them out twice, in four million hashes each time. Once is two fifths of planning six months, which took 0.7 s in a barely optimised build. We did not time it in a real one.
 - **Late rows.** We expected the holders of the last four days each to fetch a tail of 20 MB. Merges of level 2 already set late rows apart, so it is only the files of level 1, which were 3.3 MB at their most.
 - **Islands of equal floats by two `dense_rank`s** (`longest-flat-line/2`) still shuffle their field and sort each sensor twice. A busy sensor's month is 44 million rows in one task.
   Carrying counts needs state for each of 330 values a sensor and day. That is 1.8 million for the largest field, and the task that carries cannot spill.
