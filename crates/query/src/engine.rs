@@ -12,6 +12,7 @@ use apiary_exec::error::{Error, ErrorKind, Result, Retry};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{self, Account, Class};
 use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot, likely_behind_views};
+use apiary_planner::optimizer::summaries::SearchAbove;
 use apiary_planner::optimizer::summaries::partials::Keeping;
 use apiary_planner::resources::{Load, Resources};
 use apiary_planner::sql::{Source, Statement};
@@ -59,6 +60,7 @@ pub struct Engine {
     restorer: Arc<Restorer>,
     _prefetcher: Arc<dyn Prefetcher>,
     keeping: Keeping,
+    search_above: SearchAbove,
     pub(crate) swarm: Option<Arc<Swarm>>,
     failed_rewrites: Arc<AtomicU64>,
 }
@@ -99,6 +101,7 @@ impl Engine {
             worker,
             local,
             keeping: Keeping::Auto,
+            search_above: SearchAbove::default(),
             swarm: None,
             failed_rewrites: Arc::default(),
         }
@@ -107,6 +110,11 @@ impl Engine {
     /// This engine, with another rule for which partial results are kept.
     pub fn keeping(self, keeping: Keeping) -> Engine {
         Engine { keeping, ..self }
+    }
+
+    /// This engine, which searches in place of fetching more than so many `cells`. For tests, whose tables are small.
+    pub fn searching_above(self, cells: u64) -> Engine {
+        Engine { search_above: SearchAbove(cells), ..self }
     }
 
     /// This engine as one of a swarm: it hands large queries out, and works on other nodes'. The
@@ -480,6 +488,7 @@ impl Engine {
             tree: source.tree,
             without_summaries: request.without_summaries,
             keeping: self.keeping,
+            search_above: self.search_above,
             build: self.tables.member().build(),
         };
         Ok((catalog, permit.call(plan).await?))

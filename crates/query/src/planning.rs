@@ -5,6 +5,7 @@ use std::sync::Arc;
 use apiary_exec::error::Result;
 use apiary_exec::wire::{Columns, Held};
 use apiary_planner::optimizer::Planning;
+use apiary_planner::optimizer::summaries::SearchAbove;
 use apiary_planner::optimizer::summaries::partials::{Keeper, Keeping};
 use apiary_swarm::Build;
 use datafusion::sql::parser::Statement as Tree;
@@ -21,6 +22,7 @@ pub(crate) struct Plan {
     pub(crate) tree: Held<Tree>,
     pub(crate) without_summaries: bool,
     pub(crate) keeping: Keeping,
+    pub(crate) search_above: SearchAbove,
     pub(crate) build: Build,
 }
 
@@ -37,6 +39,7 @@ impl Call for Plan {
         };
         let mut state = self.session.open(&cx)?;
         state.config_mut().options_mut().extensions.insert(cx.rewrites());
+        state.config_mut().set_extension(Arc::new(self.search_above));
         let start_time = state.execution_props().query_execution_start_time;
         let partials = Arc::clone(&resources.partials);
         let keeper = Some(Keeper { partials, keeping: self.keeping, build: self.build });

@@ -261,6 +261,7 @@ pub struct PinnedTable {
     /// The files that are read, if not all of the snapshot's.
     subset: Option<Vec<Arc<DataFile>>>,
     portions: Option<Arc<Portions>>,
+    verdicts: Arc<pruning::Verdicts>,
 }
 
 impl PinnedTable {
@@ -272,6 +273,7 @@ impl PinnedTable {
             snapshot,
             subset: None,
             portions: None,
+            verdicts: Arc::default(),
         }
     }
 
@@ -309,15 +311,16 @@ impl PinnedTable {
     /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
     pub fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&DataFile> {
         let pruner = filter.and_then(|filter| self.pruner(filter));
-        let files = match &self.subset {
-            Some(subset) => subset.iter().map(|file| &**file).collect(),
+        let mut files = match &self.subset {
+            Some(subset) => {
+                pruning::keep(self, pruner.as_ref(), subset.iter().map(|file| &**file).collect())
+            }
             None => {
                 let files =
                     self.snapshot.files_among(|all| pruning::keep(self, pruner.as_ref(), all));
-                files.map(|file| &**file).collect()
+                self.verdicts.keep(self, pruner.as_ref(), files.map(|file| &**file).collect())
             }
         };
-        let mut files = pruning::keep(self, pruner.as_ref(), files);
         let (table, times) = (self.snapshot.definition(), self.times_allowed_by(filter));
         files.retain(|file| {
             let span = times.as_ref().and_then(|_| scan::skipping::span(table, file));

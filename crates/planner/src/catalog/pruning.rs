@@ -1,6 +1,6 @@
 //! Dropping files, and whole manifests of them, by the statistics in the ledger.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use apiary_table::{Bound, ColumnStats, DataFile, Manifest};
@@ -11,7 +11,9 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
+use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::PruningPredicate;
+use parking_lot::Mutex;
 
 use super::PinnedTable;
 
@@ -47,10 +49,52 @@ pub(super) fn keep<'a, T: Container>(
     pruner: Option<&PruningPredicate>,
     all: Vec<&'a T>,
 ) -> Vec<&'a T> {
-    let statistics = LedgerStatistics { table, containers: &all };
-    match pruner.filter(|_| !all.is_empty()).and_then(|it| it.prune(&statistics).ok()) {
+    let verdicts = pruner.and_then(|pruner| judge(table, pruner, &all));
+    passing(all, verdicts)
+}
+
+fn judge<T: Container>(
+    table: &PinnedTable,
+    pruner: &PruningPredicate,
+    containers: &[&T],
+) -> Option<Vec<bool>> {
+    containers.first()?;
+    pruner.prune(&LedgerStatistics { table, containers }).ok()
+}
+
+fn passing<T>(all: Vec<T>, verdicts: Option<Vec<bool>>) -> Vec<T> {
+    match verdicts {
         Some(verdicts) => all.into_iter().zip(verdicts).filter(|it| it.1).map(|it| it.0).collect(),
         None => all,
+    }
+}
+
+/// What some filters have made of the files of one snapshot. The rewrites of a query ask about the same filter
+/// many times, and a table may have tens of thousands of files.
+#[derive(Debug, Default)]
+pub(super) struct Verdicts(Mutex<HashMap<Arc<dyn PhysicalExpr>, Vec<bool>>>);
+
+impl Verdicts {
+    const MOST_FILTERS: usize = 16;
+
+    /// Like [`keep`]. `all` must be the same whenever the filter of `pruner` is.
+    pub(super) fn keep<'a>(
+        &self,
+        table: &PinnedTable,
+        pruner: Option<&PruningPredicate>,
+        all: Vec<&'a DataFile>,
+    ) -> Vec<&'a DataFile> {
+        let Some(pruner) = pruner else { return all };
+        let known = self.0.lock().get(pruner.orig_expr()).cloned();
+        let verdicts = known.or_else(|| {
+            let (verdicts, mut known) = (judge(table, pruner, &all)?, self.0.lock());
+            if known.len() < Self::MOST_FILTERS {
+                known.insert(Arc::clone(pruner.orig_expr()), verdicts.clone());
+            }
+            Some(verdicts)
+        });
+        assert!(verdicts.as_ref().is_none_or(|it| it.len() == all.len()), "the files have changed");
+        passing(all, verdicts)
     }
 }
 

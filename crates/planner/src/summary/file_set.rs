@@ -19,6 +19,7 @@ struct FileSet {
     schema: SchemaRef,
     files: Vec<ScanFile>,
     portions: Option<Arc<Portions>>,
+    rows_skipped: u64,
 }
 
 /// A plan that reads the columns `schema` of `files`, and is called `name` in `EXPLAIN`.
@@ -28,6 +29,17 @@ pub(crate) fn scan_of(
     files: Vec<ScanFile>,
     portions: Option<Portions>,
 ) -> Result<LogicalPlanBuilder> {
+    scan_skipping(name, schema, files, portions, 0)
+}
+
+/// Like [`scan_of`], for a scan that is expected to skip so many rows. That guess decides where it runs.
+pub(crate) fn scan_skipping(
+    name: &str,
+    schema: Schema,
+    files: Vec<ScanFile>,
+    portions: Option<Portions>,
+    rows_skipped: u64,
+) -> Result<LogicalPlanBuilder> {
     // DataFusion compares scans by name, and works out only one of two subqueries that compare equal.
     // Kept results replace the very conditions that would have told those apart.
     let keys = Vec::from_iter(files.iter().map(|file| &file.key));
@@ -35,7 +47,7 @@ pub(crate) fn scan_of(
     let table =
         TableReference::bare(format!("{name} {:.32}", blake3::hash(read.as_bytes()).to_hex()));
     let (schema, portions) = (Arc::new(schema), portions.map(Arc::new));
-    let files = FileSet { name: name.to_owned(), schema, files, portions };
+    let files = FileSet { name: name.to_owned(), schema, files, portions, rows_skipped };
     LogicalPlanBuilder::scan(table, provider_as_source(Arc::new(files)), None)
 }
 
@@ -68,6 +80,6 @@ impl TableProvider for FileSet {
         let (table, files) = ((&*self.name, self.schema()), self.files.clone());
         let partitions = scan::partitions_for(&files, session);
         let scan = ScanExec::as_asked(session, table, projection, filters, files, partitions)?;
-        Ok(Arc::new(scan.in_portions(self.portions.clone())))
+        Ok(Arc::new(scan.in_portions(self.portions.clone()).skipping(self.rows_skipped)))
     }
 }

@@ -262,14 +262,6 @@ impl<'a> Summarised<'a> {
         })
     }
 
-    /// Whether all the files that it stands for are in `snapshot`. That is a look-up for each.
-    pub(crate) fn holds_for(&self, snapshot: &Snapshot) -> bool {
-        match self.owner {
-            Owner::File(_) => true,
-            Owner::Pack(pack) => pack.holds_for(snapshot),
-        }
-    }
-
     /// Whether the ledger shows that each of its rows has a value in `column`.
     pub(crate) fn is_complete(&self, snapshot: &Snapshot, column: &str) -> bool {
         let has_no_null =

@@ -14,7 +14,8 @@
 //! A load is not written again for the sake of a few rows. Its large pieces stay as they are, and the late rows
 //! of neighbouring cells are merged with each other, into cells as wide as their own density calls for.
 //!
-//! At four files a second, levels 1 to 3 are reached after 4 seconds, a minute and 17 minutes.
+//! At four files a second, levels 1 to 3 are reached after 4 seconds, a minute and 17 minutes. With thousands of rows
+//! a second, the last two come [sooner](EARLY_FAN_IN).
 //!
 //! When nothing large is due, [outdated](DataFile::is_outdated) files are written again as they are,
 //! whatever their level, and so gain the summaries, copies and checksums of this build. So are those that lack the
@@ -43,6 +44,10 @@ const OUTDATED_AT_ONCE: usize = 8;
 /// The others do not, or a slow trickle would use up its levels on a few rows.
 const QUIET_MS: i64 = 5_000;
 const FAN_IN_WHEN_QUIET: [usize; 2] = [2, 4];
+/// Every look-up reads the files of level 1 whole, since they are too small for summaries by series. So this many are
+/// merged as soon as they have this many rows between them.
+const EARLY_FAN_IN: usize = 4;
+const ROWS_WORTH_SUMMARISING: u64 = 64_000;
 /// Each merge of a load leaves a few stray rows, which are best gathered once.
 const FAN_IN_WHILE_LOADING: usize = 4 * FAN_IN;
 /// The pieces that a bulk load leaves in a cell are of no higher level than this.
@@ -439,10 +444,12 @@ impl Planner<'_> {
 
     fn era(&mut self, era: Option<Span>, items: Vec<Item>) {
         let items = if era.is_some() { self.unless_overfull(items) } else { items };
+        let newest_rows: u64 = items.iter().filter(|it| it.level == 1).map(|it| it.file.rows).sum();
         let first_fan_in = match self.loading_since_ms {
             Some(_) => FAN_IN_WHILE_LOADING,
             None if self.is_loading_sorted => FAN_IN_WHILE_LOADING,
             None if self.is_quiet => FAN_IN_WHEN_QUIET[1],
+            None if era.is_some() && newest_rows >= ROWS_WORTH_SUMMARISING => EARLY_FAN_IN,
             None => FAN_IN,
         };
         self.levels(&items, first_fan_in, None);

@@ -134,3 +134,17 @@ async fn cells_that_a_load_left_nearly_empty_are_gathered_without_another_write(
     assert_eq!((merge.cut, merge.inputs.len()), (Cut::Eras, 20));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_table_merges_its_newest_files_once_they_are_worth_summarising() -> Result<()> {
+    for (files, rows, is_due) in [(4, 16_000, true), (3, 30_000, false), (15, 4_000, false)] {
+        let layout = Layout::new().await?;
+        let mut now_ms = 0;
+        for _ in 0..files {
+            now_ms = layout.piece(day(0).era(), rows).await?.uploaded_ms();
+        }
+        let merges = policy::plan(&layout.snapshot().await?, SIZES, now_ms, &LeftOut::default());
+        assert_eq!(merges.len(), usize::from(is_due), "{files} files of {rows} rows");
+    }
+    Ok(())
+}

@@ -110,6 +110,15 @@ impl<M> Pack<M> {
         self.members.iter().flat_map(Member::files)
     }
 
+    /// How many those are.
+    pub fn file_count(&self) -> usize {
+        let of_member = |member: &Member<M>| match member {
+            Member::File(_) => 1,
+            Member::Pack(pack) => pack.file_count(),
+        };
+        self.members.iter().map(of_member).sum()
+    }
+
     /// Whether it may be read in place of its files by a query of `snapshot`.
     pub fn holds_for(&self, snapshot: &Snapshot) -> bool {
         self.files().all(|key| snapshot.file(key).is_some())

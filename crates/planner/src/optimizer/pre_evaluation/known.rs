@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use apiary_dialect::workarounds::with_checks;
 use apiary_exec::runtime::batches::conform;
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use apiary_table::Bound;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::compute::{SortColumn, cast, concat_batches, lexsort_to_indices, take_record_batch};
+use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use async_trait::async_trait;
@@ -21,6 +22,7 @@ use datafusion::physical_expr::create_physical_expr;
 use datafusion::physical_plan::ExecutionPlan;
 
 use super::Phase;
+use crate::catalog::PinnedTable;
 use crate::optimizer::summaries::Report;
 use crate::optimizer::{Planning, Refined};
 
@@ -163,6 +165,47 @@ pub(super) fn values_of(expr: &Expr, plan: &LogicalPlan) -> Option<ArrayRef> {
         &DFSchema::try_from_qualified_schema(scan.table_name.clone(), rows.schema_ref()).ok()?,
         rows,
     )
+}
+
+/// Two finite numbers between which all values of `expr` over `plan` lie, but for rounding. They are known of a
+/// constant, of rows that have been run ahead, and of a table's column.
+pub(crate) fn bounds_of(expr: &Expr, plan: &LogicalPlan) -> Option<[f64; 2]> {
+    let doubles = |values: ArrayRef| {
+        let values =
+            cast(&values, &DataType::Float64).ok().filter(|_| values.data_type().is_numeric())?;
+        Some(Vec::from_iter(values.as_primitive::<Float64Type>().iter().flatten()))
+    };
+    let values = match expr {
+        Expr::Literal(value, _) => doubles(value.to_array().ok()?)?,
+        Expr::Cast(to) if *to.field.data_type() == DataType::Float64 => {
+            return bounds_of(&to.expr, plan);
+        }
+        _ if let Some(values) = values_of(expr, plan) => doubles(values)?,
+        _ => bounds_in_the_ledger(expr, plan)?,
+    };
+    values.iter().all(|it| it.is_finite()).then_some(())?;
+    Some([values.iter().copied().reduce(f64::min)?, values.into_iter().reduce(f64::max)?])
+}
+
+/// The least and the greatest value in each file, if `expr` is a numeric column of a table.
+fn bounds_in_the_ledger(expr: &Expr, plan: &LogicalPlan) -> Option<Vec<f64>> {
+    let (expr, scan) = source_of(expr, plan)?;
+    let (table, mut bounds) = (PinnedTable::of(scan)?, Vec::new());
+    let schema = &table.snapshot.definition().schema;
+    let (index, field) = schema.column_with_name(&expr.try_as_col()?.name)?;
+    field.data_type().is_numeric().then_some(())?;
+    for file in table.files_around(scan) {
+        let stats = file.column_stats(schema, index);
+        for bound in [&stats.min, &stats.max] {
+            match bound {
+                Some(Bound::Int(whole)) => bounds.push(*whole as f64),
+                Some(Bound::Float(float)) => bounds.push(*float),
+                _ if stats.null_count == Some(file.rows) => {}
+                _ => return None,
+            }
+        }
+    }
+    Some(bounds)
 }
 
 /// The values of `expr` for `rows`, whose columns are those of `schema`. If that fails it is left to

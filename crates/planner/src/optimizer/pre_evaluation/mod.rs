@@ -31,7 +31,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, lit};
 use futures::future::try_join_all;
 
-pub(crate) use self::known::are_known_rows;
+pub(crate) use self::known::{are_known_rows, bounds_of};
 pub(crate) use self::parts::Phase;
 use apiary_dialect::session;
 

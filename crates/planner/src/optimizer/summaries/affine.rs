@@ -5,35 +5,51 @@
 //! on whether `x` is NULL. We never work `a` and `b` out. Over `n` values of `x` the expression adds
 //! up to `e(Σx) + (n − 1)·e(0)`, and each row without a value adds `e(NULL)`.
 //!
-//! In doubles nothing may be added to `x` or taken from it. `Σx` has been rounded, and `x - 20.1`
-//! can leave nothing but that rounding where every row gives exactly zero.
+//! In doubles `Σx` has been rounded, and `x - 20.1` can leave nothing but that rounding where every row gives
+//! exactly zero. So an offset must have known bounds, and the values that it would nearly cancel are
+//! [set apart](Parts::cancelled). A cell that may have those is used only if all its values are equal.
 //!
 //! A sum of decimals does not fit where `x` does. But their arithmetic is exact, so there
 //! `a = e(1) − e(0)`.
+
+use std::ops::RangeInclusive;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType};
 use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, Operator, binary_expr, cast, lit, when,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when,
 };
 
 use super::lineage::{TABLE, Trace, mentions, table_column};
+use crate::optimizer::pre_evaluation::bounds_of;
 use crate::summary::overflow::{unless_wrapped, unwrapped};
 use crate::summary::state::State;
+
+/// A value must differ by this share from one that an offset cancels. The offset then costs a sum five bits at most.
+const CLEARANCE: f64 = 1.0 / 16.0;
 
 /// An expression that is affine in `measure`.
 pub(super) struct Affine<'a> {
     trace: &'a Trace,
+    plan: &'a LogicalPlan,
     /// What the expression is over, unless that is the table's own columns.
     input: Option<&'a DFSchema>,
     expr: &'a Expr,
     measure: &'a str,
     /// Doubles, decimals or integers.
     data_type: DataType,
+    pub(super) parts: Parts,
+}
+
+/// What an affine expression requires of a cell.
+#[derive(Default)]
+pub(super) struct Parts {
     /// The parts that do not depend on the measure, in terms of the table's columns.
     pub(super) steady: Vec<Expr>,
+    /// The values of the measure of which an offset in doubles may leave little or nothing.
+    pub(super) cancelled: Vec<RangeInclusive<f64>>,
 }
 
 /// What one cell adds to the count of an expression's values, and to their sum.
@@ -43,21 +59,20 @@ pub(super) struct Share {
 }
 
 impl<'a> Affine<'a> {
-    /// `expr` is over `input`, which `trace` leads up to.
+    /// `expr` is over `plan`, which `trace` leads up to.
     pub(super) fn of(
         trace: &'a Trace,
-        input: &'a DFSchema,
+        plan: &'a LogicalPlan,
         expr: &'a Expr,
         measure: &'a str,
     ) -> Option<Self> {
-        let data_type = expr.get_type(input).ok()?;
-        let this =
-            Affine { trace, input: Some(input), expr, measure, data_type, steady: Vec::new() };
-        let mut steady = Vec::new();
+        let (input, data_type) = (Some(&**plan.schema()), expr.get_type(plan.schema()).ok()?);
+        let this = Affine { trace, plan, input, expr, measure, data_type, parts: Parts::default() };
+        let mut parts = Parts::default();
         (matches!(this.data_type, DataType::Float64 | DataType::Int64) || this.scales().is_some())
             .then_some(())?;
-        this.with(expr, Some(&lit(0)), &mut steady)?;
-        Some(Affine { steady, ..this })
+        this.with(expr, Some(&lit(0)), &mut parts)?;
+        Some(Affine { parts, ..this })
     }
 
     /// The states that [`Affine::share`] reads.
@@ -87,13 +102,17 @@ impl<'a> Affine<'a> {
             let more = at_zero.clone() * self.factor(values.clone() - lit(1i64));
             self.of_value(sum) + when(values.clone().gt(lit(1i64)), more).otherwise(zero.clone())?
         };
-        if self.data_type.is_floating() && self.steady.iter().any(Expr::any_column_refs) {
+        if !self.parts.cancelled.is_empty() {
+            let of_equals = self.of_value(least.clone()) * self.factor(values.clone());
+            of_values = when(least.clone().eq(greatest.clone()), of_equals).otherwise(of_values)?;
+        }
+        if self.data_type.is_floating() && self.parts.steady.iter().any(Expr::any_column_refs) {
             // Then `a` or `b` may not be finite. Nor is any row's result, and the two ends decide.
             let is_finite = (at_zero.clone() - at_zero.clone()).eq(lit(0.0));
             of_values = when(is_finite, of_values)
                 .otherwise(self.of_value(least) + self.of_value(greatest))?;
         }
-        let at_null = self.with(self.expr, None, &mut Vec::new()).expect("it is affine");
+        let at_null = self.with(self.expr, None, &mut Parts::default()).expect("it is affine");
         let nulls = rows - values.clone();
         let terms = [
             (at_zero, values, of_values),
@@ -124,15 +143,15 @@ impl<'a> Affine<'a> {
     /// The expression of `value`, which is not NULL.
     fn of_value(&self, value: Expr) -> Expr {
         let value = cast(value, self.value_type().clone());
-        self.with(self.expr, Some(&value), &mut Vec::new()).expect("it is affine")
+        self.with(self.expr, Some(&value), &mut Parts::default()).expect("it is affine")
     }
 
     /// `expr` with `value`, or NULL, in place of the measure; `None` unless it is affine.
-    fn with(&self, expr: &Expr, value: Option<&Expr>, steady: &mut Vec<Expr>) -> Option<Expr> {
+    fn with(&self, expr: &Expr, value: Option<&Expr>, parts: &mut Parts) -> Option<Expr> {
         use Operator::{Divide, Minus, Multiply, Plus};
         let resolved = self.resolve(expr)?;
         if !self.is_in(&resolved) {
-            steady.push(resolved);
+            parts.steady.push(resolved);
             return Some(expr.clone());
         }
         if self.is_measure(&resolved) {
@@ -151,15 +170,15 @@ impl<'a> Affine<'a> {
         .is_some();
         match expr {
             Expr::Cast(Cast { expr, field }) if self.scales().is_some() => {
-                Some(cast(self.with(expr, value, steady)?, field.data_type().clone()))
+                Some(cast(self.with(expr, value, parts)?, field.data_type().clone()))
             }
             // A projection below has worked it out. Here its other columns may be out of reach.
             _ if is_column && *expr != resolved && resolved.column_refs().len() == 1 => {
                 let data_type = self.data_type.clone();
-                Affine { input: None, steady: Vec::new(), data_type, ..*self }
-                    .with(&resolved, value, steady)
+                Affine { input: None, parts: Parts::default(), data_type, ..*self }
+                    .with(&resolved, value, parts)
             }
-            Expr::Negative(inner) => Some(-self.with(inner, value, steady)?),
+            Expr::Negative(inner) => Some(-self.with(inner, value, parts)?),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 let is_first = self.is_in(&self.resolve(left)?);
                 let other = self.resolve(if is_first { right } else { left })?;
@@ -167,6 +186,11 @@ impl<'a> Affine<'a> {
                     _ if self.is_in(&other) => false,
                     _ if self.scales().is_some() => true,
                     _ if self.data_type.is_integer() => matches!(op, Plus | Minus | Multiply),
+                    (Plus | Minus, _) => {
+                        let [scaled, offset] = if is_first { [left, right] } else { [right, left] };
+                        parts.cancelled.push(self.cancelled(scaled, *op, offset)?);
+                        true
+                    }
                     (Multiply, None) => true,
                     (Divide, None) => is_first,
                     (Multiply, Some(ScalarValue::Float64(Some(a)))) => a.is_normal(),
@@ -174,24 +198,37 @@ impl<'a> Affine<'a> {
                     _ => false,
                 };
                 let [left, right] =
-                    [left, right].map(|side| self.with(side, value, steady).map(Box::new));
+                    [left, right].map(|side| self.with(side, value, parts).map(Box::new));
                 is_affine.then_some(Expr::BinaryExpr(BinaryExpr::new(left?, *op, right?)))
             }
             Expr::Cast(Cast { expr: exact, field })
                 if *field.data_type() == DataType::Float64
                     && let Some(doubles) = self.in_doubles(exact) =>
             {
-                self.with(&doubles, value, steady)
+                self.with(&doubles, value, parts)
             }
-            Expr::Case(case) => self.case_with(case, Expr::clone, value, steady),
+            Expr::Case(case) => self.case_with(case, Expr::clone, value, parts),
             Expr::Cast(Cast { expr, .. }) if let Expr::Case(case) = &**expr => self.case_with(
                 case,
                 |branch| cast(branch.clone(), self.data_type.clone()),
                 value,
-                steady,
+                parts,
             ),
             _ => None,
         }
+    }
+
+    /// The values of the measure for which `scaled` and `offset` may nearly cancel, if those are known. `scaled` must
+    /// be a multiple of the measure, so there is no second offset that could undo this one.
+    fn cancelled(&self, scaled: &Expr, op: Operator, offset: &Expr) -> Option<RangeInclusive<f64>> {
+        (self.input.is_some() || !offset.any_column_refs()).then_some(())?;
+        let slope = slope(&self.resolve(scaled)?).filter(|it| it.is_normal())?;
+        let [least, greatest] = bounds_of(offset, self.plan)?.map(|it| it / slope);
+        let [low, high] =
+            if op == Operator::Plus { [-greatest, -least] } else { [least, greatest] };
+        let [low, high] = [low - low.abs() * CLEARANCE, high + high.abs() * CLEARANCE];
+        // The offset is multiplied by a count.
+        (low.abs().max(high.abs()) * slope < f64::MAX.sqrt() && low <= high).then_some(low..=high)
     }
 
     /// An exact product whose result becomes a double, such as `ticks * 0.1`, done in doubles.
@@ -222,34 +259,34 @@ impl<'a> Affine<'a> {
         case: &Case,
         widen: impl Fn(&Expr) -> Expr,
         value: Option<&Expr>,
-        steady: &mut Vec<Expr>,
+        parts: &mut Parts,
     ) -> Option<Expr> {
         let mut case = case.clone();
         for condition in
             case.expr.iter_mut().chain(case.when_then_expr.iter_mut().map(|it| &mut it.0))
         {
-            **condition = self.decided(condition, value.is_none(), steady)?;
+            **condition = self.decided(condition, value.is_none(), parts)?;
         }
         for branch in case.when_then_expr.iter_mut().map(|it| &mut it.1).chain(&mut case.else_expr)
         {
-            **branch = self.with(&widen(branch), value, steady)?;
+            **branch = self.with(&widen(branch), value, parts)?;
         }
         Some(Expr::Case(case))
     }
 
     /// `condition`, given whether the measure `is_null`; `None` if it asks more about it than that.
-    fn decided(&self, condition: &Expr, is_null: bool, steady: &mut Vec<Expr>) -> Option<Expr> {
+    fn decided(&self, condition: &Expr, is_null: bool, parts: &mut Parts) -> Option<Expr> {
         let resolved = self.resolve(condition)?;
         match (&resolved, condition) {
             _ if !self.is_in(&resolved) => {
-                steady.push(resolved);
+                parts.steady.push(resolved);
                 Some(condition.clone())
             }
             (Expr::IsNull(tested), _) if self.is_widened(tested) => Some(lit(is_null)),
             (Expr::IsNotNull(tested), _) if self.is_widened(tested) => Some(lit(!is_null)),
             (_, Expr::BinaryExpr(BinaryExpr { left, op, right })) if op.is_logic_operator() => {
                 let [left, right] =
-                    [left, right].map(|side| self.decided(side, is_null, steady).map(Box::new));
+                    [left, right].map(|side| self.decided(side, is_null, parts).map(Box::new));
                 Some(Expr::BinaryExpr(BinaryExpr::new(left?, *op, right?)))
             }
             _ => None,

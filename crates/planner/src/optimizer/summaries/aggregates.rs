@@ -48,8 +48,14 @@ pub(super) fn rewrite(
     mut needs: Needs,
 ) -> Result<(Option<LogicalPlan>, Report)> {
     let input = aggregate.input.schema();
-    let mut merger =
-        Merger { trace, input, needs: &mut needs, states: BTreeSet::new(), merged: Vec::new() };
+    let mut merger = Merger {
+        trace,
+        plan: &aggregate.input,
+        input,
+        needs: &mut needs,
+        states: BTreeSet::new(),
+        merged: Vec::new(),
+    };
     let results = aggregate
         .aggr_expr
         .iter()
@@ -156,6 +162,12 @@ pub(super) fn inlined(planner: &Planner, plan: &LogicalPlan, aggregate: &Aggrega
     )))
 }
 
+/// Whether a projection below `plan`, which is `aggregate`, works out a column from several others.
+pub(super) fn has_formulas_below(plan: &LogicalPlan, aggregate: &Aggregate) -> Result<bool> {
+    let (above, mut columns) = (Above::of(plan, 0), aggregate.input.schema().columns().into_iter());
+    columns.try_fold(false, |has, it| Ok(has || above.inline(&it.into())?.column_refs().len() > 1))
+}
+
 /// Whether `aggregate` is one that [`rewrite`] made.
 pub(super) fn is_rewritten(aggregate: &Aggregate) -> bool {
     aggregate.schema.has_column_with_unqualified_name(&merged_name(0))
@@ -216,6 +228,7 @@ fn as_filtered(argument: &Expr, input: &DFSchema) -> Option<(Expr, Expr)> {
 /// Turns aggregates over rows into aggregates over cells.
 struct Merger<'a, 'n> {
     trace: &'a Trace,
+    plan: &'a LogicalPlan,
     input: &'a DFSchema,
     needs: &'a mut Needs<'n>,
     states: BTreeSet<State>,
@@ -432,7 +445,9 @@ impl Merger<'_, '_> {
         if trace.is_padded && !argument.column_refs().into_iter().all(stays_null) {
             return Ok(None);
         }
-        let Some(affine) = Affine::of(trace, input, argument, &measure) else { return Ok(None) };
+        let Some(affine) = Affine::of(trace, self.plan, argument, &measure) else {
+            return Ok(None);
+        };
 
         let result = if is_sum {
             let rows = self.weight();
@@ -459,7 +474,8 @@ impl Merger<'_, '_> {
                 _ => of_values * lit(slope),
             }
         };
-        affine.steady.iter().try_for_each(|part| self.needs.steady(part))?;
+        self.needs.clear_of(&measure, &affine.parts.cancelled);
+        affine.parts.steady.iter().try_for_each(|part| self.needs.steady(part))?;
         filter.iter().try_for_each(|filter| self.steady(filter))?;
         Ok(Some(result))
     }

@@ -68,7 +68,7 @@ fn passing(
 
     let prober = Prober::new(planner.session, needs)?;
     let test = prober.compile(planner.session, &test)?;
-    if prober.may_pass_without_a_time(&*test) {
+    if prober.may_pass_without_a_time(&*test) && trace.rows_near_nulls(&needs.time) > 0 {
         return Ok(None);
     }
     let (mut passing, mut unsure) = (times.widened(Granularity::DAY.micros()), times);

@@ -12,7 +12,7 @@ use super::cover::Reads;
 use super::lineage::Trace;
 use super::needs::Needs;
 use crate::summary::extreme_time::ExtremeTime;
-use crate::summary::file_set::scan_of;
+use crate::summary::file_set::scan_skipping;
 use crate::summary::state::State;
 
 /// What a summary has in place of the readings that a query looks at.
@@ -124,14 +124,15 @@ impl Cells<'_> {
     fn scan(
         &self,
         kind: &str,
-        Reads { files, portions }: Reads,
+        Reads { files, portions, skipped }: Reads,
         have: impl Fn(&str) -> bool,
         states: Vec<Field>,
     ) -> Result<LogicalPlanBuilder> {
         let columns = self.table().fields().iter().map(|it| Field::clone(it));
         let columns = columns.filter(|it| self.is_needed(it.name()) && have(it.name()));
         let schema = Schema::new(Vec::from_iter(columns.chain(states)));
-        scan_of(&format!("{} ({kind})", self.trace.name()), schema, files, Some(portions))
+        let name = format!("{} ({kind})", self.trace.name());
+        scan_skipping(&name, schema, files, Some(portions), skipped)
     }
 
     /// `rows` with the scan's columns, some of which have other `values`, and then the states.

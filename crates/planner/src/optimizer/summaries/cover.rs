@@ -12,7 +12,7 @@ use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::scan::{Portions, ScanFile, Stretches, WantedValues, skipping};
 use apiary_table::{DataFile, Snapshot};
 use arrow::datatypes::Field;
-use datafusion::common::Result;
+use datafusion::common::{HashMap, Result};
 
 use super::cells::Form;
 use super::lineage::Trace;
@@ -23,7 +23,7 @@ use super::report::Tally;
 use super::{Planner, Report};
 use crate::summary::packs::{Member, Pack};
 use crate::summary::state::State;
-use crate::summary::{Granularity, Rollup, Summarised};
+use crate::summary::{Granularity, Owner, Rollup, Summarised};
 
 /// Costs are in raw rows. Merging a cell is worth a few, and one more object many.
 const CELL_COST: u64 = 2;
@@ -47,6 +47,8 @@ pub(super) struct Cover<S = Reads> {
 pub(super) struct Reads {
     pub(super) files: Vec<ScanFile>,
     pub(super) portions: Portions,
+    /// About how many cells are in pages that have none of the series which the query names.
+    pub(super) skipped: u64,
 }
 
 /// A file that the query would read, or a pack that has some. Whether that holds is checked only if it is chosen.
@@ -54,6 +56,9 @@ enum Unit<'a> {
     File(&'a DataFile),
     Pack(Box<Summarised<'a>>, Vec<Unit<'a>>),
 }
+
+/// The files of a query that no pack has taken yet, by key.
+type Loose<'a> = HashMap<&'a str, &'a DataFile>;
 
 /// The time that a rung is offered.
 #[derive(Clone)]
@@ -147,10 +152,10 @@ impl<'a> Coverer<'a> {
             raw: Reads::nothing(needs.time_field()),
             tally: Tally::of(&files),
         };
-        let mut loose = files.iter().map(|&file| (file.key.as_str(), file)).collect();
+        let mut loose: Loose = files.iter().map(|&file| (file.key.as_str(), file)).collect();
         let packs = planner.packs.get(snapshot.name()).into_iter().flat_map(|index| &index.0);
         let mut units: Vec<_> = packs.flat_map(|pack| this.arrange(pack, &mut loose)).collect();
-        units.extend(loose.into_values().map(Unit::File));
+        units.extend(BTreeMap::from_iter(loose).into_values().map(Unit::File));
         units.iter().for_each(|unit| cover_unit(&mut this, unit));
         let Coverer { summaries, raw, tally, .. } = this;
         Ok(Cover { summaries, raw, report: tally.report(snapshot.name()) })
@@ -158,7 +163,10 @@ impl<'a> Coverer<'a> {
 
     /// Takes the files of `pack` out of `loose`. Any others of its files have no row that passes the
     /// query's filters, so it does no harm that their cells are read.
-    fn arrange(&self, pack: &'a Pack, loose: &mut BTreeMap<&str, &'a DataFile>) -> Vec<Unit<'a>> {
+    fn arrange(&self, pack: &'a Pack, loose: &mut Loose<'a>) -> Vec<Unit<'a>> {
+        if pack.span.end < self.asked.start || pack.span.start > self.asked.end {
+            return Vec::new();
+        }
         let members = pack.members.iter().flat_map(|member| match member {
             Member::File(key) => Vec::from_iter(loose.remove(key.as_str()).map(Unit::File)),
             Member::Pack(pack) => self.arrange(pack, loose),
@@ -186,7 +194,7 @@ impl<'a> Coverer<'a> {
                 Summarised::file(file, self.snapshot.definition()).and_then(|it| latest_of(&it))
             }
             Unit::Pack(pack, _) => latest_of(pack).and_then(|latest| {
-                pack.holds_for(self.snapshot).then_some(latest).ok_or("a file is gone".to_owned())
+                unit.holds_for(self.snapshot).then_some(latest).ok_or("a file is gone".to_owned())
             }),
         };
         match (latest, unit) {
@@ -216,7 +224,7 @@ impl<'a> Coverer<'a> {
                     let rest = self.ragged(pack, rung.0, offer)?;
                     self.suits(pack, rung.0, members, offer, &rest).then_some((rung, rest))
                 });
-                let rung = rung.filter(|_| pack.holds_for(self.snapshot));
+                let rung = rung.filter(|_| unit.holds_for(self.snapshot));
                 if let Some((rung, rest)) = &rung {
                     self.read_cells(unit, pack, rung, offer, rest);
                 }
@@ -391,7 +399,10 @@ impl<'a> Coverer<'a> {
         let what =
             format!("rollup by {} [{dimensions}]{values}{}", rollup.granularity, unit.packed());
         let objects = source.scan(rollup.part, &self.wanted_values);
-        let cells = objects.iter().map(|it| it.rows).sum();
+        let cells: u64 = objects.iter().map(|it| it.rows).sum();
+        let skipped = cells.saturating_sub(self.cells_fetched(source, *rollup) as u64);
+        self.reads_of(form).skipped += skipped;
+        self.tally.skip(skipped);
         match offer.left_by {
             None => self.tally.whole(what, unit.files(), cells),
             Some(granularity) => {
@@ -437,6 +448,7 @@ impl Reads {
         Reads {
             files: Vec::new(),
             portions: Portions { time: time.clone(), by_key: BTreeMap::new() },
+            skipped: 0,
         }
     }
 
@@ -453,6 +465,16 @@ impl Unit<'_> {
         match self {
             Unit::File(_) => 1,
             Unit::Pack(_, members) => members.iter().map(Unit::files).sum(),
+        }
+    }
+
+    /// Whether all the files that it stands for are in `snapshot`. The query's own are, and need no look-up.
+    fn holds_for(&self, snapshot: &Snapshot) -> bool {
+        match self {
+            Unit::Pack(source, _) if let Owner::Pack(pack) = source.owner => {
+                pack.file_count() == self.files() || pack.holds_for(snapshot)
+            }
+            _ => true,
         }
     }
 

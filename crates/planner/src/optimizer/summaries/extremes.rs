@@ -23,8 +23,8 @@
 //! That is some requests for each group. Where a summary has the rows themselves, [`records`] are
 //! read instead.
 //!
-//! `min(ts) ... WHERE battery < 3.3` is found in the same way where there is no histogram to ask:
-//! a cell's minimum tells whether any of its rows passes, and the first such bucket is read.
+//! `min(ts) ... WHERE battery < 3.3` is found in the same way where there is no histogram to ask, or only
+//! a large one: a cell's minimum tells whether any of its rows passes, and the first such bucket is read.
 
 use apiary_dialect::functions::aggregate::amend;
 use apiary_dialect::session;
@@ -52,6 +52,18 @@ use crate::summary::packs::Indexes;
 
 /// More rows of each group than this are in most of its buckets.
 const MOST_ROWS: usize = 1_000;
+
+/// A query that would fetch more cells than this is searched, however many rows they stand for. A session has the
+/// default unless it has this among its extensions.
+#[derive(Debug, Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub struct SearchAbove(pub u64);
+
+impl Default for SearchAbove {
+    /// So many entries of a histogram take about as long on a thin link as the round trips of a search.
+    fn default() -> Self {
+        SearchAbove(4_000_000)
+    }
+}
 
 const BUCKET: &str = "bucket{}";
 const BEST: &str = "best{}";
@@ -152,6 +164,10 @@ impl<'a> Picker<'a> {
         let Some(searched) = self.to_search(&planner())? else { return Ok(None) };
         let (as_it_is, enough) = match self.wanted.iter().all(|it| it.only_key) {
             true => (planner().draft(self.operator.clone())?.report, SAVING),
+            // Where no summary can test the condition, [widening](super::ends) is likely to read less.
+            false if self.wanted.iter().all(|it| it.is_by_time(&searched)) => {
+                (planner().draft(self.plan.clone())?.report, 0)
+            }
             false => {
                 let records = among_records(&planner(), self.plan)?;
                 // Of a few series only some pages are read, so the saving is greater than it seems.
@@ -160,7 +176,8 @@ impl<'a> Picker<'a> {
                 (records.map(|(_, report)| report).unwrap_or_default(), enough)
             }
         };
-        if as_it_is.saving() >= enough {
+        let limit = planning.state.config().get_extension::<SearchAbove>().unwrap_or_default();
+        if as_it_is.saving() >= enough && as_it_is.fetched_cells() <= limit.0 {
             return Ok(None);
         }
         // A ranking reads the ragged ends of the range too, and those may be most of the work.
@@ -191,14 +208,17 @@ impl<'a> Picker<'a> {
             |it: &Wanted| it.rows <= MOST_ROWS && key(it).is_some_and(reads_a_reading);
         let is_by_time =
             |it: &Wanted| it.filter.is_none() && key(it).is_some_and(|it| needs.is_time(&it));
-        let suits = match self.wanted.iter().all(|it| it.only_key) {
-            true => {
-                self.wanted.iter().all(is_by_time)
-                    && trace.filters.iter().cloned().any(reads_a_reading)
-            }
-            false => self.wanted.iter().all(is_by_reading),
-        };
-        if suits { Searched::of(planner, self.input()) } else { Ok(None) }
+        let only_keys = self.wanted.iter().all(|it| it.only_key);
+        if !only_keys && self.wanted.iter().all(is_by_reading) {
+            return Searched::of(planner, self.input());
+        }
+        if !self.wanted.iter().all(|it| it.rows == 1 && is_by_time(it))
+            || !trace.filters.iter().cloned().any(reads_a_reading)
+        {
+            return Ok(None);
+        }
+        let searched = Searched::of(planner, self.input())?;
+        Ok(searched.filter(|found| only_keys || self.wanted.iter().all(|it| it.is_by_time(found))))
     }
 
     /// The plan, with only the rows at `times` coming from the table.
@@ -339,6 +359,10 @@ impl Wanted {
         Ok(Some(records::Pick { needs, is_first: is_first.unwrap_or(true) }))
     }
 
+    fn is_by_time(&self, searched: &Searched) -> bool {
+        self.order.first().is_some_and(|key| key.expr == searched.time)
+    }
+
     /// When these rows of `searched` are.
     async fn times(
         &self,
@@ -360,8 +384,7 @@ impl Wanted {
         let ranking = |searched: &Searched, input: &LogicalPlan, bucket| {
             draft(self.best_buckets(planning, searched, (input, bucket))?)
         };
-        let is_named = searched.trace.names_series(&planning.state)?;
-        if searched.key.is_none() && !is_named && (self.rows > 1 || !self.groups.is_empty()) {
+        if searched.key.is_none() && (self.rows > 1 || !self.groups.is_empty()) {
             searched = searched.keyed_if_cheap(ranking, planning)?;
         }
         let ranking = |input: &LogicalPlan, bucket| ranking(&searched, input, bucket);
@@ -381,7 +404,12 @@ impl Wanted {
     /// A plan for the time of each group's row, if one is wanted. [`records`] may know that, though they
     /// lack the row's other columns.
     fn instants(&self, planning: &Planning, searched: &Searched) -> Result<Option<LogicalPlan>> {
-        if self.rows > 1 || self.keeps_ties || self.only_key || self.filter.is_some() {
+        if self.rows > 1
+            || self.keeps_ties
+            || self.only_key
+            || self.filter.is_some()
+            || self.is_by_time(searched)
+        {
             return Ok(None);
         }
         let order = self.order.split_inclusive(|key| key.expr == searched.time).next();

@@ -226,7 +226,10 @@ impl Trace {
     }
 
     /// A plan that reads raw rows.
-    pub(super) fn raw_rows(&self, Reads { files, portions }: Reads) -> Result<LogicalPlanBuilder> {
+    pub(super) fn raw_rows(
+        &self,
+        Reads { files, portions, .. }: Reads,
+    ) -> Result<LogicalPlanBuilder> {
         let table = provider_as_source(Arc::new(self.table.only(&files, portions)));
         LogicalPlanBuilder::scan(TableReference::bare(self.name().as_str()), table, None)
     }

@@ -16,6 +16,7 @@ mod ends;
 pub mod equality;
 mod existence;
 mod extremes;
+mod last_buckets;
 mod latest;
 mod lineage;
 mod narrowing;
@@ -42,6 +43,7 @@ use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use futures::future::try_join_all;
 
 use self::ends::{Found, Search};
+pub use self::extremes::SearchAbove;
 use self::lineage::{TABLE, Trace};
 use self::narrowing::MOST_SEARCHES;
 use self::needs::Needs;
@@ -75,13 +77,15 @@ pub async fn rewrite(
     plan: &LogicalPlan,
     report: &mut Report,
 ) -> Result<Option<LogicalPlan>> {
+    let shortened = last_buckets::rewrite(planning, packs, plan).await?;
+    let plan = shortened.as_ref().unwrap_or(plan);
     let (session, narrowed) = (&planning.state, extremes::rewrite(planning, packs, plan).await?);
     let (plan, is_narrowed) = match narrowed {
         Some((plan, read)) => {
             report.add(read);
             (plan, true)
         }
-        None => (plan.clone(), false),
+        None => (plan.clone(), shortened.is_some()),
     };
     let mut draft = Planner::new(session, packs, &[]).draft(plan.clone())?;
     let searches = std::mem::take(&mut draft.wanted).into_iter().map(|search| async move {
@@ -161,11 +165,13 @@ impl<'a> Planner<'a> {
         let LogicalPlan::Aggregate(aggregate) = plan else { return Ok(None) };
         let Some((trace, needs)) = self.trace(&aggregate.input)? else { return Ok(None) };
         let (mut rewritten, mut covered) =
-            match aggregates::rewrite(self, aggregate, &trace, needs.clone())? {
-                (None, why_not) => aggregates::inlined(self, plan, aggregate)?
-                    .map_or((None, why_not), |(plan, covered)| (Some(plan), covered)),
-                rewritten => rewritten,
-            };
+            aggregates::rewrite(self, aggregate, &trace, needs.clone())?;
+        if (rewritten.is_none() || aggregates::has_formulas_below(plan, aggregate)?)
+            && let Some((inlined, read)) = aggregates::inlined(self, plan, aggregate)?
+            && (rewritten.is_none() || read.read_rows() < covered.read_rows())
+        {
+            (rewritten, covered) = (Some(inlined), read);
+        }
         if !covered.beat_a_swarm()
             && let Some((parts, read)) = split::rewrite(self, aggregate, (&trace, &needs))?
             && (rewritten.is_none() || 2 * read.read_rows() < covered.read_rows())

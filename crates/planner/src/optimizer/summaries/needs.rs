@@ -10,7 +10,7 @@
 //! time, between changes of the clocks. They add a probe that is constant within such a stretch.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use apiary_dialect::functions::pattern::{Pattern, is_strftime};
 use apiary_dialect::functions::snap;
@@ -180,6 +180,13 @@ impl<'a> Needs<'a> {
     pub(super) fn ranked(&mut self, column: &str, is_lowest: bool, nulls_first: bool) {
         self.ranking = Some((ExtremeTime { reading: column.to_owned(), is_lowest }, nulls_first));
         self.uses_of(column).limits.push(Limit { is_upper: is_lowest, cut: None });
+    }
+
+    /// Requires that a cell have none of these `values` in `column`, unless it has only one value.
+    pub(super) fn clear_of(&mut self, column: &str, values: &[RangeInclusive<f64>]) {
+        if !values.is_empty() {
+            self.uses_of(column).cancelled.extend_from_slice(values);
+        }
     }
 
     fn uses_of(&mut self, column: &str) -> &mut Uses {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use apiary_exec::scan::Stretches;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, TimestampMicrosecondArray as Times};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::kernels::cmp::eq;
+use arrow::compute::kernels::cmp::{eq, lt};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, TableReference};
@@ -101,6 +101,13 @@ impl Prober {
         };
         let is_false = verdicts.as_boolean().iter().map(|verdict| verdict == Some(false));
         chosen(&starts, granularity, &is_false.collect())
+    }
+
+    /// The values of `expr` at some `times`, if each is greater than the one before.
+    pub(super) fn if_rising(&self, expr: &dyn PhysicalExpr, times: Vec<i64>) -> Option<ArrayRef> {
+        let (pairs, values) = (times.len() - 1, self.evaluate(expr, times.into()).ok()?);
+        let rises = lt(&values.slice(0, pairs), &values.slice(1, pairs)).ok()?;
+        (rises.true_count() == pairs).then_some(values)
     }
 
     pub(super) fn may_pass_without_a_time(&self, test: &dyn PhysicalExpr) -> bool {

@@ -14,6 +14,7 @@
 //! tells that wherever the limit lies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use apiary_table::Snapshot;
 use arrow::array::{AsArray, RecordBatch, StringArray};
@@ -52,12 +53,25 @@ pub(super) struct Uses {
     pub(super) minds_nulls: bool,
     /// Whether the query shows the value of one row, for which no other can stand in.
     pub(super) is_shown: bool,
+    /// Values whose sum is too coarse, since the query [takes nearly as much from them](super::affine).
+    pub(super) cancelled: Vec<RangeInclusive<f64>>,
 }
 
 impl Uses {
     /// Whether nothing but its `limits` can tell apart two values that are in one of `bands`.
     pub(super) fn is_decided_by(&self, bands: &Bands) -> bool {
         !self.is_exact && self.cuts.iter().all(|cut| !cut.divides(bands))
+    }
+
+    fn may_cancel_within(&self, bands: Option<&Bands>) -> bool {
+        self.cancelled.iter().any(|values| {
+            let is_clear = |Band(low, high): &Band| {
+                high.value() < *values.start()
+                    || low.value() > *values.end()
+                    || low.value().is_nan()
+            };
+            !bands.is_some_and(|it| it.all().iter().all(is_clear))
+        })
     }
 }
 
@@ -311,6 +325,7 @@ impl Chooser<'_> {
             let uses = uses.ok_or_else(varies)?;
             let bands = source.manifest.bands.get(column);
             if source.manifest.unmeasured.contains(column)
+                || uses.may_cancel_within(bands)
                 || uses.cuts.iter().any(|&cut| may_divide(Some(cut), bands))
             {
                 return Err(varies());

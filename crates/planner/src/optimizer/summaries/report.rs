@@ -36,6 +36,8 @@ struct Reading {
     /// The rows of its files, and about how many will be read in their place.
     raw_rows: u64,
     read_rows: u64,
+    /// About how many of those are cells in the pages of series that the query does not name.
+    skipped_cells: u64,
     /// What was used, and why the rest was not.
     notes: Vec<String>,
     /// Why most of the files that it reads whole and raw are, if any are.
@@ -62,7 +64,12 @@ impl Report {
 
     /// How many times fewer rows are read.
     pub(super) fn saving(&self) -> u64 {
-        self.0.iter().map(|it| it.raw_rows).sum::<u64>() / self.read_rows().max(1)
+        self.raw_rows() / self.read_rows().max(1)
+    }
+
+    /// The rows of the files that the scans stand for.
+    pub(super) fn raw_rows(&self) -> u64 {
+        self.0.iter().map(|it| it.raw_rows).sum()
     }
 
     /// About how many rows and cells are read.
@@ -74,6 +81,11 @@ impl Report {
     pub(super) fn cells(&self) -> u64 {
         let raw: u64 = self.0.iter().map(|it| it.ragged_rows + it.raw_files.1).sum();
         self.read_rows().saturating_sub(raw)
+    }
+
+    /// About how many of those cells are in pages that will be fetched.
+    pub(super) fn fetched_cells(&self) -> u64 {
+        self.cells().saturating_sub(self.0.iter().map(|it| it.skipped_cells).sum())
     }
 
     /// Whether some scan reads no summary at all.
@@ -184,6 +196,10 @@ impl Tally {
     pub(super) fn whole(&mut self, summary: String, files: usize, rows: u64) {
         *self.whole.entry(summary).or_default() += files;
         self.report.read_rows += rows;
+    }
+
+    pub(super) fn skip(&mut self, cells: u64) {
+        self.report.skipped_cells += cells;
     }
 
     /// Something is `read` for the buckets that a rollup of `granularity` left `ragged`.

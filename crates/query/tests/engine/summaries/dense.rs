@@ -15,7 +15,7 @@ const SENSORS: u64 = 96;
 /// Nine files of 20 minutes, of which eight are packed, and a few new rows. Each sensor reads every
 /// 4 s, and all but `s3` until the end. One field is NULL. Moisture has NULLs and an error code, and `ticks`
 /// is a counter that seldom moves. No row lacks a time.
-async fn farm() -> Node {
+pub(super) async fn farm() -> Node {
     let node = empty_farm().await;
     let insert = |first: u64, steps: u64| {
         format!(
@@ -190,5 +190,57 @@ async fn the_last_rows_of_a_live_sensor_need_no_summary_and_those_of_a_silent_on
     for (sensor, needs_a_pack) in [("s4", false), ("s3", true)] {
         assert_eq!(Node::start(&node.store).ask(&last(sensor)).await.unwrap().len(), 20);
         assert_eq!(node.store.contents("packs/").len() <= parts.len(), needs_a_pack, "{sensor}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn when_a_limit_was_first_passed_is_searched_for_where_the_histograms_are_large() {
+    let node = empty_farm().await;
+    // Moisture rises by one an hour, and a sensor has 300 values in each.
+    for file in 0..8 {
+        let (first, hour) = (file * 57_600, START / 3_600 + 2 * file);
+        let rows = format!(
+            "INSERT INTO readings (ts, field, sensor, moisture)
+             SELECT to_timestamp_micros({START} * 1000000 + n * 125000), nullif(n % 2, 1), 's' || (n % 8),
+               CASE WHEN n % 211 = 0 THEN NULL WHEN n % 401 = 0 THEN -999
+                    ELSE n / 28800 + n / 8 * 7919 % 300 / 100e0 END
+             FROM range({first}, {first} + 57600) AS numbers(n)"
+        );
+        node.ask(&rows).await.unwrap();
+        compact_in_slices(&node, Some(hour..hour + 2), Some(5)).await;
+    }
+    let mut node = pack(&node).await;
+    let mut questions = Vec::new();
+    for rows in [
+        "readings WHERE moisture >= 5.98",
+        "readings WHERE moisture < 12.02 AND moisture <> -999 AND ts > '2026-10-24T01:17:03'",
+        "readings WHERE moisture > 4.9 AND sensor IN (SELECT 's' || value FROM range(0, 8, 3))",
+    ] {
+        questions.extend([
+            format!("SELECT field, min(ts) FROM {rows} GROUP BY 1"),
+            format!("SELECT sensor, min(ts), max(ts) FROM {rows} GROUP BY 1"),
+            format!("SELECT DISTINCT ON (field) field, sensor, ts FROM {rows} ORDER BY field, ts"),
+            format!("SELECT sensor, ts, moisture FROM {rows} ORDER BY ts DESC LIMIT 1"),
+            format!(
+                "SELECT sensor, ts, moisture FROM {rows}
+                 QUALIFY row_number() OVER (PARTITION BY field ORDER BY ts DESC) = 1"
+            ),
+        ]);
+    }
+    let searches = async |node: &Node| {
+        let mut searched = Vec::new();
+        for sql in &questions {
+            let plan =
+                check_request(node, Request { sql: sql.clone(), ..Request::default() }).await;
+            searched.extend(plan.contains("highest or lowest").then(|| sql.clone()));
+        }
+        searched
+    };
+    let usual = searches(&node).await;
+    node.engine = node.engine.clone().searching_above(0);
+    let mut further = searches(&node).await;
+    further.retain(|sql| !usual.contains(sql));
+    for form in ["min(ts)", "DISTINCT ON", "LIMIT 1", "QUALIFY"] {
+        assert!(further.iter().any(|sql| sql.contains(form)), "{form}: {usual:#?} {further:#?}");
     }
 }

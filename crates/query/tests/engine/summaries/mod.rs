@@ -5,6 +5,8 @@ mod ends;
 mod exactness;
 mod extreme_times;
 mod joins;
+mod last_buckets;
+mod offsets;
 mod one_series;
 mod packs;
 mod partials;
@@ -436,6 +438,7 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         "max(extract(epoch FROM ts)), min(TIMESTAMP '2027-01-01' - ts), min(CAST(ts AS TIME))",
         "avg(coalesce(moisture, 500)), sum(coalesce(ticks, 1))",
         "sum(moisture * field), sum(moisture / field)",
+        "avg(moisture - 1e9), avg(moisture * 1.8 + 32), sum(100 - moisture / 4), count(moisture - 1)",
     ] {
         for sql in asked(aggregate) {
             assert!(check(&node, &sql).await, "{sql}\n{}", explain(&node, &sql).await);
@@ -456,13 +459,13 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         "max(ticks * 2)",
         "sum(ticks / 2)",
         "avg(moisture - depth)",
-        "avg(moisture - 1e9)",
-        "avg(moisture * 1.8 + 32)",
-        "sum(100 - moisture / 4)",
-        "count(moisture - 1)",
+        "avg(moisture - 1e9 + 1e9)",
+        "avg(moisture * 1.8 - 1900)",
+        "sum(260 - moisture / 4)",
+        "count(moisture - 1001)",
         "var_pop(price / 2.0e0 + 1)",
         "avg((price - 32) / 1.8)",
-        "avg(moisture - field)",
+        "avg(moisture - field * 500)",
         "avg((moisture - 1060) / field)",
         "avg(CASE WHEN moisture > 1050 THEN 1.0 ELSE 0.0 END)",
     ] {

@@ -6,7 +6,7 @@
 //!
 //! For the last *n* rows, or the last that has some value, the cells' counts say which days those are
 //! in. How much of the earliest such day it takes is guessed, and the guess is checked by counting.
-//! Where it falls short, the whole day is read. Conditions that cells cannot test are left to [`widening`].
+//! Where it falls short twice, the whole day is read. Conditions that cells cannot test are left to [`widening`].
 //! The rows of named series are first looked for in the [`nearest`] stretch of time.
 
 mod nearest;
@@ -47,6 +47,8 @@ const MOST_GROUPS: usize = 1 << 20;
 const MOST_DAYS: usize = 1 << 17;
 /// A guess allows for rows that are this many times further apart than they are on average.
 const SLACK: f64 = 4.0;
+/// A guess that has fallen short, as it does across an outage, is tried once more. A dense day is a hundred files.
+const SECOND_SLACK: f64 = 64.0;
 
 const FIRST: &str = "first{}";
 const LAST: &str = "last{}";
@@ -231,20 +233,28 @@ impl Search {
 
         let (column, place) = self.series().unzip();
         let value = |day: &Day| SeriesTimes::text(&day.key[place?]);
-        let guesses = days.iter().map(|(rows, day)| (value(day), self.guess(day, *rows)));
-        let guessed = SeriesTimes::new(column.clone(), guesses).in_whole_stretches();
-        let counted = self.count(planning, &guessed).await?;
-        let short = days.iter().filter(|(rows, day)| {
-            counted.get(&(day.key.clone(), self.end(day))).is_none_or(|found| found < rows)
-        });
-        let short = short.map(|(_, day)| (value(day), day.span.clone()));
-        Ok(Some(guessed.union(SeriesTimes::new(column, short))))
+        let (mut times, mut short) = (SeriesTimes::new(column.clone(), []), days);
+        for slack in [SLACK, SECOND_SLACK] {
+            if short.iter().all(|(rows, day)| self.guess(day, *rows, slack) == day.span) {
+                break;
+            }
+            let guesses =
+                short.iter().map(|(rows, day)| (value(day), self.guess(day, *rows, slack)));
+            let guessed = SeriesTimes::new(column.clone(), guesses).in_whole_stretches();
+            let counted = self.count(planning, &guessed).await?;
+            short.retain(|(rows, day)| {
+                counted.get(&(day.key.clone(), self.end(day))).is_none_or(|found| found < rows)
+            });
+            times = times.union(guessed);
+        }
+        let short = short.iter().map(|(_, day)| (value(day), day.span.clone()));
+        Ok(Some(times.union(SeriesTimes::new(column, short))))
     }
 
     /// The stretch at the wanted end of `day` that is likely to have so many of its `rows`.
-    fn guess(&self, day: &Day, rows: i64) -> Range<i64> {
+    fn guess(&self, day: &Day, rows: i64, slack: f64) -> Range<i64> {
         let Range { start, end } = day.span;
-        let share = SLACK * rows as f64 / day.rows as f64;
+        let share = slack * rows as f64 / day.rows as f64;
         let micros = (((end - start) as f64 * share).ceil() as i64).min(end - start);
         if self.ends.first { start..start + micros } else { end - micros..end }
     }

@@ -1,0 +1,150 @@
+//! Aggregating only the last or the first few buckets of time, where a limit drops the others.
+//!
+//! ```sql
+//! SELECT date_trunc('minute', ts), max(humidity) FROM readings GROUP BY 1 ORDER BY 1 DESC LIMIT 5
+//! ```
+//!
+//! gets the condition `date_trunc('minute', ts) >= '09:33'`, which [`bounds`](super::bounds) turns into a range.
+//! The condition is on a key of the aggregate, so it drops whole groups, and only those that sort after all the rest.
+//! Its constant is a guess. The plan is run with it, and keeps it only if that fills the limit.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_exec::scan::{Stretches, skipping};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Sort, SortExpr, lit};
+
+use super::lineage::{Above, Trace, with_input};
+use super::needs::Needs;
+use super::probe::Prober;
+use super::report::SAVING;
+use super::series_times::SeriesTimes;
+use super::{Draft, Planner, Report, narrowing};
+use crate::optimizer::Planning;
+use crate::optimizer::repeatable::{any_node, has_subquery, is_repeatable};
+use crate::summary::packs::Indexes;
+
+/// A larger answer is not worth working out twice.
+const MOST_ROWS: usize = 2_000;
+
+/// A sort with a limit, over an aggregate of a `stretch` of a table that has so many `rows` in the query's range.
+struct Shortened {
+    plan: LogicalPlan,
+    stretch: Range<i64>,
+    rows: u64,
+}
+
+/// The optimised `plan` with such conditions, if it can have any.
+pub(super) async fn rewrite(
+    planning: &Planning,
+    packs: &Indexes,
+    plan: &LogicalPlan,
+) -> Result<Option<LogicalPlan>> {
+    let of = |node: &LogicalPlan| Shortened::of(&Planner::new(&planning.state, packs, &[]), node);
+    let shortened = narrowing::rewrite(
+        planning,
+        ("last buckets", plan),
+        |node| Ok(of(node)?.is_some()),
+        |node| async move {
+            let shortened = of(&node)?.expect("it was one before");
+            shortened.stretch_if_enough(planning, packs).await
+        },
+        |node, _| Ok(of(node)?.map(|it| (it.plan, Report::default()))),
+    );
+    let finish = |(plan, report)| Draft::of(plan, report).finish(&planning.state);
+    shortened.await?.map(finish).transpose()
+}
+
+impl Shortened {
+    fn of(planner: &Planner, plan: &LogicalPlan) -> Result<Option<Shortened>> {
+        let LogicalPlan::Sort(Sort { expr: order, fetch: Some(limit @ 1..=MOST_ROWS), .. }) = plan
+        else {
+            return Ok(None);
+        };
+        let above = Above::of(plan, 0);
+        let (LogicalPlan::Aggregate(aggregate), [SortExpr { expr, asc, nulls_first }, ..]) =
+            (above.base, &order[..])
+        else {
+            return Ok(None);
+        };
+        let column = above.inline(expr)?;
+        let place = column.try_as_col().and_then(|it| aggregate.schema.maybe_index_of_column(it));
+        let key = place.and_then(|it| aggregate.group_expr.get(it)).map(|it| it.clone().unalias());
+        let Some((key, (trace, needs))) = key.zip(planner.trace(&aggregate.input)?) else {
+            return Ok(None);
+        };
+        let bucket = trace.resolve(&key, aggregate.input.schema())?;
+        let is_unfit = |it: &Expr| matches!(it, Expr::GroupingSet(_)) || it.is_volatile();
+        if !bucket.column_refs().into_iter().all(|it| needs.is_time(&it.clone().into()))
+            || aggregate.group_expr.iter().any(is_unfit)
+            || trace.is_padded
+            || !is_repeatable(&aggregate.input)?
+            || has_subquery(plan)?
+            || any_node(plan, LogicalPlan::contains_outer_reference)?
+        {
+            return Ok(None);
+        }
+        let Some((stretch, furthest)) = guess(planner, (&trace, &needs), &bucket, *asc, *limit)?
+        else {
+            return Ok(None);
+        };
+        let is_near = if *asc { Expr::lt_eq } else { Expr::gt_eq }(key.clone(), lit(furthest));
+        let condition = if *nulls_first { is_near.or(key.is_null()) } else { is_near };
+        let input = LogicalPlan::Filter(Filter::try_new(condition, Arc::clone(&aggregate.input))?);
+        let plan = above.on(Some((with_input(above.base, 0, input)?, Report::default())))?;
+        let rows = trace.files(planner.session)?.iter().map(|file| file.rows).sum();
+        Ok(plan.map(|(plan, _)| Shortened { plan, stretch, rows }))
+    }
+
+    /// Runs the plan, whose pages the query then finds in the cache.
+    async fn stretch_if_enough(
+        self,
+        planning: &Planning,
+        packs: &Indexes,
+    ) -> Result<Option<SeriesTimes>> {
+        let (session, LogicalPlan::Sort(Sort { fetch: Some(limit), .. })) =
+            (&planning.state, self.plan.clone())
+        else {
+            return Ok(None);
+        };
+        let plan = Draft::of(self.plan, Report::default()).finish(session)?;
+        let draft = Planner::new(session, packs, &[]).draft(plan)?;
+        // The hour of the day rises for a while too, but rules no file out.
+        if 2 * draft.report.raw_rows() > self.rows {
+            return Ok(None);
+        }
+        let rows = planning.rows_if_light(draft.finish(session)?, limit).await?;
+        Ok(rows.filter(|it| it.num_rows() == limit).map(|_| Stretches::from(self.stretch).into()))
+    }
+}
+
+/// A stretch at one end of the scan in which `bucket` has more than so many `values`, and the value furthest from that
+/// end. `None` unless the stretch is a small part of the scan.
+fn guess(
+    planner: &Planner,
+    (trace, needs): (&Trace, &Needs),
+    bucket: &Expr,
+    is_first: bool,
+    values: usize,
+) -> Result<Option<(Range<i64>, ScalarValue)>> {
+    // Stray dates are in small files, which have no summaries.
+    let files = trace.files(planner.session)?.into_iter().filter(|it| it.summaries().is_some());
+    let spans = files.filter_map(|it| skipping::span(trace.table.snapshot.definition(), it));
+    let times = Stretches::from_iter(spans).within(&needs.range_allowed_by(&trace.filters));
+    let prober = Prober::new(planner.session, needs)?;
+    let (Some(all), Ok(bucket)) = (times.hull(), prober.compile(planner.session, bucket)) else {
+        return Ok(None);
+    };
+    let steps = values as i64 + 1;
+    let longest_step = (all.end.abs_diff(all.start) / SAVING) as i64 / steps;
+    let lengths = std::iter::successors(Some(1_000_000), |micros| Some(micros * 2));
+    Ok(lengths.take_while(|&step| step <= longest_step).find_map(|step| {
+        let start = if is_first { all.start } else { all.end - 1 - steps * step };
+        let values =
+            prober.if_rising(&*bucket, (0..=steps).map(|it| start + it * step).collect())?;
+        let furthest =
+            ScalarValue::try_from_array(&values, if is_first { steps as usize } else { 0 });
+        Some((start..start + steps * step, furthest.ok()?))
+    }))
+}
