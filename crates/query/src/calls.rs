@@ -27,6 +27,7 @@ fn handlers() -> Vec<Handler> {
         handler::<planning::Plan>(),
         handler::<plan::Start>(),
         handler::<read_ahead::ReadAhead>(),
+        handler::<read_ahead::StockLatestRows>(),
         handler::<swarm::Explain>(),
         handler::<swarm::FindParts>(),
         handler::<swarm::IsWorthSpreading>(),

@@ -175,9 +175,19 @@ impl Query {
         }
     }
 
-    pub(crate) async fn until_files_are_open(self) {
-        let physical = self.physical.into_inner();
+    pub(crate) async fn until_files_are_open(&self) {
+        let physical = self.physical.lock().clone();
         OptionFuture::from(physical.and_then(|plan| self.planning.open_ahead(&plan))).await;
+    }
+
+    /// Fetches pages of its open files, if it reads summaries. A scan of raw rows may end early or go to the swarm.
+    pub(crate) async fn fetch_ahead(self) -> Result<()> {
+        let Some(plan) = self.physical.into_inner().filter(|_| self.summaries.beat_a_swarm())
+        else {
+            return Ok(());
+        };
+        let (plan, context) = (fusion::with_filters_folded(plan)?, self.planning.state.task_ctx());
+        Ok(apiary_exec::scan::fetch_ahead(&plan, &context).await?)
     }
 
     /// `physical`, which is this query's plan, or one that holds fewer of its rows at once.

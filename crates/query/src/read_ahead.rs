@@ -4,17 +4,24 @@
 //! versions old, with nearly the same files. So on a distant store the query is first planned
 //! against those states, and the files of that plan are opened. The plan is thrown away: this only
 //! warms the cache, and any of it may fail.
+//!
+//! A node that has been idle needs one or two round trips to come by such a state. But the large files in the
+//! state that it last read are nearly all still there. So it plans against that at once too, and fetches their pages.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
-use apiary_exec::runtime::Account;
 use apiary_exec::runtime::rewrites::Rewrites;
+use apiary_exec::runtime::{Account, Traffic};
+use apiary_exec::wire::Held;
+use apiary_planner::catalog::LargeFilesOnly;
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Statement, Views};
-use apiary_table::{TableName, Tables};
-use futures::future::try_join_all;
+use apiary_planner::summary::packs::latest_rows_of;
+use apiary_table::{Snapshot, TableName, Tables};
+use futures::FutureExt;
+use futures::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::query::Query;
@@ -23,8 +30,8 @@ use crate::worker::{Call, Client, Context, Session, Worker};
 
 /// A longer statement may take more than a round trip to plan.
 const LONGEST_SQL_BYTES: usize = 4 << 10;
-/// A worker with more statements than this has no processor to spare. A dashboard's panels count twice each.
-const MOST_RUNNING_PER_THREAD: usize = 3;
+/// A worker with more statements than this has no processor to spare. A dashboard's panels count three times each.
+const MOST_RUNNING_PER_THREAD: usize = 4;
 
 /// Reads ahead for `request`, while somebody else reads the ledgers of the tables with these `names`. Dropping
 /// this stops the planning, and leaves the reads that are under way for the query to take over.
@@ -38,13 +45,28 @@ pub(crate) async fn read_ahead(
     if tables.member().bucket().is_near() || names.is_empty() || !is_suitable {
         return Ok(());
     }
-    let snapshots = names.iter().map(|name| tables.until_recent_snapshot(name));
-    let snapshots = try_join_all(Vec::from_iter(snapshots)).await?;
+    let is_behind =
+        names.iter().any(|it| tables.until_recent_snapshot(it).now_or_never().is_none());
+    let old: Option<Vec<_>> = names.iter().map(|name| tables.known_snapshot(name)).collect();
+    let of_old = old.filter(|_| is_behind).map(|old| plan_against(worker, request, old, true));
+    let of_recent = async {
+        let recent = names.iter().map(|name| tables.until_recent_snapshot(name));
+        plan_against(worker, request, try_join_all(Vec::from_iter(recent)).await?, false).await
+    };
+    tokio::join!(OptionFuture::from(of_old), of_recent).1
+}
+
+async fn plan_against(
+    worker: &Worker,
+    request: &Request,
+    snapshots: Vec<Snapshot>,
+    are_old: bool,
+) -> Result<()> {
     let client = Client::new(worker.clone(), Account::of(request.account.user().clone()));
     let session = Session::of_snapshots(&snapshots, request.time_zone.clone(), &client).await?;
-    let names = Vec::from_iter(names.iter().map(TableName::to_string));
+    let names = Vec::from_iter(snapshots.iter().map(|it| it.name().to_string()));
     let views = sql::views_among(names.iter().zip(&snapshots));
-    client.call(ReadAhead { session, sql: request.sql.clone(), views }).await
+    client.call(ReadAhead { session, sql: request.sql.clone(), views, are_old }).await
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,13 +74,15 @@ pub(crate) struct ReadAhead {
     session: Session,
     sql: String,
     views: Views,
+    /// Whether the snapshots are so old that their small files have been merged.
+    are_old: bool,
 }
 
 impl Call for ReadAhead {
     type Reply = ();
 
     async fn run(self, cx: Context) -> Result<()> {
-        let (ReadAhead { session, sql, views }, resources) = (self, cx.resources());
+        let (ReadAhead { session, sql, views, are_old }, resources) = (self, cx.resources());
         let (load, threads) = (resources.load(), resources.runner.compute.threads());
         if load.queued > 0 || load.running > MOST_RUNNING_PER_THREAD * threads {
             return Ok(());
@@ -69,14 +93,140 @@ impl Call for ReadAhead {
         let permit = resources.runner.admit_at_once(cx.account());
         let mut state = session.open_within(&cx, &permit)?;
         state.config_mut().options_mut().extensions.insert(Rewrites::default());
+        if are_old {
+            state.config_mut().set_extension(Arc::new(LargeFilesOnly));
+        }
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper: None };
         let open_files = async move {
             if let Statement::Query(source) = sql::parse_with(&sql, &views)? {
-                Query::plan(planning, source.tree.take()?).await?.until_files_are_open().await;
+                let query = Query::plan(planning, source.tree.take()?).await?;
+                query.until_files_are_open().await;
+                if are_old {
+                    query.fetch_ahead().await?;
+                }
             }
             Ok(())
         };
         permit.run(open_files).await
+    }
+}
+
+/// Has the worker read the index of each table's packs, and puts the packs' latest rows on the card. Nearly every
+/// look-up needs those, and a board is asked so seldom that it would otherwise fetch them while somebody waits.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StockLatestRows(pub(crate) Vec<Held<Snapshot>>);
+
+impl Call for StockLatestRows {
+    type Reply = ();
+
+    async fn run(self, cx: Context) -> Result<()> {
+        let resources = cx.resources();
+        for snapshot in self.0 {
+            let snapshot = snapshot.get()?;
+            resources.packs.refresh(std::iter::once(snapshot.name())).await;
+            for index in resources.packs.of(vec![&snapshot]).await.into_values() {
+                for object in latest_rows_of(&index, &snapshot) {
+                    Traffic::in_background(&resources.bucket, resources.reader.footer(&object))
+                        .await;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use apiary_bucket::sim::{Profile, SimStore};
+    use apiary_swarm::{Member, MemberConfig};
+    use apiary_table::SortedFile;
+    use arrow::array::AsArray;
+    use arrow::datatypes::Int64Type;
+    use futures::TryStreamExt;
+
+    use super::*;
+    use crate::{Compute, Config, Engine};
+
+    fn start(store: &SimStore) -> Engine {
+        let (bucket, member) =
+            (store.connect().0, MemberConfig { site: "test".into(), heartbeat: None });
+        let tables = Tables::new(Member::join(bucket.clone(), member));
+        let config =
+            Config { memory_bytes: 16 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
+        Engine::new(tables, bucket, Compute::start(2).unwrap(), config).unwrap()
+    }
+
+    fn request(sql: &str) -> Request {
+        Request { sql: sql.into(), ..Request::default() }
+    }
+
+    /// The count that `sql` gives, and how many footers and pages it has had to fetch.
+    async fn count_and_misses(engine: &Engine, sql: &str) -> (i64, u64) {
+        let before = engine.load().cache.misses;
+        let rows = engine.execute(request(sql)).await.unwrap().stream;
+        let rows: Vec<_> = rows.try_collect().await.unwrap();
+        (
+            rows[0].column(0).as_primitive::<Int64Type>().value(0),
+            engine.load().cache.misses - before,
+        )
+    }
+
+    /// A table of so many summarised `files`, each an hour of so many `rows`, and of one new row.
+    async fn table(files: i64, rows: u64) -> (SimStore, Snapshot) {
+        let (store, name) = (SimStore::new(1, Profile::default()), TableName::parse("t").unwrap());
+        let engine = start(&store);
+        let run = async |sql: &str| drop(engine.execute(request(sql)).await.unwrap());
+        run("CREATE TABLE t (ts TIMESTAMP, s INT, x DOUBLE) WITH (time_column = 'ts', series = 's')").await;
+        for hour in 0..files {
+            run(&format!(
+                "INSERT INTO t SELECT to_timestamp({hour} * 3600 + n % 25 * 140), n / 25, sin(n)
+                 FROM range({rows}) AS numbers(n)"
+            ))
+            .await;
+            let snapshot = engine.tables.snapshot(&name).await.unwrap();
+            let new = snapshot.files().filter(|it| it.summaries().is_none()).cloned().collect();
+            let (mut compaction, inputs) = engine.tables.compact(&snapshot, new).await.unwrap();
+            let mut file =
+                SortedFile::new(snapshot.definition(), Some(hour..hour + 1), None, 0).unwrap();
+            for batch in inputs.into_iter().flat_map(|it| it.batches().unwrap()) {
+                file.write(&batch.unwrap()).unwrap();
+            }
+            compaction.add(file).await.unwrap();
+            compaction.commit().await.unwrap();
+        }
+        run("INSERT INTO t VALUES ('1970-01-02', 0, 0)").await;
+        let snapshot = engine.tables.snapshot(&name).await.unwrap();
+        (store, snapshot)
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn an_old_snapshot_brings_the_pages_of_large_files_and_leaves_the_small_ones() {
+        let (store, snapshot) = table(1, 400_000).await;
+        let sql = "SELECT count(x), sum(x) FROM t WHERE s % 2 = 0";
+        let (count, misses) = count_and_misses(&start(&store), sql).await;
+        assert!(count == 200_001 && misses > 2, "{count} rows, {misses} misses");
+
+        let engine = start(&store);
+        plan_against(&engine.worker, &request(sql), vec![snapshot], true).await.unwrap();
+        assert_eq!(count_and_misses(&engine, sql).await, (200_001, 1));
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_look_up_fetches_no_pack_once_the_latest_rows_are_stocked() {
+        let (store, snapshot) = table(8, 25_000).await;
+        let (maker, name) = (start(&store), snapshot.name());
+        while store.contents("packs/t/index").is_empty() {
+            use apiary_upkeep::UpkeepTask;
+            maker.packer().tend(name).await.unwrap();
+            maker.bucket.env().sleep(std::time::Duration::from_millis(500)).await;
+        }
+        let sql = "SELECT count(x) FROM (SELECT DISTINCT ON (s) x FROM t ORDER BY s, ts DESC)";
+        assert_eq!(count_and_misses(&start(&store), sql).await, (1_000, 2));
+
+        let engine = start(&store);
+        let client = Client::new(engine.worker.clone(), Account::default());
+        client.call(StockLatestRows(vec![client.copy_of(&snapshot).await.unwrap()])).await.unwrap();
+        assert_eq!(count_and_misses(&engine, sql).await, (1_000, 1));
     }
 }

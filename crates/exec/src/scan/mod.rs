@@ -78,7 +78,7 @@ pub use copy::SLOWNESS_WITHOUT_A_DISK;
 pub use forecast::Forecast;
 pub use gather::Gather;
 pub use nan::{ONE_NAN_NAME, one_nan};
-pub use opening::open_ahead;
+pub use opening::{fetch_ahead, open_ahead};
 pub use pages::WantedValues;
 pub use portion::{Portions, Stretches};
 pub use program::{Calculator, Computation, Grain};

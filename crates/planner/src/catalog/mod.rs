@@ -252,6 +252,15 @@ fn placed(error: apiary_table::Error, Place(at): Place) -> Error {
     }
 }
 
+/// A session with this extension passes over the small files of large tables, which compaction soon replaces. Its
+/// answers are wrong, so it is only for warming the caches from an old snapshot.
+#[derive(Debug)]
+pub struct LargeFilesOnly;
+
+impl LargeFilesOnly {
+    const LEAST_ROWS: u64 = 250_000;
+}
+
 #[derive(Debug, Clone)]
 pub struct PinnedTable {
     pub snapshot: Snapshot,
@@ -326,6 +335,20 @@ impl PinnedTable {
             let span = times.as_ref().and_then(|_| scan::skipping::span(table, file));
             times.as_ref().zip(span).is_none_or(|(times, span)| !times.within(&span).is_empty())
         });
+        files
+    }
+
+    /// Those of them that `session` reads.
+    pub(crate) fn files_in(
+        &self,
+        session: &dyn Session,
+        filter: Option<&Arc<dyn PhysicalExpr>>,
+    ) -> Vec<&DataFile> {
+        let (mut files, least_rows) = (self.files_for(filter), LargeFilesOnly::LEAST_ROWS);
+        if session.config().get_extension::<LargeFilesOnly>().is_some() && self.rows() >= least_rows
+        {
+            files.retain(|file| file.rows >= least_rows);
+        }
         files
     }
 
@@ -408,7 +431,7 @@ impl TableProvider for PinnedTable {
             return internal_err!("the view {} was not written out", self.snapshot.name());
         }
         let filter = scan::predicate(session, self.schema(), filters)?;
-        let files = self.files_for(filter.as_ref());
+        let files = self.files_in(session, filter.as_ref());
         let (table, portions) =
             (self.snapshot.definition(), self.portions_for(filter.as_ref(), &files));
         let skipped = scan::skipping::rows_skipped(

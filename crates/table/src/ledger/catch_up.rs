@@ -74,7 +74,7 @@ type Unchecked = (Position, End);
 pub(super) struct Known {
     pub(super) state: Arc<State>,
     /// When it was last taken to be the head.
-    at: Moment,
+    pub(super) at: Moment,
     /// About when its last version was written.
     written_at: Moment,
 }

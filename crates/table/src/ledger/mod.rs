@@ -129,6 +129,13 @@ impl Ledger {
         self.known.lock().as_ref()?.state.definition.clone()
     }
 
+    /// The state that was last read, if that was so lately that its files cannot have been collected.
+    pub(crate) fn known_state(&self) -> Option<Arc<State>> {
+        let known = self.known.lock().clone()?;
+        let history = known.state.definition.as_ref()?.options.history;
+        (self.bucket.env().since(known.at) < history / 2).then_some(known.state)
+    }
+
     /// The files as they were last read, if they are in memory.
     pub(crate) fn known_files(&self) -> Files {
         self.known.lock().as_ref().map(|known| known.state.files.clone()).unwrap_or_default()

@@ -7,10 +7,12 @@ mod merge;
 mod mergers;
 mod shards;
 
-use apiary_upkeep::packs;
+use apiary_exec::scan::{ScanFile, WantedValues};
+use apiary_table::Snapshot;
+use apiary_upkeep::packs::{self, Index};
 
 pub use self::merge::{MergePlan, Progress};
-use super::Manifest;
+use super::{Manifest, Summarised};
 
 pub type Pack = packs::Pack<Manifest>;
 pub type Member = packs::Member<Manifest>;
@@ -21,4 +23,18 @@ impl packs::Manifest for Manifest {
     fn parts(&self) -> usize {
         self.objects()
     }
+}
+
+/// The objects that have the latest rows of the packs in `index`, the newest first, up to a few megabytes of them.
+pub fn latest_rows_of(index: &Index<Manifest>, snapshot: &Snapshot) -> Vec<ScanFile> {
+    const MOST_BYTES: u64 = 8 << 20;
+    let packs = index.0.iter().rev().filter_map(|it| Summarised::pack(it, snapshot.definition()));
+    let objects =
+        packs.filter_map(|it| Some(it.scan(it.manifest.latest?, &WantedValues::default())));
+    let mut bytes = 0;
+    let fitting = objects.flatten().take_while(|object| {
+        bytes += object.size_bytes;
+        bytes <= MOST_BYTES
+    });
+    fitting.collect()
 }
