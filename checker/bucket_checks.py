@@ -10,7 +10,7 @@ from typing import Any
 from .bucket import Bucket
 from .damage_checks import lost_versions
 from .model import Model
-from .record import Record, Request
+from .record import CLOCK_GAP, Record, Request
 
 _LEAST_GRACE_MS = 4_000
 
@@ -124,14 +124,17 @@ def nothing_counts_after_a_fence(record: Record, model: Model) -> Iterator[str]:
             yield f"{won.key} is a heartbeat after a fence"
 
 
-def only_silent_nodes_are_fenced(_: Record, model: Model) -> Iterator[str]:
-    """Another node's fence comes no sooner than the least grace after the heartbeat that it replaces was due."""
+def only_silent_nodes_are_fenced(record: Record, model: Model) -> Iterator[str]:
+    """Another node's fence comes no sooner than the least grace after the heartbeat that it replaces was due.
+
+    The step from format 1 fences every older node, silent or not.
+    """
     entries = {(node, slot): won for node, slot, won in model.bucket.lease_entries}
     for (node, slot), fence in entries.items():
         last = entries.get((node, slot - 1))
         if "fence" in fence.body and last and "beat" in last.body and last.node != fence.node:
             silence, interval = (fence.answered - last.sent) / 1e3, last.body["beat"]["next_in_ms"]
-            if silence < interval + _LEAST_GRACE_MS:
+            if silence < interval + _LEAST_GRACE_MS and fence.sent / 1e6 > record.format_2_since + CLOCK_GAP:
                 yield f"{fence.key} fences a node after {silence:.0f} ms, with a heartbeat due in {interval} ms"
 
 

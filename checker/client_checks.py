@@ -255,6 +255,8 @@ def errors_are_as_documented(record: Record, model: Model) -> Iterator[str]:
                 return attempt.done - superseded >= (op.kept_for or 0) - _STORE_TICK
             case 404, "not_found":
                 return op.kind == "cancel"  # A query that is short, or has yet to arrive, leaves no trace.
+            case 500, "damaged":  # A node of format 1 that has not heard of the step (docs/upgrades.md).
+                return "apiary.format" in str(attempt.error) and attempt.sent < record.format_2_since
         return False
 
     for op in record.ops:

@@ -6,7 +6,7 @@ import time
 
 from .faults import Nemesis
 from .lab import Lab
-from .record import NEW_BUILD, Fault
+from .record import FORMAT_STEP, NEW_BUILD, Fault
 from .stage import Stage
 
 _EXIT_LIMIT = 60.0  # An older node exits at its next heartbeat, and those of a busy node are seconds apart.
@@ -19,7 +19,8 @@ def take(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
     lab.program = lab.programs.apiary
     lab.order("kill", node=dead.index)
     with nemesis.paused(paused):
-        upgrade = lab.command("upgrade", "upgrade")
+        # The command goes through the proxy, so that its fences are on record.
+        upgrade = lab.command("upgrade", "upgrade", endpoint=lab.order("open_port", site="office"))
     if upgrade.status != 0:
         raise RuntimeError(f"could not upgrade: {upgrade}")
     deadline = lab.now() + _EXIT_LIMIT
@@ -31,4 +32,4 @@ def take(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
         nemesis.faults.append(Fault(NEW_BUILD, lab.now(), lab.now(), [node.index]))
         lab.order("restart", node=node.index)
         lab.restarted.put(node)
-    nemesis.faults.append(Fault("format-step", start, lab.now(), everyone))
+    nemesis.faults.append(Fault(FORMAT_STEP, start, lab.now(), everyone))

@@ -156,7 +156,10 @@ def keyed_errors_are_as_documented(record: Record, model: Model) -> Iterator[str
 
 def appends_share_no_version_with_rewrites(record: Record, model: Model) -> Iterator[str]:
     """A reader that skips the versions which remove files must miss no write that only added rows."""
+    promised_since = record.format_2_since
     for version in record.versions:
+        if version.committed < promised_since:
+            continue
         name = f"{version.table} v{version.number} ({version.operation})"
         if version.rewrites and (batches := [batch for batch, rows in version.change if rows > 0]):
             yield f"{name} removes files, and adds the batches {batches}"

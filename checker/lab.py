@@ -77,10 +77,13 @@ class Lab(Swarm):
     def directory_of(self, bucket: str) -> Path:
         return self.folder / "store" / bucket.removeprefix("s3://")
 
-    def command(self, name: str, *words: str, patience: float = 120.0, cwd: Path | None = None) -> Command:
+    def command(
+        self, name: str, *words: str, patience: float = 120.0, cwd: Path | None = None, endpoint: str | None = None
+    ) -> Command:
+        environment = self.environment | ({"AWS_ENDPOINT_URL": endpoint} if endpoint else {})
         streams = {"stdin": DEVNULL, "stdout": PIPE, "stderr": STDOUT}
         try:
-            done = subprocess.run([self.program, *words], env=self.environment, timeout=patience, cwd=cwd, **streams)
+            done = subprocess.run([self.program, *words], env=environment, timeout=patience, cwd=cwd, **streams)
         except subprocess.TimeoutExpired as late:
             return Command(name, None, (late.output or b"").decode(errors="replace"))
         return Command(name, done.returncode, done.stdout.decode(errors="replace"))

@@ -23,8 +23,9 @@ from .record import DERIVED, KEYED_TABLES, STORY_TABLES, Request, Version, save
 
 _REJECTED_LINES = "apiary_rejected_lines"  # The nodes make this table, and it holds no batches.
 _ALERTS = "apiary_alert_"  # An alert has a ledger, under its name with this before it.
-_FENCE_BYTES = 64  # No ticket is so short.
+_FENCE_BYTES = 128  # No ticket is so short.
 _ZSTD = bytes.fromhex("28b52ffd")
+_CHECKSUM = bytes.fromhex("5a2a4d18 04000000")  # The header of a skippable zstd frame of four bytes.
 _WATCHES = {
     "puts": {"verb": "PUT"},
     "deletes": {"verb": "DELETE"},
@@ -168,4 +169,6 @@ def request_from(prefix: Path, entry: dict[str, Any]) -> Request:
 
 
 def decoded(data: bytes) -> Any:
+    if data.startswith(_CHECKSUM):
+        data = data[len(_CHECKSUM) + 4 :]
     return json.loads(pa.input_stream(pa.py_buffer(data), "zstd").read() if data.startswith(_ZSTD) else data)

@@ -23,6 +23,7 @@ DERIVED = ("summaries/", "packs/", "partials/", "manifests/", "key-index/")  # K
 # its whole node; of those, the first three count only if their heartbeats had landed. Bad luck kills three readers.
 POISONS = {"crash": range(3, 4), "wreck": range(16, 20), "bad-luck": range(3, 4)}
 BY_CHANCE = "by-chance"  # In place of a sort of poison: whoever claims one task dies, so many times over.
+FORMAT_STEP = "format-step"  # Recorded as a fault of every node.
 NEW_BUILD = "new-build"  # Recorded as a fault: from then on, the node runs the newer of two builds.
 CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
 
@@ -207,6 +208,13 @@ class Record:
 
     def trials_of(self, *sorts: str) -> list[Trial]:
         return [trial for trial in self.trials if trial.sort in sorts]
+
+    @property
+    def format_2_since(self) -> float:
+        """When the first node of format 2 was started, in a run that began in format 1."""
+        if not any(fault.kind == FORMAT_STEP for fault in self.faults):
+            return -math.inf
+        return min(fault.start for fault in self.faults if fault.kind == NEW_BUILD)
 
     @property
     def in_lab(self) -> bool:

@@ -65,8 +65,6 @@ class Workload:
         roles = [role for group in groups for role in group.roles()]
         if self._stage.settings.packs:
             roles += self._chronicle.roles()
-        if "resent-statements" in self._stage.settings.extras:
-            roles += Resenders(self._stage).roles()
         if isinstance(self._stage.swarm, Lab):
             roles += Visitors(self._stage, self._stage.swarm).roles()
         if self._stage.settings.has_analysts:
@@ -75,6 +73,8 @@ class Workload:
 
     def start_format_2(self) -> list[Future[None]]:
         roles = self._agents.roles()
+        if "resent-statements" in self._stage.settings.extras:
+            roles += Resenders(self._stage).roles()
         if self._keyed:
             roles += self._keyed.roles()
         if self._materialized:

@@ -55,7 +55,11 @@ class Observer(unittest.TestCase):
 
     def test_a_fence_in_a_lane_is_known_though_compressed(self) -> None:
         (self.table / "lanes").mkdir()
-        for data in b'"fence"', pyarrow.compress(b'"fence"\n', "zstd", asbytes=True):
+        with_checksum = bytes.fromhex(
+            "5a2a4d18040000005646cc8928b52ffd24282d0100e8202009092009092020090909200920202009202009"
+            "2266656e6365220a02002e42e050968728006d"
+        )
+        for data in b'"fence"', pyarrow.compress(b'"fence"\n', "zstd", asbytes=True), with_checksum:
             (self.table / "lanes/z-1").write_bytes(data)
             store = {"sent_us": 0, "answered_us": 1}
             entry = {"verb": "PUT", "key": "lanes/z-1", "node": 0, "bytes_up": len(data), "store": store}
