@@ -67,6 +67,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Rolling upgrades: a job belongs to one build](rolling-upgrades.md)
 - [Keeping tasks with their data, and resting slow nodes](keeping-tasks-at-home.md)
 - [A scan in fewer trips, on more nodes, reading less](a-job-in-fewer-trips.md)
+- [What a job's own objects cost 700 boards](jobs-among-700.md)
 - [Exact quantiles and distinct counts of values that never repeat](frugal-aggregates.md)
 
 **Upkeep**

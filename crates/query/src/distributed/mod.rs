@@ -214,6 +214,19 @@ impl StagedPlan {
             || bytes >= self.sizes.finish_bytes / 4
     }
 
+    /// Whether [`Self::can_answer`] will hold once `stage` is complete, if its rows are few. A window's
+    /// boundaries may be many all the same.
+    pub fn ends_if_small(&self, stage: usize) -> bool {
+        let mut complete = vec![stage];
+        self.stages.iter().enumerate().rev().all(|(number, it)| match complete.contains(&number) {
+            true => {
+                complete.extend(&it.inputs);
+                true
+            }
+            false => it.is_optional() && it.mends.is_none(),
+        })
+    }
+
     /// Whether no more tasks need run: every stage is complete, or so little is left that
     /// [`Self::answer`] does it sooner than another trip through the bucket would. Once true it
     /// stays true, whichever stages complete later.

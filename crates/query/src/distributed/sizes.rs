@@ -25,10 +25,6 @@ pub fn scanning_nodes(table_rows: u64) -> usize {
     nodes.clamp(MAX_DIRECT_TASKS as u64, MAX_TASKS as u64) as usize
 }
 
-/// Outputs that travel in their descriptors save two round trips, but whoever looks at a task
-/// fetches them.
-const INLINE_BYTES_OF_A_STAGE: usize = 3 << 20;
-
 /// A node runs two tasks at once, so that one computes while the other waits for the store.
 const TASKS_PER_NODE: usize = 2;
 
@@ -93,7 +89,7 @@ pub(super) struct Sizes {
     pub buffer_bytes: usize,
     /// The compressed bytes at which an object is written and the next begun.
     pub object_bytes: usize,
-    /// An output smaller than this travels inside its descriptor.
+    /// No larger output travels inside its descriptor, [whatever](super::Task::inline_bytes) the swarm allows.
     pub inline_bytes: usize,
     /// How far the reading of one exchange runs ahead of its use.
     pub read_ahead_bytes: u64,
@@ -125,7 +121,7 @@ impl Sizes {
             finish_bytes: 48 << 20,
             buffer_bytes: 4 << 20,
             object_bytes: 8 << 20,
-            inline_bytes: (INLINE_BYTES_OF_A_STAGE / slots).clamp(24 << 10, 192 << 10),
+            inline_bytes: 192 << 10,
             read_ahead_bytes: 32 << 20,
         };
         if !spread.force {

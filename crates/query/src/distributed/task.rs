@@ -44,6 +44,8 @@ pub struct Task {
     pub part: Option<Part>,
     /// The folder of the bucket that its rows are written to. No other attempt may use it.
     pub output_prefix: String,
+    /// Rows of fewer bytes than this may travel in its descriptor instead.
+    pub inline_bytes: usize,
     /// How it joins. That makes no difference to its rows.
     pub joins: Joins,
 }
@@ -58,7 +60,7 @@ impl StagedPlan {
         bucket: &Bucket,
         context: Arc<TaskContext>,
     ) -> Result<Bytes> {
-        let Task { stage, index, part, output_prefix, joins } = task;
+        let Task { stage, index, part, output_prefix, inline_bytes, joins } = task;
         let (tree, context, loan) = self.borrow(&context).await?;
         let path = path_to(&tree, stage)?;
         let Stage { inputs, homes, relay, .. } = &self.stages[stage];
@@ -114,7 +116,7 @@ impl StagedPlan {
         let write = |plan: Plan, kind, keys: Option<_>| async move {
             let shuffle = keys.map(|keys| Shuffle { keys, is_relayed });
             let writer = Writer::new(bucket, (prefix, kind), plan.schema(), shuffle, &self.sizes)?;
-            writer.write(&plan, context).await
+            writer.write(&plan, context, inline_bytes).await
         };
         let keys = shuffle_keys(&path_to(&tree, stage + usize::from(is_relayed))?)?;
         let rows =

@@ -108,8 +108,7 @@ impl Run {
     /// Runs the task, which this node has `claimed`, and says what to write in its chain.
     async fn work(&self, inputs: Results, claimed: &State, task_permit: &mut TaskPermit) -> Change {
         let (env, task) = (self.worker.env(), self.task);
-        let output_prefix = self.view.job.output_prefix(task, env.random_u64());
-        let assignment = Assignment { task, part: None, inputs, output_prefix };
+        let assignment = Assignment::new(&self.view, task, None, inputs);
         // Holders that are not fenced may be dead or only slow. That calls for care, and no verdict.
         let deaths = claimed.deaths();
         let rivals = claimed.holders().filter(|it| *it != self.node()).count();

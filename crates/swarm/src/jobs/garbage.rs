@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use apiary_bucket::{Listed, Result, Slot};
+use apiary_bucket::{Bucket, Listed, Result, Slot};
 use chrono::{DateTime, Utc};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -31,29 +31,40 @@ pub(crate) struct Survey {
 
 pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey> {
     let bucket = member.bucket();
-    let (boards, lines) = futures::try_join!(bucket.list(BOARD), bucket.list(FOLDER))?;
-    let mut folders: BTreeMap<JobKey, Vec<Listed>> = BTreeMap::new();
-    for line in lines {
-        if let Some((job, _)) = JobKey::parse(&line.key) {
-            folders.entry(job).or_default().push(line);
-        }
-    }
+    let (boards, mut folders) = futures::try_join!(bucket.list(BOARD), still_folders(bucket, old))?;
     let postings = read_board(member).await?.postings;
     // A stale listing hides a job's last writes, so one that has only just ended can look long over.
     let earlier =
         board(member).read(newest_old_slot(BOARD, &boards, old)).await?.unwrap_or_default();
-    folders.retain(|job, lines| {
-        let was_open = postings.contains_key(job) || earlier.contains_key(job);
-        !was_open && lines.iter().all(|line| line.last_modified < old)
-    });
-    if folders.values().flatten().any(|line| JobKey::is_output(&line.key)) {
+    folders.retain(|job, _| !postings.contains_key(job) && !earlier.contains_key(job));
+    if folders.values().flatten().any(|key| JobKey::is_output(key)) {
         let being_read = member.pins_of_nodes().await?;
         folders.retain(|job, _| !being_read.contains(&job.folder()));
     }
-    let keys: Vec<_> = folders.into_values().flatten().map(|line| line.key).collect();
+    let mut keys: Vec<_> = folders.into_values().flatten().collect();
+    keys.sort_unstable();
     // A job that no node took a task of has slots too, such as the one that says it was cancelled.
     let nonces = keys.iter().filter_map(|key| JobKey::parse(key)?.1).collect();
     Ok(Survey { boards, nonces, keys })
+}
+
+/// The keys of each job whose objects are all `old`. A scan leaves several for each node, so the others' are not kept.
+async fn still_folders(
+    bucket: &Bucket,
+    old: DateTime<Utc>,
+) -> Result<BTreeMap<JobKey, Vec<String>>> {
+    let mut folders = BTreeMap::new();
+    let visit = |page: Vec<Listed>| {
+        for line in page {
+            let Some((job, _)) = JobKey::parse(&line.key) else { continue };
+            match folders.entry(job).or_insert(Some(Vec::new())) {
+                Some(keys) if line.last_modified < old => keys.push(line.key),
+                keys => *keys = None,
+            }
+        }
+    };
+    bucket.list_pages(FOLDER, None, None, visit).await?;
+    Ok(folders.into_iter().filter_map(|(job, keys)| Some((job, keys?))).collect())
 }
 
 /// The [pins](super::Spec::pins) of every job that was on the board before the call, and either still

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::{JobKey, job_name};
 use super::participant_set::ParticipantSet;
-use super::placement::Placement;
+use super::placement::{NAMED, Placement};
 use super::task;
 use crate::{Build, Holding, Member, Node, NodeId};
 
@@ -300,19 +300,28 @@ impl Job {
         self.inputs.iter().flatten().any(|input| input.stage() == stage)
     }
 
-    /// How many tasks were planned that read all of `stage`.
+    /// About how many nodes read all of `stage`, those that stand by included.
     pub(super) fn whole_readers(&self, stage: usize) -> usize {
-        self.tasks_that_read(|input| input == Input::Whole(stage))
+        (self.tasks_after(stage) * NAMED).min(self.placement.nodes())
     }
 
-    /// How many tasks were planned that read any of `stage`.
+    /// How many tasks were planned whose nodes read any of `stage`.
     pub(super) fn readers(&self, stage: usize) -> usize {
-        self.tasks_that_read(|input| input.stage() == stage)
+        let is_grouped = |input: &Input| input.stage() == stage && *input != Input::Whole(stage);
+        let in_groups = (0..self.stages()).filter(|&it| self.inputs[it].iter().any(is_grouped));
+        self.tasks_after(stage) + in_groups.map(|it| self.placement.tasks(it)).sum::<usize>()
     }
 
-    fn tasks_that_read(&self, is_meant: impl Fn(Input) -> bool) -> usize {
-        let reads = |&stage: &usize| self.inputs[stage].iter().copied().any(&is_meant);
-        (0..self.stages()).filter(reads).map(|stage| self.placement.tasks(stage)).sum()
+    /// How many tasks were planned that read all of `stage`, or come after such a one. Those too must read it,
+    /// to learn how many tasks they wait for.
+    fn tasks_after(&self, stage: usize) -> usize {
+        let mut after = Vec::new();
+        for (later, inputs) in self.inputs.iter().enumerate() {
+            if inputs.iter().any(|&it| it == Input::Whole(stage) || after.contains(&it.stage())) {
+                after.push(later);
+            }
+        }
+        after.into_iter().map(|stage| self.placement.tasks(stage)).sum()
     }
 
     pub(super) fn task_prefix(&self, task: TaskId) -> String {

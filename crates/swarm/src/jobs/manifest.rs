@@ -15,7 +15,6 @@ use apiary_bucket::{Bucket, Env, Result, Slot};
 
 use super::TaskId;
 use super::job::Job;
-use super::placement::NAMED;
 use super::task::{Cursor, State};
 
 /// A manifest costs its readers a round trip more, which is not worth it to save fewer GETs.
@@ -36,7 +35,7 @@ pub(super) struct Manifest<'a> {
 impl<'a> Manifest<'a> {
     /// `None` if `stage`, which has `width` tasks, is read by too few to need one.
     pub(super) fn of(job: &'a Job, stage: usize, width: usize) -> Option<Manifest<'a>> {
-        let readers = (job.whole_readers(stage) * NAMED).min(job.placement.nodes());
+        let readers = job.whole_readers(stage);
         (width > 1 && readers * width > WORTH_A_MANIFEST).then_some(Manifest {
             job,
             stage,

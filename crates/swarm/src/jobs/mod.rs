@@ -27,6 +27,7 @@
 //!
 //! A job that is off the board is deleted in time ([`garbage`]), and its id can then be used again.
 
+mod assignment;
 mod attempt;
 mod board;
 pub(crate) mod garbage;
@@ -172,6 +173,12 @@ pub trait Plan: Send + Sync + 'static {
         true
     }
 
+    /// Whether `stage` is sure to [answer](Plan::is_answered_by) the job if its results hold all its rows. Only the
+    /// client's node would read those, so they can be [larger](Assignment::inline_bytes).
+    fn ends_if_small(&self, _stage: usize) -> bool {
+        false
+    }
+
     /// Whether these complete stages finish the job early. Must stay true if more are added.
     fn is_answered_by(&self, _complete: &Results) -> bool {
         false
@@ -189,6 +196,8 @@ pub struct Assignment {
     pub inputs: Results,
     /// Where to put bulky output. No other attempt will ever use this folder.
     pub output_prefix: String,
+    /// How much output may travel in the result instead. Every node that looks at the task fetches that.
+    pub inline_bytes: usize,
 }
 
 /// Why an attempt gave no result, which says what to do next.

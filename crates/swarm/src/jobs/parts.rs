@@ -84,7 +84,7 @@ async fn in_parts(view: &View, node: NodeId, whole: &Assignment) -> Option<Resul
     let fetching = &tokio::sync::Mutex::new(());
     let results = parts.into_iter().enumerate().map(|(number, holder)| async move {
         let part = Part { number, node: holder };
-        let here = || view.plan.run(assignment(view, task, part, whole.inputs.clone()));
+        let here = || view.plan.run(Assignment::new(view, task, Some(part), whole.inputs.clone()));
         let Some(other) = other(holder) else { return here().await };
         let in_the_end = async {
             env.sleep(patience).await;
@@ -99,11 +99,6 @@ async fn in_parts(view: &View, node: NodeId, whole: &Assignment) -> Option<Resul
     });
     let results = try_join_all(Vec::from_iter(results)).await;
     Some(results.and_then(|results| view.plan.combine(whole, &results)))
-}
-
-fn assignment(view: &View, task: TaskId, part: Part, inputs: super::Results) -> Assignment {
-    let output_prefix = view.job.output_prefix(task, view.bucket.env().random_u64());
-    Assignment { task, part: Some(part), inputs, output_prefix }
 }
 
 /// Resolves only if `node` answers.
@@ -154,7 +149,7 @@ async fn answer(view: &View, Request { task, part }: Request) {
     if task.stage < job.stages()
         && let Some(inputs) = view.inputs(task, Pace::Eager).await
         && let started = env.now()
-        && let Ok(result) = view.plan.run(assignment(view, task, part, inputs)).await
+        && let Ok(result) = view.plan.run(Assignment::new(view, task, Some(part), inputs)).await
     {
         let took_ms = env.since(started).as_millis() as u64;
         let (key, output) = (

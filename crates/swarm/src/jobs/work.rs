@@ -46,6 +46,10 @@ const TIME_PER_ADOPTER: Duration = Duration::from_secs(1);
 /// none over adopts more slowly, by a factor of the number of nodes divided by this.
 const NODES_PER_SLOWING: f64 = 50.0;
 const MOST_SLOWING: f64 = 8.0;
+/// In a job of more nodes, only the next in line and the client's node watch a task that reports progress.
+const MOST_NODES_ALL_WATCHING: usize = 32;
+/// A task has several adopters, so each reads its reports only about this long after they go stale.
+const ADOPTERS_SLACK: Duration = Duration::from_secs(4);
 
 /// An attempt is slow once it has taken this many times the usual time of its stage, and a margin.
 const SLOW_FACTOR: f64 = 2.0;
@@ -211,9 +215,17 @@ impl Work {
     /// Looks after `task` until it has ended. `rank` says how long to leave it to others.
     async fn stand_by(&self, task: TaskId, rank: usize) {
         let stand_by = async {
-            if let Some(inputs) = self.view.inputs(task, Pace::Lazy).await {
-                tokio::join!(biased; self.step_in(task, rank, inputs), self.watch(task, rank));
+            let Some(inputs) = self.view.inputs(task, Pace::Lazy).await else { return };
+            let ready = self.env().now();
+            if rank > 1 && self.needs_few_watchers(task.stage) {
+                tokio::select! {
+                    biased;
+                    () = self.view.until_client() => {}
+                    () = self.while_it_progresses(task, rank, ready).boxed() => {}
+                }
             }
+            let watch = self.watch(task, rank, self.env().since(ready));
+            tokio::join!(biased; self.step_in(task, rank, inputs, ready), watch);
         };
         tokio::select! {
             biased;
@@ -222,14 +234,39 @@ impl Work {
         }
     }
 
-    async fn step_in(&self, task: TaskId, rank: usize, inputs: Results) {
-        let (env, ready) = (self.env(), self.env().now());
-        let (mut seen, mut since, mut asked) = (self.view.state(task), ready, ready);
+    /// A task that has not left its own node is kept for it until it can have reported.
+    fn first_report(&self, task: TaskId, ready: Moment) -> Option<Moment> {
+        let time = reports::time_to_report(&self.view, task);
+        (!time.is_zero()).then(|| ready.max(self.all_awake()) + time)
+    }
+
+    /// Where nodes have several tasks each, every stand-by must be quick to take those that wait their turn.
+    fn needs_few_watchers(&self, stage: usize) -> bool {
+        let placement = &self.view.job.placement;
+        placement.nodes() > MOST_NODES_ALL_WATCHING && placement.tasks(stage) <= placement.nodes()
+    }
+
+    /// Follows only the progress reports on `task`, for as long as they would keep this node from stepping in.
+    async fn while_it_progresses(&self, task: TaskId, rank: usize, ready: Moment) {
+        let (env, mut until) = (self.env(), self.first_report(task, ready).or(Some(ready)));
+        while let Some(moment) = until {
+            env.sleep_until(moment).await;
+            let state = self.view.look(task, Interest::Attempts).await.ok();
+            let Some(state) = state.filter(|it| it.count(AttemptState::Expired) == 0) else {
+                return;
+            };
+            let slack = if rank > NAMED { env.jitter(ADOPTERS_SLACK) } else { Duration::ZERO };
+            until = self.leave_to_others(task, &state).await.map(|stale_at| stale_at + slack);
+        }
+    }
+
+    /// `ready` is when this node found that the task has its inputs.
+    async fn step_in(&self, task: TaskId, rank: usize, inputs: Results, ready: Moment) {
+        let (env, mut seen) = (self.env(), self.view.state(task));
+        let changed = (!seen.attempts.is_empty()).then(|| self.changed_by(&seen));
+        let (mut since, mut asked) = (changed.unwrap_or(ready).max(ready), env.now());
         let mut time_to_compare = pin!(self.until_owner_can_be_judged(task, rank).fuse());
-        // A task that has not left its own node is kept for it until it can have reported.
-        let first_report = reports::time_to_report(&self.view, task);
-        let first_report =
-            (!first_report.is_zero()).then(|| ready.max(self.all_awake()) + first_report);
+        let first_report = self.first_report(task, ready);
         let mut left_until: Option<(Moment, State)> = None;
         loop {
             let deadline = |seen: &State, since| {
@@ -463,8 +500,9 @@ impl Work {
     }
 
     /// Records the deaths of the holders of `task`. Those before us in line are left to do it first.
-    async fn watch(&self, task: TaskId, rank: usize) {
-        let delay = || WATCH_AFTER.max(self.slow_look()) * rank.max(1) as u32;
+    async fn watch(&self, task: TaskId, rank: usize, waited: Duration) {
+        let delay =
+            || (WATCH_AFTER.max(self.slow_look()) * rank.max(1) as u32).saturating_sub(waited);
         Holders { member: &self.worker.member, view: &self.view, task }.watch(delay).await
     }
 

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
 mod builds;
+mod costs;
 mod faults;
 mod garbage;
 mod on_call;

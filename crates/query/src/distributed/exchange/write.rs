@@ -35,6 +35,9 @@ const FRAME_ROWS: usize = 8192;
 /// Rows are held about this many times over while they are sorted, encoded and compressed.
 const COPIES: usize = 3;
 
+/// Keeps a stage whose rows are all inline small enough for the node that answers to do the rest.
+const MOST_INLINE_COMPRESSION: usize = 12;
+
 /// How a writer sorts rows into buckets.
 pub(in crate::distributed) struct Shuffle {
     pub keys: Vec<Arc<dyn PhysicalExpr>>,
@@ -88,6 +91,7 @@ impl Writer {
         self: Arc<Self>,
         plan: &Plan,
         context: &Arc<TaskContext>,
+        inline_bytes: usize,
     ) -> Result<Rows> {
         let memory = MemoryConsumer::new("ExchangeWriter").register(context.memory_pool());
         let partitions = execute_stream_partitioned(Arc::clone(plan), Arc::clone(context))?;
@@ -102,7 +106,9 @@ impl Writer {
 
         let mut state = self.state.lock().await;
         if !state.frames.is_empty() {
-            let inline = state.objects.is_empty() && state.frame_bytes < self.sizes.inline_bytes;
+            let bytes = state.frame_bytes.max(state.raw_bytes as usize / MOST_INLINE_COMPRESSION);
+            let inline =
+                state.objects.is_empty() && bytes < inline_bytes.min(self.sizes.inline_bytes);
             self.close_object(&mut state, inline).await?;
         }
         state.await_upload().await?;

@@ -87,10 +87,11 @@ async fn run_within(
     staged: &Arc<StagedPlan>,
     assignment: &Assignment,
 ) -> Result<Result<Bytes, String>, Error> {
-    let Assignment { task, part, inputs, output_prefix } = assignment.clone();
+    let Assignment { task, part, inputs, output_prefix, inline_bytes } = assignment.clone();
     // What an earlier try was still uploading must not land on this one's.
     let output_prefix = format!("{output_prefix}/try-{tries}");
-    let task = Task { stage: task.stage, index: task.index, part, output_prefix, joins };
+    let task =
+        Task { stage: task.stage, index: task.index, part, output_prefix, inline_bytes, joins };
     let traffic = permit.account().traffic();
     traffic.forgo_allowance();
     let (staged, bucket) = (staged.clone(), traffic.bulk(&resources.bucket).giving_way());
@@ -357,6 +358,10 @@ impl Plan for OpenPlan {
 
     fn expects_tasks(&self, stage: usize, samples: &Results) -> bool {
         self.staged.expects_tasks(stage, samples)
+    }
+
+    fn ends_if_small(&self, stage: usize) -> bool {
+        self.staged.ends_if_small(stage)
     }
 
     fn is_answered_by(&self, complete: &Results) -> bool {

@@ -232,7 +232,8 @@ impl Rig {
             *all = all[relay.tasks_of(index, all.len())].to_vec();
         }
         let output_prefix = format!("out/{:x}", self.store.env().random_u64());
-        let task = Task { stage, index, part, output_prefix, joins: self.joins };
+        let task =
+            Task { stage, index, part, output_prefix, inline_bytes: usize::MAX, joins: self.joins };
         plan.run_task(task, &inputs, &self.bucket, self.context()).await
     }
 

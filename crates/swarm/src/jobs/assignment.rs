@@ -1,0 +1,38 @@
+//! What an attempt is given, and so how large its result may be.
+//!
+//! Rows that travel in a result save their reader two round trips. But a result is also fetched by all who only want to
+//! know that the task has ended, or how many tasks the next stage needs. The more they are, the less it may hold.
+
+use super::view::View;
+use super::{Assignment, Part, Results, TaskId};
+
+/// The client's node fetches the results of a whole stage through one link.
+const INLINE_BYTES_OF_A_STAGE: usize = 3 << 20;
+/// Any result is fetched by about so many nodes: its reader, the client's node, and those that stand by.
+const USUAL_READERS: usize = 8;
+/// What all nodes together fetch of a stage that more of them wait for.
+const INLINE_BYTES_FOR_MANY: usize = 8 << 20;
+
+impl Assignment {
+    pub(super) fn new(
+        view: &View,
+        task: TaskId,
+        part: Option<Part>,
+        inputs: Results,
+    ) -> Assignment {
+        let output_prefix = view.job.output_prefix(task, view.bucket.env().random_u64());
+        // The results of dozens of parts may be published as one.
+        let inline_bytes = if part.is_some() { 0 } else { inline_bytes(view, task.stage) };
+        Assignment { task, part, inputs, output_prefix, inline_bytes }
+    }
+}
+
+fn inline_bytes(view: &View, stage: usize) -> usize {
+    let of_stage = match view.job.whole_readers(stage) {
+        readers if readers <= USUAL_READERS || view.plan.ends_if_small(stage) => {
+            INLINE_BYTES_OF_A_STAGE
+        }
+        readers => INLINE_BYTES_FOR_MANY / readers,
+    };
+    of_stage / view.width(stage).unwrap_or(view.job.placement.tasks(stage)).max(1)
+}
