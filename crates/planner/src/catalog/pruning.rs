@@ -1,6 +1,6 @@
 //! Dropping files, and whole manifests of them, by the statistics in the ledger.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use apiary_table::{Bound, ColumnStats, DataFile, Manifest};
@@ -72,12 +72,16 @@ fn passing<T>(all: Vec<T>, verdicts: Option<Vec<bool>>) -> Vec<T> {
 /// What some filters have made of the files of one snapshot. The rewrites of a query ask about the same filter
 /// many times, and a table may have tens of thousands of files.
 #[derive(Debug, Default)]
-pub(super) struct Verdicts(Mutex<HashMap<Arc<dyn PhysicalExpr>, Vec<bool>>>);
+pub(super) struct Verdicts(Mutex<Vec<(Judged, Vec<bool>)>>);
+
+/// A filter, and the addresses of the files that it was tried on. Those can differ for one filter, since an old
+/// manifest has more statistics once it has been fetched.
+type Judged = (Arc<dyn PhysicalExpr>, Vec<usize>);
 
 impl Verdicts {
     const MOST_FILTERS: usize = 16;
 
-    /// Like [`keep`]. `all` must be the same whenever the filter of `pruner` is.
+    /// Like [`keep`], for files of the snapshot of `table`.
     pub(super) fn keep<'a>(
         &self,
         table: &PinnedTable,
@@ -85,15 +89,16 @@ impl Verdicts {
         all: Vec<&'a DataFile>,
     ) -> Vec<&'a DataFile> {
         let Some(pruner) = pruner else { return all };
-        let known = self.0.lock().get(pruner.orig_expr()).cloned();
+        let files = Vec::from_iter(all.iter().map(|&file| std::ptr::from_ref(file).addr()));
+        let key = (Arc::clone(pruner.orig_expr()), files);
+        let known = self.0.lock().iter().find(|it| it.0 == key).map(|it| it.1.clone());
         let verdicts = known.or_else(|| {
             let (verdicts, mut known) = (judge(table, pruner, &all)?, self.0.lock());
             if known.len() < Self::MOST_FILTERS {
-                known.insert(Arc::clone(pruner.orig_expr()), verdicts.clone());
+                known.push((key, verdicts.clone()));
             }
             Some(verdicts)
         });
-        assert!(verdicts.as_ref().is_none_or(|it| it.len() == all.len()), "the files have changed");
         passing(all, verdicts)
     }
 }
