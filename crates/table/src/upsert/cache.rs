@@ -19,6 +19,10 @@ use crate::{Definition, Memory};
 const MEMORY_PART: usize = 16;
 const MOST_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 256;
+/// A node does not hear of every file that is replaced, and each write makes another. So an entry that is small, and
+/// thus cheap to get again, is dropped once so many others have come without it being used.
+const UNUSED_FOR_INSERTS: u64 = 2048;
+const SMALL_ENTRY_BYTES: usize = 4 << 10;
 
 /// One for each process.
 #[derive(Debug)]
@@ -35,6 +39,19 @@ struct Entries {
     by_file: BTreeMap<(String, u64), (Arc<KeyRanges>, u64)>,
     bytes: usize,
     uses: u64,
+    inserts: u64,
+    uses_at_last_sweep: u64,
+}
+
+impl Entries {
+    /// Drops the small entries that have not been used since the last call.
+    fn sweep(&mut self) {
+        let since = std::mem::replace(&mut self.uses_at_last_sweep, self.uses);
+        let unused = self.by_file.extract_if(.., |_, (ranges, last_used)| {
+            *last_used <= since && entry_bytes(ranges) <= SMALL_ENTRY_BYTES
+        });
+        self.bytes -= unused.map(|(_, (ranges, _))| entry_bytes(&ranges)).sum::<usize>();
+    }
 }
 
 fn name(file_key: &str, key: &RowKey) -> (String, u64) {
@@ -68,7 +85,12 @@ impl RangeCache {
     /// The newest entry is kept even if it is larger than the cache.
     pub(crate) fn insert(&self, file_key: &str, key: &RowKey, ranges: Arc<KeyRanges>) {
         self.remove(file_key, key);
-        let Entries { by_file, bytes, uses } = &mut *self.entries.lock();
+        let entries = &mut *self.entries.lock();
+        entries.inserts += 1;
+        if entries.inserts.is_multiple_of(UNUSED_FOR_INSERTS) {
+            entries.sweep();
+        }
+        let Entries { by_file, bytes, uses, .. } = entries;
         *bytes += entry_bytes(&ranges);
         if *bytes > self.limit_bytes {
             let mut oldest_first =
@@ -121,5 +143,22 @@ mod tests {
             assert!(cache.entries.lock().by_file.len() * ranges.size_bytes() <= 1 << 20);
         }
         assert!(cache.get("1", &key).is_none() && cache.get("999", &key).is_some());
+    }
+
+    #[test]
+    fn small_entries_that_nobody_uses_do_not_pile_up_though_there_is_room() {
+        let cache = RangeCache::new(&Memory::new(1 << 30));
+        let key = RowKey { series: Vec::new(), time: None, is_primary: true, older: None };
+        let of = |keys| Arc::new(KeyRanges::of(&Vec::from_iter((0..keys).map(|it| (it << 32, 0)))));
+        cache.insert("large", &key, of(1_000));
+        for file in 0..10 * UNUSED_FOR_INSERTS {
+            cache.insert(&file.to_string(), &key, of(1));
+            assert!(cache.get("0", &key).is_some());
+            assert!(cache.entries.lock().by_file.len() as u64 <= 2 * UNUSED_FOR_INSERTS + 2);
+        }
+        assert!(cache.get("large", &key).is_some());
+        let entries = cache.entries.lock();
+        let held = entries.by_file.values().map(|(ranges, _)| entry_bytes(ranges));
+        assert_eq!(entries.bytes, held.sum::<usize>());
     }
 }

@@ -19,6 +19,8 @@ const FRESH_FOR: Duration = Duration::from_secs(10);
 const SMALL_BYTES: usize = 32 << 10;
 /// That is done in the background, unless it was last done this long ago.
 const USABLE_FOR: Duration = Duration::from_secs(60 * 60);
+/// Any name in a query gets an entry, even if it has no table. Beyond this many, one makes way for each that comes.
+const MOST_TABLES: usize = 1024;
 
 /// The indexes that this node has read.
 #[derive(Debug)]
@@ -128,7 +130,13 @@ impl<M: Manifest> Shared<M> {
         let (index, checked_at) = (Arc::new(index), self.bucket.env().now());
         let hash = bytes.first_chunk().copied().filter(|_| bytes.len() > SMALL_BYTES);
         let known = Known { index: Arc::clone(&index), checked_at, hash, is_needless: false };
-        self.known.lock().insert(table.clone(), known);
+        let mut tables = self.known.lock();
+        if tables.len() >= MOST_TABLES && !tables.contains_key(table) {
+            // A large index goes last, since it costs the most to read again.
+            let first = tables.iter().min_by_key(|(_, it)| (it.hash.is_some(), it.checked_at));
+            first.map(|(name, _)| name.clone()).and_then(|name| tables.remove(&name));
+        }
+        tables.insert(table.clone(), known);
         index
     }
 }

@@ -243,6 +243,7 @@ impl<K: Maker> Packer<K> {
         if !garbage.is_empty() {
             bucket.delete(&garbage).await?;
         }
+        self.swept.lock().retain(|_, at| env.since(*at) < self.pace.grace);
         self.swept.lock().insert(table.clone(), env.now());
         Ok(Swept { missing, may_have_left_garbage: !listed.is_empty() })
     }

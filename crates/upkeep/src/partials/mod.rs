@@ -35,6 +35,8 @@ pub use self::file::{FilesHash, Sources};
 
 /// How soon a node sees what another has kept.
 const LISTING_FRESH_FOR: Duration = Duration::from_secs(5);
+/// Beyond this many tables, stale listings are forgotten. Nothing else forgets those of dropped tables.
+const MOST_LISTINGS: usize = 256;
 /// A query looks into no more than this many of its shape, the newest.
 const MOST_CANDIDATES: usize = 16;
 /// Each holds its bytes in memory, and shares the uplink with writes.
@@ -314,7 +316,13 @@ impl Partials {
     }
 
     fn slot(&self, table: &TableName) -> Arc<tokio::sync::Mutex<Listing>> {
-        Arc::clone(self.listings.lock().entry(table.clone()).or_default())
+        let mut listings = self.listings.lock();
+        if listings.len() >= MOST_LISTINGS && !listings.contains_key(table) {
+            listings.retain(|_, listing| {
+                Arc::get_mut(listing).is_none_or(|unused| !self.is_stale(unused.get_mut()))
+            });
+        }
+        Arc::clone(listings.entry(table.clone()).or_default())
     }
 
     fn is_stale(&self, listing: &Listing) -> bool {
