@@ -5,7 +5,7 @@
 //! once for each entry of the dictionary, and a group is looked up once for each run.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions,
@@ -510,12 +510,18 @@ fn expand_bits(runs: &Runs, bits: impl Iterator<Item = bool>) -> BooleanBuffer {
     expanded.finish()
 }
 
+/// A larger dictionary is mapped only once it has served more rows than it has entries. Its values may never repeat, and
+/// mapping it takes the memory and the time of many batches, in one step that nothing can interrupt.
+const MOST_ENTRIES_MAPPED_AT_ONCE: usize = 16 << 10;
+
 /// Applies one function to one column, and remembers what it made of the column's dictionary.
 #[derive(Clone, Default)]
 pub(super) struct Mapper {
     source: Option<Arc<Dictionary>>,
     /// `None` if the function failed, perhaps on an entry that no wanted row has.
     mapped: Option<Arc<Dictionary>>,
+    /// A large dictionary that is not mapped yet, and how many rows it has served.
+    put_off: (Weak<Dictionary>, usize),
 }
 
 impl Mapper {
@@ -527,6 +533,22 @@ impl Mapper {
         !self.source.as_ref().is_some_and(|source| Arc::ptr_eq(source, dictionary))
     }
 
+    fn is_worth_mapping(&mut self, dictionary: &Arc<Dictionary>, vector: &Vector) -> bool {
+        let entries = dictionary.values.len();
+        if entries <= MOST_ENTRIES_MAPPED_AT_ONCE {
+            return true;
+        }
+        if self.put_off.0.as_ptr() != Arc::as_ptr(dictionary) {
+            self.put_off = (Arc::downgrade(dictionary), 0);
+        }
+        self.put_off.1 += match vector {
+            Vector::Plain(values) => values.len(),
+            Vector::Keys(_, keys) => keys.len(),
+            Vector::Runs(.., runs) => runs.rows(),
+        };
+        self.put_off.1 > entries
+    }
+
     pub(super) fn map(
         &mut self,
         vector: &Vector,
@@ -536,6 +558,9 @@ impl Mapper {
             return Ok(Vector::Plain(function(vector.to_array()?)?));
         };
         if self.is_new(vector) {
+            if !self.is_worth_mapping(dictionary, vector) {
+                return Ok(Vector::Plain(function(vector.to_array()?)?));
+            }
             self.source = Some(Arc::clone(dictionary));
             self.mapped = function(Arc::clone(&dictionary.values)).and_then(Dictionary::new).ok();
         }
@@ -546,5 +571,40 @@ impl Mapper {
             }
             _ => Vector::Plain(function(vector.to_array()?)?),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use arrow::array::Int64Array;
+    use arrow::compute::kernels::numeric::neg;
+
+    use super::*;
+
+    /// The sizes of the calls with which so many `batches` of 8,000 rows of one dictionary are mapped.
+    fn calls(entries: u32, batches: u32) -> Vec<usize> {
+        let values = Arc::new(Int64Array::from_iter_values(0..entries.into()));
+        let (dictionary, mut mapper) = (Dictionary::new(values).unwrap(), Mapper::default());
+        let calls = RefCell::new(Vec::new());
+        for batch in 0..batches {
+            let keys = (0..8_000).map(|row| (batch * 8_000 + row) % entries);
+            let vector = Vector::Keys(Arc::clone(&dictionary), keys.collect());
+            let mapped = mapper.map(&vector, |values| {
+                calls.borrow_mut().push(values.len());
+                Ok(neg(&values)?)
+            });
+            let expected = neg(&vector.to_array().unwrap()).unwrap();
+            assert_eq!(&mapped.unwrap().to_array().unwrap(), &expected);
+        }
+        calls.into_inner()
+    }
+
+    #[test]
+    fn a_large_dictionary_is_mapped_only_once_its_values_repeat() {
+        assert_eq!(calls(1_000, 5), [1_000]);
+        assert_eq!(calls(24_000, 3), [8_000; 3]);
+        assert_eq!(calls(24_000, 9), [8_000, 8_000, 8_000, 24_000]);
     }
 }
