@@ -9,7 +9,7 @@
 //!   when memory is tight, the pages of a large block go back to the system as it is freed.
 //! - Only a block's own thread can collect the page that it was on. So each [does that](collect_thread) when it runs
 //!   out of work.
-//! - While memory is not tight, a query worker keeps the last few blocks that it has freed as [`spare`] ones.
+//! - A query worker keeps the last few blocks that it has freed as [`spare`] ones, and may give back the pages of the rest.
 //!   A thread also keeps a few [`small`] ones until it runs out of work.
 //! - A query worker [ends](crate::last_words) rather than take the node past its limit.
 //!
@@ -49,6 +49,13 @@ const PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 10;
 /// Has freed memory go back to the system almost at once. By default it stays for a second, in
 /// which a busy node frees more than its whole `--memory`. Call this before starting threads.
 pub(crate) fn return_memory_promptly() {
+    // SAFETY: it only sets a number.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        // zstd uses the C library's heap, which makes another arena whenever more threads run than ever before, up to
+        // eight for each core. Each keeps over half a megabyte that no trim returns.
+        libc::mallopt(libc::M_ARENA_MAX, 2)
+    };
     // SAFETY: the option exists, and no other thread is reading it yet.
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) }
 }
@@ -67,6 +74,10 @@ pub(crate) fn limit_growth(bytes: usize) {
 /// is allocating.
 pub(crate) fn trim() {
     SPARE.clear();
+    collect();
+}
+
+fn collect() {
     // SAFETY: it may be called from any thread at any time.
     unsafe { libmimalloc_sys::mi_collect(true) }
 }
@@ -80,7 +91,7 @@ pub(crate) fn collect_thread() {
     if looks >= LOOKS_PER_COLLECTION || looks > 0 && SWEEPS_AT_COLLECTION.get() != sweeps {
         LOOKS_SINCE_COLLECTION.set(0);
         SWEEPS_AT_COLLECTION.set(sweeps);
-        trim();
+        collect();
     }
 }
 
@@ -121,6 +132,9 @@ const LOOK_EVERY_BYTES: usize = 1 << 20;
 /// Giving pages back all the time would make a merge several times slower.
 const TIGHT_PERCENT: usize = 62;
 const SLACK_PERCENT: usize = 12;
+/// Above this many hundredths, a worker gives back the blocks that it does not keep as spare ones. Below, that would
+/// only cost page faults.
+const GIVE_BACK_PERCENT: usize = 50;
 /// A worker ends rather than take the node past this. The rest is for what other threads take meanwhile.
 const CEILING_PERCENT: usize = 91;
 /// Before it does, it waits so often and so long for queries that have been stopped to free their memory.
@@ -129,6 +143,8 @@ const WAIT_AT_CEILING: Duration = Duration::from_millis(10);
 /// Spare blocks take at most this fraction of the limit, and this much.
 const LIMIT_PER_SPARE_BYTE: usize = 64;
 const MOST_SPARE_BYTES: usize = 32 << 20;
+/// While memory is tight they take this fraction.
+const LIMIT_PER_SPARE_BYTE_IF_TIGHT: usize = 256;
 const LOOKS_PER_COLLECTION: u32 = 16;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -158,12 +174,9 @@ pub(crate) enum Role {
 pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
     std::thread::Builder::new().name("sweep".into()).spawn(sweep_for_ever).ok();
     if let Ok(statm) = File::open("/proc/self/statm") {
-        WATCH.get_or_init(|| Watch {
-            statm,
-            limit_bytes,
-            role,
-            page_bytes: rustix::param::page_size(),
-        });
+        // The first call may read a file, which must not happen inside the allocator.
+        std::hint::black_box(rustix::param::page_size());
+        WATCH.get_or_init(|| Watch { statm, limit_bytes, role });
     }
 }
 
@@ -177,7 +190,6 @@ struct Watch {
     statm: File,
     limit_bytes: usize,
     role: Role,
-    page_bytes: usize,
 }
 
 fn read_resident(statm: &File) -> Option<Resident> {
@@ -208,8 +220,9 @@ impl Watch {
         let written_bytes = old_bytes.max(new_bytes - old_bytes);
         let large_bytes = LARGE_BLOCKS_BYTES.load(Relaxed);
         let slack_bytes = node.heap_bytes.saturating_sub(large_bytes);
-        let is_tight = self.percent(node.heap_bytes + node.file_bytes) > TIGHT_PERCENT
-            && self.percent(slack_bytes) > SLACK_PERCENT;
+        let percent = self.percent(node.heap_bytes + node.file_bytes);
+        SPARE.gives_back.store(percent > GIVE_BACK_PERCENT, Relaxed);
+        let is_tight = percent > TIGHT_PERCENT && self.percent(slack_bytes) > SLACK_PERCENT;
         IS_TIGHT.store(is_tight, Relaxed);
         let own_bytes = (own.heap_bytes + written_bytes).max(large_bytes + new_bytes - old_bytes);
         self.percent((node.heap_bytes - own.heap_bytes + node.file_bytes).saturating_add(own_bytes))
@@ -239,14 +252,17 @@ impl Watch {
             EXIT_OVER_LIMIT,
         );
     }
+}
 
-    /// Gives the system those pages that lie wholly within a block.
-    ///
-    /// # Safety
-    /// The caller owns the block, and will not read it again.
-    unsafe fn give_back(&self, block: *mut u8, bytes: usize) {
-        let skipped_bytes = block.addr().next_multiple_of(self.page_bytes) - block.addr();
-        let length = bytes.saturating_sub(skipped_bytes) / self.page_bytes * self.page_bytes;
+/// Gives the system those pages that lie wholly within a block.
+///
+/// # Safety
+/// The caller owns the block, and will not read it again.
+unsafe fn give_back(block: *mut u8, bytes: usize) {
+    let page_bytes = rustix::param::page_size();
+    let skipped_bytes = block.addr().next_multiple_of(page_bytes) - block.addr();
+    let length = bytes.saturating_sub(skipped_bytes) / page_bytes * page_bytes;
+    if length > 0 {
         unsafe { libc::madvise(block.add(skipped_bytes).cast(), length, libc::MADV_DONTNEED) };
     }
 }
@@ -270,19 +286,21 @@ fn take(old_bytes: usize, new_bytes: usize, allocate: impl FnOnce() -> *mut u8) 
     block
 }
 
-/// The watch, if a block of `bytes` should go back to the system when it is freed.
+/// Whether a block of `bytes` should go back to the system when it is freed.
 #[inline]
-fn watch_if_tight(bytes: usize) -> Option<&'static Watch> {
+fn goes_back_at_once(bytes: usize) -> bool {
     let is_due = bytes >= HUGE_BYTES || bytes >= LARGE_BYTES && IS_TIGHT.load(Relaxed);
-    if is_due { WATCH.get() } else { None }
+    is_due && WATCH.get().is_some()
 }
 
 /// How much may be kept in spare blocks, if one of `bytes` may be among them.
 #[inline]
 fn spare_bytes_for(bytes: usize) -> Option<usize> {
-    (spare::SIZES.contains(&bytes) && !IS_TIGHT.load(Relaxed)).then_some(())?;
+    spare::SIZES.contains(&bytes).then_some(())?;
     let watch = WATCH.get().filter(|it| it.role == Role::Worker)?;
-    Some(MOST_SPARE_BYTES.min(watch.limit_bytes / LIMIT_PER_SPARE_BYTE))
+    let part =
+        if IS_TIGHT.load(Relaxed) { LIMIT_PER_SPARE_BYTE_IF_TIGHT } else { LIMIT_PER_SPARE_BYTE };
+    Some(MOST_SPARE_BYTES.min(watch.limit_bytes / part)).filter(|&most| bytes <= most / 2)
 }
 
 /// A small or a spare block for `layout`. It is resident already, so there is no need to look at the size of the process.
@@ -329,24 +347,37 @@ unsafe impl GlobalAlloc for Allocator {
         if let Some(most_bytes) = spare_bytes_for(layout.size()) {
             return unsafe { SPARE.put(pointer, most_bytes) };
         }
-        if let Some(watch) = watch_if_tight(layout.size()) {
-            unsafe { watch.give_back(pointer, layout.size()) };
+        if goes_back_at_once(layout.size()) {
+            unsafe { give_back(pointer, layout.size()) };
         }
         unsafe { MiMalloc.dealloc(pointer, layout) }
     }
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // mimalloc would keep the pages of the old block, if it has to move.
+        let moves = || new_size > unsafe { libmimalloc_sys::mi_usable_size(pointer.cast()) };
+        let may_be_spare = |bytes| spare_bytes_for(bytes).is_some();
+        if may_be_spare(layout.size()) && (moves() || new_size < layout.size() / 2)
+            || may_be_spare(new_size) && moves()
+        {
+            unsafe {
+                let block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                if !block.is_null() {
+                    block.copy_from_nonoverlapping(pointer, layout.size().min(new_size));
+                    self.dealloc(pointer, layout);
+                }
+                return block;
+            }
+        }
         take(layout.size(), new_size, || unsafe {
-            // mimalloc would keep the pages of the old block, if it has to move.
-            let moves = || new_size > libmimalloc_sys::mi_usable_size(pointer.cast());
-            let Some(watch) = watch_if_tight(layout.size()).filter(|_| moves()) else {
+            if !(goes_back_at_once(layout.size()) && moves()) {
                 return MiMalloc.realloc(pointer, layout, new_size);
-            };
+            }
             let block = MiMalloc.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
             if !block.is_null() {
                 block.copy_from_nonoverlapping(pointer, layout.size());
-                watch.give_back(pointer, layout.size());
+                give_back(pointer, layout.size());
                 MiMalloc.dealloc(pointer, layout);
             }
             block

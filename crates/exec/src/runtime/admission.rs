@@ -33,7 +33,7 @@ const SLOW_READER_PLACES: usize = 2;
 const OVERTAKEN_FOR: Duration = Duration::from_secs(3);
 
 /// A client that has waited this long is better off asking another node.
-const MAX_WAIT: Duration = Duration::from_secs(60);
+pub const MAX_WAIT: Duration = Duration::from_secs(60);
 
 /// How much memory a piece of work is sure of when it starts.
 #[derive(

@@ -9,7 +9,7 @@
 //!    a *reserve* for queries that have no grant, or too small a one. None may take more of it than it
 //!    leaves, so there is always some for a small query.
 //! 2. **The real size of the node and its worker together**, sampled while queries run. As it nears the limit everything that
-//!    can spill does, and nearer still the cache is emptied, and then the largest query is stopped. The threads that allocate take
+//!    can spill does, and a crowd of queries is thinned. Nearer still the cache is emptied, and then the largest query is stopped. The threads that allocate take
 //!    the samples too, so that on a starved machine they cannot outrun a watcher that has no turn.
 //! 3. **The end of the [worker](crate::worker)**, when its allocator is asked for what would not fit. That ends
 //!    a step that takes too much at once, or never looks whether it was stopped.
@@ -62,8 +62,13 @@ const GUILTY_GROWTH_PERCENT: usize = 10;
 const HOPELESS_BLOCK_PERCENT: usize = 50;
 /// A worker is fragmented if it holds this much beside its cache, though no query has declared anything.
 const FRAGMENTED: Amount = Amount { percent: 15, least_bytes: 64 << 20 };
-/// It must have been like that for this long, and so have been trimmed.
+/// An idle worker is replaced for that only if the node is this full, so that a query would soon have to spill.
+const FRAGMENTED_AT_PERCENT: usize = 64;
+/// The worker must have been idle for this long, and so have been trimmed.
 const FRAGMENTED_FOR: Duration = Duration::from_secs(2);
+/// Near the limit, so many queries that began without a grant may go on holding over a hundredth each. What each of a
+/// crowd takes without declaring it adds up faster than stopping one at a time could free it.
+const MOST_IN_CROWD: usize = 8;
 /// A cache that holds this much is emptied before any query is stopped.
 const CACHE_WORTH_CLEARING_PERCENT: usize = 3;
 /// If other work holds this much, a query that was stopped might have fitted without it.
@@ -125,8 +130,8 @@ pub struct Memory {
     near_limit: AtomicBool,
     /// Whether it has lately been [crowded](Memory::is_crowded). The allocator can read this without a lock.
     was_crowded: AtomicBool,
-    /// As of when the process was last idle.
-    is_using_room_of_cache: AtomicBool,
+    /// Whether the process was [too large for a query that runs alone](Idle::crowds_a_lone_query) when it was last idle.
+    crowds_a_lone_query: AtomicBool,
     sample: Mutex<Sample>,
 }
 
@@ -140,6 +145,33 @@ struct Sample {
     /// When a query was last seen to run.
     last_used: Moment,
     last_crowded: Option<Moment>,
+}
+
+/// The size of a worker in which no query runs.
+#[derive(Debug)]
+pub(super) struct Idle {
+    pub(super) heap_bytes: usize,
+    pub(super) cached_bytes: usize,
+    pub(super) node_percent: usize,
+}
+
+impl Idle {
+    fn holds_much_beside(&self, cache_bytes: usize, memory: &Memory) -> bool {
+        self.heap_bytes > cache_bytes + memory.bytes(FRAGMENTED.percent).max(FRAGMENTED.least_bytes)
+    }
+
+    /// Whether it leaves too little for any work. The room which the cache has yet to fill is lent to it.
+    pub(super) fn fills_the_node(&self, memory: &Memory) -> bool {
+        self.holds_much_beside(self.cached_bytes.max(memory.cache_bytes()), memory)
+            && self.node_percent >= FRAGMENTED_AT_PERCENT
+    }
+
+    /// Whether a query that used all the grants would be stopped, even with the cache emptied.
+    pub(super) fn crowds_a_lone_query(&self, memory: &Memory) -> bool {
+        self.holds_much_beside(self.cached_bytes, memory)
+            && self.node_percent + GRANTS_PERCENT
+                > STOP_AT_PERCENT + memory.percent(self.cached_bytes)
+    }
 }
 
 impl Memory {
@@ -163,7 +195,7 @@ impl Memory {
             used: Notify::new(),
             near_limit: AtomicBool::new(false),
             was_crowded: AtomicBool::new(false),
-            is_using_room_of_cache: AtomicBool::new(false),
+            crowds_a_lone_query: AtomicBool::new(false),
             claimed_by_node: AtomicUsize::new(0),
         }
     }
@@ -203,19 +235,24 @@ impl Memory {
     }
 
     /// Whether this process holds so much beside its cache that a fresh one should take its place. That loses the
-    /// cache, so the room which the cache has yet to fill is lent until a query needs the whole node.
+    /// cache and the open tables, so it is put off for as long as the node does not need the room.
     pub fn is_fragmented(&self) -> bool {
         let running = self.running();
         if !running.is_empty() || self.idle_for() <= FRAGMENTED_FOR {
-            return self.is_using_room_of_cache.load(Relaxed)
+            return self.crowds_a_lone_query.load(Relaxed)
                 && running.iter().any(|it| it.is_alone());
         }
-        let allowed_bytes = self.bytes(FRAGMENTED.percent).max(FRAGMENTED.least_bytes);
-        let other_bytes =
-            apiary_table::Resident::of("self").heap_bytes.saturating_sub(allowed_bytes);
-        let cached_bytes = self.cache.get().map_or(0, |cache| cache.bytes());
-        self.is_using_room_of_cache.store(other_bytes > cached_bytes, Relaxed);
-        other_bytes > cached_bytes.max(self.cache_bytes())
+        let idle = Idle {
+            heap_bytes: apiary_table::Resident::of("self").heap_bytes,
+            cached_bytes: self.cache.get().map_or(0, |cache| cache.bytes()),
+            node_percent: self.files.used_percent(),
+        };
+        self.crowds_a_lone_query.store(idle.crowds_a_lone_query(self), Relaxed);
+        let fills_the_node = idle.fills_the_node(self);
+        if fills_the_node {
+            tracing::info!(?idle, "the query worker fills its node while it is idle");
+        }
+        fills_the_node
     }
 
     pub fn cache_bytes(&self) -> usize {
@@ -303,6 +340,7 @@ impl Memory {
             first_percent: self.files.used_percent(),
             is_crowded_out: AtomicBool::new(false),
             can_make_way: AtomicBool::new(false),
+            awaits_first_rows: Mutex::new(false),
         });
         self.shares.lock().push(Arc::downgrade(&share));
         self.share_made.notify_one();
@@ -327,6 +365,9 @@ impl Memory {
             .store(sample.last_crowded.is_some_and(|at| now - at < CROWDED_FOR), Relaxed);
         if !running.is_empty() {
             sample.last_used = now;
+        }
+        if percent >= SPILL_AT_PERCENT {
+            self.thin_crowd(&running, percent);
         }
         let may_be_the_cause = |share: &&Arc<Share>| {
             let has_grown = percent >= share.first_percent + SUSPECT_GROWTH_PERCENT;
@@ -354,6 +395,20 @@ impl Memory {
                 }
             }
             sample.last_stop = Some((now, percent));
+        }
+    }
+
+    /// Has the newest of a crowd start again, and wait for a grant.
+    pub(super) fn thin_crowd(&self, running: &[Arc<Share>], percent: usize) {
+        let crowd = running.iter().filter(|it| {
+            it.class == Class::Light && !it.unwanted.is_cancelled() && it.reserved() > self.bytes(1)
+        });
+        for share in crowd.skip(MOST_IN_CROWD) {
+            // The lock is held, so that no row can leave between the look and the stop.
+            let awaits_first_rows = share.awaits_first_rows.lock();
+            if *awaits_first_rows {
+                share.stop(percent);
+            }
         }
     }
 
@@ -430,6 +485,8 @@ pub struct Share {
     is_crowded_out: AtomicBool,
     /// Whether it has run for long and has sent no rows, so that it could be started again.
     pub(super) can_make_way: AtomicBool,
+    /// Whether it is a query in its first seconds that has sent no rows, and so would be started again if it were stopped.
+    pub(super) awaits_first_rows: Mutex<bool>,
 }
 
 #[derive(Debug, Default)]
@@ -533,6 +590,10 @@ impl Share {
             self.failure.set(error).ok();
             self.stopped.cancel();
         }
+    }
+
+    pub(super) fn is_stopped_for_memory(&self) -> bool {
+        self.stopped.is_cancelled() && self.failure.get().is_none()
     }
 
     pub(crate) fn is_unwanted(&self) -> bool {

@@ -45,7 +45,7 @@ pub use self::account::{Account, Profile};
 pub use self::account::{Fitting, thread_cpu};
 pub use self::admission::SwarmAdmissionClass;
 use self::admission::{Admission, Place};
-pub use self::admission::{Class, User};
+pub use self::admission::{Class, MAX_WAIT, User};
 pub use self::compute::Compute;
 pub use self::config::{Config, DiskCache};
 use self::fast_path::{FastPath, KnownHeavy, Tries, Try};
@@ -291,7 +291,14 @@ impl Runner {
             let mut rows = self.produce(start(&permit), permit);
             let (first, had_its_turn) = {
                 let mut first = pin!(first_rows_in(&mut rows, share.fast_path.as_deref()));
-                match self.env.timeout(LIGHT_TIME, &mut first).await {
+                *share.awaits_first_rows.lock() = true;
+                let in_time = self.env.timeout(LIGHT_TIME, &mut first).await;
+                *share.awaits_first_rows.lock() = false;
+                match in_time {
+                    // The rest of these rows will not come.
+                    Some(Ok(_)) if class == Class::Light && share.is_stopped_for_memory() => {
+                        (Some(Err(share.blame(Error::stopped()))), false)
+                    }
                     None if share.may_run_long() => {
                         (self.unless_in_the_way(&share, first).await, true)
                     }

@@ -452,3 +452,40 @@ async fn a_full_node_empties_its_cache_first_and_never_stops_a_query_that_has_ta
     runner.env.sleep(Duration::from_millis(600)).await;
     assert!(!idle.share.stopped.is_cancelled());
 }
+
+#[tokio::test]
+async fn a_worker_that_holds_much_is_replaced_only_when_the_node_needs_the_room() {
+    let memory = Memory::new(Env::system(), 640 << 20);
+    let verdicts = |heap_mib: usize, cached_mib: usize, node_percent| {
+        let (heap_bytes, cached_bytes) = (heap_mib << 20, cached_mib << 20);
+        let idle = memory::Idle { heap_bytes, cached_bytes, node_percent };
+        (idle.fills_the_node(&memory), idle.crowds_a_lone_query(&memory))
+    };
+    assert_eq!(verdicts(230, 100, 52), (false, false));
+    assert_eq!(verdicts(230, 10, 52), (false, true));
+    assert_eq!(verdicts(330, 100, 68), (true, true));
+    // A fresh worker would not help, since the other process has the memory.
+    assert_eq!(verdicts(150, 100, 68), (false, false));
+}
+
+#[tokio::test]
+async fn a_crowd_loses_its_newest_queries_unless_they_are_small_or_have_sent_rows() {
+    let config =
+        Config { memory_bytes: 100 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
+    let runner = Runner::new(Env::system(), Compute::start(1).unwrap(), config).unwrap();
+    let (mut held, mut shares) = (Vec::new(), Vec::new());
+    let (small, has_sent_rows) = (9, 10);
+    for query in 0..12 {
+        let permit = light(&runner).await;
+        let reservation = operator(&permit, false);
+        reservation.grow(if query == small { 1 << 20 } else { 2 << 30 });
+        *permit.share.awaits_first_rows.lock() = query != has_sent_rows;
+        shares.push(Arc::clone(&permit.share));
+        held.push((permit, reservation));
+    }
+    runner.memory.thin_crowd(&shares, 70);
+    let stopped = (0..12).filter(|&query| shares[query].stopped.is_cancelled());
+    assert_eq!(Vec::from_iter(stopped), [8, 11]);
+    assert!(shares[8].blame(Error::stopped()).may_fit_alone());
+    assert_eq!(shares[8].next_class(), Class::Heavy);
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Moment;
-use apiary_exec::error::{Error, Result};
+use apiary_exec::error::{Error, Result, Retry};
 use apiary_exec::runtime::rewrites::{Allowed, Rewrites};
 use apiary_exec::runtime::{self, Account, Class, Profile, QueuePosition};
 use apiary_exec::wire::{Held, Message};
@@ -37,6 +37,8 @@ struct State {
     is_alone: bool,
     /// Whether it has been cut short for running long, and so queues for a grant from now on.
     is_long: bool,
+    /// When it arrived, if its worker has died within the time that it may wait. The next worker goes on counting.
+    interrupted_wait: Option<Moment>,
 }
 
 /// Leave to run work in the worker, given up when the last clone is dropped.
@@ -162,7 +164,27 @@ impl Client {
     where
         F: Future<Output = Result<T>>,
     {
-        let arrived = self.now();
+        let arrived = self.0.state.lock().interrupted_wait.take().unwrap_or(self.now());
+        let outcome = self.serve_since(arrived, class, sql, attempt).await;
+        if let Err(error) = &outcome
+            && matches!(error.retry(), Some(Retry::WorkerLost { .. }))
+            && self.now() - arrived < runtime::MAX_WAIT
+        {
+            self.0.state.lock().interrupted_wait = Some(arrived);
+        }
+        outcome
+    }
+
+    async fn serve_since<T, F>(
+        &self,
+        arrived: Moment,
+        class: Class,
+        sql: &str,
+        attempt: impl Fn(Permit) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let mut queue = match class {
             Class::Light if self.0.state.lock().is_long => Queue::Again(None),
             Class::Light => Queue::Statement { hash: runtime::statement_hash(sql) },
