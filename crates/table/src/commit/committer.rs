@@ -49,10 +49,7 @@ const LEAST_PAUSE: Duration = Duration::from_millis(2);
 /// committer's death, and take over.
 const LEAST_LOAD_BYTES: usize = 256 << 10;
 const MOST_LOAD_BYTES: usize = 8 << 20;
-/// The limit grows while an upload takes under this time, or this many round trips. Writers are more patient
-/// when round trips are long, and versions are then fewer, so each must hold more.
 const QUICK_UPLOAD: Duration = Duration::from_millis(400);
-const QUICK_UPLOAD_ROUND_TRIPS: u32 = 6;
 
 struct Committer<'a> {
     context: &'a Context,
@@ -370,8 +367,8 @@ impl Committer<'_> {
         }
         if bytes > self.load_bytes / 2 {
             let took = env.since(started).saturating_sub(bucket.round_trip());
-            let quick = QUICK_UPLOAD.max(bucket.round_trip() * QUICK_UPLOAD_ROUND_TRIPS);
-            let adjusted = if took < quick { self.load_bytes * 2 } else { self.load_bytes * 3 / 4 };
+            let adjusted =
+                if took < QUICK_UPLOAD { self.load_bytes * 2 } else { self.load_bytes * 3 / 4 };
             self.load_bytes = adjusted.clamp(LEAST_LOAD_BYTES, MOST_LOAD_BYTES);
         }
         Ok(Some(add))

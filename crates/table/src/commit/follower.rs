@@ -137,9 +137,6 @@ impl Follower<'_> {
     async fn step(&mut self, is_behind: bool) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let env = ledger.bucket.env();
-        if let Some(earliest) = self.earliest_commit_result().filter(|&it| it > env.now()) {
-            env.sleep_until(earliest).await;
-        }
         if is_behind {
             // A later head hint leaves fewer versions to read, so the follower waits before asking
             // for one. It waits no longer, because a hint that is past our commit result cannot be
@@ -174,17 +171,11 @@ impl Follower<'_> {
             self.unchecked_from = Position { next, stamp };
             ledger.note_reach(next);
         }
-        let awaited = unanswered.oldest();
         for entry in &entries {
             self.head_hint.advance(entry);
             self.answer(entry)?;
         }
 
-        if let Some((_, takeover_timer)) =
-            self.takeover_timer.as_mut().filter(|it| Some(it.0) == awaited)
-        {
-            takeover_timer.note_progress(self.head_hint.next);
-        }
         self.streak = if count == read_ahead { self.streak + count } else { 0 };
         if self.streak == 0 && !has_news {
             unanswered.note_head(asked_at, &self.head_hint);
@@ -225,17 +216,6 @@ impl Follower<'_> {
             .filter(|it| is_listed && it.polling_rate == PollingRate::Steady)?;
         let committed = commit_request.sent_at + ledger.bucket.round_trip() * 5;
         Some(Due { earliest_head_hint: committed, latest: committed + list_every(&ledger.bucket) })
-    }
-
-    /// The first moment at which it is worth asking a distant store for the result of our oldest commit request.
-    /// Writing that, finding it, uploading its rows and claiming the version take a round trip each.
-    fn earliest_commit_result(&self) -> Option<Moment> {
-        let Context { ledger, unanswered, .. } = self.context;
-        let commit_requests = unanswered.commit_requests.lock();
-        let oldest = commit_requests.front().filter(|it| it.polling_rate != PollingRate::Rested)?;
-        (self.head_hint.has_many_write_queues() && !is_near(&ledger.bucket)).then(|| {
-            oldest.sent_at + ledger.bucket.round_trip().min(Duration::from_millis(150)) * 4
-        })
     }
 
     /// Jumps to the head hint in the bucket, unless that would pass a commit result that we wait for. If it
@@ -331,11 +311,10 @@ impl Follower<'_> {
             .filter(|oldest| oldest.has_landed)
             .map(|oldest| (oldest.slot, oldest.polling_rate));
         let Some((slot, polling_rate)) = oldest else { return Ok(RETRY) };
-        let earlier =
-            self.takeover_timer.take_if(|(waited_for, _)| *waited_for != slot).map(|it| it.1);
-        let (_, takeover_timer) = self.takeover_timer.get_or_insert_with(|| {
-            (slot, TakeoverTimer::new(ledger.bucket.clone(), polling_rate).after(earlier))
-        });
+        self.takeover_timer.take_if(|(waited_for, _)| *waited_for != slot);
+        let (_, takeover_timer) = self
+            .takeover_timer
+            .get_or_insert_with(|| (slot, TakeoverTimer::new(ledger.bucket.clone(), polling_rate)));
         let pause = takeover_timer.poll_interval();
         match takeover_timer.advise(lease.node(), &self.head_hint) {
             Advice::Wait => {}

@@ -267,9 +267,6 @@ impl WriteQueues {
                 Err(_) => list_every,
             };
             env.sleep_until(started + pause).await;
-            if pays && !is_near(&self.shared.bucket) {
-                env.timeout(pause * 3 / 2, self.list_now.notified()).await;
-            }
             if !pays {
                 self.list_now.notified().await;
             }

@@ -9,7 +9,7 @@ use apiary_swarm::NodeId;
 
 use super::committer::LINGER;
 use super::head_hint::HeadHint;
-use super::polling_rate::{PollingRate, is_near};
+use super::polling_rate::PollingRate;
 use crate::Version;
 
 /// How long the ledger may stand still before the committer is presumed dead, round trips apart.
@@ -20,9 +20,6 @@ const STAGGER: Duration = Duration::from_millis(1_000);
 /// How long a commit request may be passed over by one committer that is alive. If a new one did not get this
 /// long too, the writers of a backlog would unseat each other before any had found the others' commit requests.
 const NEGLECT: Duration = Duration::from_secs(20);
-/// Behind crowded links a live committer takes seconds for a version, and its successor would take longer. So
-/// writers there wait for twice the longest silence that they have seen end of late, up to this.
-const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
 const LATE_AFTER: Duration = Duration::from_secs(2);
 /// How far two nodes' estimates of the store's time may differ.
 const CLOCK_ERROR: Duration = Duration::from_secs(4);
@@ -42,9 +39,6 @@ pub(crate) struct TakeoverTimer {
     committer: Option<(NodeId, Moment)>,
     /// The head of the ledger, and since when it has been that.
     head: Option<(Version, Moment)>,
-    /// About the longest that the head has stood still of late, before it moved on.
-    longest_silence: Duration,
-    looked_at: Moment,
     stepped_in_at: Option<Version>,
     ring_after: Duration,
     next_ring: Moment,
@@ -67,8 +61,6 @@ impl TakeoverTimer {
             began: env.now(),
             committer: None,
             head: None,
-            longest_silence: Duration::ZERO,
-            looked_at: env.now(),
             stepped_in_at: None,
             next_ring: env.now() + ring_after.mul_f64(1.0 + env.random_fraction() / 2.0),
             ring_after,
@@ -77,31 +69,13 @@ impl TakeoverTimer {
         }
     }
 
-    /// The same timer, knowing what that of an `earlier` commit request has learnt of the committer's pace.
-    pub(crate) fn after(self, earlier: Option<TakeoverTimer>) -> TakeoverTimer {
-        let longest_silence = earlier.map_or(Duration::ZERO, |it| it.longest_silence);
-        TakeoverTimer { longest_silence, ..self }
-    }
-
-    /// Notes that the ledger has reached `next`.
-    pub(crate) fn note_progress(&mut self, next: Version) {
-        if self.head.is_some_and(|(head, _)| head != next) {
-            self.longest_silence = self.silence().max(self.longest_silence * 7 / 8);
-            self.head = Some((next, self.bucket.env().now()));
-        }
-    }
-
     /// What `this_node` should do, having just found that the ledger ends at `head_hint`.
     pub(crate) fn advise(&mut self, this_node: NodeId, head_hint: &HeadHint) -> Advice {
-        self.note_progress(head_hint.next);
         let env = self.bucket.env();
         let now = env.now();
-        let is_crowded = head_hint.has_many_write_queues() && !is_near(&self.bucket);
         let is_first_look = self.head.is_none();
-        // After an outage, every writer's patience would have run out together.
-        let was_away = now - std::mem::replace(&mut self.looked_at, now) > LONGEST_PATIENCE;
-        if is_first_look || (was_away && is_crowded) {
-            (self.committer, self.head) = (None, Some((head_hint.next, now)));
+        if self.head.is_none_or(|(head, _)| head != head_hint.next) {
+            self.head = Some((head_hint.next, now));
         }
         let committer = head_hint.stamp.map_or(this_node, |stamp| stamp.committer);
         self.committer.take_if(|(known, _)| *known != committer);
@@ -116,12 +90,8 @@ impl TakeoverTimer {
         let place =
             *self.place.get_or_insert_with(|| env.place_among(head_hint.write_queues.len()));
         let round_trips = self.bucket.slowness().unwrap_or(self.bucket.round_trip()) * 8;
-        let mut patience = PATIENCE + round_trips;
-        if is_crowded {
-            patience = patience.max(LONGEST_PATIENCE.min(self.longest_silence * 2));
-        }
         if (is_vacant && self.stepped_in_at != Some(head_hint.next))
-            || self.silence() > patience + (STAGGER + round_trips).mul_f64(place)
+            || self.silence() > PATIENCE + round_trips + (STAGGER + round_trips).mul_f64(place)
             || now - waiting_since > (NEGLECT + round_trips).mul_f64(1.0 + place)
         {
             (self.committer, self.head) = (Some((committer, now)), Some((head_hint.next, now)));
