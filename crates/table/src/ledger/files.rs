@@ -100,6 +100,11 @@ impl Files {
         self.get(path).is_some()
     }
 
+    /// Like [`Files::contains_key`], but false if only an unfetched manifest could tell.
+    pub(super) fn is_known_to_have(&self, path: &str) -> bool {
+        self.manifest_around(path).is_none_or(|it| it.is_fetched()) && self.contains_key(path)
+    }
+
     /// Returns the file that had its path.
     pub(crate) fn insert(&mut self, file: Arc<DataFile>) -> Option<Arc<DataFile>> {
         let replaced = self.remove(file.path());

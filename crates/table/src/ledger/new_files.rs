@@ -54,7 +54,8 @@ impl State {
                 Some((self.table.file_key(&path), like.size_bytes))
             })
         });
-        let unseen = newest().filter(|file| !seen.is_empty() && !seen.contains_key(file.path()));
+        let unseen =
+            newest().filter(|file| !seen.is_empty() && !seen.is_known_to_have(file.path()));
         let mut bytes = 0;
         let all = coming.chain(unseen.map(|file| (file.key.clone(), file.size_bytes)));
         let within_limit = all.take_while(|(_, size_bytes)| {
@@ -72,7 +73,7 @@ impl State {
             let is_wanted = (Checksums::READ_WHOLE_BYTES + 1..=room_bytes)
                 .contains(&file.size_bytes)
                 && file.summaries().is_none()
-                && !seen.contains_key(file.path());
+                && !seen.is_known_to_have(file.path());
             room_bytes -= if is_wanted { file.size_bytes } else { 0 };
             is_wanted
         };
