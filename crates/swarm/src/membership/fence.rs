@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use crate::floors::{ENDED, FloorChain};
 use crate::membership::lease::{self, Beat, Entry, LONGEST_REST, ROUND_TRIPS};
 use crate::membership::pace::{FASTEST_IDLE, FASTEST_URGENT};
+use crate::membership::silence::Silence;
 use crate::{Holding, NodeId, NodeState};
 
 /// A node may hold thousands of tables, and each takes memory while it is being closed.
@@ -38,6 +39,9 @@ const SLOWEST_POLL: Duration = Duration::from_secs(5);
 /// The longest sleep between looks at a node that may be given work. Though it announced a long
 /// interval, it may since have taken up work and died.
 const LONGEST_SLEEP: Duration = Duration::from_secs(45);
+/// The same for a node that holds something, and so often beats out of turn, in a swarm whose list of nodes
+/// is to be right within two minutes.
+const LONGEST_SLEEP_IF_BUSY: Duration = Duration::from_secs(22);
 /// A node whose beat is overdue needs no more time than this to get it through.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(50);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(15);
@@ -257,12 +261,17 @@ impl Fencer {
         let (is_behind, margin) = (is_overdue(), step.min(CLOCK_ERROR));
         let (mut deadline, mut pause, mut looked_at) = (give_up_at(), FIRST_POLL, env.now());
         let mut was_answered = true;
-        // Watchers that began together must not all look together.
-        let mut longest_sleep = if last.may_rest {
-            LONGEST_SLEEP.mul_f64(env.random_fraction())
-        } else {
-            LONGEST_SLEEP
+        // A short lease is mostly grace, which each watcher must count for itself. In a large swarm
+        // the dead may stay listed for minutes.
+        let is_count_shared = (FASTEST_IDLE / 2..=FASTEST_IDLE).contains(&last.interval());
+        let mut silence = Silence::new(&self.bucket, node, next);
+        let usual_sleep = match is_count_shared && !last.holdings.is_empty() {
+            true => LONGEST_SLEEP_IF_BUSY,
+            false => LONGEST_SLEEP,
         };
+        // Watchers that began together must not all look together.
+        let mut longest_sleep =
+            if last.may_rest { LONGEST_SLEEP.mul_f64(env.random_fraction()) } else { usual_sleep };
         // After an outage, a node that may rest retries its heartbeat only seldom. It is not
         // reported as overdue before this moment.
         let mut excused_until = None;
@@ -278,7 +287,7 @@ impl Fencer {
                 true => {
                     let (late, soon) =
                         (expected + margin.max(self.bucket.slow_poll()), env.now() + longest_sleep);
-                    longest_sleep = LONGEST_SLEEP;
+                    longest_sleep = usual_sleep;
                     if soon < late && watcher.expects_work() { soon } else { late }
                 }
                 false => fence_at.min(env.now() + pause.max(self.bucket.slow_poll())),
@@ -301,11 +310,19 @@ impl Fencer {
                 env.sleep(env.jitter(REST_AFTER_FAILURE)).await;
             }
             match newer {
-                Ok(Some(newer)) => return Ok(Some(newer)),
+                Ok(Some(newer)) => {
+                    silence.end();
+                    return Ok(Some(newer));
+                }
                 Err(error) if !error.is_transient() => return Err(error),
                 Ok(None) if env.since(due) <= self.request_limit() => {
                     if due >= fence_at {
+                        silence.end();
                         return Ok(None);
+                    }
+                    if is_count_shared && is_overdue() {
+                        let at_least = env.now() + last.grace(&self.bucket);
+                        deadline = silence.share(deadline).await.max(at_least).min(deadline);
                     }
                 }
                 // The time since the last look does not count, and a node that was kept from the

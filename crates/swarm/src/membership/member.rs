@@ -17,6 +17,7 @@ use crate::jobs::garbage::PastJobs;
 use crate::membership::boards::{self, KnownBoards};
 use crate::membership::fence::{Fencer, Watcher};
 use crate::membership::lease::{Beat, Holder};
+use crate::membership::pace;
 use crate::membership::pin::{self, PinCloser};
 use crate::membership::roster::RosterChain;
 use crate::{
@@ -27,6 +28,8 @@ use crate::{
 /// How many punctual neighbours a node watches. Late ones are watched on top of these, so that a
 /// run of dead neighbours is fenced together rather than one lease time after another.
 const NEIGHBOURS: usize = 2;
+/// A swarm whose idle nodes beat at their fastest lists its dead within two minutes, even if two watchers die.
+const NEIGHBOURS_IN_SMALL_SWARM: usize = 3;
 const MOST_WATCHED: usize = 256;
 const CONCURRENT_READS: usize = 64;
 /// How long a bill is kept, for each node that had to be read. Asking without end costs $5 a month.
@@ -422,9 +425,11 @@ impl Shared {
         let this_node = self.lease.lock().node();
         let after = roster.alive().filter(|node| node.id > this_node);
         let before = roster.alive().filter(|node| node.id < this_node);
+        let is_small = pace::is_small_swarm(roster.alive().count());
+        let neighbours = if is_small { NEIGHBOURS_IN_SMALL_SWARM } else { NEIGHBOURS };
         let mut punctual = 0;
         let ring = after.chain(before).take(MOST_WATCHED).take_while(|node| {
-            let wanted = punctual < NEIGHBOURS;
+            let wanted = punctual < neighbours;
             punctual += usize::from(!overdue.contains(&node.id));
             wanted
         });

@@ -9,3 +9,4 @@ pub(crate) mod node;
 pub(crate) mod pace;
 pub(crate) mod pin;
 pub(crate) mod roster;
+mod silence;

@@ -20,6 +20,11 @@ pub(crate) const FASTEST_URGENT: Duration = Duration::from_secs(2);
 const SLOWEST_URGENT: Duration = Duration::from_secs(4);
 const URGENT_PER_NODE: Duration = Duration::from_millis(10);
 
+/// Whether so many `nodes` are within the swarm's allowance, however fast idle ones beat.
+pub(crate) fn is_small_swarm(nodes: usize) -> bool {
+    IDLE_PER_NODE * nodes as u32 <= FASTEST_IDLE
+}
+
 impl MemberConfig {
     /// The time until the next heartbeat of a `node` of this `age`.
     ///

@@ -86,9 +86,37 @@ async fn a_dead_node_is_listed_as_such_within_two_minutes() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a dead node is listed as alive after 120 s")]
 async fn a_dead_node_is_listed_as_such_within_two_minutes_though_its_watchers_die() {
     is_listed_as_dead_within_two_minutes(Profile::near(), true).await;
+}
+
+/// The state of the first node after two minutes, in which all others are killed and replaced every 30 s.
+async fn state_among_restarts(mut swarm: Swarm, leap: Duration) -> NodeState {
+    let first = swarm.members[0].lease().node();
+    for _ in 0..4 {
+        swarm.members.truncate(1);
+        swarm.store.leap(leap);
+        for _ in 0..7 {
+            swarm.members.push(swarm.join_one());
+        }
+        sleep(seconds(30)).await;
+    }
+    let listed: Vec<apiary_swarm::Node> = serde_json::from_value(swarm.last_roster()).unwrap();
+    listed.iter().find(|node| node.id == first).unwrap().state
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_node_is_listed_as_such_though_no_watcher_lives_for_a_lease_time() {
+    let swarm = Swarm::start(8, Profile::near(), None).await;
+    sleep(seconds(20)).await;
+    swarm.links[0].cut();
+    assert_eq!(state_among_restarts(swarm, Duration::ZERO).await, NodeState::Expired);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_node_outlives_watchers_that_keep_restarting_while_the_stores_clock_leaps() {
+    let swarm = Swarm::start(8, Profile::hostile(), None).await;
+    assert_eq!(state_among_restarts(swarm, seconds(90)).await, NodeState::Alive);
 }
 
 #[tokio::test(start_paused = true)]
