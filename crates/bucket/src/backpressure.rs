@@ -5,6 +5,8 @@
 //! the store slow lets only a few of its [deferrable](crate::Bucket::giving_way) reads be under way at
 //! once, and the fewer the slower it is. The rest wait at the node, where writes and heartbeats pass
 //! them. The store stays busy, so little is lost if it was slow for some other reason.
+//!
+//! A node and its query worker share that room: each has half while the other is using any.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -34,6 +36,8 @@ pub(crate) struct Backpressure {
     env: Env,
     reads: Mutex<Reads>,
     room: Arc<Semaphore>,
+    /// Reads wait here first, so that each takes the share that is due when its turn comes.
+    queue: tokio::sync::Mutex<()>,
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +50,10 @@ struct Reads {
     median: Duration,
     /// How slow another process of this node finds the store.
     reported: Duration,
+    /// Whether that process is using its half of the room.
+    is_room_shared: bool,
+    /// Until when this one keeps its own half, having sent a deferrable read.
+    keeps_room_until: Option<Moment>,
 }
 
 /// A read that is being timed, until this is dropped.
@@ -79,6 +87,7 @@ impl Backpressure {
             env,
             reads: Mutex::default(),
             room: Arc::new(Semaphore::new(PERMITS as usize)),
+            queue: tokio::sync::Mutex::default(),
         }
     }
 
@@ -94,6 +103,15 @@ impl Backpressure {
         self.reads.lock().reported = slowness.unwrap_or_default();
     }
 
+    pub(crate) fn share_room(&self, is_shared: bool) {
+        self.reads.lock().is_room_shared = is_shared;
+    }
+
+    pub(crate) fn is_using_room(&self) -> bool {
+        self.room.available_permits() < PERMITS as usize
+            || self.reads.lock().keeps_room_until > Some(self.env.now())
+    }
+
     /// How long a read now takes, if the store is slow.
     pub(crate) fn slowness(&self) -> Option<Duration> {
         let Reads { unanswered, median, reported, .. } = &*self.reads.lock();
@@ -105,8 +123,18 @@ impl Backpressure {
 
     /// Waits until a deferrable read may be sent. Keep the result until it has been answered.
     pub(crate) async fn give_way(&self) -> Option<OwnedSemaphorePermit> {
-        let at_once = MOST_AT_ONCE * SLOW.div_duration_f64(self.slowness()?).powi(2);
-        let share = f64::from(PERMITS) / at_once.max(FEWEST_AT_ONCE);
+        self.slowness()?;
+        let turn = async {
+            let _first = self.queue.lock().await;
+            let slowness = self.slowness()?;
+            let at_once = MOST_AT_ONCE * SLOW.div_duration_f64(slowness).powi(2);
+            let processes = if self.reads.lock().is_room_shared { 2 } else { 1 };
+            let share = f64::from(PERMITS * processes) / at_once.max(FEWEST_AT_ONCE);
+            let turn = self.room.clone().acquire_many_owned(share as u32).await.ok();
+            // The other process may have filled the room just before. It makes up for that after this read.
+            self.reads.lock().keeps_room_until = Some(self.env.now() + slowness * 2);
+            turn
+        };
         let recovered = async {
             while self.slowness().is_some() {
                 self.env.sleep(SLOW * 2).await;
@@ -114,7 +142,7 @@ impl Backpressure {
         };
         tokio::select! {
             biased;
-            turn = self.room.clone().acquire_many_owned(share as u32) => turn.ok(),
+            turn = turn => turn,
             () = recovered => None,
         }
     }

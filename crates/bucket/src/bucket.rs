@@ -154,7 +154,7 @@ impl Bucket {
         let shared = Shared {
             backend: Box::new(backend),
             backpressure: Backpressure::new(clock.env().clone()),
-            pacer: Arc::new(Pacer::new(clock.env().clone())),
+            pacer: Arc::new(Pacer::new(clock.clone())),
             doubled_reads: Semaphore::new(DOUBLED_READS_AT_ONCE),
             early_hedges: Semaphore::new(EARLY_HEDGES_AT_ONCE),
             clock,

@@ -101,10 +101,10 @@ impl Bucket {
     ) -> Result<Written> {
         self.unless_away()?;
         let key: Arc<str> = key.into();
-        let (is_bulk, progress) = (self.flow().is_some(), Progress::default());
+        let progress = Progress::default();
         let upload = Upload::new(bytes, &self.shared.pacer, self.flow(), &progress);
         let body_bytes = upload.bytes.len();
-        let put = self.request_with(Verb::Put, body_bytes, Some(progress.clone()), move |shared| {
+        let attempt = move |shared: Arc<Shared>| {
             let (key, upload) = (key.clone(), upload.clone());
             async move {
                 match shared.backend.put(&key, upload, condition).await? {
@@ -126,16 +126,22 @@ impl Bucket {
                     }
                 }
             }
-        });
-        if !is_bulk {
-            return put.await;
-        }
-        let measure = self.shared.pacer.measure_during(&progress, || self.time_an_empty_read());
-        tokio::select! {
-            biased;
-            written = put => written,
-            never = Box::pin(measure) => never,
-        }
+        };
+        let Some(flow) = self.flow().cloned() else {
+            return self.request_with(Verb::Put, body_bytes, Some(progress), attempt).await;
+        };
+        // A caller that is not polled for a while would keep its turn from all others.
+        let bucket = self.clone();
+        self.spawn(async move {
+            let pacer = &bucket.shared.pacer;
+            let put = bucket.request_with(Verb::Put, body_bytes, Some(progress.clone()), attempt);
+            tokio::select! {
+                biased;
+                written = pacer.upload_in_turn(&flow, body_bytes, &progress, put) => written,
+                never = pacer.measure_during(&progress, || bucket.time_an_empty_read()) => never,
+            }
+        })
+        .await
     }
 
     async fn time_an_empty_read(&self) -> Option<Duration> {

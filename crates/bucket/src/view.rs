@@ -12,7 +12,9 @@ use crate::identity::Landmark;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct StoreView {
     slowness: Option<Duration>,
+    is_giving_way: bool,
     reads: Option<ReadTimes>,
+    free_delay: Option<Duration>,
     landmark: Option<Landmark>,
     idle_connections: Option<usize>,
 }
@@ -23,16 +25,30 @@ impl Bucket {
         let (slowness, idle_connections) = (self.slowness(), self.idle_connections());
         StoreView {
             slowness,
+            is_giving_way: self.is_giving_way(),
             reads: self.read_times(),
+            free_delay: self.shared.pacer.free_delay(),
             landmark: self.landmark(),
             idle_connections,
         }
     }
 
+    /// Whether the store is slow, and this process is making reads that [give way](Bucket::giving_way).
+    pub fn is_giving_way(&self) -> bool {
+        self.backpressure().is_using_room()
+    }
+
+    /// Notes whether the node's other process [is](Bucket::is_giving_way). If so, this one sends half as many.
+    pub fn note_other_process_giving_way(&self, is_giving_way: bool) {
+        self.backpressure().share_room(is_giving_way);
+    }
+
     /// Goes by `view` as well as by what this handle sees for itself.
     pub fn adopt(&self, view: StoreView) {
         self.backpressure().note_reported(view.slowness);
+        self.note_other_process_giving_way(view.is_giving_way);
         view.reads.into_iter().for_each(|reads| self.adopt_read_times(reads));
+        self.shared.pacer.note_reported_free_delay(view.free_delay);
         view.landmark.into_iter().for_each(|landmark| self.identify_by(landmark));
         if let Some(count) = view.idle_connections.filter(|&it| Some(it) != self.idle_connections())
         {

@@ -308,3 +308,37 @@ async fn a_scan_goes_on_at_once_after_its_node_was_paused() {
     println!("paused for 45 s: {:.1?}", env.since(began));
     assert!(env.since(began) < Duration::from_secs(53));
 }
+
+#[tokio::test(start_paused = true)]
+async fn on_a_slow_store_a_node_and_its_worker_have_two_reads_under_way_between_them() {
+    let delay = Duration::from_millis(2_500);
+    for (readers, pause) in [(0, Duration::ZERO), (1, delay * 3), (20, Duration::ZERO)] {
+        let store = SimStore::new(0, Profile { median: delay, p99: delay, ..Profile::default() });
+        let (env, node, worker) = (store.env(), store.connect().0, store.connect().0);
+        let read = async |bucket: &Bucket, pause| loop {
+            bucket.giving_way().get("job").await.unwrap();
+            env.sleep(env.jitter(pause)).await;
+        };
+        let report = async {
+            loop {
+                worker.adopt(node.view());
+                node.note_other_process_giving_way(worker.is_giving_way());
+                env.sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let count = async {
+            env.sleep(delay * 16).await;
+            let before = store.usage().gets;
+            env.sleep(delay * 100).await;
+            (store.usage().gets - before) as f64 / 100.0
+        };
+        let of_node = join_all((0..20).map(|_| read(&node, Duration::ZERO)));
+        let of_worker = join_all((0..readers).map(|_| read(&worker, pause)));
+        let under_way = tokio::select! {
+            biased;
+            under_way = count => under_way,
+            _ = futures::future::join3(report, of_node, of_worker) => unreachable!(),
+        };
+        assert!((1.4..2.05).contains(&under_way), "{under_way} with {readers} in the worker");
+    }
+}

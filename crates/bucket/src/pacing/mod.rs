@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::upload::{Progress, Upload};
 use self::window::{Answer, BaseDelay, Window};
+use crate::store_clock::StoreClock;
 use crate::{Env, Moment, Watched};
 
 /// A board's share of what a rural link carries in one round trip.
@@ -38,19 +39,28 @@ const REQUEST_BYTES: u64 = 8 << 10;
 /// An upload is handed over in slices that take about this long, and are no smaller than this.
 const SLICE_TIME: Duration = Duration::from_millis(20);
 const SHORTEST_SLICE_BYTES: u64 = 2 << 10;
+/// Small uploads may get this far ahead of the window, so that the outputs of a few tasks leave together.
+const SMALL_UPLOADS_AHEAD_BYTES: u64 = 16 << 10;
 
 /// A store that answers this quickly is taken to be behind a wide link, until it shows otherwise.
 const NEAR: Duration = Duration::from_millis(50);
 
 /// Every board has given way long before a delay has lasted this long. So the delay is not of their
-/// making, and counts as the base delay from then on.
+/// making, and stands in for the base delay.
 const FOREIGN_DELAY_AFTER: Duration = Duration::from_secs(6);
+/// Boards that allow for a full queue keep it full, even once its cause has gone. So all of them forget a foreign
+/// delay together, when the store's clock shows a multiple of this.
+const FOREIGN_DELAY_PERIOD: Duration = Duration::from_secs(30);
+/// A near store that has turned slow is more likely to have a queue of its own.
+const FOREIGN_DELAY_IF_NEAR_FOR: Duration = Duration::from_secs(600);
 
 /// The transfers of one [bulk](crate::Bucket::bulk) handle.
 #[derive(Debug, Default)]
 pub(crate) struct Flow {
     /// Its reads wait here first, so that flows take turns at the window.
     queue: tokio::sync::Mutex<()>,
+    /// Held by the one upload of the flow that is handing over its body.
+    sending: tokio::sync::Mutex<()>,
     moved_bytes: AtomicU64,
 }
 
@@ -58,6 +68,7 @@ pub(crate) struct Flow {
 #[derive(Debug)]
 pub(crate) struct Pacer {
     env: Env,
+    clock: StoreClock,
     delays: Mutex<Delays>,
     moved_bytes: AtomicU64,
     downloads: Watched<Downloads>,
@@ -74,6 +85,11 @@ struct Delays {
     base: BaseDelay,
     /// This stands in for the base delay until enough requests have been timed.
     latest_median: Duration,
+    /// The base delay that another process of this node has found. A process that starts during a scan
+    /// never sees the link free.
+    reported_base: Option<Duration>,
+    /// A delay that giving way has not cured, and until when it stands in for the base delay.
+    foreign: Option<(Duration, Moment)>,
 }
 
 #[derive(Debug)]
@@ -111,10 +127,12 @@ impl Downloads {
 }
 
 impl Pacer {
-    pub(crate) fn new(env: Env) -> Pacer {
+    pub(crate) fn new(clock: StoreClock) -> Pacer {
+        let env = clock.env().clone();
         let (window, now) = (Window::new(FIRST_DOWNLOAD_WINDOW_BYTES), env.now());
         Pacer {
             env,
+            clock,
             delays: Mutex::default(),
             moved_bytes: AtomicU64::default(),
             downloads: Watched::new(Downloads { window, bytes_in_flight: 0, not_before: now }),
@@ -131,7 +149,20 @@ impl Pacer {
         delays.latest_median = median;
         if is_reliable {
             delays.base.note_median(median, self.env.now());
+            if let Some((foreign, _)) = &mut delays.foreign {
+                *foreign = median.min(*foreign);
+            }
         }
+    }
+
+    /// The median time of a read when the link is free, once that is known.
+    pub(crate) fn free_delay(&self) -> Option<Duration> {
+        let delays = self.delays.lock();
+        delays.base.get().into_iter().chain(delays.reported_base).min()
+    }
+
+    pub(crate) fn note_reported_free_delay(&self, delay: Option<Duration>) {
+        self.delays.lock().reported_base = delay;
     }
 
     pub(crate) fn note_moved(&self, flow: &Flow, bytes: usize) {
@@ -151,8 +182,9 @@ impl Pacer {
     }
 
     fn base_delay(&self) -> Duration {
-        let delays = self.delays.lock();
-        delays.base.get().unwrap_or(delays.latest_median)
+        let (free, delays) = (self.free_delay(), self.delays.lock());
+        let foreign = delays.foreign.filter(|&(_, until)| self.env.now() < until);
+        foreign.map(|(delay, _)| delay).or(free).unwrap_or(delays.latest_median)
     }
 
     /// Waits until some of `wanted_bytes` may be asked for.
@@ -199,10 +231,53 @@ impl Pacer {
         let now = self.env.now();
         window.note_answer(answer, self.base_delay(), now);
         if window.slow_for(now) > FOREIGN_DELAY_AFTER {
-            let base = &mut self.delays.lock().base;
-            *base = BaseDelay::default();
-            base.note_median(window.round_trip(), now);
+            let until = match self.free_delay().is_some_and(|delay| delay >= NEAR) {
+                true => self.clock.next_tick(FOREIGN_DELAY_PERIOD, now),
+                false => now + FOREIGN_DELAY_IF_NEAR_FOR,
+            };
+            self.delays.lock().foreign = Some((window.round_trip(), until));
         }
+    }
+
+    /// Makes the request `put`, whose body has so many `bytes`, in its turn.
+    ///
+    /// A full queue is shared out by connection, so a write gets the less of it the more uploads are open. The
+    /// large uploads of a flow therefore hand over their bodies one after another. A small one is sent whole.
+    pub(crate) async fn upload_in_turn<T>(
+        &self,
+        flow: &Flow,
+        bytes: usize,
+        progress: &Progress,
+        put: impl Future<Output = T>,
+    ) -> T {
+        if bytes <= upload::UNSLICED_BYTES {
+            progress.held_back_by(self.room_for_small_upload(bytes as u64)).await;
+            return put.await;
+        }
+        if self.is_near() {
+            return put.await;
+        }
+        let (turn, mut put) = (flow.sending.lock().await, std::pin::pin!(put));
+        tokio::select! {
+            biased;
+            written = &mut put => return written,
+            () = progress.until_sent_or_stalled(&self.env) => drop(turn),
+        }
+        put.await
+    }
+
+    async fn room_for_small_upload(&self, bytes: u64) {
+        let mut due = self.upload_queue.lock().await;
+        let time_for = |bytes| {
+            let mut window = self.upload_window.lock();
+            window.note_use(self.base_delay(), self.is_near(), self.env.now());
+            window.time_for(bytes)
+        };
+        let earliest = due.earlier_by(time_for(SMALL_UPLOADS_AHEAD_BYTES));
+        if earliest > self.env.now() + SLICE_TIME / 10 {
+            self.env.sleep_until(earliest).await;
+        }
+        *due = self.env.now().max(*due) + time_for(bytes);
     }
 
     /// Waits until some of the next `most_bytes` of an upload may be sent, and says how many.

@@ -133,10 +133,12 @@ impl Worker {
         let Shared { bucket, reported_usage, load, .. } = &*self.shared;
         let mut reported = reported_usage.lock().await;
         let client = Client::new(self.clone(), Account::default());
-        let Ok((new_load, usage, lost)) = client.call(Report(bucket.view())).await else {
+        let Ok((new_load, usage, lost, is_giving_way)) = client.call(Report(bucket.view())).await
+        else {
             return false;
         };
         bucket.add_usage(usage - std::mem::replace(&mut *reported, usage));
+        bucket.note_other_process_giving_way(is_giving_way);
         load.lock().0 = new_load;
         if let Some(restorer) = self.shared.restorer.get().and_then(Weak::upgrade) {
             lost.iter().for_each(|key| restorer.report(key));
@@ -210,16 +212,21 @@ impl Worker {
 pub(super) struct Report(StoreView);
 
 impl Call for Report {
-    type Reply = (Load, Usage, BTreeSet<Arc<str>>);
+    type Reply = (Load, Usage, BTreeSet<Arc<str>>, bool);
 
     async fn run(self, cx: Context) -> Result<Self::Reply> {
         let resources = cx.resources();
         let lost_copies = resources.reader.take_lost_copies();
         if cx.shares_the_nodes_bucket() {
-            return Ok((resources.load(), Usage::default(), lost_copies));
+            return Ok((resources.load(), Usage::default(), lost_copies, false));
         }
         resources.bucket.adopt(self.0);
-        Ok((resources.load(), resources.bucket.usage(), lost_copies))
+        Ok((
+            resources.load(),
+            resources.bucket.usage(),
+            lost_copies,
+            resources.bucket.is_giving_way(),
+        ))
     }
 }
 

@@ -103,7 +103,11 @@ struct Outcome {
 }
 
 async fn run(name: &str, scan: Scan) -> Outcome {
-    let store = SimStore::new(1, Profile::rural());
+    run_with_seed(name, scan, 1).await
+}
+
+async fn run_with_seed(name: &str, scan: Scan, seed: u64) -> Outcome {
+    let store = SimStore::new(seed, Profile::rural());
     store.connect().0.put("data", vec![0; MB as usize].into()).await.unwrap();
     let site = || Site::new(100.0, 15.0, secs(0.25));
     let (sheds, runs) = ([site(), site()], Arc::default());
@@ -171,9 +175,15 @@ async fn nodes_that_have_their_data_do_not_race_those_that_are_fetching_it() {
 async fn a_cold_scan_fetches_little_twice_and_nodes_with_links_of_their_own_take_more_of_it() {
     let cold = Scan { tasks_per_node: 4, task_mb: 15, card_ms: |_| None, ..WARM };
     let even = run("cold", cold).await;
-    let uneven = run("cold, with four more links", Scan { own_links: 4, ..cold }).await;
+    let mut uneven_wait = Duration::ZERO;
+    for seed in 1..=3 {
+        let scan = Scan { own_links: 4, ..cold };
+        uneven_wait += run_with_seed("cold, with four more links", scan, seed).await.wait / 3;
+    }
     assert!(even.fetched_mb < NODES as u64 * 60 * 115 / 100);
-    assert!(uneven.wait < even.wait.mul_f64(0.65));
+    let on_two_links = secs((NODES * 60) as f64 / 25.0);
+    assert!(even.wait < on_two_links.mul_f64(1.35));
+    assert!(uneven_wait < on_two_links.mul_f64(0.86));
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,6 +21,7 @@ mod repair;
 mod returns;
 mod statements;
 mod strangers;
+mod thin_links;
 mod transactions;
 mod upserts;
 mod writes;
