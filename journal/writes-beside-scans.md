@@ -37,8 +37,8 @@ Forgetting a delay took a scan of a near store that had turned slow to 50 s, whe
 
 ## A committer that is held up
 
-When listings are slow, the committer probes every write queue up to ten times a second. For 300 of them on a rural link that is a quarter of its uplink, and it went on while the committer was stuck.
-Once a version has taken 1.5 s, each is now probed every 2 s.
+When listings are slow, the committer probes every write queue up to ten times a second. For 300 of them on a rural link that is a quarter of its uplink, and it goes on while the committer is stuck.
+The commit "Probe write queues seldom while a version is held up" probed each only every 2 s once a version had taken 1.5 s. It was removed, since the longest write of 1,000 nodes on a saturated store rose from 2.1 to 3.2 s, past its test's limit.
 
 ## What gained nothing
 

@@ -152,7 +152,6 @@ impl Committer<'_> {
         let mut waiting_bytes: usize =
             self.waiting.iter().map(|found| found.commit_request.size_bytes()).sum();
         let mut paced = None;
-        self.queue_poller.note_version_begun(None);
         while waiting_bytes < self.load_bytes {
             if self.waiting.len() >= CROWD || self.left_over > 0 {
                 deadline = env.now();
@@ -175,7 +174,6 @@ impl Committer<'_> {
         if self.left_over == 0 {
             self.last_round = Some(env.now());
         }
-        self.queue_poller.note_version_begun(Some(env.now()));
         !self.waiting.is_empty() || self.sealing.is_some()
     }
 

@@ -35,10 +35,6 @@ use crate::{Error, Result, TableName};
 const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
-/// Once a version has taken this long, probes slow down with it. What they find would only wait, and those of
-/// hundreds of write queues take much of the uplink that the version needs.
-const SLOW_VERSION: Duration = Duration::from_millis(1_500);
-const SLOWEST_PROBE_MEANWHILE: Duration = Duration::from_secs(2);
 const MOST_READ_AHEAD: u64 = 8;
 /// How many commit requests a listing is checked against.
 const WITNESSES: usize = 32;
@@ -59,8 +55,6 @@ struct Shared {
     found: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
     listing: Mutex<Listing>,
-    /// When the committer began the version that it is working on.
-    version_begun: apiary_bucket::Watched<Option<Moment>>,
 }
 
 /// A commit request on its way to the committer, and its place in the queue.
@@ -126,8 +120,7 @@ impl QueuePoller {
         let (found, receiver) = mpsc::unbounded_channel();
         let table = start.table.clone();
         let room = Arc::new(Semaphore::new(QUEUE_BYTES));
-        let (listing, version_begun) = Default::default();
-        let shared = Arc::new(Shared { bucket, table, found, room, listing, version_begun });
+        let shared = Arc::new(Shared { bucket, table, found, room, listing: Mutex::default() });
         let write_queues = Arc::new(WriteQueues {
             shared: shared.clone(),
             start,
@@ -172,11 +165,6 @@ impl QueuePoller {
         searches.push(bucket.spawn(self.write_queues.clone().list()));
     }
 
-    /// Notes when the committer began its present version, or that it is waiting for commit requests.
-    pub(crate) fn note_version_begun(&self, at: Option<Moment>) {
-        self.shared.version_begun.change(|begun| *begun = at);
-    }
-
     /// How many write queues have been used of late.
     pub(crate) fn write_queues_awake(&self) -> usize {
         self.write_queues.awake()
@@ -184,11 +172,12 @@ impl QueuePoller {
 
     /// Whether some commit request is known to be in its write queue, and is still being read.
     pub(crate) fn expects_more(&self) -> bool {
+        let is_expected = |clues: &Clues| clues.next < clues.filled_below;
         self.write_queues
             .watched
             .lock()
             .values()
-            .any(|(write_queue, _)| write_queue.clues.lock().is_expected())
+            .any(|(write_queue, _)| is_expected(&write_queue.clues.lock()))
     }
 }
 
@@ -344,13 +333,6 @@ impl Shared {
                 Some(pause) => drop(env.timeout(pause, write_queue.wake.notified()).await),
                 None => write_queue.wake.notified().await,
             }
-            let begun = self.version_begun.read(|&begun| begun);
-            if begun.is_some_and(|at| env.since(at) > SLOW_VERSION)
-                && !write_queue.clues.lock().is_expected()
-            {
-                let ended = self.version_begun.until(|now| (*now != begun).then_some(()));
-                env.timeout(SLOWEST_PROBE_MEANWHILE, ended).await;
-            }
         }
     }
 
@@ -453,11 +435,6 @@ impl Shared {
 }
 
 impl Clues {
-    /// Whether the slot that is being probed is known to be filled.
-    fn is_expected(&self) -> bool {
-        self.next < self.filled_below
-    }
-
     fn is_awake(&self, now: Moment) -> bool {
         self.rhythm.is_some_and(|rhythm| now - rhythm.last < REST_AFTER)
     }

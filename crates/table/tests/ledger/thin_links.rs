@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Profile, SimStore, Site};
-use apiary_bucket::{Bucket, Env, Verb};
+use apiary_bucket::{Bucket, Env};
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{Append, Error, IdempotencyKey, Tables};
 use arrow::array::{ArrayRef, Float64Array, RecordBatch};
 use bytes::Bytes;
 use futures::future::join_all;
 
-use crate::farm::{farm, readings, seconds};
+use crate::farm::{readings, seconds};
 
 const BOARDS_PER_SHED: usize = 17;
 const WRITES_PER_SECOND: u32 = 50;
@@ -176,27 +176,4 @@ async fn the_backlog_of_a_minutes_outage_clears_within_seconds_beside_scans_and_
             .waits()
             .await;
     assert!(waits.cleared_after < seconds(15));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_committer_that_is_held_up_seldom_probes_the_write_queues() {
-    let (store, nodes) = farm(0, Profile::near(), 40).await;
-    for batch in (0..2).map(|round| round * 400) {
-        let writes = (0..).zip(&nodes).map(|(number, node)| node.write(batch + number * 10));
-        futures::future::try_join_all(writes).await.unwrap();
-    }
-    let id = crate::farm::Audit::of(&store).committers.pop().unwrap();
-    let committer = nodes.iter().find(|node| node.id().to_string() == id).unwrap();
-    committer.link.hold_back(|verb, key| verb == Verb::List || key.contains("/data/"));
-    let count = async {
-        store.env().sleep(seconds(3)).await;
-        let before = committer.bucket().usage().gets;
-        store.env().sleep(seconds(8)).await;
-        committer.link.heal();
-        (committer.bucket().usage().gets - before) / 8
-    };
-    let (ack, gets_per_second) = futures::join!(committer.write(1_000), count);
-    println!("{gets_per_second} GETs a second");
-    // Probing 39 write queues at the usual rate would take 300.
-    assert!(ack.is_ok() && gets_per_second < 100);
 }
