@@ -38,11 +38,11 @@ Forgetting a delay took a scan of a near store that had turned slow to 50 s, whe
 ## A committer that is held up
 
 When listings are slow, the committer probes every write queue up to ten times a second. For 300 of them on a rural link that is a quarter of its uplink, and it goes on while the committer is stuck.
-The commit "Probe write queues seldom while a version is held up" probed each only every 2 s once a version had taken 1.5 s. It was removed, since the longest write of 1,000 nodes on a saturated store rose from 2.1 to 3.2 s, past its test's limit.
+`599ffb1` probed each only every 2 s once a version had taken 1.5 s, which took 68 GETs a second for 197 among 40 writers. It was removed, since the longest write of 1,000 nodes on a saturated store rose from 2.1 to 3.2 s, past its test's limit.
 
 ## What gained nothing
 
-The commit "Try more patient writers, larger versions and fewer polls behind thin links" has these, and the next removes them.
+`5f35577` has these, and the next removes them.
 
 | tried | without | with |
 | --- | --- | --- |
