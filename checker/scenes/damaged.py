@@ -198,4 +198,4 @@ def _try(stage: Stage, lab: Lab, original: Original, kind: str, key: str, harmed
         use("repaired", lab.token_command("create", "anew", "--scope", "admin", "--bucket", bucket))
     else:
         use("repaired")
-    shutil.rmtree(copy)
+    shutil.rmtree(copy, ignore_errors=True)  # A request of the killed node may still be landing.
