@@ -42,7 +42,7 @@ We had guessed that these bytes would be ten times worse for each link at 700 bo
 ## What changed
 
 - **The job says how much a result may hold,** from how many nodes will fetch it, and a part holds nothing. That is nearly all of the gain in bytes. A stage that answers the job if it is small keeps its 3 MiB,
-  so the usual `GROUP BY` on up to 64 nodes still makes one trip. Other stages pay two round trips.
+  so the usual `GROUP BY` on up to 64 nodes still makes one trip. Other stages pay two round trips. A relayed stage has 1 MiB: with 3, its results were inline at 140 boards, and chains took 276 MB where they now take 31.
 - **The nodes of all later stages count as a stage's readers.** Those of a second scan used to poll the first one's manifest as quickly as if they were 64. That is the fall in GETs of manifests.
 - **Only two nodes watch a task that reports progress.** The third in line and the adopters just read its reports. GETs of leases fell from 3,800 to 2,400 at 70 boards, where tasks gain adopters faster.
 - **A sweep keeps only the keys of jobs that it may delete.** It still lists all, about four pages for each scan of 700 tasks. We did not measure this.

@@ -10,7 +10,7 @@ use super::{Assignment, Part, Results, TaskId};
 const INLINE_BYTES_OF_A_STAGE: usize = 3 << 20;
 /// Any result is fetched by about so many nodes: its reader, the client's node, and those that stand by.
 const USUAL_READERS: usize = 8;
-/// What all nodes together fetch of a stage that more of them wait for.
+/// What all nodes together fetch of a stage that more of them wait for, or that is relayed.
 const INLINE_BYTES_FOR_MANY: usize = 8 << 20;
 
 impl Assignment {
@@ -28,11 +28,14 @@ impl Assignment {
 }
 
 fn inline_bytes(view: &View, stage: usize) -> usize {
-    let of_stage = match view.job.whole_readers(stage) {
-        readers if readers <= USUAL_READERS || view.plan.ends_if_small(stage) => {
-            INLINE_BYTES_OF_A_STAGE
-        }
-        readers => INLINE_BYTES_FOR_MANY / readers,
+    let readers = view.job.whole_readers(stage);
+    let is_relayed = readers == 0 && view.job.is_read(stage);
+    let of_stage = if is_relayed {
+        INLINE_BYTES_FOR_MANY / USUAL_READERS
+    } else if readers <= USUAL_READERS || view.plan.ends_if_small(stage) {
+        INLINE_BYTES_OF_A_STAGE
+    } else {
+        INLINE_BYTES_FOR_MANY / readers
     };
     of_stage / view.width(stage).unwrap_or(view.job.placement.tasks(stage)).max(1)
 }
