@@ -41,10 +41,22 @@ pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey
         let being_read = member.pins_of_nodes().await?;
         folders.retain(|job, _| !being_read.contains(&job.folder()));
     }
+    // A job that has no slots yet may be joined before it is deleted, and must be known for swept too.
+    let has_nonce = |key: &String| JobKey::parse(key).is_some_and(|(_, nonce)| nonce.is_some());
+    let bare = folders
+        .iter()
+        .filter(|(job, keys)| keys.contains(&job.job()) && !keys.iter().any(has_nonce));
+    let mut nonces = BTreeSet::new();
+    for key in Vec::from_iter(bare.map(|(job, _)| *job)) {
+        // The listing may be stale, and the id have gone to a new job.
+        nonces.extend(
+            read_job(member, key).await?.filter(|job| job.submitted < old).map(|job| job.nonce),
+        );
+    }
     let mut keys: Vec<_> = folders.into_values().flatten().collect();
     keys.sort_unstable();
     // A job that no node took a task of has slots too, such as the one that says it was cancelled.
-    let nonces = keys.iter().filter_map(|key| JobKey::parse(key)?.1).collect();
+    nonces.extend(keys.iter().filter_map(|key| JobKey::parse(key)?.1));
     Ok(Survey { boards, nonces, keys })
 }
 

@@ -112,3 +112,17 @@ async fn a_finished_job_keeps_its_pins_until_it_is_swept_if_a_joiner_would_need_
     swarm.env().sleep(secs(200.0)).await;
     assert_eq!((pins().await.len(), swarm.store.contents("jobs/").len()), (0, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_is_swept_before_it_has_any_slot_is_not_revived() {
+    let swarm = Swarm::start(0, Profile::near(), 4).await;
+    let _sweeping = sweep(&swarm, 1..4);
+    (0..4).for_each(|node| {
+        swarm.node(node).link.refuse(|verb, key| verb == Verb::Put && key.contains("/tasks/"))
+    });
+    let job = swarm.submit(0, "q", Sum::of(8, 1.0)).await;
+    assert_eq!(swarm.store.contents("jobs/").len(), 1);
+    swarm.env().sleep(secs(400.0)).await;
+    assert_eq!(swarm.store.contents("jobs/").len(), 0);
+    assert_eq!(job.confirm().await, Err(Error::Swept));
+}
