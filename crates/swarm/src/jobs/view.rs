@@ -53,8 +53,8 @@ impl Pace {
     fn pause(self, waited: Duration, gets: usize) -> Duration {
         match self {
             Pace::Eager => (waited / 24)
-                .max(PAUSE_PER_GET * gets as u32)
-                .clamp(Duration::from_millis(5), Duration::from_millis(500)),
+                .clamp(Duration::from_millis(5), Duration::from_millis(500))
+                .max((PAUSE_PER_GET * gets as u32).min(Duration::from_secs(1))),
             Pace::Lazy => (waited / 4).clamp(Duration::from_millis(500), Duration::from_secs(2)),
         }
     }
