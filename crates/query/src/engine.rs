@@ -26,7 +26,7 @@ use datafusion::execution::SessionState;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt};
 
-use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm};
+use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone};
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Planned};
 use crate::planning::Plan;
@@ -351,7 +351,8 @@ impl Engine {
         let (Some(swarm), Some(_)) = (&self.swarm, &request.query_id) else { return Ok(answer) };
         let read_snapshot = async {
             match rewrites.is_posted() {
-                true => swarm.read_snapshot(&as_a_job(request, rewrites)).await,
+                true => (swarm.read_snapshot(&as_a_job(request, rewrites)).await)
+                    .map_err(|error| outlasted_if_gone(error, rewrites)),
                 false => Ok(planned),
             }
         };
@@ -436,7 +437,12 @@ impl Engine {
                 Some(swarm) if rewrites.has_abandoned_versions() => {
                     swarm.later_read_snapshot(request).await?
                 }
-                Some(swarm) => swarm.read_snapshot(request).await?,
+                Some(swarm) => match swarm.read_snapshot(request).await {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {
+                        swarm.later_read_snapshot(request).await?
+                    }
+                    found => found?,
+                },
                 None => ReadSnapshot::default(),
             })
         };
@@ -530,7 +536,9 @@ impl Engine {
                 Err(error)
                     if error.kind() == ErrorKind::Damaged && error.lost_summary().is_none() =>
                 {
-                    let read_snapshot = swarm.read_snapshot(&as_a_job(request, rewrites)).await?;
+                    let read_snapshot = swarm.read_snapshot(&as_a_job(request, rewrites)).await;
+                    let read_snapshot =
+                        read_snapshot.map_err(|it| outlasted_if_gone(it, rewrites))?;
                     Err(noted(read_snapshot.explain(&self.tables, error).await))
                 }
                 outcome => outcome,

@@ -327,11 +327,9 @@ impl Swarm {
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
         let (outputs, snapshots) = tokio::join!(outputs, references.resolve(&self.tables));
         let outputs = outputs.map_err(Error::from);
-        // The job's pins may have come too late to keep the versions that it refers to.
         let mut errors = outputs.as_ref().err().into_iter().chain(snapshots.as_ref().err());
         if let Some(gone) = errors.find(|error| error.kind() == ErrorKind::NotFound) {
-            rewrites.abandon_versions();
-            return Err(Error::outlasted(gone.to_string()));
+            return Err(outlasted_if_gone(gone.clone(), rewrites));
         }
         let outputs = Arc::new(outputs?);
         rewrites.note_last_step();
@@ -354,6 +352,16 @@ impl Swarm {
         };
         Ok(Answer { versions, schema, stream: stream.boxed() })
     }
+}
+
+/// A job's pins may have come too late to keep the versions that it refers to. If that is the `error` of
+/// reading them, the query is to start again at others.
+pub(crate) fn outlasted_if_gone(error: Error, rewrites: &Rewrites) -> Error {
+    if error.kind() != ErrorKind::NotFound {
+        return error;
+    }
+    rewrites.abandon_versions();
+    Error::outlasted(error.to_string())
 }
 
 fn read_by(stage: &crate::distributed::Stage, input: usize) -> Input {
