@@ -24,6 +24,7 @@ Only the last was built. The other figures are arithmetic.
 
 With it, the witnesses of a loss go out with the versions, the newest files are fetched by guessed names in that round, and queries that arrive together share it.
 The last look for a query's job is made while it runs. It now counts for six round trips, where it was made after the first rows were ready.
+That was later undone: a job on quicker links was answered within those six, and 7 of 40 ids that were sent to two nodes got two answers.
 
 ## Measured
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Moment};
+use apiary_bucket::Bucket;
 use apiary_exec::buffers::{Buffer, Buffers};
 use apiary_exec::error::{Error, ErrorKind, Result, Retry};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -40,13 +40,6 @@ const SLOW: Duration = Duration::from_secs(1);
 
 /// Metrics are given without the latest from a worker that takes longer than this.
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
-
-/// A job takes more than this many round trips from being posted to being answered. So after a look
-/// finds no job for a query id, no job can answer that id for this long.
-const JOB_TAKES_ROUND_TRIPS: u32 = 6;
-/// How many times a running query repeats the look for a job with its id. On a distant store that
-/// covers about three seconds, and a longer query can afford one more round trip at its end.
-const MOST_LOOKS_FOR_A_JOB: usize = 10;
 
 /// Executes SQL on one node. Clones share everything.
 #[derive(Debug, Clone)]
@@ -273,7 +266,6 @@ impl Engine {
                         other => Ok(other),
                     }
                 };
-                let looked_at = self.bucket.env().now();
                 let found = tokio::try_join!(unless_answered, planned.map(Ok));
                 let (earlier, planned) = match found {
                     Ok((earlier, planned)) => (earlier?, planned),
@@ -290,53 +282,16 @@ impl Engine {
                     planned.as_ref().map_or(ReadSnapshot::default(), |(catalog, query)| {
                         catalog.read_snapshot(query.start_time)
                     });
-                let is_new = is_first && earlier.is_none() && id.is_some();
                 let run = Box::pin(async {
                     let outcome =
                         self.run(request, rewrites, earlier, planned, permit, take_id).await;
                     doubts.settle().await.and(outcome)
                 });
-                let (answer, has_no_job) = match is_new {
-                    true => self.watching_for_job(request, looked_at, run).await,
-                    false => (run.await, false),
-                };
-                let answer = answer?;
-                if has_no_job && !rewrites.is_posted() {
-                    return Ok(answer);
-                }
+                let answer = run.await?;
                 self.settle(request, rewrites, answer, read_snapshot).await
             }
             Statement::Write(write) => self.write(request, rewrites, write, permit).await,
         }
-    }
-
-    /// Returns the outcome of `run`, and whether a recent look has found no job with the id of
-    /// `request`. The caller's own look began at `looked_at` and found none. The look is repeated
-    /// while `run` is under way, so that a short query need not end with a round trip for it.
-    async fn watching_for_job<T>(
-        &self,
-        request: &Request,
-        mut looked_at: Moment,
-        run: impl Future<Output = T>,
-    ) -> (T, bool) {
-        let (env, holds_for) =
-            (self.bucket.env(), self.bucket.round_trip() * JOB_TAKES_ROUND_TRIPS);
-        let look_again = async {
-            for _ in 0..if self.bucket.is_near() { 1 } else { MOST_LOOKS_FOR_A_JOB } {
-                env.sleep_until(looked_at + holds_for / 2).await;
-                let began = env.now();
-                let Some(swarm) = &self.swarm else { break };
-                let Ok(None) = swarm.earlier(request).await else { break };
-                looked_at = began;
-            }
-            std::future::pending().await
-        };
-        let outcome = tokio::select! {
-            biased;
-            outcome = run => outcome,
-            never = look_again => never,
-        };
-        (outcome, env.since(looked_at) < holds_for)
     }
 
     /// Returns `answer`, unless a different one is recorded for this query id's job. `planned` is what
