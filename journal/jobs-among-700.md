@@ -18,24 +18,24 @@ The slowest board has 14.4 s of work for the first scans, and 4.8 for the last. 
 
 | three jobs on 700 boards | grows with | GETs before | after | MB before | after |
 | --- | --- | --- | --- | --- | --- |
-| the board | boards, up to a limit | 25,500 | 22,000 | 0.3 | 0.3 |
+| the board | boards, up to a limit | 25,500 | 22,300 | 0.3 | 0.3 |
 | the job | boards × boards | 2,100 | 2,100 | 136 | 136 |
-| tasks' chains | tasks × those that stand by | 127,100 | 110,600 | 891 | 36 |
-| manifests | boards of later stages × 40 relays | 67,600 | 43,800 | 2,534 | 13 |
+| tasks' chains | tasks × those that stand by | 127,100 | 111,500 | 891 | 36 |
+| manifests | boards of later stages × 40 relays | 67,600 | 37,200 | 2,534 | 13 |
 | outputs | tasks | 0 | 3,900 | 0 | 72 |
 | leases and floors | tasks × those that watch | 54,000 | 39,900 | 12 | 9 |
-| requests for parts, and progress reports | boards | 30,800 | 31,700 | 0 | 0.3 |
-| all, for an ordinary board | | 440 | 370 | 5.1 | 0.38 |
-| all, for an asked board | | 1,300 to 1,800 | 1,300 to 1,700 | 13 to 22 | 1.2 to 1.9 |
+| requests for parts, and progress reports | boards | 30,800 | 32,000 | 0 | 0.3 |
+| all, for an ordinary board | | 440 | 360 | 5.1 | 0.38 |
+| all, for an asked board | | 1,300 to 1,800 | 1,300 to 1,800 | 13 to 22 | 1.1 to 1.9 |
 
-PUTs rose from 17,600 to 20,900, which is half a cent more for each job. No job makes a listing.
+PUTs rose from 17,600 to 20,800, which is half a cent more for each job. No job makes a listing.
 
 | waits for the three, s | before | after |
 | --- | --- | --- |
 | 70 boards | 17.5, 29.3, 33.2 | 17.5, 19.1, 24.6 |
 | 70, losing a shed | 23.9, 40.6, 64.5 | 28.3, 30.9, 39.1 |
-| 700 boards | 18.9, 22.8, 29.6 | 19.1, 19.6, 27.6 |
-| 700, losing a shed | 28.2, 31.0, 39.4 | 28.3, 30.9, 39.2 |
+| 700 boards | 18.9, 22.8, 29.6 | 19.2, 20.2, 28.3 |
+| 700, losing a shed | 28.2, 31.0, 39.4 | 29.8, 32.2, 39.5 |
 
 We had guessed that these bytes would be ten times worse for each link at 700 boards. They were 89 MB a link, against 169 at 70: relays already keep a manifest to 64 results.
 
@@ -43,7 +43,7 @@ We had guessed that these bytes would be ten times worse for each link at 700 bo
 
 - **The job says how much a result may hold,** from how many nodes will fetch it, and a part holds nothing. That is nearly all of the gain in bytes. A stage that answers the job if it is small keeps its 3 MiB,
   so the usual `GROUP BY` on up to 64 nodes still makes one trip. Other stages pay two round trips. A relayed stage has 1 MiB: with 3, its results were inline at 140 boards, and chains took 276 MB where they now take 31.
-- **The nodes of all later stages count as a stage's readers.** Those of a second scan used to poll the first one's manifest as quickly as if they were 64. That is the fall in GETs of manifests.
+- **The nodes of all later stages count as a stage's readers.** Those of a second scan used to poll the first one's manifest as quickly as if they were 64. Now all of them make about 1,000 GETs a second. That is the fall in GETs of manifests.
 - **Only two nodes watch a task that reports progress.** The third in line and the adopters just read its reports. GETs of leases fell from 3,800 to 2,400 at 70 boards, where tasks gain adopters faster.
 - **A sweep keeps only the keys of jobs that it may delete.** It still lists all, about four pages for each scan of 700 tasks. We did not measure this.
 
