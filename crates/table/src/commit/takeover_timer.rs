@@ -17,6 +17,9 @@ pub(super) const PATIENCE: Duration = Duration::from_millis(1_200);
 /// Once `PATIENCE` has run out, the waiting writers' takeovers are spread over this long, so that
 /// they do not all race for one version.
 const STAGGER: Duration = Duration::from_millis(1_000);
+/// Both grow with each committer that has failed to answer a commit request, up to so many times. A new one
+/// can take seconds to read hundreds of write queues, and their writers would otherwise unseat each one before it had.
+const MOST_PATIENCE: u32 = 5;
 /// How long a commit request may be passed over by one committer that is alive. If a new one did not get this
 /// long too, the writers of a backlog would unseat each other before any had found the others' commit requests.
 const NEGLECT: Duration = Duration::from_secs(20);
@@ -37,6 +40,8 @@ pub(crate) struct TakeoverTimer {
     began: Moment,
     /// Who wrote the last version, and since when we have been waiting for that node.
     committer: Option<(NodeId, Moment)>,
+    /// How often the committer has changed during this wait.
+    takeovers: u32,
     /// The head of the ledger, and since when it has been that.
     head: Option<(Version, Moment)>,
     stepped_in_at: Option<Version>,
@@ -60,6 +65,7 @@ impl TakeoverTimer {
         TakeoverTimer {
             began: env.now(),
             committer: None,
+            takeovers: 0,
             head: None,
             stepped_in_at: None,
             next_ring: env.now() + ring_after.mul_f64(1.0 + env.random_fraction() / 2.0),
@@ -78,7 +84,8 @@ impl TakeoverTimer {
             self.head = Some((head_hint.next, now));
         }
         let committer = head_hint.stamp.map_or(this_node, |stamp| stamp.committer);
-        self.committer.take_if(|(known, _)| *known != committer);
+        self.takeovers +=
+            u32::from(self.committer.take_if(|(known, _)| *known != committer).is_some());
         let (_, waiting_since) = *self.committer.get_or_insert((committer, now));
         // A version's age shows that its committer has left only at the first look. One that
         // arrives while we watch is from a committer at work, however old its stamp is.
@@ -90,8 +97,10 @@ impl TakeoverTimer {
         let place =
             *self.place.get_or_insert_with(|| env.place_among(head_hint.write_queues.len()));
         let round_trips = self.bucket.slowness().unwrap_or(self.bucket.round_trip()) * 8;
+        let [patience, stagger] =
+            [PATIENCE, STAGGER].map(|it| it * self.takeovers.clamp(1, MOST_PATIENCE) + round_trips);
         if (is_vacant && self.stepped_in_at != Some(head_hint.next))
-            || self.silence() > PATIENCE + round_trips + (STAGGER + round_trips).mul_f64(place)
+            || self.silence() > patience + stagger.mul_f64(place)
             || now - waiting_since > (NEGLECT + round_trips).mul_f64(1.0 + place)
         {
             (self.committer, self.head) = (Some((committer, now)), Some((head_hint.next, now)));
@@ -118,5 +127,41 @@ impl TakeoverTimer {
 
     fn silence(&self) -> Duration {
         self.head.map_or(Duration::ZERO, |(_, since)| self.bucket.env().since(since))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use apiary_bucket::sim::{Profile, SimStore};
+
+    use super::*;
+    use crate::ledger::Stamp;
+
+    /// How long a writer gives the last of so many `committers`, each of which has written one version.
+    async fn wait_after(committers: u64) -> Duration {
+        let (bucket, _link) = SimStore::new(1, Profile::near()).connect();
+        let node = |number: u64| format!("{number:016x}").parse::<NodeId>().unwrap();
+        let mut timer = TakeoverTimer::new(bucket.clone(), PollingRate::Steady);
+        let at_ms = bucket.store_time().timestamp_millis();
+        let mut advise = |number| {
+            let mut head = HeadHint::default();
+            head.next = Version(number);
+            head.stamp = Some(Stamp { committer: node(number), at_ms });
+            timer.advise(node(99), &head)
+        };
+        (1..=committers).for_each(|number| assert_eq!(advise(number), Advice::Wait));
+        let began = bucket.env().now();
+        while advise(committers) != Advice::StepIn {
+            bucket.env().sleep(Duration::from_millis(10)).await;
+        }
+        bucket.env().since(began)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn committers_that_keep_unseating_each_other_are_given_longer() {
+        let first = wait_after(1).await;
+        assert_eq!(wait_after(2).await, first);
+        assert!(wait_after(4).await > first + 2 * PATIENCE);
+        assert_eq!(wait_after(20).await, wait_after(6).await);
     }
 }
