@@ -45,13 +45,14 @@ One node of 640 MiB and four threads answered six rounds of 20 scans, three at a
 
 ## A crowd
 
-Forty statements with `md5` nested 40 deep ended the worker of a 512 MiB node again and again (`queues/a_crowd` in `blackbox/`). There were three causes.
+Forty statements with `md5` nested 40 deep ended the worker of a 512 MiB node again and again (`queues/a_crowd` in `blackbox/`). There were four causes.
 
 | cause | change | the scenario afterwards |
 | --- | --- | --- |
 | A scan applies a function to a column's whole dictionary. This one had 140,000 entries that never repeat, so one step took the time and the memory of 17 batches, and a cancelled one looked like a stuck thread. | A dictionary of over 16,384 entries is mapped only once it has served more rows than that. One that does repeat costs at most twice what it did. | |
 | The minute before a 429 began again with each worker. | The node carries it over. | With both, the worker ended once, every 429 came at 60 s, and the slowest light query took 2.1 s where it had taken over 10. |
 | A query is stopped at 80%, which leaves out a tenth for the program, and so is one point below the 91% at which the worker ends. That suits one large query, but not 32 that each take a few undeclared megabytes. | From 68%, all but eight of the new queries that hold over a hundredth start again and wait for a grant, unless they have sent rows. | No worker ended. The slowest light query took 1.3 s, against the 1 s allowed, on a barely optimised build at a load of 180. |
+| When the crowd starts again after 3 s, a light query gets an ordinary place, and waits behind the first step of every new task. | A statement that has had under 20 ms goes first. One turn in 32 is left to the usual order, which came after these figures. | In a short copy of the scenario the slowest took 1.8, 0.5 and 0.4 s, where it had taken 2.6, 3.1 and 2.7, at a load of 130 to 250. The scenario itself then held, with 0.39 s, as did `heavy_queries` and `a_second_client`. |
 
 ## Heaps that kept growing
 

@@ -120,6 +120,8 @@ struct Ready {
     /// The other tasks, in a queue for each query. None is empty.
     by_query: Vec<VecDeque<Runnable>>,
     last_taken: Option<Instant>,
+    /// Counts up to [`AGEING`], again and again.
+    turn: u32,
     /// The client that last had a turn, in the background.
     last_client: User,
     /// The threads that have started, and how many of those wait for a task.
@@ -131,6 +133,21 @@ struct Ready {
 impl Ready {
     fn has_tasks(&self) -> bool {
         !self.brief.is_empty() || !self.by_query.is_empty()
+    }
+
+    /// A task of a statement that is still [`NEW`]. A light one must not wait for a whole crowd, whose tasks all seem
+    /// brief until their first long step, and whose queries all gain by waiting. One turn in [`AGEING`] is left to
+    /// the usual order, so that a flood of new statements starves nobody.
+    fn take_of_new_statement(&mut self) -> Option<Runnable> {
+        self.turn = (self.turn + 1) % AGEING;
+        (self.turn > 0).then_some(())?;
+        let is_new = |task: &Runnable| task.metadata().query.account.cpu() < NEW;
+        if let Some(first) = self.brief.iter().position(is_new) {
+            return self.brief.remove(first);
+        }
+        let task = self.by_query.iter_mut().find(|queue| is_new(&queue[0]))?.pop_front();
+        self.by_query.retain(|queue| !queue.is_empty());
+        task
     }
 
     /// Whether every thread has been in one step for this long.
@@ -382,7 +399,7 @@ impl Scheduler {
         let (mut ready, mut has_rested) = (pool.ready.lock(), false);
         while !ready.is_closed && until.is_none_or(|it| now() < it) {
             ready.last_taken = Some(now());
-            if let Some(task) = ready.brief.pop_front() {
+            if let Some(task) = ready.take_of_new_statement().or_else(|| ready.brief.pop_front()) {
                 return Some(task);
             }
             if let Some(first) = self.whose_turn(set, &mut ready) {
