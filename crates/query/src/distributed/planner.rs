@@ -143,10 +143,11 @@ fn only_filters_a_scan(plan: &Plan) -> bool {
     plan.is::<ScanExec>() || passes_rows && only_filters_a_scan(plan.children()[0])
 }
 
-/// Whether any scan of `plan` reads a pack of summaries.
-pub(super) fn reads_packs(plan: &Plan) -> bool {
-    files_of(plan).iter().any(|file| is_pack_key(&file.key))
-        || plan.children().into_iter().any(reads_packs)
+/// The keys of the parts of packs that the scans of `plan` read.
+pub(super) fn pack_parts_read(plan: &Plan) -> Vec<Arc<str>> {
+    let mut keys = Vec::from_iter(plan.children().into_iter().flat_map(pack_parts_read));
+    keys.extend(files_of(plan).iter().map(|it| Arc::clone(&it.key)).filter(|it| is_pack_key(it)));
+    keys
 }
 
 /// This node cannot take part in a query, but others may.

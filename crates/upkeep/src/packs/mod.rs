@@ -81,6 +81,34 @@ impl<M> Member<M> {
     }
 }
 
+impl<M: Clone> Member<M> {
+    /// This member, with each pack that is not among `stems` replaced by what it was made of.
+    fn keeping(&self, stems: &BTreeSet<&str>) -> Vec<Member<M>> {
+        match self {
+            Member::File(_) => vec![self.clone()],
+            Member::Pack(pack) => pack.keeping(stems),
+        }
+    }
+}
+
+impl<M: Clone> Pack<M> {
+    fn keeping(&self, stems: &BTreeSet<&str>) -> Vec<Member<M>> {
+        let members = self.members.iter().flat_map(|member| member.keeping(stems)).collect();
+        if !stems.contains(self.stem.as_str()) {
+            return members;
+        }
+        vec![Member::Pack(Pack {
+            stem: self.stem.clone(),
+            made_ms: self.made_ms,
+            checksums: self.checksums.clone(),
+            tail_bytes: self.tail_bytes.clone(),
+            manifest: self.manifest.clone(),
+            span: self.span.clone(),
+            members,
+        })]
+    }
+}
+
 impl<M> Pack<M> {
     /// Where one of its parts is in the bucket.
     pub fn key(&self, part: usize) -> String {
@@ -159,6 +187,17 @@ pub fn is_pack_key(key: &str) -> bool {
 }
 
 impl<M: Manifest> Index<M> {
+    /// The index of only those packs that have a part among `keys`. Each still stands for all of its files.
+    #[must_use]
+    pub fn of_parts<'a>(&self, keys: impl Iterator<Item = &'a str>) -> Self {
+        let stems = keys.filter_map(|key| key.rsplitn(3, '.').nth(2)).collect();
+        let kept = self.0.iter().flat_map(|pack| pack.keeping(&stems));
+        Index(Vec::from_iter(kept.filter_map(|member| match member {
+            Member::Pack(pack) => Some(pack),
+            Member::File(_) => None,
+        })))
+    }
+
     /// One that is missing or damaged is empty.
     async fn read(bucket: &Bucket, table: &TableName) -> apiary_bucket::Result<Self> {
         Ok(Index::read_with_bytes(bucket, table).await?.0)
@@ -196,5 +235,36 @@ impl<M: Manifest> Index<M> {
         let mut seen = BTreeSet::new();
         let is_sound = index.0.iter().flat_map(Pack::files).all(|key| seen.insert(key));
         is_sound.then_some(index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Manifest for () {
+        fn parts(&self) -> usize {
+            1
+        }
+    }
+
+    fn pack(stem: &str, members: Vec<Member<()>>) -> Pack<()> {
+        let (stem, checksums, tail_bytes) = (format!("packs/t/{stem}"), vec![], vec![]);
+        Pack { stem, made_ms: 0, checksums, tail_bytes, manifest: (), span: 0..1, members }
+    }
+
+    #[test]
+    fn the_index_of_some_parts_has_their_packs_with_all_their_files() {
+        let files = |names: &str| Vec::from_iter(names.chars().map(|it| Member::File(it.into())));
+        let low = |name| Member::Pack(pack(name, files(name)));
+        let index = Index(vec![
+            pack("abcd", vec![low("ab"), low("cd")]),
+            pack("efgh", vec![low("ef"), low("gh")]),
+        ]);
+        let read = ["abcd", "cd", "gh"].map(|stem| pack(stem, vec![]).key(7));
+        let expected =
+            [pack("abcd", [files("ab"), vec![low("cd")]].concat()), pack("gh", files("gh"))];
+        assert_eq!(index.of_parts(read.iter().map(String::as_str)).0, expected);
+        assert_eq!(index.of_parts(std::iter::empty()), Index::default());
     }
 }

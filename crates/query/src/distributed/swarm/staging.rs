@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::tables::PlanWithTables;
-use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early, reads_packs};
+use crate::distributed::planner::{is_worth_spreading_by_forecast, may_end_early, pack_parts_read};
 use crate::distributed::query_spec::snapshots_in;
 use crate::distributed::{Homes, Joins, Spread, StagedPlan, is_worth_spreading};
 use crate::query::Query;
@@ -88,9 +88,12 @@ impl Call for Stage {
         let Stage { candidate, sql, homes, id } = self;
         let (query, spread) = (candidate.query.get()?, candidate.over(homes.present.len(), &cx));
         let mut planning = query.planning.clone();
-        // The index of a table's packs names every file, and a long scan has no use for it.
-        if query.divisible_plan(&*cx.permit()?).await?.is_some_and(|plan| !reads_packs(&plan)) {
-            planning.packs = planning.packs.map(|_| Default::default());
+        // Every node reads the job, and the whole index of six months' packs takes megabytes.
+        if let Some(plan) = query.divisible_plan(&*cx.permit()?).await? {
+            let parts = pack_parts_read(&plan);
+            for index in planning.packs.iter_mut().flat_map(|it| it.values_mut()) {
+                *index = Arc::new(index.of_parts(parts.iter().map(AsRef::as_ref)));
+            }
         }
         let staged = cx.run(async move {
             let is_low_memory = low_memory::is_called_for(&planning.state, &query.logical).await?;
