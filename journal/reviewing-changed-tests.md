@@ -56,3 +56,22 @@ It is mended, but **has not been run since**. Sixteen of `steps/` and nine of `u
 **The 404 was real.** A query that was sent again under its id was told that its job's version had left the history, where J5 promises a fresh start. `cad0ad0` mends that, but has no test, and the third run passed without it.
 
 Lines are now sent again on purpose only if no DELETE can have taken them. A retry that straddles a DELETE could still raise a false alarm.
+
+## From `0411698` to `dc93bde`
+
+An independent review read these changes to the product and to existing tests, and also `ebb3ed4`. It built nothing, and read only one of the new scenarios.
+
+| change | verdict |
+| --- | --- |
+| `a_cold_scan_fetches_little_twice` bounds a mean of three seeds, in place of a ratio | **Weaker.** Four more links had to bring the scan to 0.65 of its time. On the original seed they brought 107.9 s to 62.8, and now bring 93.6 to 71.0, which is 0.76. That seed alone also misses the new bound of 70.2 s; the others take 67.3 and 59.9. The test has no faults. The review wrote the old assertion as `four_more_links_save_over_a_third_of_a_cold_scan`, which is expected to fail. |
+| `ebb3ed4` lets a cell have the time of a first row | **Weaker.** It would pass if every cell had the time of its own first row. The review wrote `assert_later_times_begin_buckets`, which allows that only to the earliest cells of a row group. The states are compared as before. |
+| `stock.rs` keeps some second copies, and a card of 5 MB/s keeps its tiles | As strict: exact values, for the new policy. |
+| `full_size.rs` has a common sensor, slices, and a file without a copy | The assertions are unchanged, on a more uneven table. |
+| Sums with an offset may come from rollups | As strict. They are still compared with the rows, and offsets that cancel took their places among the refusals. |
+| A dead node whose watchers die is no longer expected to stay listed; `mistaken/a_checkpoint_that_holds` accepts no error; the checker reads fences that have checksums; the disk cache's tests | Stricter. |
+| The checker excuses early fences, a 500 that names the format, and versions that both add rows and remove files | Only with `--format-1`, and only before the first node of format 2 starts. Other runs are judged as before. |
+| Two clean-ups ignore errors, and the store and the proxy have 60 s to start in place of 10 | None of these judges a node. |
+| A query looks for its job after its rows are ready | This undoes the weaker promise in the first table. |
+
+It found no fault in the product. On one node of `dc93bde`, about 440 queries gave the same results with summaries and without. Of those, 36 took a sum with an offset from rollups, 17 read only the last or first buckets, and 5 searched for extremes.
+The allocator, jobs, packs, membership, pacing and the committer were only read.
