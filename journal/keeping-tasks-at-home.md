@@ -72,4 +72,4 @@ looked long still. The client was told to ask again, which is safe but needless.
 The test of a stalled disk also missed its 45 s once, beside three other suites at a load of 290. With the processor to itself that query takes 5 s and 10 s of CPU, so
 we take it to have been starved. But our changes had made a stuck task wait for twice the usual time however long that is, and the wait is now at most 8 s over it.
 
-Seed 71 of the storm of faults came to kill, by chance, the three nodes that held one task in turn. That is [an open failure](stragglers-zombies-and-poison.md#an-open-failure-bad-luck-is-taken-for-poison).
+Seed 71 of the storm of faults came to kill, by chance, the three nodes that held one task in turn. That is [an open failure](stragglers-zombies-and-poison.md#bad-luck-was-taken-for-poison).
