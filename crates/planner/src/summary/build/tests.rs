@@ -5,7 +5,7 @@ use std::sync::Arc;
 use apiary_dialect::session;
 use arrow::compute::concat_batches;
 use datafusion::prelude::{DataFrame, Expr, SessionContext, ident};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 
 use super::*;
 use crate::summary::Granularity;
@@ -48,6 +48,20 @@ async fn assert_times_of_cells(cells: DataFrame, start: Expr) {
     for ((start, time), first) in starts.iter().zip(&times).zip(&firsts) {
         let is_a_first_row = start < time && time <= first && all_firsts.contains(&time);
         assert!(time == start || is_a_first_row, "{start:?}, {time:?}, {first:?}");
+    }
+}
+
+/// The cells of a row group were written together, so only their earliest time can lie within a bucket.
+fn assert_later_times_begin_buckets(part: &Bytes, granularity: Granularity) {
+    let open = || ParquetRecordBatchReaderBuilder::try_new(part.clone()).unwrap();
+    for group in 0..open().metadata().num_row_groups() {
+        let mut times = std::collections::BTreeSet::<i64>::new();
+        for batch in open().with_row_groups(vec![group]).build().unwrap() {
+            let column: arrow::array::TimestampMicrosecondArray =
+                arrow::array::downcast_array(&batch.unwrap()["ts"]);
+            times.extend(column.iter().flatten());
+        }
+        assert!(times.iter().skip(1).all(|time| time % granularity.micros() == 0), "{granularity}");
     }
 }
 
@@ -95,6 +109,7 @@ async fn rollups_hold_the_states_as_they_are_defined() {
     for ((granularity, dimensions), part) in rollups.into_iter().zip(parts) {
         let keys = Vec::from_iter((1..=dimensions).chain([0]).map(|column| source.name(column)));
         let bytes = Bytes::from(part.parquet.unwrap().finish().unwrap());
+        assert_later_times_begin_buckets(&bytes, granularity);
         let cells = ParquetRecordBatchReader::try_new(bytes, BATCH_ROWS).unwrap();
         let cells = context.read_batches(cells.map(|batch| batch.unwrap())).unwrap();
         let bucket = format!("date_bin(INTERVAL '{} seconds', ts)", granularity.0);
