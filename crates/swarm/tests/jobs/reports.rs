@@ -46,6 +46,8 @@ const WARM: Scan = Scan {
     own_links: 0,
 };
 
+const COLD: Scan = Scan { tasks_per_node: 4, task_mb: 15, card_ms: |_| None, ..WARM };
+
 #[derive(Clone)]
 struct Scanner {
     number: usize,
@@ -173,17 +175,24 @@ async fn nodes_that_have_their_data_do_not_race_those_that_are_fetching_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_cold_scan_fetches_little_twice_and_nodes_with_links_of_their_own_take_more_of_it() {
-    let cold = Scan { tasks_per_node: 4, task_mb: 15, card_ms: |_| None, ..WARM };
-    let even = run("cold", cold).await;
+    let even = run("cold", COLD).await;
     let mut uneven_wait = Duration::ZERO;
     for seed in 1..=3 {
-        let scan = Scan { own_links: 4, ..cold };
+        let scan = Scan { own_links: 4, ..COLD };
         uneven_wait += run_with_seed("cold, with four more links", scan, seed).await.wait / 3;
     }
     assert!(even.fetched_mb < NODES as u64 * 60 * 115 / 100);
     let on_two_links = secs((NODES * 60) as f64 / 25.0);
     assert!(even.wait < on_two_links.mul_f64(1.35));
     assert!(uneven_wait < on_two_links.mul_f64(0.86));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a known issue")]
+async fn four_more_links_save_over_a_third_of_a_cold_scan() {
+    let even = run("cold", COLD).await;
+    let uneven = run("cold, with four more links", Scan { own_links: 4, ..COLD }).await;
+    assert!(uneven.wait < even.wait.mul_f64(0.65), "a known issue");
 }
 
 #[tokio::test(start_paused = true)]
