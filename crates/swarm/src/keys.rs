@@ -31,12 +31,12 @@ pub(crate) const HOSTS: &str = "hints/_swarm/hosts";
 /// The folder of leases.
 pub(crate) const LEASES: &str = "nodes";
 
-/// The chain of `node`'s heartbeats.
 /// Nodes share these keys, so that the few which a late write leaves behind cannot pile up.
 pub(crate) fn silence(node: NodeId) -> String {
     format!("hints/_swarm/silent-{}", node.as_u64() % 1_024)
 }
 
+/// The chain of `node`'s heartbeats.
 pub(crate) fn lease(node: NodeId) -> String {
     format!("{LEASES}/{node}")
 }
