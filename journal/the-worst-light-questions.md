@@ -45,6 +45,19 @@ These changes matter only at a size that one machine cannot load, and were **not
 - A look-up read up to 16 raw files of 300 kB. Four are now merged once they have 64,000 rows, which is enough for latest rows. By arithmetic the newest files then cost 1.2 MB on average in place of 2.6.
   Level 3 comes every seven minutes, so its files are merged once more when their hour closes.
 
+One run each of `0411698` and `f299f0c`, which also has other work, on a busy machine. No checked answer was wrong, of 128 and 137. With so few samples, no gain in waits is shown, and look-ups fetched much the same.
+
+    apiary-lab farm --dense 2h --thinned-to 4h --files 0 --corpus crates/lab/corpus/farm.sql --sheds 4 --boards 4 --gateways 4 --acts corpus --passes 2 --asked-every 20s --check-for 15s --limit 12s
+
+| before, after | n | median, s | longest | mean rounds | mean MB |
+| --- | --- | --- | --- | --- | --- |
+| look-up | 24 | 0.45, 0.41 | 0.94, 0.68 | 3.4, 3.0 | 0.86, 0.81 |
+| routine | 32 | 0.64, 0.58 | 1.2, 1.3 | 4.0, 3.9 | 2.4, 2.5 |
+| value | 24 | 0.57, 0.62 | 1.3, 1.8 | 4.3, 4.0 | 2.9, 2.8 |
+| dashboard | 14 | 1.1, 0.93 | 1.8, 1.8 | 6.0, 5.1 | 6.6, 6.0 |
+
+Just after starting, an idle board made 1,876 requests a minute, against 1,426.
+
 ## What is left
 
 `salinity-alarms` wants every sensor's counts above a limit, and a histogram is in order of sensor. About a quarter of the sensors pass, so most pages have one. Only another order or a coarser histogram would help.
