@@ -1,8 +1,23 @@
 # Where the main job stands
 
+## At `dc93bde`, on the whole farm
+
+**The true size has been run once, and every class misses its target at the peak.** The medians are within the targets, and the tails are not.
+[benchmarks.md](../docs/benchmarks.md#the-whole-farm-on-separate-machines) has the figures, and [the run's entry](the-whole-farm.md) what was traced and what was left undone.
+
+The next bottlenecks, worst first:
+
+1. **Jobs that pass many rows through the bucket take over 60 s,** while links and processors are four fifths idle. [Most are held up in the scan and its relays](the-whole-farm.md#where-the-time-goes). We guess at paced uploads and the slowest tasks, and have not shown it.
+2. **Faults take queries past the promised 60 s.** Stalled cards send their reads to the store.
+3. **Two look-ups in five pass their second.** An ordinary one takes five rounds, and the slowest spend a second or two in planning.
+4. **[The bill](../docs/sizing.md#the-bill) is two to three times its aim** in requests, and some fifty times in bytes. It was counted before jobs became smaller.
+5. **The jobs' objects are half of all requests** at the peak.
+
+Still to be run at this size: the outage, the final count of rows, what a lost shed adds, enough questions for a p99, the final build with nobody scanning, and a load with `ffd66a2`.
+
 ## At `be0d481`
 
-**Every class still misses its target at the farm's peak.** [The rehearsal on four sheds](the-whole-farm.md) is the best measure. `e253b37` and `be0d481` were also timed alternately, three times each,
+**Every class missed its target at the farm's peak** in [the rehearsal on four sheds](the-whole-farm.md#the-rehearsal). `e253b37` and `be0d481` were also timed alternately, three times each,
 on a machine of 32 cores that ran nothing else. The density of the last day, the links, the cards and the ingest were true. The table had 241 million rows in 3,000 files, and boards were asked three times as often as on the farm.
 
     apiary-lab farm --dense 26h --thinned-to 1h --files 3000 --acts probes,corpus --only farm- --asked-every 30s --check-for 10s --limit 12s
@@ -31,7 +46,7 @@ Of 852 answers, 625 were checked, and none was wrong. The host was short of proc
 What got worse: the largest node took 331 to 356 MiB, against 297 to 318, and the cards moved twice the bytes. **In its first 20 s an idle board made 1,300 to 1,600 requests a minute, against 46 to 49,**
 since it now opens every table and fetches its tiles.
 
-The next bottlenecks, worst first:
+The bottlenecks then, worst first:
 
 1. **Scans fill the links with what is not on the cards:** Parquet files, and [the jobs' own objects](the-whole-farm.md#scans), which every board reads whole. The latter grow with the number of tasks.
 2. **Writes wait behind scans,** for up to 176 s around an outage.
