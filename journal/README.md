@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
-Many figures were taken on a busy machine, and say so. See [where the main job stands](where-the-main-job-stands.md), and [the baseline](baseline.md).
+Many figures were taken on a busy machine, and say so. See [where the main job stands](where-the-main-job-stands.md), [the final timings](the-final-timings.md) and [the baseline](baseline.md).
 
 **Bugs**
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)

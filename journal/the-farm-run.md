@@ -79,3 +79,34 @@ The scan is too short to hurt its neighbours as the review's did, so that row un
 ## Not done
 
 The Postgres protocol, history laid down by live ingest, faults, leaving on SIGTERM, and the true share of a scan (30 GB and more) are not measured.
+
+## `e253b37` with the defaults
+
+One run with the defaults and `tuning.sql`, on 32 cores of an AMD EPYC that builds kept at a load of 65 to 117. So trust the rounds and bytes more than the waits.
+176 of 252 answers were checked, and all were right. Figures are medians.
+
+| probe | n | wait, s | rounds | requests | MB down | aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| `look-up-idle`, for 69 s | 16 | 3.6 | 14 | 297 | 3.2 | p99 1 s, 2 rounds, 25 requests |
+| `look-up-in-use` | 44 | 0.95 | 4 | 55 | 0.7 | 0.25 s, 1 round |
+| `sensor-five-minutes` | 4 | 5.2 | 15 | 340 | 20 | 0.5 MB |
+| `sensor-day-by-five-minutes` | 4 | over 30 | 45 | 950 | 383 by then | 3 MB, 1 s |
+| `sensors-unaligned-day` | 4 | 4.9 | 15 | 291 | 20 | 4 MB |
+| `sensor-season-by-hour` | 4 | 7.4 | 19 | 1,203 | 44 | 1 MB, 1 s |
+| `fields-season-empty-disk` | 4 | 5.1 | 18 | 405 | 16 | 8 MB, 2 s |
+| `lowest-battery` | 4 | over 30 | 30 | 1,026 | 596 by then | 3 s |
+| `scan-cold` | 1 | 32 | 43 | 436 | 1,364 | 1.25 x bytes / bandwidth |
+| `scan-warm` | 1 | 13 | 35 | 243 | 365 | 8 s at a true share |
+| `look-up-beside-cold-scan` | 19 | 3.5, at most 13 | 4 | 60 | 1.1 | p99 1.25 s |
+| `routine-beside-cold-scan` | 18 | 3.6, at most 13 | 4 | 81 | 1.8 | p99 2.5 s |
+| `writes-beside-cold-scan` | 203 | 4.2, at most 9.1 | | | | p99 2.5 s |
+
+| class of the corpus | n | median, s | longest answered | failed | target for p99 |
+| --- | --- | --- | --- | --- | --- |
+| look-up | 19 | 4.7 | 25 | 1, by a spelling that read the padding and is now left out | 1 |
+| routine | 31 | 3.6 | 14 | 0 | 2 |
+| value | 28 | 4.9 | 25 | 1 | 3 |
+| dashboard | 12 | 4.3 | 22 | 1, by the same spelling | 3 |
+| write | 880 | 1.3 | 5.7 | 0 | 2 |
+
+An idle board made 61 requests a minute, and the largest node took 574 MiB.

@@ -15,6 +15,8 @@ The next bottlenecks, worst first:
 
 Still to be run at this size: the outage, the final count of rows, what a lost shed adds, enough questions for a p99, the final build with nobody scanning, and a load with `ffd66a2`.
 
+[The alternating runs](the-final-timings.md) beside `e253b37`, the baseline, DuckDB and ClickHouse have an entry of their own.
+
 ## At `be0d481`
 
 **Every class missed its target at the farm's peak** in [the rehearsal on four sheds](the-whole-farm.md#the-rehearsal). `e253b37` and `be0d481` were also timed alternately, three times each,
@@ -56,7 +58,7 @@ The bottlenecks then, worst first:
 
 ## On a slice of the farm, at `b559bca`
 
-**Every class misses its target.** [The farm run](../docs/benchmarks.md#the-farm-run) has the figures of `e253b37` on 68 boards behind thin links, from a busy machine. The medians alone are
+**Every class misses its target.** [The farm run](the-farm-run.md#e253b37-with-the-defaults) has the figures of `e253b37` on 68 boards behind thin links, from a busy machine. The medians alone are
 4.7 s for a look-up (the target for the p99 is 1), 3.6 for a routine question (2), 4.9 for a value question (3) and 4.3 for a dashboard (3). Writes have a median of 1.3 s and a longest wait of 5.7 (2).
 The lowest battery and one sensor's day by five minutes are not answered in 30 s.
 

@@ -1,0 +1,80 @@
+# Format 2 beside `e253b37`, the baseline and two peers
+
+Every run was on a virtual machine with 32 cores of an AMD EPYC that ran nothing else of ours, with the store and the caches in memory. Old and new took turns, with the same questions in each pair.
+Waits are in seconds, and cells list the runs in order. No answer that was checked was wrong.
+
+Three commits were timed. `dc93bde` ran [the whole farm](the-whole-farm.md). `53bbaa2` lacks its last three changes: to a committer's patience, to a crowd of statements, and to the packs that a job carries. `0411698` is from before that day's work on jobs, links and light questions.
+
+## The farm's slice: `e253b37` and `53bbaa2`
+
+    apiary-lab farm --dense 26h --thinned-to 1h --files 3000 --loaders 6 --acts probes,corpus --only farm- --asked-every 30s --check-for 10s --limit 12s --round N
+
+| median of each run | `e253b37` | `53bbaa2` | its rounds | its MB |
+| --- | --- | --- | --- | --- |
+| `look-up-idle` | 2.1, 2.2, 2.2 | 1.1, 1.1, 0.78 | 5, 5, 3 | 3.1, 1.4, 3.1 |
+| `look-up-in-use` | 0.83, 0.88, 0.79 | 0.53, 0.51, 0.49 | 3 | 0.2 to 0.3 |
+| `sensor-five-minutes` | 4.9, 4.1, 4.3 | 1.0, 1.1, 0.67 | 5, 5, 4 | 1.7 to 2.0 |
+| `sensor-day-by-five-minutes` | over 12 | 1.8, 1.9, 1.7 | 8, 8, 5 | 10 to 11 |
+| `sensors-unaligned-day` | 8.8, 11, 9.1 | 1.9, 2.3, 1.8 | 6, 6, 5 | 11 to 13 |
+| `sensor-season-by-hour` | 7.3, 9.4, 7.6 | 1.6, 1.8, 1.6 | 6 | 8.5 to 11 |
+| `fields-season-empty-disk` | 4.9, 4.3, 4.3 | 2.3, 2.1, 1.9 | 6 | 7.3 to 8.1 |
+| `lowest-battery` | over 12 | 5.0, 5.5, 2.1 | 19, 19, 10 | 39, 39, 12 |
+
+| class, and how many in a run | `e253b37`: median | failed or over 12 | `53bbaa2`: median | longest |
+| --- | --- | --- | --- | --- |
+| look-up, 12 | over 12, 5.8, 4.7 | 8, 3, 3 | 1.1, 0.92, 1.1 | 2.2, 2.2, 5.8 |
+| routine, 16 | over 12, 5.8, 11 | 11, 5, 8 | 1.6, 1.2, 1.7 | 3.5, 5.4, 8.0 |
+| value, 12 | over 12, 11, over 12 | 8, 6, 7 | 3.2, 2.6, 2.6 | 7.8, **over 12, over 12** |
+| dashboard, 7 | over 12 | 7, 6, 7 | 3.2, 3.4, 4.1 | 4.1, 7.6, 7.0 |
+| write, 146 to 207 | 1.6, 1.7, 1.6 | none | 1.2, 1.2, 1.3 | 2.2, 3.6, 2.5 |
+
+The two that timed out were `farm-salt-spikes/1`, after 375 MB, and `farm-coldest-moment/2`. Of 811 answers, 589 were checked. A node of `e253b37` died in its first run. The host was short of processors in the last four runs.
+An idle board made 1,130 to 1,230 requests a minute just after its start, against 45 to 51. The largest node took 318 to 362 MiB, against 295 to 365.
+
+**Much of this is worse than [the record of `be0d481`](where-the-main-job-stands.md#at-be0d481).** There a look-up in use took 0.36 s and two rounds, the lowest battery 1.9 s and 10 MB, and the median value question 1.5 to 1.8 s. The season from an empty disk and writes are better.
+The two did not alternate, and these buckets were loaded by six nodes where the default is three. We suspect `eb127c9` of the extra round: a query with an id again looks for a job before its first row. The rest was not traced.
+
+## The mixed run on `near`
+
+    apiary-lab mixed --density real --rows 200000000 --duration 45s --peer-duration 0s --check-for 8s --round N      30s and 5s beside 53bbaa2
+
+| median / longest | `e253b37` | `0411698` | `e253b37` | `53bbaa2` |
+| --- | --- | --- | --- | --- |
+| look-up | 0.14 / 0.26, 0.15 / 0.65, 0.14 / 0.46 | 0.08 / 0.37, 0.08 / 0.33, 0.09 / 0.22 | 0.13 / 0.26, 0.12 / 0.27 | 0.12 / 0.20, 0.11 / 0.20 |
+| routine | 0.12 / 0.47, 0.16 / 0.53, 0.15 / 0.51 | 0.10 / 0.36, 0.09 / 0.48, 0.11 / 0.31 | 0.126 / 0.30, 0.13 / 0.75 | 0.130 / 0.24, 0.12 / 0.23 |
+| value | 0.15 / 0.30, 0.17 / 0.44, 0.15 / 0.66 | 0.11 / 0.62, 0.10 / 0.30, 0.10 / 0.22 | 0.15 / 0.31, 0.15 / 0.71 | 0.14 / 0.29, 0.12 / 0.22 |
+| dashboard | 0.18 / 0.51, 0.26 / 0.98, 0.21 / 0.76 | 0.13 / 0.61, 0.15 / 0.56, 0.13 / 0.34 | 0.17 / 0.31, 0.17 / 0.35 | 0.16 / 0.26, 0.16 / 0.25 |
+| scan | 0.40 / 1.9, 0.47 / 4.2, 0.62 / 5.8 | 0.25 / 2.1, 0.31 / 2.3, 0.53 / 3.2 | 0.23 / 1.8, 0.81 / 3.3 | 0.17 / 1.6, 0.73 / 3.2 |
+| write, p99 | 0.64, 0.73, 0.62 | 0.68, 0.69, 0.65 | 0.64, 0.62 | 0.60, 0.58 |
+| GB read | 3.3, 3.7, 2.6 | 0.66, 0.84, 0.95 | 1.5, 1.3 | 0.66, 0.73 |
+| answers checked, of 400 to 630 a run | 51, 27, 49 | 20, 36, 57 | 27, 25 | 48, 51 |
+
+Nothing failed. There was time for only two pairs with `53bbaa2`. The host was short of processors in five of the six earlier runs. The extra round shows here too, as some 30 ms.
+
+`0411698` also had [one run at a billion rows](../docs/benchmarks.md#the-mixed-run). None of its 177 scans failed, where 6 of 429 did [on `c5e1b19`](the-mixed-run.md#the-figures-of-c5e1b19). The slowest were `breakdown-frequency/1`, `duplicate-messages/2` and `longest-flat-line/2`, at 14 to 16 s.
+**Its answers have no verdict:** we gave the run 800 s, and it had not finished checking by then, in spite of `--check-for 45s`. Loading and tidying took 574 s and 4,787 CPU seconds.
+
+## The baseline, DuckDB and ClickHouse: `4ba0c2b` and `dc93bde`
+
+These runs are short and small. To save time `dc93bde` was built with 16 units of code generation, as the baseline is, in place of its one to four.
+
+    apiary-lab standard --rows 200000000 --lead-in 0s --duration 15s --peer-duration 10s --round N
+    apiary-lab headline --rows 200000000 --cold 1 --warm 5 --round N
+
+| median / longest | baseline | `dc93bde` | DuckDB on the bucket |
+| --- | --- | --- | --- |
+| look-up | 0.55 / 5.9, 0.49 / 7.6, 1.2 / 8.8 | 0.11 / 0.23, 0.12 / 0.22, 0.11 / 0.20 | 0.09 / 4.5, 0.12 / 10, 0.12 / 2.1 |
+| routine | 2.5 / 7.7, 6.4 / 8.6, 6.6 / 9.2 | 0.18 / 0.36, 0.19 / 0.39, 0.19 / 0.40 | 0.93 / 7.6, 1.9 / 7.9, 0.89 / 15 |
+| dashboard | 4.9 / 7.0, 6.5 / 7.7, 7.5 / 7.9 | 0.22 / 0.31, 0.20 / 0.32, 0.17 / 0.30 | 0.90 / 6.2, 8.5 / 12, 1.0 / 16 |
+| scan | 4.3 / 6.3, 5.7 / 8.1, 6.9 / 8.3 | 0.17 / 0.65, 0.17 / 1.0, 0.17 / 0.62 | 0.75 / 3.9, 1.0 / 11, 1.1 / 8.4 |
+| write | 0.38 / 0.99, 0.37 / 0.80, 0.42 / 0.90 | 0.30 / 0.54, 0.30 / 0.54, 0.31 / 0.56 | |
+| headline, cold | 3.1, 2.6, 3.2 | 0.42, 0.42 | 1.7, 1.8 |
+| headline, warm median | 1.6, 1.7, 1.7 | 0.24, 0.28 | 0.83, 0.88 |
+
+ClickHouse on its hand-made rollup took 0.16 both times, so we take 1.5 and 1.7 times as long, within the aim of 2. Warm, we are only 3.5 and 3.2 times as fast as DuckDB at this size; the aim of 5 is for a billion rows.
+Nothing failed. Time ran out during the check of the third standard run of `dc93bde`, so that has no verdict, and its headline was not run. All 1,300 answers of the other runs were checked.
+
+## Rows a CPU second
+
+[On the quiet machine](../docs/benchmarks.md#one-query-at-a-time), `0411698` did 3.88 times ClickHouse's and 6.29 times DuckDB's. A busy one had given 3.8 and 6.3, so the load was not why ClickHouse is [several times slower here than on tidy rows](operators-on-runs.md).
+Its codecs, the NULLs and the smaller table remain as suspects. A run without the codecs was planned, and time ran out before it.
