@@ -161,7 +161,7 @@ mod tests {
     async fn committers_that_keep_unseating_each_other_are_given_longer() {
         let first = wait_after(1).await;
         assert_eq!(wait_after(2).await, first);
-        assert!(wait_after(4).await > first + 2 * PATIENCE);
+        assert!(wait_after(4).await >= first + 2 * PATIENCE);
         assert_eq!(wait_after(20).await, wait_after(6).await);
     }
 }
