@@ -65,3 +65,29 @@ In [the long run](query-worker.md#a-long-run), two nodes of five still gained 4 
 | From reading: the indexes of packs, the listings of partial results and the times of sweeps were kept for every name of a table. | Each is bounded. |
 
 The catalog's names, and a small record for each table that a node has written and closed, still grow with the names that there have ever been.
+
+## On `dc93bde`
+
+Both runs used the release build, held to three cores of a machine whose load rose to between 200 and 550.
+
+**The aging script passes unchanged.** Over eight rounds the node of 256 MiB rested at 104, 108, 112, 117, 114, 114, 115 and 116 MiB, which leaves out its worker. All 5,080 small statements were answered, and the node did not die.
+Its worker ended 13 times at the limit, and never for what it held while idle. Eleven larger statements had no answer within the script's 20 s.
+
+**The run of 90 minutes was not repeated.** There was time for 40, and the starved nodes took only 14,125 writes, where the long run had taken 142,451. All 26 checks passed, no node died, and nothing got 422.
+Some 1,200 of 32,000 requests had no answer. One worker ended at the limit, and one for a stuck thread.
+
+| `--memory` | peak with the worker, MiB | the node's median heap in each ten minutes |
+| --- | --- | --- |
+| 256 MiB | 222 | 33, 37, 40, 41 |
+| 256 | 221 | 32, 39, 42, 45 |
+| 256 | 232 | 35, 41, 43, 50 |
+| 640 | 320 | 32, 39, 38, 45 |
+| 640 | 314 | 33, 38, 38, 48 |
+
+**So it is still not shown that heaps level off,** nor what each of the three changes above gains.
+
+## What is left
+
+- The last step of a spread query always takes a light permit, even in the attempt that is to run alone. If it ends the worker before its pool refuses it, a query that is too large gets 429 and not 422.
+  `a_spread_query_whose_last_step_is_refused_has_failed_until_it_is_answered` fails in that way on a barely optimised build, whose program is larger, and passes on the release build.
+- Stopping a query comes only one point before the end of the worker, so on a small node the worker usually ends first.
