@@ -124,4 +124,5 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [What the history checker and the reviews found](independent-checks.md), and [a review of changed tests](reviewing-changed-tests.md)
 - [A newcomer's reading of the code](a-newcomers-reading.md)
 - [Checking the promises again](checking-the-promises-again.md), against [the frozen list](../docs/internals/promises.md)
+- [The last check of format 2](the-last-check-of-format-2.md)
 - [Past verdicts on the promises](verdicts-on-the-promises.md)

@@ -550,3 +550,30 @@ def a_copy_by_series_changes_no_answer_when_damaged_and_goes_with_its_file(s: Sw
     do(s, f"DELETE FROM {t} WHERE sensor >= 90")
     wrong += differences("after the DELETE", sensors=90)
     return [], wrong + ["the old copy stays"] * (not until(lambda: not sound.keys() & copies(), PATIENCE))
+
+
+@probe_on(nodes=3, spread=["always", "never", "always"])
+def a_summary_that_is_damaged_under_a_job_fails_nobody_who_joins_it(s: Swarm, t: str) -> Verdict:
+    """P57, P111. The job is posted, its node dies, and the summaries are emptied before any task has read them."""
+    do(s, f"CREATE TABLE {t} (ts TIMESTAMP, sensor INT, v INT) WITH (time_column = 'ts', series = 'sensor')")
+    for year in range(3):
+        ts = f"to_timestamp({1_600_000_000 + year * 60_000_000} + value / 10)"
+        do(s, f"INSERT INTO {t} SELECT {ts}, value % 10, value % 97 FROM range(200000)")
+    sql = f"SELECT sensor, max(ts) AS seen FROM {t} GROUP BY 1 ORDER BY 1"
+    assert until(lambda: re.search("rollup|latest rows", str(ask(s, f"EXPLAIN {sql}"))), PATIENCE)
+    right = ask(s, sql, summaries=False)
+    with s.rule("drop", "^PUT .*/tasks/", secs=1):
+        s.later(attempt, s.nodes[0], "/v1/sql", sql_body(sql, "q"))
+        assert until(
+            lambda: list(s.cluster.root.glob("jobs/*/job.copy")) and s.cluster.control("/counts").get("drop"), 60
+        )
+        for node in s.nodes:
+            node.stop()
+            node.wipe()
+    for path in s.cluster.root.glob(f"summaries/{t}/*.parquet"):
+        path.write_bytes(b"")
+    s.cluster.start_nodes()
+    replies = [attempt(node, "/v1/sql", sql_body(sql, "q")) for node in s.nodes[::-1]]
+    return [right] * 3, [
+        reply.get("error") or [tuple(row.values()) for row in json.loads(data)] for reply, data in replies
+    ]

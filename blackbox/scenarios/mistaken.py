@@ -78,7 +78,8 @@ def bad_store(s, seed):
 
 
 def files(folder, part=""):
-    return sorted(p for p in folder.rglob("*") if p.is_file() and ".sgwtmp" not in p.parts and part in str(p))
+    found = (folder / parent / name for parent, _, names in os.walk(folder) for name in names)  # rglob fails if a folder goes meanwhile
+    return sorted(p for p in found if ".sgwtmp" not in p.parts and part in str(p))
 
 
 def error_or(expected, got):

@@ -288,7 +288,11 @@ def two_repairs_and_a_backup_at_once_beside_writers_and_deletes(s, t):
             codes.append(cli(s, "repair", "--yes")[0])
         time.sleep(10)
     first = differ(acked.keys() - deleted - lost, [x for x in xs(s, t) if x not in lost])
-    return ([0] * 3, ([], []), [], ([], []), 0), (codes, first, again(s, t, acked), differ(acked.keys() - deleted, xs(s, t)), cli(s, "check")[0])
+    points = {x for x in deleted if x % 4 == 2}  # a line with a time puts its deleted point back, so exactly these must return, and only when they are sent
+    print("    deleted:", sorted(deleted), "lost:", sorted(lost))
+    kept = again(s, t, acked.keys() - points), differ(acked.keys() - deleted, xs(s, t))
+    put_back = again(s, t, points), differ(acked.keys() - deleted | points, xs(s, t))
+    return ([0] * 3, ([], []), ([], ([], [])), ([], ([], [])), 0), (codes, first, kept, put_back, cli(s, "check")[0])
 
 
 # ---- which backup, and of what
