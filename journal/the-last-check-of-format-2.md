@@ -12,11 +12,15 @@ Each was run once, with `python -m checker --store-first`. All have keyed tables
 
 | flags | faults | writes | answers | longest wait | checks that failed, of 35 |
 | --- | --- | --- | --- | --- | --- |
+| `--nodes 100 --duration 1h --seed 9101 --packs` | 723 | 80,457 | 15,652 | 116 s | **3** |
 | `--nodes 8 --duration 10m --seed 9102 --format-1` from `e253b37` | 190 | 12,039 | 2,681 | 63 s | **2** |
 | `--nodes 8 --duration 10m --seed 9103 --links rural` | 166 | 9,369 | 2,358 | 69 s | **1** |
 | `--nodes 12 --duration 10m --seed 9104 --packs` | 161 | 17,052 | 3,299 | never answered | **3** |
 
 In none was a write lost, doubled or half applied, an answer wrong or stale, or anything counted after a fence.
+
+**The hour was not clean.** 53 queries took over 60 s (P11), on a machine with no idle processor, where the store took 0.67 s in its worst ten seconds. They were not traced.
+Nine attempts at 4 queries got 500 for a damaged or lost summary, as on seed 9104, though each query had an outcome in the end. One dead node was listed as alive for up to 150 s, where the checker allows 120 (P39).
 
 **Seed 9104: a damaged summary failed a query for good** (P57, P111, P13). A spread query with an id was left at two nodes after 20 s each. Every later attempt, 108 in 100 s, got 500 `damaged` for a summary that a fault had emptied.
 Each node logged that it would read raw rows, and that the summary was back, and then gave the same error. We infer that the retry joins a second job of that id, which was also planned with summaries and had failed.
@@ -26,6 +30,8 @@ A scenario of the simple case, `features/a_summary_that_is_damaged_under_a_job`,
 
 **Seed 9102: both failures lie in the step,** which kept the nodes away for 48 s. Two queries that spanned it took 61 and 63 s. The older node that woke gave two errors, which call a sound version damaged.
 upgrades.md allows a minute's absence and such a node's 500, so no promise is broken. The checker knows only one wording of that error, and counts the step against the 60 s. It was left so.
+
+**`blackbox/run.py --added --seed 9105 --duration 300 --nodes 6 --rows 400000` failed too.** Two joins took 61 s, one of them on a starved store. It had 43 faults, 2,779 writes and 2,502 answers, and broke no other rule.
 
 ## Scenarios on `dc93bde`
 
@@ -46,6 +52,8 @@ Of 393, 381 held, 2 were broken and 10 could not run.
 | failure | run | result |
 | --- | --- | --- |
 | 300 writers | `queues/three_hundred_writers`: 300 nodes flat out for 45 s, with stale listings and 1% of requests throttled | Held. All 7,760 batches were acknowledged at the first attempt and count once. The p99 was 4.5 s, and there were no orphans among 553 files. |
+| 1,000 members under stale listings | `apiary-lab fleet --nodes 1000 --rows 3000000 --memory 512MiB --cache-size 8MiB --acts peak,peak --profile stale --duration 120s --check-for 15s --seed 9106 -- --heartbeat 5s` | Held. Nobody was declared dead, none of 14,309 writes failed, and the 1,025 answers that were checked were right. The p99 of writes was 32 s in the first peak, which began at a load of 176, and 0.62 s in the second. The table was too small for any query to be spread. |
+| a stall of 45 s | The hour on 100 nodes: 15 paused nodes, 6 frozen committers and 8 stalled disks of that length | Held: nothing counted after a fence. Two tries at freezing a whole shed, in the run above and in one of 300 nodes (seed 9107), did not strike, by mistakes in our script. The latter run was otherwise clean. |
 
 ## Earlier runs, and what they led to
 
