@@ -36,7 +36,7 @@ In one sample at the peak the median machine was 25% busy, and the two busiest s
 
 We had 700 core-hours, and used 699.5. About 12 minutes went to the load's stalls, and about 10 to our own idleness. That left these undone:
 
-- The oracle had not finished when the budget ended, so **no answer of these runs has been checked.**
+- The oracle had not finished when the budget ended, and its totals were lost. A copy patched to do without them later checked 1,874 of 3,238 answers in full and 307 in part, and none differed. Why the first check overran is not known.
 - **The final count of all rows was not made.**
 - **The outage was cut off** 24 s after the store came back, and has no figures. Single queries from 1 s after its return took 0.7 to 1.2 s, and 700 boards were listed as alive.
 - Only writes have enough samples for a p99.
