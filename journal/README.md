@@ -107,7 +107,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [The test rig and its fault proxy](test-rig.md), and [a profile for editing](a-profile-for-editing.md)
 - [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md), and [an oracle without a copy](an-oracle-without-a-copy.md)
 - [A benchmark that we did not write for ourselves](the-mixed-run.md), with the latest figures
-- [A slice of the farm on one machine](the-farm-run.md), and [the whole farm on separate machines](the-whole-farm.md)
+- [A slice of the farm on one machine](the-farm-run.md), [the whole farm on separate machines](the-whole-farm.md), and [a smaller one](a-smaller-farm-on-separate-machines.md)
 - [Deterministic simulation](simulation.md)
 - [Aggregates that never subtract and never wrap](aggregates-that-never-subtract.md)
 - [Every clause is used or refused](clauses-used-or-refused.md)
