@@ -225,6 +225,11 @@ impl Bucket {
         self.shared.pacer.moved_bytes(self.flow().map(|flow| &**flow))
     }
 
+    /// What this handle has downloaded and uploaded so far, if it is [bulk](Bucket::bulk).
+    pub fn moved(&self) -> Option<[crate::Moved; 2]> {
+        self.flow().map(|flow| [&flow.down, &flow.up].map(|meter| meter.read(self.env())))
+    }
+
     /// The same bucket, for reads that a person is waiting for. On a distant store with a long tail, small
     /// ones are sent twice and then again early, which takes about two and a half times the requests.
     #[must_use]

@@ -48,6 +48,7 @@ pub use floor::{Floor, FloorMark};
 pub use location::Location;
 pub use measured::MeasuredTime;
 pub use names::{is_decimal, is_hex, name_in};
+pub use pacing::Moved;
 pub use probe::{PROBES, is_probe_key};
 pub use race::TwoWinners;
 pub use survey::{Fault, Findings, Survey};

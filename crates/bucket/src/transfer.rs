@@ -133,7 +133,7 @@ impl Bucket {
         // A caller that is not polled for a while would keep its turn from all others.
         let bucket = self.clone();
         self.spawn(async move {
-            let pacer = &bucket.shared.pacer;
+            let (pacer, _metered) = (&bucket.shared.pacer, flow.up.begin(bucket.env()));
             let put = bucket.request_with(Verb::Put, body_bytes, Some(progress.clone()), attempt);
             tokio::select! {
                 biased;
@@ -174,6 +174,7 @@ impl Bucket {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>> {
         let (pacer, least) = (&self.shared.pacer, self.least_window_bytes());
+        let _metered = flow.down.begin(self.env());
         let fetch = |(start, piece): (u64, Piece)| async move {
             let part = self.download_at_once(key, Some(start..start + piece.bytes)).await;
             drop(piece);
@@ -254,7 +255,7 @@ impl Bucket {
         while let Some(Some(chunk)) = self.env().timeout(BODY_STALL_LIMIT, body.next()).await {
             let chunk = chunk?;
             self.shared.usage.lock().bytes_read += chunk.len() as u64;
-            self.flow().inspect(|flow| self.shared.pacer.note_moved(flow, chunk.len()));
+            self.flow().inspect(|flow| self.shared.pacer.note_moved(&flow.down, chunk.len()));
             bytes.extend_from_slice(&chunk);
         }
         if bytes.len() != expected {

@@ -9,6 +9,7 @@
 //! - An **upload** cannot be cut, since the parts of a multipart upload have at least 5 MiB. Its body is
 //!   handed to the connection at one window for each round trip, while empty reads measure the delay.
 
+mod meter;
 mod upload;
 mod window;
 
@@ -19,6 +20,8 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
+use self::meter::Meter;
+pub use self::meter::Moved;
 pub(crate) use self::upload::{Progress, Upload};
 use self::window::{Answer, BaseDelay, Window};
 use crate::store_clock::StoreClock;
@@ -61,7 +64,8 @@ pub(crate) struct Flow {
     queue: tokio::sync::Mutex<()>,
     /// Held by the one upload of the flow that is handing over its body.
     sending: tokio::sync::Mutex<()>,
-    moved_bytes: AtomicU64,
+    pub(crate) down: Meter,
+    pub(crate) up: Meter,
 }
 
 /// Paces the bulk transfers of one process.
@@ -165,15 +169,17 @@ impl Pacer {
         self.delays.lock().reported_base = delay;
     }
 
-    pub(crate) fn note_moved(&self, flow: &Flow, bytes: usize) {
-        for count in [&self.moved_bytes, &flow.moved_bytes] {
-            count.fetch_add(bytes as u64, Relaxed);
-        }
+    pub(crate) fn note_moved(&self, meter: &Meter, bytes: usize) {
+        self.moved_bytes.fetch_add(bytes as u64, Relaxed);
+        meter.add(bytes);
     }
 
     /// What one `flow` has moved so far, or all of them.
     pub(crate) fn moved_bytes(&self, flow: Option<&Flow>) -> u64 {
-        flow.map_or(&self.moved_bytes, |flow| &flow.moved_bytes).load(Relaxed)
+        match flow {
+            Some(flow) => flow.down.read(&self.env).bytes + flow.up.read(&self.env).bytes,
+            None => self.moved_bytes.load(Relaxed),
+        }
     }
 
     pub(crate) fn is_near(&self) -> bool {

@@ -10,6 +10,7 @@
 //! changes only where it is computed: this node still claims and publishes, under its own lease.
 //! There it starts only once the lease names it, so a node that dies sooner was not killed by it.
 
+use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +33,8 @@ use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 /// How often a long attempt checks whether another has beaten it.
 const LOOK_FOR_WINNER_EVERY: Duration = Duration::from_secs(2);
 const KEEP_IDLE_TASK_PERMIT_FOR: Duration = Duration::from_secs(1);
+/// An attempt that takes longer than this is logged, with where the time went.
+const SLOW: Duration = Duration::from_secs(3);
 
 /// A hold on a task's chain, which may still be on its way to the store.
 pub(super) struct Stake {
@@ -71,9 +74,11 @@ impl Run {
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
+        let started = self.worker.env().now();
         let report =
             self.unless_interrupted(self.work(inputs, &cursor.state, &mut task_permit)).await;
         drop(task_permit);
+        self.log_if_slow(self.worker.env().since(started), report.as_ref());
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
             Some(change) if !self.is_job_over().await => {
@@ -81,6 +86,20 @@ impl Run {
             }
             _ => {}
         }
+    }
+
+    fn log_if_slow(&self, took: Duration, report: Option<&Change>) {
+        if took <= SLOW {
+            return;
+        }
+        let (view, task) = (self.view.clone(), self.task);
+        let is_own = view.job.placement.owner(task) == Some(self.node());
+        let has_finished = matches!(report, Some(Change::Publish(_)));
+        self.worker.detach(async move {
+            let (job, profile) = (view.job.id(), view.plan.profile().await);
+            tracing::info!(job, %task, ?took, is_own, has_finished, profile, "a slow task");
+            Ok::<_, Infallible>(())
+        });
     }
 
     fn node(&self) -> NodeId {

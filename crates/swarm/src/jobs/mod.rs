@@ -156,6 +156,11 @@ pub trait Plan: Send + Sync + 'static {
         None
     }
 
+    /// Where the time of this node's tasks has gone so far, in words for the log.
+    async fn profile(&self) -> Option<String> {
+        None
+    }
+
     /// A clock that runs while this node's processors work for anything but this job.
     fn time_for_others(&self) -> Duration {
         Duration::ZERO
@@ -513,6 +518,11 @@ impl Handle {
     fn joined(mut self) -> Handle {
         self.was_joined = true;
         self
+    }
+
+    /// Whether the job was there already, so that its plan is not the caller's.
+    pub fn was_joined(&self) -> bool {
+        self.was_joined
     }
 
     /// The plan of whoever submitted the job first.

@@ -187,6 +187,21 @@ impl Call for ReadActivity {
     }
 }
 
+/// Asks where the time of a job's tasks has gone so far.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadProfile;
+
+impl Call for ReadProfile {
+    type Reply = Option<String>;
+
+    async fn run(self, cx: Context) -> Result<Self::Reply, Error> {
+        let (profile, traffic) = (cx.account().profile(), cx.account().traffic());
+        let read = traffic.read_bytes() as f64 / 1e6;
+        let moved = traffic.bulk(&cx.resources().bucket).moved();
+        Ok(moved.map(|[down, up]| format!("{profile}; read {read:.1} MB; down {down}; up {up}")))
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct TaskRunner {
     pub(crate) worker: Worker,
@@ -342,6 +357,10 @@ impl Plan for OpenPlan {
 
     async fn activity(&self) -> Option<jobs::Activity> {
         self.client.call(ReadActivity).await.ok()
+    }
+
+    async fn profile(&self) -> Option<String> {
+        self.client.call(ReadProfile).await.ok()?
     }
 
     fn was_cold(&self, result: &Bytes) -> bool {
