@@ -263,3 +263,4 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Nodes die in ordinary scans, and old nodes refuse small statements](new-nodes-die-of-a-refused-allocation.md) | fixed |
 | [A table that has taken line protocol gets no packs](new-a-table-with-tags-gets-no-packs.md) | fixed |
 | [A job that was cancelled before any task began could run after it was swept](new-a-cancelled-job-is-swept-unannounced.md) | fixed |
+| [An id failed for good after two of its jobs had met a damaged summary](new-an-id-fails-for-good-after-a-damaged-summary.md) | fixed |

@@ -179,6 +179,7 @@ impl Engine {
                 Err(error) => error,
             };
             attempt.reads_partials = rewrites.allows(Rewrite::KeptPartials);
+            attempt.has_joined = rewrites.has_joined();
             let Some((next, preparation)) = attempt.after(&error) else { return Err(error) };
             match preparation {
                 Preparation::Nothing => {}

@@ -2,7 +2,8 @@
 //!
 //! An attempt that fails has sent no row and committed nothing, so the statement can start again
 //! whole. Each kind of retry either has a count or changes the next attempt so that it cannot recur.
-//! Only a job that loses a result is replaced as often as that happens.
+//! Only a job that loses a result is replaced as often as that happens. And a job that another attempt
+//! planned says nothing of this one's plan, so any number of those that have met a lost summary are passed over.
 
 use std::sync::Arc;
 
@@ -25,6 +26,8 @@ pub(crate) struct Attempt {
     pub(crate) class: Class,
     pub(crate) reads_summaries: bool,
     pub(crate) reads_partials: bool,
+    /// Whether it waited for a job that another attempt had planned.
+    pub(crate) has_joined: bool,
     changes_of_versions: usize,
     reruns: usize,
 }
@@ -53,13 +56,14 @@ impl Attempt {
         class: Class::Light,
         reads_summaries: true,
         reads_partials: true,
+        has_joined: false,
         changes_of_versions: 0,
         reruns: 0,
     };
 
     /// The attempt that follows when this one fails with `error`, or `None` if the error is final.
     pub(crate) fn after(self, error: &Error) -> Option<(Attempt, Preparation)> {
-        let mut next = Attempt { is_first: false, ..self };
+        let mut next = Attempt { is_first: false, has_joined: false, ..self };
         let preparation = match error.retry()? {
             Retry::LostSummary(key) if is_partial_key(key) && self.reads_partials => {
                 next.reads_partials = false;
@@ -68,7 +72,7 @@ impl Attempt {
             Retry::LostSummary(key) if is_pack_key(key) && self.is_first => {
                 Preparation::DiscardPack(Arc::clone(key))
             }
-            Retry::LostSummary(key) if self.reads_summaries => {
+            Retry::LostSummary(key) if self.reads_summaries || self.has_joined => {
                 next.reads_summaries = false;
                 Preparation::RestoreSummary(Arc::clone(key))
             }

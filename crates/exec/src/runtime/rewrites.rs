@@ -68,7 +68,9 @@ struct State {
     forgone: Vec<Rewrite>,
     /// Whether this attempt has handed the query to the swarm.
     is_posted: bool,
-    /// How many earlier attempts did so. A job's outcome is for ever, so each needs an id of its own.
+    /// Whether that job was there already, with a plan that another attempt had chosen.
+    has_joined: bool,
+    /// How many earlier attempts handed it over. A job's outcome is for ever, so each needs an id of its own.
     abandoned_jobs: usize,
     is_write: bool,
     /// Whether an attempt has had the results of a job, to make its answer of.
@@ -113,6 +115,7 @@ impl State {
 
     fn abandon_job(&mut self) {
         self.abandoned_jobs += usize::from(std::mem::take(&mut self.is_posted));
+        self.has_joined = false;
     }
 }
 
@@ -204,6 +207,15 @@ impl Rewrites {
     /// Notes that the query has been handed to the swarm.
     pub fn make_final(&self) {
         self.0.lock().is_posted = true;
+    }
+
+    /// Notes that this attempt's job was made by another, whose plan may use any rewrite.
+    pub fn note_joining(&self) {
+        self.0.lock().has_joined = true;
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.0.lock().has_joined
     }
 
     pub fn note_write(&self) {

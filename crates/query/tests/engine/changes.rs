@@ -53,7 +53,7 @@ impl Node {
         }
     }
 
-    async fn ask_as(&self, id: &str, sql: &str) -> Result<Vec<Vec<String>>> {
+    pub(crate) async fn ask_as(&self, id: &str, sql: &str) -> Result<Vec<Vec<String>>> {
         let request = Request { sql: sql.into(), query_id: Some(id.into()), ..Request::default() };
         cells(self.engine.execute(request).await?).await
     }
@@ -67,7 +67,7 @@ impl Node {
         }
     }
 
-    fn spreading_all(mut self) -> Node {
+    pub(crate) fn spreading_all(mut self) -> Node {
         let (engine, member) = (self.engine.clone(), self.tables.member().clone());
         self.engine = engine.in_swarm(member, Spreading::Always, Arc::new(NoQuarantine), None).0;
         self

@@ -38,7 +38,7 @@ pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, Tr
 pub(crate) use self::stock::StockCard;
 use self::tables::{PlanWithTables, References};
 use self::tasks::TaskRunner;
-pub(crate) use self::tasks::{FindParts, OpenJob, ReadActivity, RunTask};
+pub(crate) use self::tasks::{FindParts, OpenJob, ReadActivity, ReadProfile, RunTask};
 use apiary_exec::buffers::Buffers;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -322,6 +322,9 @@ impl Swarm {
         client: &Client,
         rewrites: &Rewrites,
     ) -> Result<Answer> {
+        if job.was_joined() {
+            rewrites.note_joining();
+        }
         let (mut step, account) = (job.last_step(), client.account());
         let Order { versions, schema, staged, references, .. } = Order::decode(&job.plan())?;
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
