@@ -133,7 +133,8 @@ impl Bucket {
         // A caller that is not polled for a while would keep its turn from all others.
         let bucket = self.clone();
         self.spawn(async move {
-            let (pacer, _metered) = (&bucket.shared.pacer, flow.up.begin(bucket.env()));
+            let pacer = &bucket.shared.pacer;
+            let _metered = pacer.begin(&flow.up);
             let put = bucket.request_with(Verb::Put, body_bytes, Some(progress.clone()), attempt);
             tokio::select! {
                 biased;
@@ -174,7 +175,7 @@ impl Bucket {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>> {
         let (pacer, least) = (&self.shared.pacer, self.least_window_bytes());
-        let _metered = flow.down.begin(self.env());
+        let _metered = pacer.begin(&flow.down);
         let fetch = |(start, piece): (u64, Piece)| async move {
             let part = self.download_at_once(key, Some(start..start + piece.bytes)).await;
             drop(piece);

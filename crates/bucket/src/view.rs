@@ -27,7 +27,7 @@ impl Bucket {
             slowness,
             is_giving_way: self.is_giving_way(),
             reads: self.read_times(),
-            free_delay: self.shared.pacer.free_delay(),
+            free_delay: self.shared.pacer.free_delay_to_pass_on(),
             landmark: self.landmark(),
             idle_connections,
         }
@@ -48,7 +48,7 @@ impl Bucket {
         self.backpressure().note_reported(view.slowness);
         self.note_other_process_giving_way(view.is_giving_way);
         view.reads.into_iter().for_each(|reads| self.adopt_read_times(reads));
-        self.shared.pacer.note_reported_free_delay(view.free_delay);
+        view.free_delay.into_iter().for_each(|delay| self.shared.pacer.inherit_free_delay(delay));
         view.landmark.into_iter().for_each(|landmark| self.identify_by(landmark));
         if let Some(count) = view.idle_connections.filter(|&it| Some(it) != self.idle_connections())
         {

@@ -208,6 +208,24 @@ async fn a_delay_that_giving_way_does_not_cure_holds_a_scan_up_only_for_a_while(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_store_that_has_become_slower_while_the_link_was_idle_is_not_taken_for_a_queue() {
+    let shed = Shed::new(0, 6, Profile::near(), 1.0).await;
+    let [median, p99] = [135, 540].map(Duration::from_millis);
+    shed.store.set_profile(Profile { median, p99, ..Profile::default() });
+    let poll = async |board: &Bucket| {
+        for _ in 0..120 {
+            board.get("board").await.unwrap();
+            board.env().sleep(Duration::from_millis(850)).await;
+        }
+    };
+    join_all(shed.boards.iter().map(poll)).await;
+    let up = shed.run("uploads to a slower store", async |it| upload(&it.bulk(), 1).await).await;
+    assert!(up.took_s < 1.6 * (30 * MB) as f64 / UP_BYTES_PER_S);
+    let down = shed.run("scan of a slower store", async |it| scan(&it.bulk(), 30).await).await;
+    assert!(down.took_s < 1.6 * (180 * MB) as f64 / DOWN_BYTES_PER_S);
+}
+
+#[tokio::test(start_paused = true)]
 async fn urgent_reads_have_a_short_tail_for_under_three_times_the_requests() {
     let mut shed = Shed::rural(0, 1).await;
     let wait = async |it: &Bucket| it.env().sleep(Duration::from_secs(1_000)).await;

@@ -1,4 +1,4 @@
-//! How much one flow has moved in one direction, and how long that took.
+//! How much some bulk transfers have moved, and how long that took.
 
 use std::fmt;
 use std::time::Duration;
@@ -31,7 +31,7 @@ pub struct Moved {
 }
 
 impl Meter {
-    pub(crate) fn begin<'a>(&'a self, env: &'a Env) -> Metered<'a> {
+    pub(super) fn begin<'a>(&'a self, env: &'a Env) -> Metered<'a> {
         let mut counts = self.0.lock();
         counts.under_way += 1;
         counts.busy_since.get_or_insert(env.now());

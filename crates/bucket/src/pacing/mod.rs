@@ -9,21 +9,22 @@
 //! - An **upload** cannot be cut, since the parts of a multipart upload have at least 5 MiB. Its body is
 //!   handed to the connection at one window for each round trip, while empty reads measure the delay.
 
+mod base_delay;
 mod meter;
 mod upload;
 mod window;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
-use self::meter::Meter;
+use self::base_delay::{BaseDelay, Uptime};
 pub use self::meter::Moved;
+use self::meter::{Meter, Metered};
 pub(crate) use self::upload::{Progress, Upload};
-use self::window::{Answer, BaseDelay, Window};
+use self::window::{Answer, Window};
 use crate::store_clock::StoreClock;
 use crate::{Env, Moment, Watched};
 
@@ -74,7 +75,9 @@ pub(crate) struct Pacer {
     env: Env,
     clock: StoreClock,
     delays: Mutex<Delays>,
-    moved_bytes: AtomicU64,
+    started: Moment,
+    /// All flows together, in both directions.
+    total: Meter,
     downloads: Watched<Downloads>,
     download_queue: tokio::sync::Mutex<()>,
     upload_window: Mutex<Window>,
@@ -89,9 +92,6 @@ struct Delays {
     base: BaseDelay,
     /// This stands in for the base delay until enough requests have been timed.
     latest_median: Duration,
-    /// The base delay that another process of this node has found. A process that starts during a scan
-    /// never sees the link free.
-    reported_base: Option<Duration>,
     /// A delay that giving way has not cured, and until when it stands in for the base delay.
     foreign: Option<(Duration, Moment)>,
 }
@@ -138,7 +138,8 @@ impl Pacer {
             env,
             clock,
             delays: Mutex::default(),
-            moved_bytes: AtomicU64::default(),
+            started: now,
+            total: Meter::default(),
             downloads: Watched::new(Downloads { window, bytes_in_flight: 0, not_before: now }),
             download_queue: tokio::sync::Mutex::default(),
             upload_window: Mutex::new(Window::new(FIRST_UPLOAD_WINDOW_BYTES)),
@@ -152,25 +153,38 @@ impl Pacer {
         let mut delays = self.delays.lock();
         delays.latest_median = median;
         if is_reliable {
-            delays.base.note_median(median, self.env.now());
+            delays.base.note_median(median, self.uptime());
             if let Some((foreign, _)) = &mut delays.foreign {
                 *foreign = median.min(*foreign);
             }
         }
     }
 
-    /// The median time of a read when the link is free, once that is known.
-    pub(crate) fn free_delay(&self) -> Option<Duration> {
-        let delays = self.delays.lock();
-        delays.base.get().into_iter().chain(delays.reported_base).min()
+    fn uptime(&self) -> Uptime {
+        Uptime { all: self.env.since(self.started), busy: self.total.read(&self.env).busy }
     }
 
-    pub(crate) fn note_reported_free_delay(&self, delay: Option<Duration>) {
-        self.delays.lock().reported_base = delay;
+    /// The median time of a read when the link is free, once that is known.
+    fn free_delay(&self) -> Option<Duration> {
+        self.delays.lock().base.get()
+    }
+
+    /// The base delay that another process of this node is to begin with.
+    pub(crate) fn free_delay_to_pass_on(&self) -> Option<Duration> {
+        self.delays.lock().base.to_pass_on()
+    }
+
+    pub(crate) fn inherit_free_delay(&self, delay: Duration) {
+        self.delays.lock().base.inherit(delay, self.uptime());
+    }
+
+    /// Counts a transfer as under way, for a flow's `meter` and for the process, until the result is dropped.
+    pub(crate) fn begin<'a>(&'a self, meter: &'a Meter) -> [Metered<'a>; 2] {
+        [meter, &self.total].map(|meter| meter.begin(&self.env))
     }
 
     pub(crate) fn note_moved(&self, meter: &Meter, bytes: usize) {
-        self.moved_bytes.fetch_add(bytes as u64, Relaxed);
+        self.total.add(bytes);
         meter.add(bytes);
     }
 
@@ -178,7 +192,7 @@ impl Pacer {
     pub(crate) fn moved_bytes(&self, flow: Option<&Flow>) -> u64 {
         match flow {
             Some(flow) => flow.down.read(&self.env).bytes + flow.up.read(&self.env).bytes,
-            None => self.moved_bytes.load(Relaxed),
+            None => self.total.read(&self.env).bytes,
         }
     }
 

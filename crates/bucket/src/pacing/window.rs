@@ -4,13 +4,12 @@
 //! shrinks while they are slower. Three things differ, because a request's time also has the store's
 //! own share in it, which varies by more than the delay that is to be measured.
 //!
-//! - The base delay is the lowest *median* of late. The quickest request says little of the others.
+//! - The [base delay](super::base_delay) is the lowest *median* of late. The quickest request says little of the others.
 //! - A quick answer proves that the queue is short, but a slow one may be bad luck. So a slow one counts
 //!   for little, however slow it is, and only a run of them halves the window.
 //! - The target is higher the smaller the window, as in Swift. Boards disagree on the base delay, and the
 //!   one that puts it lowest would otherwise get nothing.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Moment;
@@ -36,32 +35,6 @@ const MOST_BYTES: f64 = (256 << 20) as f64;
 /// A window that has not been used for this long says nothing of the link any more.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3);
 const FORGOTTEN_IF_NEAR_AFTER: Duration = Duration::from_secs(600);
-
-/// The median time of a request when the link is free.
-#[derive(Debug, Default)]
-pub(super) struct BaseDelay {
-    /// When each of the latest periods began, and its lowest median.
-    lowest: VecDeque<(Moment, Duration)>,
-}
-
-impl BaseDelay {
-    const PERIOD: Duration = Duration::from_secs(60);
-    const PERIODS: usize = 10;
-
-    pub(super) fn note_median(&mut self, median: Duration, now: Moment) {
-        match self.lowest.back_mut().filter(|(began, _)| now - *began < BaseDelay::PERIOD) {
-            Some((_, lowest)) => *lowest = median.min(*lowest),
-            None => self.lowest.push_back((now, median)),
-        }
-        if self.lowest.len() > BaseDelay::PERIODS {
-            self.lowest.pop_front();
-        }
-    }
-
-    pub(super) fn get(&self) -> Option<Duration> {
-        self.lowest.iter().map(|&(_, lowest)| lowest).min()
-    }
-}
 
 /// The time of one request.
 pub(super) struct Answer {
