@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use apiary_table::series_copy::SeriesCopy;
 use apiary_table::{Bound, ColumnStats, DataFile, Snapshot};
-use arrow::datatypes::Schema;
+use arrow::datatypes::{FieldRef, Schema};
 use datafusion::common::stats::Precision;
 use datafusion::common::{JoinType, Result, Statistics};
 use datafusion::physical_plan::ExecutionPlan;
@@ -23,7 +23,7 @@ use datafusion::physical_plan::operator_statistics::{
 };
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 
-use super::{ScanExec, Stretches, copy, skipping};
+use super::{ScanExec, Stretches, copy, effort_rows, skipping};
 
 /// One row in this many is taken to pass a filter, or to start a group.
 const FILTERED: usize = 4;
@@ -34,6 +34,12 @@ const UNKNOWN_ROWS: usize = 100_000;
 
 /// A file with fewer rows than one for so many of the largest is small.
 const LARGE_ONE_IN: u64 = 8;
+
+/// A series column such as the name of a metric is taken to have this many values.
+const UNCOUNTED_SERIES_VALUES: u64 = 16;
+
+/// Shuffling so many rows takes as long as it takes 64 tasks to download the index of one copy.
+const ROWS_WORTH_AN_INDEX: u64 = 50_000;
 
 const BYTES_PER_STRING: usize = 24;
 
@@ -63,6 +69,11 @@ pub fn series_values(snapshot: &Snapshot, name: &str) -> Option<u64> {
     })
 }
 
+/// The series column by which the copy of the table's largest recent file is in order, if that has one.
+pub fn stored_by(snapshot: &Snapshot) -> Option<String> {
+    Some(SeriesCopy::of(snapshot.recent_files().max_by_key(|file| file.rows)?)?.column)
+}
+
 /// About how many buckets of `micros` the table's rows fill, if `name` is its time column.
 pub fn buckets(snapshot: &Snapshot, name: &str, micros: u64) -> Option<u64> {
     (!snapshot.has_old_files()).then_some(())?;
@@ -86,6 +97,28 @@ fn buckets_in(
 }
 
 impl ScanExec {
+    /// Whether its filter names series that have so little of each file that tasks which wanted them whole would
+    /// spend longer on the indexes of all the copies than on shuffling the rows.
+    pub fn is_of_few_rows_a_file(&self) -> bool {
+        let most_rows = ROWS_WORTH_AN_INDEX * self.files.len() as u64;
+        self.is_of_few_series()
+            && (self.shared_by().is_none() || self.rows_of_named_series() < most_rows)
+    }
+
+    /// About how many rows of its files are of the series that its filter names.
+    pub fn rows_of_named_series(&self) -> u64 {
+        let (named, rows) = (copy::NamedSeries::of(&self.selection), effort_rows(&self.files));
+        let rows_by = |field: &FieldRef| {
+            let (name, snapshot) = (field.name(), self.snapshot()?);
+            // Of any other text, all that is known is that it has fewer values.
+            let is_counted = field.data_type().is_integer() || self.shared_by() == Some(name);
+            let values = series_values(snapshot, name).filter(|_| is_counted);
+            let values = values.unwrap_or(UNCOUNTED_SERIES_VALUES).max(1);
+            Some(rows / values * (named.hashes(name)?.len() as u64).min(values))
+        };
+        self.selection.table_schema.fields().iter().filter_map(rows_by).min().unwrap_or(rows)
+    }
+
     /// About how many values `column` has if it is a series column, or how many buckets of so many microseconds if it is the time.
     pub fn values_of(&self, column: usize, bucket_micros: Option<u64>) -> Option<u64> {
         let (snapshot, name) = (self.snapshot()?, self.columns().field(column).name());

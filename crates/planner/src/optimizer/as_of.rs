@@ -27,7 +27,7 @@ use arrow::datatypes::DataType::Timestamp;
 use arrow::datatypes::TimeUnit::Microsecond;
 use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, JoinType, Result, ScalarValue};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
@@ -188,25 +188,8 @@ fn fewer_rows(
             rows.join_on(different.build()?, JoinType::LeftSemi, conditions().take(keys.len()))?;
     }
 
-    let columns = || {
-        right
-            .schema()
-            .columns()
-            .into_iter()
-            .enumerate()
-            .map(|(at, it)| (format!("right{{{at}}}"), it))
-    };
-    let nearest = |rows: LogicalPlanBuilder, groups: Vec<Expr>| -> Result<_> {
-        let (first, order) =
-            (state.udaf("first_value")?, time.right.clone().sort(!time.looks_back(), false));
-        let values = columns().map(|(name, it)| {
-            Ok(first.call(vec![it.into()]).order_by(vec![order.clone()]).build()?.alias(name))
-        });
-        let groups =
-            groups.into_iter().enumerate().map(|(at, it)| it.alias(format!("key{{{at}}}")));
-        rows.aggregate(groups, values.collect::<Result<Vec<_>>>()?)?
-            .project(columns().map(|(name, _)| ident(name)))
-    };
+    let columns = || numbered(right.schema());
+    let nearest = |rows, groups| nearest(state, (rows, right.schema()), &time, groups);
     let [inside, outside] = [within, within.negate().unwrap_or(short)]
         .map(|it| binary_expr(time.right.clone(), it, near.clone()));
     let outside =
@@ -221,6 +204,34 @@ fn fewer_rows(
     };
     let as_before = columns().map(|(name, it)| ident(name).alias_qualified(it.relation, it.name));
     inside.union(outside.build()?)?.project(as_before)?.build().map(Some)
+}
+
+/// For each of some `groups` of `rows`, the columns of `right` in the one that is the nearest to the left rows that
+/// lie beyond them all in `time`.
+pub(super) fn nearest(
+    state: &SessionState,
+    (rows, right): (LogicalPlanBuilder, &DFSchema),
+    time: &Sides,
+    groups: Vec<Expr>,
+) -> Result<LogicalPlanBuilder> {
+    let (first, order) =
+        (state.udaf("first_value")?, time.right.clone().sort(!time.looks_back(), false));
+    let values = numbered(right).map(|(name, it)| {
+        Ok(first.call(vec![it.into()]).order_by(vec![order.clone()]).build()?.alias(name))
+    });
+    let groups = groups.into_iter().enumerate().map(|(at, it)| it.alias(format!("key{{{at}}}")));
+    rows.aggregate(groups, values.collect::<Result<Vec<_>>>()?)?
+        .project(numbered(right).map(|(name, _)| ident(name)))
+}
+
+/// Each column of a right side, with the name that it has while that is narrowed.
+fn numbered(right: &DFSchema) -> impl Iterator<Item = (String, Column)> + use<> {
+    right.columns().into_iter().enumerate().map(|(at, it)| (format!("right{{{at}}}"), it))
+}
+
+/// Whether a union of this `schema` is a right side that has been narrowed.
+pub(super) fn is_narrowed(schema: &DFSchema) -> bool {
+    schema.fields().iter().all(|field| field.name().starts_with("right{"))
 }
 
 /// What is `known`, said of `other`, if it is that a value is one of some constants.

@@ -1,6 +1,7 @@
 //! Rewrites that make a query read less or need less memory. A query is right without any of them.
 
 mod as_of;
+pub mod as_of_by_days;
 pub mod batch_size;
 pub mod bulk;
 pub mod explain;
@@ -11,6 +12,7 @@ mod group_constants;
 pub mod interval_join;
 pub mod low_memory;
 pub mod merge_joins;
+pub mod neighbours_last;
 mod planning;
 pub(crate) mod pre_evaluation;
 mod ranked_limit;
@@ -24,7 +26,7 @@ pub mod summaries;
 mod time_differences;
 pub mod top_rows;
 mod window_limits;
-mod window_totals;
+pub mod window_totals;
 
 pub use self::planning::Planning;
 pub use self::session::add_rules;

@@ -15,7 +15,8 @@
 //! ```
 //!
 //! This is for tasks, whose cards hold some days of some series. Reading those twice costs far less than
-//! downloading whole series.
+//! downloading whole series. A window that begins again each local day, or each week or month, is carried in
+//! the same way within each of those.
 
 use apiary_dialect::session::optimize_again;
 use apiary_exec::scan::estimate;
@@ -29,10 +30,9 @@ use datafusion::logical_expr::{
     WindowFrameUnits, ident, lit, when,
 };
 
-use super::window_totals::table_columns;
+use super::series_order::bucket_of;
+use super::window_totals::{MOST_TOTALS, bucket_micros, table_columns};
 
-/// Every task downloads a total for each series and day.
-const MOST_TOTALS: u64 = 1_000_000;
 const DAY_MICROS: u64 = 86_400_000_000;
 const LEAST_DAYS: u64 = 2;
 
@@ -144,7 +144,7 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
         |it: &WindowFunction| (&it.params.partition_by, &it.params.order_by) == (series, order);
     if !calls.iter().all(|(_, call)| is_alike(call))
         || order.iter().any(|it| it.expr.is_volatile())
-        || !is_worth_carrying(&input, series, order)?
+        || !is_worth_carrying(state, &input, series, order)?
     {
         return Ok(None);
     }
@@ -152,7 +152,7 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
     // The number of input columns tells this window's names from those of one below it.
     let name = |what: &str, index: usize| format!("__running_{}_{what}_{index}", columns.len());
     let day = state.udf("date_trunc")?.call(vec![lit("day"), order[0].expr.clone()]);
-    let keys = [&series[..], std::slice::from_ref(&day)].concat();
+    let keys = [&series[..], &[day]].concat();
     let key_columns = Vec::from_iter((0..keys.len()).map(|it| ident(name("key", it))));
     let (mut totals, mut before, mut today) = (Vec::new(), Vec::new(), Vec::new());
     let mut outputs = Vec::from_iter(columns.iter().cloned().map(Expr::Column));
@@ -174,24 +174,37 @@ fn by_days(state: &SessionState, window: &Window) -> Result<Option<LogicalPlan>>
     let carried =
         LogicalPlanBuilder::from(input.clone()).aggregate(groups, totals)?.window(before)?;
     let rows = LogicalPlanBuilder::from(input).window(today)?;
-    let with_day =
-        rows.schema().columns().into_iter().map(Expr::Column).chain([day.alias(name("day", 0))]);
-    let rows = rows.project(with_day)?.build()?;
+    let own_keys = Vec::from_iter((0..keys.len()).map(|it| Column::from_name(name("own", it))));
+    let named = keys.into_iter().zip(&own_keys).map(|(key, own)| key.alias(own.name()));
+    let with_keys = rows.schema().columns().into_iter().map(Expr::Column).chain(named);
+    let rows = rows.project(Vec::from_iter(with_keys))?.build()?;
 
     let column = |key: &Expr| key.try_as_col().cloned();
-    let own_keys = series.iter().filter_map(column).chain([Column::from_name(name("day", 0))]);
-    let on = (Vec::from_iter(key_columns.iter().filter_map(column)), Vec::from_iter(own_keys));
+    let on = (Vec::from_iter(key_columns.iter().filter_map(column)), own_keys);
     let joined =
         carried.join_detailed(rows, JoinType::Inner, on, None, NullEquality::NullEqualsNull)?;
     joined.project(outputs)?.build().map(Some)
 }
 
-/// Whether `series` and `order` are series columns and the time of a table that has some days of copies, but
-/// not too many totals.
-fn is_worth_carrying(input: &LogicalPlan, series: &[Expr], order: &[Sort]) -> Result<bool> {
-    let keys = series.iter().chain(order.first().map(|it| &it.expr));
-    let keys = keys.map(|key| key.try_as_col().cloned()).collect::<Option<Vec<_>>>();
-    let Some(keys) = keys.filter(|_| !series.is_empty() && !order.is_empty()) else {
+/// Whether `order` begins with the time of a table that has some days of copies, and `keys` are its series columns
+/// and perhaps a long bucket of that time, and there are not too many totals.
+fn is_worth_carrying(
+    state: &SessionState,
+    input: &LogicalPlan,
+    keys: &[Expr],
+    order: &[Sort],
+) -> Result<bool> {
+    let Some(Sort { expr: time, .. }) = order.first() else { return Ok(false) };
+    let (series, buckets): (Vec<_>, Vec<_>) = keys.iter().partition(|it| it.try_as_col().is_some());
+    let spans_days = |key: &&Expr| {
+        let physical = state.create_physical_expr(Expr::clone(key), input.schema());
+        key.column_refs() == time.column_refs()
+            && bucket_micros(state, key, input).is_some_and(|it| it >= DAY_MICROS)
+            && physical.is_ok_and(|it| bucket_of(&it).is_none())
+    };
+    let keys = series.iter().copied().chain([time]).map(|key| key.try_as_col().cloned());
+    let keys = keys.collect::<Option<Vec<_>>>();
+    let Some(keys) = keys.filter(|_| !series.is_empty() && buckets.iter().all(spans_days)) else {
         return Ok(false);
     };
     let Some((table, names)) = table_columns(input, keys)? else { return Ok(false) };

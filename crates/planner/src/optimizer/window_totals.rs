@@ -13,56 +13,115 @@
 //!
 //! The first row's answer depends on the last row, so the window would sort all rows and then hold
 //! them. Reading them twice costs far less, and the aggregate can often be had from summaries.
+//!
+//! With both series and buckets among its keys, the stored order serves a window as it is. [Tasks](rewrite_for_tasks)
+//! still join if a partition lies on several tiles, as a field's hour or a sensor's local day does.
 
 use apiary_dialect::session::optimize_again;
 use apiary_dialect::time_series;
+use apiary_exec::scan::estimate;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType, NullEquality, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, LogicalPlanBuilder, Window, WindowFunctionDefinition,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Window, WindowFunctionDefinition,
 };
 
-use super::fusion::grain::grain_of;
+use super::fusion::grain::usual_micros;
+use super::series_order::bucket_of;
 use crate::catalog::PinnedTable;
 
 /// A table with fewer rows is sorted in less time than it takes to plan again.
 const LEAST_ROWS: u64 = 20_000;
 
 /// Shorter buckets may be too many for a hash join.
-const SHORTEST_BUCKET_MICROS: i64 = 60_000_000;
+const SHORTEST_BUCKET_MICROS: u64 = 60_000_000;
+
+/// Every task downloads a total for each series and bucket.
+pub(super) const MOST_TOTALS: u64 = 1_000_000;
+
+/// Says whether a window with these calls is better as a join, given whether an operator above it may keep only
+/// some of its rows.
+type Suits<'a> = &'a dyn Fn(&Window, &[WindowFunction], bool) -> Result<bool>;
 
 /// `plan`, which is optimised, with every such window replaced, if it has any.
 pub(super) fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    rewrite_if(state, plan, &|window, calls, is_narrowed| {
+        let (keys, input) = (&calls[0].params.partition_by, &window.input);
+        let is_bucket = |key: &Expr| bucket_micros(state, key, input).is_some();
+        let series = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<Vec<_>>>();
+        let Some(series) = series.or_else(|| keys.iter().all(is_bucket).then(Vec::new)) else {
+            return Ok(false);
+        };
+        // `x = max(x) OVER (...)` asks for the rows at an extreme, which summaries find as it stands.
+        let is_extreme = |call: &WindowFunction| matches!(call.fun.name(), "min" | "max");
+        Ok(!(is_narrowed && calls.iter().all(is_extreme)) && reads_series(input, series)?)
+    })
+}
+
+/// `plan`, which is refined, with a join for each such window that is left and whose partitions lie on several tiles.
+pub fn rewrite_for_tasks(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    rewrite_if(state, plan, &|window, calls, _| {
+        let (keys, input) = (&calls[0].params.partition_by, &*window.input);
+        let columns = keys.iter().map(|key| match Vec::from_iter(key.column_refs())[..] {
+            [column] => Some(column.clone()),
+            _ => None,
+        });
+        let Some(columns) = columns.collect::<Option<_>>() else { return Ok(false) };
+        let Some((table, names)) = table_columns(input, columns)? else { return Ok(false) };
+        let (snapshot, keys) = (&table.snapshot, keys.iter().zip(&names));
+        let values = keys.clone().map(|(key, name)| match key.try_as_col() {
+            Some(_) if key.get_type(input.schema()).ok()?.is_floating() => None,
+            Some(_) => estimate::series_values(snapshot, name),
+            None => estimate::buckets(snapshot, name, bucket_micros(state, key, input)?),
+        });
+        let totals = values.into_iter().try_fold(1, |all: u64, it| all.checked_mul(it?));
+        let is_in_a_day = |(key, _): (&Expr, _)| {
+            let key = state.create_physical_expr(key.clone(), input.schema());
+            key.is_ok_and(|it| bucket_of(&it).is_some())
+        };
+        let is_in_a_share = estimate::stored_by(snapshot).is_some_and(|it| names.contains(&it));
+        let is_in_a_tile = is_in_a_share && keys.into_iter().any(is_in_a_day);
+        Ok(!is_in_a_tile && totals.is_some_and(|it| it <= MOST_TOTALS))
+    })
+}
+
+/// About how long the buckets are that `key` puts the times of `input` in, unless they are too short or it does not.
+pub(super) fn bucket_micros(state: &SessionState, key: &Expr, input: &LogicalPlan) -> Option<u64> {
+    let key = state.create_physical_expr(key.clone(), input.schema()).ok()?;
+    usual_micros(&key).filter(|&micros| micros >= SHORTEST_BUCKET_MICROS)
+}
+
+fn rewrite_if(
+    state: &SessionState,
+    plan: &LogicalPlan,
+    suits: Suits,
+) -> Result<Option<LogicalPlan>> {
     if !plan.exists(|node| Ok(matches!(node, LogicalPlan::Window(_))))? {
         return Ok(None);
     }
-    let rewritten = with_joins(state, plan.clone(), false)?;
+    let rewritten = with_joins(plan.clone(), suits, false)?;
     rewritten.transformed.then(|| optimize_again(state, rewritten.data)).transpose()
 }
 
 /// `is_narrowed` says whether an operator above `plan` may keep only some of its rows.
 fn with_joins(
-    state: &SessionState,
     plan: LogicalPlan,
+    suits: Suits,
     is_narrowed: bool,
 ) -> Result<Transformed<LogicalPlan>> {
     let narrows = matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_));
-    let inputs = plan.map_children(|input| with_joins(state, input, is_narrowed || narrows))?;
+    let inputs = plan.map_children(|input| with_joins(input, suits, is_narrowed || narrows))?;
     inputs.transform_data(|plan| match &plan {
         LogicalPlan::Window(window) => {
-            Ok(as_join(state, window, is_narrowed)?.map_or(Transformed::no(plan), Transformed::yes))
+            Ok(as_join(window, suits, is_narrowed)?.map_or(Transformed::no(plan), Transformed::yes))
         }
         _ => Ok(Transformed::no(plan)),
     })
 }
 
-fn as_join(
-    state: &SessionState,
-    window: &Window,
-    is_narrowed: bool,
-) -> Result<Option<LogicalPlan>> {
+fn as_join(window: &Window, suits: Suits, is_narrowed: bool) -> Result<Option<LogicalPlan>> {
     let calls = window.window_expr.iter().map(|call| match call.clone().unalias_nested().data {
         Expr::WindowFunction(call) if !call.params.args.iter().any(Expr::is_volatile) => {
             Some(*call)
@@ -71,24 +130,14 @@ fn as_join(
     });
     let Some(calls) = calls.collect::<Option<Vec<_>>>() else { return Ok(None) };
     let Some(keys) = calls.first().map(|call| &call.params.partition_by) else { return Ok(None) };
-    let is_bucket = |key: &Expr| {
-        let key = state.create_physical_expr(key.clone(), window.input.schema());
-        key.ok().and_then(|it| grain_of(&it)).is_some_and(|it| it.micros >= SHORTEST_BUCKET_MICROS)
-    };
-    // With both series and buckets, the stored order serves the window as it is.
-    let series = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<Vec<_>>>();
-    let Some(series) = series.or_else(|| keys.iter().all(is_bucket).then(Vec::new)) else {
-        return Ok(None);
-    };
-    // `x = max(x) OVER (...)` asks for the rows at an extreme, which summaries find as it stands.
-    let is_extreme = |call: &WindowFunction| matches!(call.fun.name(), "min" | "max");
-    if is_narrowed && calls.iter().all(is_extreme) || !reads_series(&window.input, series)? {
-        return Ok(None);
-    }
     let total = |call: &WindowFunction| {
         (call.params.partition_by == calls[0].params.partition_by).then(|| as_aggregate(call))?
     };
     let Some(totals) = calls.iter().map(total).collect::<Option<Vec<_>>>() else { return Ok(None) };
+
+    if !suits(window, &calls, is_narrowed)? {
+        return Ok(None);
+    }
 
     let (input, input_columns) =
         (LogicalPlan::clone(&window.input), window.input.schema().columns());

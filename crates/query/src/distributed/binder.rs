@@ -102,8 +102,8 @@ impl<'a> Binder<'a> {
                 Ok(in_turn(groups.collect::<Result<_>>()?))
             }
             Mark::InTurn => {
-                let groups =
-                    self.bind_by_groups(input, self.plan.sizes.piece_rows / 2, task_budget, share)?;
+                let most_rows = by_time::rows_in_turn(input, &self.plan.sizes);
+                let groups = self.bind_by_groups(input, most_rows, task_budget, share)?;
                 Ok(in_turn(groups.into_iter().map(|(_, rows)| rows).collect()))
             }
             Mark::AllButBoundaries { set } => {

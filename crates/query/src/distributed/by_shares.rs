@@ -35,7 +35,7 @@ use datafusion::physical_plan::{
 };
 
 use super::Plan;
-use super::colocation::{keys_of, sources};
+use super::colocation::{Key, key_below, keys_of};
 use super::need::{Need, need};
 
 /// Fewer rows than this fit in memory all at once, and are fetched in fewer rounds that way.
@@ -85,13 +85,14 @@ fn shares_for(top: &Plan, keeps_every_value: bool) -> Option<usize> {
 }
 
 /// The most shares that pay, if each input of `operator` has in its column of `key` what the scans below are stored by.
-fn most_shares(operator: &Plan, key: &[Option<usize>]) -> Option<u64> {
+fn most_shares(operator: &Plan, key: &Key) -> Option<u64> {
+    key.bucket_micros.is_none().then_some(())?;
     let mut most = MOST_SHARES;
-    for (input, column) in operator.children().into_iter().zip(key) {
+    for (input, column) in operator.children().into_iter().zip(&key.columns) {
         // An input without the key would be run again for each share.
         let column = (*column)?;
         let Some(scan) = input.downcast_ref::<ScanExec>() else {
-            most = most.min(most_shares(input, &sources(input, column)?)?);
+            most = most.min(most_shares(input, &key_below(input, column)?)?);
             continue;
         };
         let name = scan.columns().field(column).name();

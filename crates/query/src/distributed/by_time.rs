@@ -33,6 +33,7 @@ use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{
     ExecutionPlanProperties, replace_children_if_necessary as with_children,
 };
@@ -46,13 +47,44 @@ use super::Plan;
 use super::input::InputExec;
 use super::islands::{COUNT, Islands, OPEN_GROUPS, labelled};
 use super::mark::{Mark, Sharing, stage_operators};
+use super::sizes::Sizes;
 
 const BATCH_ROWS: usize = 2_048;
+
+/// A series is taken to have no more rows in one bucket of time, however long that is.
+const MOST_ROWS_OF_A_BUCKET: u64 = 16;
 
 /// Whether the rows of `operator`, which is marked, come from a scan that is shared by time.
 pub(super) fn is_shared_by_time(operator: &Plan) -> bool {
     let mut marks = stage_operators(operator).into_iter().filter_map(Mark::of);
     marks.any(|(mark, _)| matches!(mark, Mark::Scan { sharing: Sharing::ByTime { .. }, .. }))
+}
+
+/// About how many rows `operator` is given to scan [at a time](Mark::InTurn). It holds fewer of them if they are
+/// put in buckets, and series seldom have more than a row a second.
+pub(super) fn rows_in_turn(operator: &Plan, sizes: &Sizes) -> u64 {
+    let marks = stage_operators(operator).into_iter().filter_map(Mark::of);
+    let bucket_seconds = marks.filter_map(|(mark, _)| match mark {
+        Mark::Scan { sharing: Sharing::ByTime { reach, .. }, .. } => {
+            Some(reach.bucket_micros as u64 / 1_000_000)
+        }
+        _ => None,
+    });
+    sizes.piece_rows / 2 * bucket_seconds.min().unwrap_or(1).clamp(1, MOST_ROWS_OF_A_BUCKET)
+}
+
+/// The windows in the stage of `top` that put boundaries aside, from the top down.
+fn marked_windows(top: &Plan) -> impl Iterator<Item = &Plan> {
+    let marks = stage_operators(top).into_iter().filter_map(Mark::of);
+    marks.filter_map(|(mark, it)| matches!(mark, Mark::AllButBoundaries { .. }).then_some(it))
+}
+
+/// The number for the set of boundaries of `window`, whose input is marked. Islands have those from 1.
+pub(super) fn next_set(window: &Plan) -> usize {
+    match marked_windows(window).count() {
+        0 => 0,
+        below => OPEN_GROUPS + below,
+    }
 }
 
 /// Those of `rows` whose column `time` is among `times`.
@@ -83,8 +115,14 @@ pub(super) fn mending(top: &Plan, stage: usize, starts: &[i64]) -> Result<Option
             Islands::of(partial)?.mend(stage, starts).map(Some)
         }
         Some((Mark::AllButBoundaries { set }, window)) => {
-            let boundaries = boundaries(window)?;
-            boundaries.mend(arriving(boundaries.schema(), top, (stage, set))).map(Some)
+            let (own, input) = (boundaries(window)?, window.children()[0]);
+            let mut rows = vec![arriving(own.schema(), top, (stage, set))];
+            if let Some(lower) = marked_windows(input).next()
+                && let Some(mended) = mending(input, stage, starts)?
+            {
+                rows.push(own.as_boundaries(mended, &boundaries(lower)?)?);
+            }
+            own.mend(UnionExec::try_new(rows)?).map(Some)
         }
         Some(_) => Ok(None),
         None => {

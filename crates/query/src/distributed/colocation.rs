@@ -17,32 +17,37 @@
 //! scans by any one of those keys keep that promise too. So each key is followed down to the scans, and if
 //! it is a copy of their time column, or of the series column that their copies are ordered by, the scans
 //! are cut into [tiles](super::tiles) along it. Both sides of a join are followed, and cut alike.
+//!
+//! A bucket of the time that divides a day does as well as the time itself, since stretches then begin where
+//! buckets do.
 
 use apiary_dialect::limits::{GuardExec, PartitionWindowAggExec};
 use apiary_dialect::time_series::AsOfJoinExec;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::ScanExec;
 use apiary_planner::optimizer::series_order::{
-    Reach, SeriesAggregateExec, SortedWindowExec, copied_column, reach_of, relies_on_series_order,
+    Above, Reach, SeriesAggregateExec, SortedBySeriesExec, SortedWindowExec, bucket_of,
+    copied_column, reach_of, relies_on_series_order,
 };
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, IsNullExpr};
 use datafusion::physical_expr::split_conjunction;
-use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use datafusion::physical_plan::{ExecutionPlanProperties, Partitioning};
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, Partitioning};
 
 use super::Plan;
 use super::cut::is_shared;
 use super::mark::Sharing;
-use super::need::{Above, Need, need};
+use super::need::{Need, allowed_below, need};
 use super::sizes::Sizes;
 use super::tiles;
 
@@ -51,13 +56,15 @@ use super::tiles;
 pub(super) struct Keys {
     series: Option<usize>,
     time: Option<usize>,
+    /// What the stretches of time must suit.
+    reach: Reach,
 }
 
 impl Keys {
     /// How a scan with these keys is shared.
     pub(super) fn sharing(self) -> Sharing {
         match self.time {
-            Some(_) => Sharing::ByTime { column: self.series, reach: Reach::INSTANT },
+            Some(_) => Sharing::ByTime { column: self.series, reach: self.reach },
             None => Sharing::BySeries { column: self.series },
         }
     }
@@ -71,16 +78,22 @@ pub(super) enum Slicing {
     /// Those of one hash bucket, since they are to meet the rows of a shuffle.
     ByBuckets,
     ByKeys(Keys),
+    /// Those of one tile, for a window above. The shuffle that it would need has an input with these keys.
+    ByTiles(Keys),
 }
 
 impl Slicing {
     /// What that takes of each input of `operator`.
-    pub(super) fn of_inputs(self, operator: &Plan, need: &Need, sizes: &Sizes) -> Vec<Slicing> {
+    pub(super) fn of_inputs(self, operator: &Plan, above: Above, sizes: &Sizes) -> Vec<Slicing> {
         let all = |slicing| vec![slicing; operator.children().len()];
-        match (self, need) {
-            (Slicing::ByKeys(Keys { series, time }), _) => {
-                let below = |key| sources(operator, key).expect("the key has been followed");
-                by_keys(series.map(below).as_ref(), time.map(below).as_ref())
+        match (self, need(operator)) {
+            (Slicing::ByKeys(Keys { series, time, reach }), _) => {
+                let below = |key| key_below(operator, key).expect("the key has been followed");
+                by_keys(series.map(below).as_ref(), time.map(below).as_ref(), reach)
+            }
+            (Slicing::ByTiles(keys), Need::Shuffle) => all(Slicing::ByKeys(keys)),
+            _ if let Some(sorted) = operator.downcast_ref() => {
+                all(on_tiles(sorted, above, sizes).map_or(Slicing::ByBuckets, Slicing::ByTiles))
             }
             (Slicing::Any, Need::Shuffle | Need::SameKeys)
                 if let Some(inputs) = without_shuffle(operator, sizes) =>
@@ -94,63 +107,138 @@ impl Slicing {
     }
 }
 
-/// For each input of an operator, the column that holds some key. An input that every task has whole has none.
-type Sources = Vec<Option<usize>>;
+/// Where the inputs of an operator have some key.
+pub(super) struct Key {
+    /// A column for each. An input that every task has whole has none.
+    pub columns: Vec<Option<usize>>,
+    /// If the key is only a bucket of any of those, a width that holds whole buckets of all.
+    pub bucket_micros: Option<i64>,
+}
 
-fn by_keys(series: Option<&Sources>, time: Option<&Sources>) -> Vec<Slicing> {
-    let inputs = series.or(time).map_or(0, Vec::len);
-    let of = |input: usize| match [series, time].map(|key| key.and_then(|it| it[input])) {
+/// The narrowest width that holds whole buckets of both. It divides a day, as they do.
+fn common_width(a: Option<i64>, b: Option<i64>) -> Option<i64> {
+    let (Some(a), Some(b)) = (a, b) else { return a.or(b) };
+    let (mut divisor, mut rest) = (a, b);
+    while rest > 0 {
+        (divisor, rest) = (rest, divisor % rest);
+    }
+    Some(a / divisor * b)
+}
+
+fn by_keys(series: Option<&Key>, time: Option<&Key>, reach: Reach) -> Vec<Slicing> {
+    let inputs = series.or(time).map_or(0, |key| key.columns.len());
+    let of = |input: usize| match [series, time].map(|key| key.and_then(|it| it.columns[input])) {
         [None, None] => Slicing::Any,
-        [series, time] => Slicing::ByKeys(Keys { series, time }),
+        [series, time] => Slicing::ByKeys(Keys { series, time, reach }),
     };
     (0..inputs).map(of).collect()
 }
 
-/// How to slice the inputs of `operator`, which needs equal keys together, if that beats a shuffle.
-fn without_shuffle(operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
-    let start = Route { above: Above::Anything, is_reduced: false, looks_across_time: false };
-    let followed = keys_of(operator).into_iter().filter_map(|sources| {
+/// A key that has been followed down to scans which tasks share.
+struct Followed<'a> {
+    key: Key,
+    origins: Vec<Origin<'a>>,
+}
+
+impl<'a> Followed<'a> {
+    fn of(operator: &'a Plan, key: Key, sizes: &Sizes) -> Option<Self> {
         let mut origins = Vec::new();
-        follow_inputs(operator, &sources, start, &mut origins)?;
-        origins.iter().all(|it| is_shared(it.operator, sizes)).then_some((sources, origins))
-    });
-    let followed = Vec::from_iter(followed);
-    let key_where = |suits: &dyn Fn(&Origin) -> bool| {
-        followed.iter().find(|(_, origins)| origins.iter().all(suits)).map(|(sources, _)| sources)
-    };
-    let stored = key_where(&|it| it.is_stored_by_series());
-    // Stretches of all series are not what the cards hold, so they are worth fetching only in place of raw rows.
-    let is_on_cards = |it: &Origin| {
-        stored.is_some() || it.scan.shared_by().is_none() || tiles::is_in_one_share(it.scan)
-    };
-    let is_time = |it: &Origin| {
-        !it.route.looks_across_time
-            && (is_on_cards(it) || !it.route.is_reduced)
-            && tiles::can_be_cut_by_time(it.scan, it.column, sizes)
-    };
-    match key_where(&is_time) {
-        Some(time) => Some(by_keys(stored, Some(time))),
-        None => Some(by_keys(Some(key_where(&|it| it.is_best_shared_by_series())?), None)),
+        follow_inputs(operator, &key, Route::START, &mut origins)?;
+        origins.iter().all(|it| is_shared(it.operator, sizes)).then_some(Followed { key, origins })
+    }
+
+    /// All the keys that `operator` brings together, as far as they can be followed. Buckets come last.
+    fn keys_of(operator: &'a Plan, sizes: &Sizes) -> Vec<Self> {
+        let keys = keys_of(operator).into_iter();
+        let mut keys = Vec::from_iter(keys.filter_map(|key| Followed::of(operator, key, sizes)));
+        keys.sort_by_key(Followed::bucket_micros);
+        keys
+    }
+
+    fn bucket_micros(&self) -> Option<i64> {
+        self.origins.iter().map(|it| it.route.bucket_micros).fold(None, common_width)
+    }
+
+    fn is_series(&self, suits: impl Fn(&Origin) -> bool) -> bool {
+        self.bucket_micros().is_none() && self.origins.iter().all(suits)
+    }
+
+    /// How to slice the inputs by this key, if it is the time of each scan. An operator above has this `reach`
+    /// in it, and may have a key that the scans are `stored` by.
+    fn by_time(&self, stored: Option<&Self>, reach: Reach, sizes: &Sizes) -> Option<Vec<Slicing>> {
+        let own = self.bucket_micros();
+        let bucket_micros = common_width(own, Some(reach.bucket_micros))?;
+        // The last bucket that a frame reaches has rows that are later still.
+        let rest_of_bucket = own.filter(|_| reach.margin_micros() > 0).unwrap_or(0);
+        let after_micros = reach.after_micros.saturating_add(rest_of_bucket);
+        let reach = Reach { bucket_micros, after_micros, ..reach };
+        let suits = |it: &Origin| {
+            // Stretches of all series are not what the cards hold, so they are worth fetching only in place of raw rows.
+            let is_on_cards = stored.is_some()
+                || it.scan.shared_by().is_none()
+                || tiles::is_in_one_share(it.scan);
+            !it.route.looks_across_time
+                && (is_on_cards || !it.route.is_reduced && !it.scan.is_of_few_series())
+                && !it.leaves_few_groups(stored.is_some(), sizes)
+                && tiles::can_be_cut_by_time(it.scan, it.column, reach, sizes)
+        };
+        let stored = stored.map(|it| &it.key);
+        self.origins.iter().all(suits).then(|| by_keys(stored, Some(&self.key), reach))
     }
 }
 
-/// The keys that `operator` brings together, as far as they are plain columns.
-pub(super) fn keys_of(operator: &Plan) -> Vec<Sources> {
+/// How to slice the inputs of `operator`, which needs equal keys together, if that beats a shuffle.
+fn without_shuffle(operator: &Plan, sizes: &Sizes) -> Option<Vec<Slicing>> {
+    let keys = Followed::keys_of(operator, sizes);
+    let stored = keys.iter().find(|key| key.is_series(|it| it.is_stored_by_series()));
+    keys.iter().find_map(|key| key.by_time(stored, Reach::INSTANT, sizes)).or_else(|| {
+        let series = keys.iter().find(|key| key.is_series(|it| it.is_best_shared_by_series()))?;
+        Some(by_keys(Some(&series.key), None, Reach::INSTANT))
+    })
+}
+
+/// The keys of the rows that would be shuffled for `sorted`, if each task can sort those of its own tiles instead.
+fn on_tiles(sorted: &SortedBySeriesExec, above: Above, sizes: &Sizes) -> Option<Keys> {
+    let Above::Stretches(reach) = above else { return None };
+    let only_sorts = |it: &Plan| {
+        matches!(need(it), Need::AnySlice)
+            && it.fetch().is_none()
+            && (it.is::<SortExec>() || it.is::<ForgetExec>() || it.is::<GuardExec>())
+    };
+    let mut path = std::iter::successors(sorted.children().pop(), |it| it.children().pop());
+    let shuffle = path.find(|it| !only_sorts(it)).filter(|it| matches!(need(it), Need::Shuffle))?;
+    let keys = Followed::keys_of(shuffle, sizes);
+    let stored = keys.iter().find(|key| key.is_series(|it| it.is_stored_by_series()));
+    let time = Key { columns: vec![Some(sorted.time())], bucket_micros: None };
+    match Followed::of(shuffle, time, sizes)?.by_time(stored, reach, sizes)?[..] {
+        [Slicing::ByKeys(keys)] => Some(keys),
+        _ => None,
+    }
+}
+
+/// The keys that `operator` brings together, as far as they are plain columns or buckets of those.
+pub(super) fn keys_of(operator: &Plan) -> Vec<Key> {
     let inputs = match operator.is::<RepartitionExec>() {
         true => vec![hashed_columns(operator)],
         false => operator.children().into_iter().map(hashed_columns).collect(),
     };
     let key = |number: usize| {
-        let source = |keys: &Sources| keys.get(number).copied().flatten().map(Some);
-        inputs.iter().map(source).collect()
+        let sources = inputs.iter().map(|keys| keys[number]).collect::<Option<Vec<_>>>()?;
+        let bucket_micros = sources.iter().map(|it| it.1).fold(None, common_width);
+        Some(Key { columns: sources.iter().map(|it| Some(it.0)).collect(), bucket_micros })
     };
     let are_alike = inputs.iter().all(|keys| keys.len() == inputs[0].len());
     (0..inputs[0].len()).filter(|_| are_alike).filter_map(key).collect()
 }
 
-fn hashed_columns(operator: &Plan) -> Vec<Option<usize>> {
+/// The column that each hash key of `operator` is a copy of, or a bucket of so many microseconds of.
+fn hashed_columns(operator: &Plan) -> Vec<Option<(usize, Option<i64>)>> {
+    let source = |key| match copied_column(key, operator) {
+        Some(column) => Some((column, None)),
+        None => bucket_of(key).map(|(column, micros)| (column, Some(micros))),
+    };
     match operator.output_partitioning() {
-        Partitioning::Hash(keys, _) => keys.iter().map(|it| copied_column(it, operator)).collect(),
+        Partitioning::Hash(keys, _) => keys.iter().map(source).collect(),
         _ => Vec::new(),
     }
 }
@@ -161,7 +249,21 @@ struct Route {
     above: Above,
     /// Whether few of the scan's rows are likely to be left.
     is_reduced: bool,
+    /// Whether they are put in groups that each have a state of a fixed size.
+    is_grouped: bool,
     looks_across_time: bool,
+    /// If the key is only a bucket of the scan's column, a width that holds whole buckets.
+    bucket_micros: Option<i64>,
+}
+
+impl Route {
+    const START: Route = Route {
+        above: Above::Anything,
+        is_reduced: false,
+        is_grouped: false,
+        looks_across_time: false,
+        bucket_micros: None,
+    };
 }
 
 /// A column of a scan that some key is a copy of.
@@ -177,6 +279,18 @@ impl Origin<'_> {
         tiles::stored_column(self.scan) == Some(self.column)
     }
 
+    /// Whether its rows are grouped into so few buckets that shuffling those costs next to nothing. Tasks that
+    /// share a scan by files each read fewer of its late rows.
+    fn leaves_few_groups(&self, by_series: bool, sizes: &Sizes) -> bool {
+        let Some(micros) = self.route.bucket_micros.filter(|_| self.route.is_grouped) else {
+            return false;
+        };
+        let series = tiles::stored_column(self.scan).filter(|_| by_series);
+        let series = series.and_then(|column| self.scan.values_of(column, None)).unwrap_or(1);
+        let buckets = self.scan.values_of(self.column, Some(micros as u64));
+        buckets.is_none_or(|it| it.saturating_mul(series) <= sizes.few_groups)
+    }
+
     /// A task that has whole series must download them, since cards hold stretches of time. Downloading a
     /// packed row takes a seventeenth of the time of uploading it in a shuffle.
     fn is_best_shared_by_series(&self) -> bool {
@@ -184,67 +298,94 @@ impl Origin<'_> {
         if order.is_some() && !matches!(self.route.above, Above::Stretches(_)) {
             return self.is_stored_by_series() || order == Some(&[self.column]);
         }
-        self.is_stored_by_series() && !self.route.is_reduced && !self.scan.is_of_few_series()
+        self.is_stored_by_series() && !self.route.is_reduced && !self.scan.is_of_few_rows_a_file()
     }
 }
 
-/// Adds the scans' columns that these `sources` are copies of. `None` if any of them is something else.
+/// Adds the scans' columns that this `key` is a copy or a bucket of. `None` if any of them is something else.
 fn follow_inputs<'a>(
     operator: &'a Plan,
-    key: &Sources,
+    key: &Key,
     route: Route,
     origins: &mut Vec<Origin<'a>>,
 ) -> Option<()> {
     let route = Route {
-        above: route.above.and(operator, &need(operator)),
+        above: allowed_below(operator, route.above),
         is_reduced: route.is_reduced || reduces(operator),
+        is_grouped: route.is_grouped || operator.downcast_ref().is_some_and(keeps_only_totals),
         looks_across_time: route.looks_across_time || reach_of(operator) != Some(Reach::INSTANT),
+        bucket_micros: common_width(route.bucket_micros, key.bucket_micros),
     };
-    for (operator, column) in operator.children().into_iter().zip(key) {
+    for (operator, column) in operator.children().into_iter().zip(&key.columns) {
         match (*column, operator.downcast_ref::<ScanExec>()) {
             (None, _) => {}
             (Some(column), Some(scan)) => origins.push(Origin { operator, scan, column, route }),
             (Some(column), None) => {
-                follow_inputs(operator, &sources(operator, column)?, route, origins)?
+                follow_inputs(operator, &key_below(operator, column)?, route, origins)?
             }
         }
     }
     Some(())
 }
 
+/// Whether `aggregate` is the half that reads rows, and its states are no lists of their values, as a median's is.
+fn keeps_only_totals(aggregate: &AggregateExec) -> bool {
+    *aggregate.mode() == AggregateMode::Partial
+        && !aggregate.schema().fields().iter().any(|it| it.data_type().is_nested())
+}
+
 /// A guess. Ranges of times and of plausible readings keep most rows. An equality keeps few, and so does
-/// a condition on what a window or a join has found.
+/// a condition on what a window or a join has found. How many rows named series have is for the scan to say.
 fn reduces(operator: &Plan) -> bool {
     let Some(filter) = operator.downcast_ref::<FilterExec>() else {
         return operator.is::<AggregateExec>();
     };
-    !filter.input().is::<ScanExec>()
-        || split_conjunction(filter.predicate()).into_iter().any(|test| {
+    let Some(scan) = filter.input().downcast_ref::<ScanExec>() else { return true };
+    let series = scan.snapshot().map_or(&[][..], |it| &it.definition().options.series);
+    split_conjunction(filter.predicate()).into_iter().any(|test| {
+        let names_series = scan.is_of_few_series()
+            && collect_columns(test).iter().all(|it| series.iter().any(|name| name == it.name()));
+        let is_equality =
             test.downcast_ref::<BinaryExpr>().is_some_and(|it| *it.op() == Operator::Eq)
-                || test.downcast_ref::<InListExpr>().is_some_and(|it| !it.negated())
-                || test.is::<IsNullExpr>()
-        })
+                || test.downcast_ref::<InListExpr>().is_some_and(|it| !it.negated());
+        is_equality && !names_series || test.is::<IsNullExpr>()
+    })
 }
 
-/// The columns by which the inputs of `operator` must be shared for its output to be shared by `column`.
-/// `None` unless it is known to be right in tasks that have such shares, and to leave that column as it is.
-pub(super) fn sources(operator: &Plan, column: usize) -> Option<Sources> {
+/// The key by which the inputs of `operator` must be shared for its output to be shared by `column`. `None` unless
+/// it is known to be right in tasks that have such shares, and to leave that column as it is or put it in buckets.
+pub(super) fn key_below(operator: &Plan, column: usize) -> Option<Key> {
     let need = need(operator);
     if operator.fetch().is_some() || matches!(need, Need::Merge(_) | Need::OneTask) {
         return None;
     }
+    if let Some((column, micros)) = bucketed(operator, column) {
+        return Some(Key { columns: vec![Some(column)], bucket_micros: Some(micros) });
+    }
     let (input, column) = source(operator, column)?;
     match need {
         Need::Shuffle | Need::SameKeys => {
-            keys_of(operator).into_iter().find(|key| key[input] == Some(column))
+            let keys = keys_of(operator).into_iter();
+            keys.filter(|key| key.columns[input] == Some(column))
+                .min_by_key(|key| key.bucket_micros)
         }
         // An as-of join holds its second input in memory, and any other join its first.
         Need::AllOfLeft if (input == 0) != operator.is::<AsOfJoinExec>() => None,
         _ => {
             let inputs = 0..operator.children().len();
-            Some(inputs.map(|other| (other == input).then_some(column)).collect())
+            let columns = inputs.map(|other| (other == input).then_some(column)).collect();
+            Some(Key { columns, bucket_micros: None })
         }
     }
+}
+
+/// The column of its input that `operator` puts in buckets to make its own `column`, and their width.
+pub(super) fn bucketed(operator: &Plan, column: usize) -> Option<(usize, i64)> {
+    if let Some(projection) = operator.downcast_ref::<ProjectionExec>() {
+        return bucket_of(&projection.expr()[column].expr);
+    }
+    let groups = operator.downcast_ref::<AggregateExec>()?.group_expr();
+    bucket_of(&groups.expr().get(column).filter(|_| !groups.has_grouping_set())?.0)
 }
 
 /// The input of `operator`, and the column of that, whose values its `column` has in every row.
@@ -258,6 +399,17 @@ pub(super) fn source(operator: &Plan, column: usize) -> Option<(usize, usize)> {
         return match (join.join_type(), column.checked_sub(first_columns)) {
             (RightSemi | RightAnti, _) => Some((1, column)),
             (Inner | Right, Some(column)) => Some((1, column)),
+            // A small side is whole in every task, so only the other can be shared by a key that both have.
+            (Inner, None)
+                if *join.partition_mode() == PartitionMode::CollectLeft
+                    && let Some((_, key)) = join
+                        .on()
+                        .iter()
+                        .find(|(key, _)| copied_column(key, first) == Some(column))
+                    && let Some(column) = copied_column(key, join.right()) =>
+            {
+                Some((1, column))
+            }
             (Inner | Left | LeftSemi | LeftAnti, None) => Some((0, column)),
             _ => None,
         };

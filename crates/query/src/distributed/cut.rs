@@ -19,12 +19,16 @@ use apiary_dialect::subqueries::MaterializeExec;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{ScanExec, ScanFile, effort_rows};
 use apiary_planner::optimizer::merge_joins::{mergeable, repartition_like, sort_like};
-use apiary_planner::optimizer::series_order::{boundaries_of, margins_by, relies_on_series_order};
+use apiary_planner::optimizer::series_order::{
+    Above, SortedBySeriesExec, boundaries_of, margins_by, relies_on_series_order,
+};
 use datafusion::catalog::memory::MemorySourceConfig;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err, not_impl_err};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::aggregates::AggregateMode::Partial;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -40,7 +44,7 @@ use datafusion::physical_plan::{
 use super::colocation::Slicing;
 use super::islands::{self, Islands, OPEN_GROUPS};
 use super::mark::{Mark, Route, Sharing, stage_operators};
-use super::need::{Above, Need, need};
+use super::need::{Need, allowed_below, need};
 use super::proof::{self, Coverage};
 use super::relay::{self, Relay};
 use super::shared_scans::SharedScans;
@@ -119,10 +123,13 @@ impl<'a> Cutter<'a> {
             return Ok(whole(with_children(Arc::clone(operator), terms)?));
         }
         let need = need(operator);
-        let above = above.and(operator, &need);
-        let slicings = slicing.of_inputs(operator, &need, self.sizes);
-        let is_local_join =
-            matches!((&need, &slicings[..]), (Need::SameKeys, [Slicing::ByKeys(_), ..]));
+        let above = allowed_below(operator, above);
+        let slicings = slicing.of_inputs(operator, above, self.sizes);
+        let holds_rows = match (&need, &slicings[..]) {
+            (Need::SameKeys, [Slicing::ByKeys(_), ..]) => true,
+            (_, [Slicing::ByTiles(_)]) => operator.is::<SortedBySeriesExec>(),
+            _ => operator.downcast_ref::<AggregateExec>().is_some_and(|it| *it.mode() != Partial),
+        };
         let need = match (need, &slicings[..]) {
             (Need::Shuffle, [Slicing::ByKeys(_)]) => Need::AnySlice,
             (need, _) => need,
@@ -153,9 +160,11 @@ impl<'a> Cutter<'a> {
         let sliced = !matches!(need, Need::Merge(_) | Need::OneTask);
         let plan = rebuild(fitted)?;
         let mark = match margins_by(operator) {
-            _ if boundaries_of(operator).is_some() => Some(Mark::AllButBoundaries { set: 0 }),
+            _ if boundaries_of(operator).is_some() => {
+                Some(Mark::AllButBoundaries { set: by_time::next_set(&plan) })
+            }
             Some(time) => Some(Mark::AllButMargins { time }),
-            None => (is_local_join && plan.output_ordering().is_none()).then_some(Mark::InTurn),
+            None => (holds_rows && plan.output_ordering().is_none()).then_some(Mark::InTurn),
         };
         Ok(match mark.filter(|_| by_time::is_shared_by_time(&plan)) {
             Some(mark) => Marked { plan: mark.on(plan), sliced },

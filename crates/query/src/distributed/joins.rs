@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::time_series::AsOfJoinExec;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{ScanExec, effort_rows};
-use apiary_planner::optimizer::fusion::grain::grain_of;
+use apiary_planner::optimizer::as_of_by_days::are_ends_of_days;
+use apiary_planner::optimizer::fusion::grain::usual_micros;
 use apiary_planner::optimizer::series_order::copied_column;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -70,9 +72,11 @@ impl ChooseBroadcasts {
         let are_few = || {
             let keys =
                 keys.iter().map(|key| values_of(key, rows, None)).collect::<Option<Vec<_>>>()?;
-            let groups =
-                keys.iter().try_fold(1, |all: u64, (values, _)| all.checked_mul(*values))?;
-            let rows = effort_rows(keys.first()?.1.files());
+            // Buckets of two kinds cut one line of time, so their numbers add up.
+            let (buckets, series): (Vec<_>, Vec<_>) = keys.iter().partition(|it| it.are_buckets);
+            let buckets = buckets.iter().map(|it: &&Values| it.count).sum::<u64>().max(1);
+            let groups = series.iter().try_fold(buckets, |all, it| all.checked_mul(it.count))?;
+            let rows = effort_rows(keys.first()?.scan.files());
             let copies = groups.checked_mul(self.0.tasks_for_rows(rows) as u64)?;
             Some(groups <= (self.0.broadcast_bytes / BROADCAST_ROW_BYTES) as u64 && copies <= rows)
         };
@@ -89,19 +93,23 @@ fn is_grouped_by(plan: &Plan, columns: Vec<usize>) -> bool {
     is_grouped_by(input, columns.into_iter().filter_map(|it| Some(source(plan, it)?.1)).collect())
 }
 
-/// About how many values `key` has in the rows of `plan`, and the scan that they come from, if it is a series column
-/// or a bucket of time. With `bucket_micros` it must be the time, and it is those buckets that are counted.
-fn values_of<'a>(
-    key: &Expr,
-    plan: &'a Plan,
-    bucket_micros: Option<u64>,
-) -> Option<(u64, &'a ScanExec)> {
-    let (column, bucket_micros) = match grain_of(key) {
-        Some(grain) => (collect_columns(key).iter().next()?.index(), Some(grain.micros as u64)),
+/// About how many values a key has, and the scan that they come from.
+struct Values<'a> {
+    count: u64,
+    are_buckets: bool,
+    scan: &'a ScanExec,
+}
+
+/// Those of `key` in the rows of `plan`, if it is a series column or a bucket of time.
+/// With `bucket_micros` it must be the time, and it is those buckets that are counted.
+fn values_of<'a>(key: &Expr, plan: &'a Plan, bucket_micros: Option<u64>) -> Option<Values<'a>> {
+    let (column, bucket_micros) = match usual_micros(key) {
+        Some(micros) => (collect_columns(key).iter().next()?.index(), Some(micros)),
         None => (copied_column(key, plan)?, bucket_micros),
     };
     if let Some(scan) = plan.downcast_ref::<ScanExec>() {
-        return Some((scan.values_of(column, bucket_micros)?, scan));
+        let count = scan.values_of(column, bucket_micros)?;
+        return Some(Values { count, are_buckets: bucket_micros.is_some(), scan });
     }
     if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         return values_of(&projection.expr()[column].expr, projection.input(), bucket_micros);
@@ -114,7 +122,7 @@ fn values_of<'a>(
             .children()
             .into_iter()
             .filter_map(|it| of_input(it, column))
-            .max_by_key(|it| it.0);
+            .max_by_key(|it| it.count);
     }
     let (input, column) = source(plan, column)?;
     of_input(plan.children()[input], column)
@@ -123,6 +131,11 @@ fn values_of<'a>(
 impl PhysicalOptimizerRule for ChooseBroadcasts {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         let choose = |operator: Plan| {
+            if let Some(join) = operator.downcast_ref::<AsOfJoinExec>()
+                && are_ends_of_days(&operator.children()[1].schema())
+            {
+                return Ok(Transformed::yes(Arc::new(join.broadcasting()) as Plan));
+            }
             let chosen = operator.downcast_ref().map(|join| self.choose(join)).transpose()?;
             Ok(chosen.flatten().map_or(Transformed::no(operator), Transformed::yes))
         };

@@ -26,7 +26,7 @@ pub(super) enum Mark {
     AllButMargins { time: usize },
     /// Above an aggregate that finds [islands](super::islands), until the plan is cut.
     Islands,
-    /// Above a join that is run on a few tiles at a time, so that it has few rows to hold.
+    /// Above a join, an aggregate or a sort that is run on a few tiles at a time, so that it has few rows to hold.
     InTurn,
     /// Stands for one `set` of the rows that the tasks of `stage` put aside, or relay. They arrive as by a shuffle.
     Boundaries { stage: usize, set: usize },

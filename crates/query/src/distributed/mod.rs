@@ -49,10 +49,12 @@ mod query_spec;
 mod relay;
 mod shared_scans;
 mod sizes;
+mod sorted_tiles;
 mod spares;
 pub(crate) mod swarm;
 mod task;
 mod tiles;
+mod two_passes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

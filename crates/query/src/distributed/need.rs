@@ -4,7 +4,7 @@ use apiary_dialect::limits::{GuardExec, PartitionWindowAggExec};
 use apiary_dialect::time_series::{AsOfJoinExec, GapFillExec};
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_planner::optimizer::series_order::{
-    Reach, SortedWindowExec, boundaries_of, reach_of, relies_on_series_order,
+    Above, SortedBySeriesExec, SortedWindowExec, relies_on_series_order,
 };
 use apiary_planner::optimizer::top_rows::TopRowsExec;
 use datafusion::common::JoinType;
@@ -104,7 +104,7 @@ pub(super) fn need(operator: &Plan) -> Need {
         it if it.is::<LocalLimitExec>() || it.is::<UnnestExec>() => Need::AnySlice,
         it if it.is::<CooperativeExec>() || it.is::<ForgetExec>() => Need::AnySlice,
         it if it.is::<GuardExec>() || relies_on_series_order(it) => Need::AnySlice,
-        it if it.is::<TopRowsExec>() => Need::AnySlice,
+        it if it.is::<TopRowsExec>() || it.is::<SortedBySeriesExec>() => Need::AnySlice,
         it if it.is::<UnionExec>() => Need::Branches,
         it if it.is::<InterleaveExec>() || it.is::<SortMergeJoinExec>() => Need::SameKeys,
         it if it.is::<CrossJoinExec>() => Need::AllOfLeft,
@@ -121,43 +121,13 @@ pub(super) fn can_broadcast(join: JoinType) -> bool {
     matches!(join, Inner | Right | RightSemi | RightAnti | RightMark)
 }
 
-/// What the operators above some operator in its stage allow of a scan in series order below it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Above {
-    /// None relies on the order, and all could be run again on the boundaries of a window.
-    Anything,
-    /// None relies on the order. But one has other rows too, or would rather stop early.
-    NoBoundaries,
-    /// The order is needed only within each stretch of time, and this far beyond.
-    Stretches(Reach),
-    WholeSeries,
-}
-
-impl Above {
-    /// The same for the inputs of `operator`.
-    pub(super) fn and(self, operator: &Plan, need: &Need) -> Above {
-        let is_limit = operator.fetch().is_some() && operator.output_ordering().is_none();
-        let above = match (need, self) {
-            (_, Above::Anything) if boundaries_of(operator).is_some() => {
-                Above::Stretches(Reach::INSTANT)
-            }
-            _ if relies_on_series_order(operator) => match (self, reach_of(operator)) {
-                (
-                    Above::Anything | Above::NoBoundaries | Above::Stretches(Reach::INSTANT),
-                    Some(reach),
-                ) => Above::Stretches(reach),
-                (_, Some(Reach::INSTANT)) => self,
-                (Above::Stretches(above), Some(own))
-                    if above == own && own.margin_micros() == 0 =>
-                {
-                    self
-                }
-                _ => Above::WholeSeries,
-            },
-            (Need::AnySlice | Need::AllOfLeft, _) => self,
-            (Need::Branches | Need::SameKeys, _) => Above::NoBoundaries,
-            (Need::Shuffle | Need::Merge(_) | Need::OneTask, _) => Above::Anything,
-        };
-        if is_limit && above == Above::Anything { Above::NoBoundaries } else { above }
-    }
+/// What is allowed of a scan in series order below `operator`, if so much is allowed `above` it.
+pub(super) fn allowed_below(operator: &Plan, above: Above) -> Above {
+    let is_limit = operator.fetch().is_some() && operator.output_ordering().is_none();
+    let above = above.and_ordered(operator).unwrap_or_else(|| match need(operator) {
+        Need::AnySlice | Need::AllOfLeft => above,
+        Need::Branches | Need::SameKeys => Above::NoBoundaries,
+        Need::Shuffle | Need::Merge(_) | Need::OneTask => Above::Anything,
+    });
+    if is_limit && above == Above::Anything { Above::NoBoundaries } else { above }
 }

@@ -7,7 +7,7 @@ use apiary_dialect::passes;
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{Forecast, ScanExec, expected_rows};
 use apiary_planner::optimizer::series_order::UseSeriesOrder;
-use apiary_planner::optimizer::{Planning, fusion, low_memory, running_totals};
+use apiary_planner::optimizer::{Planning, fusion, low_memory};
 use apiary_planner::sql;
 use apiary_upkeep::packs::is_pack_key;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
@@ -39,7 +39,8 @@ use super::mark::Mark;
 use super::proof::hash;
 use super::query_spec::QuerySpec;
 use super::sizes::{Sizes, Spread};
-use super::{Homes, Plan, Stage, StagedPlan};
+use super::sorted_tiles::SortOnTiles;
+use super::{Homes, Plan, Stage, StagedPlan, two_passes};
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
 /// takes.
@@ -294,7 +295,7 @@ pub(super) async fn plan_for_tasks(
     for rule in state.physical_optimizers() {
         let for_tasks = Arc::new(UseSeriesOrder { is_for_tasks: true });
         if rule.name() == for_tasks.name() {
-            rules.extend([Arc::new(OrderIslands) as _, for_tasks as _]);
+            rules.extend([Arc::new(OrderIslands) as _, for_tasks as _, Arc::new(SortOnTiles) as _]);
         } else {
             rules.push(Arc::clone(rule));
         }
@@ -309,11 +310,7 @@ pub(super) async fn plan_for_tasks(
     if let Some(rows) = sizes.low_memory_group_rows {
         query = low_memory::rewrite(&planning.state, &query, rows)?.unwrap_or(query);
     }
-    if let Some(by_days) = running_totals::rewrite(&planning.state, &query)?
-        && expected_rows(&planning.physical(&query).await?) > sizes.most_rows_of_whole_series()
-    {
-        query = by_days;
-    }
+    let query = two_passes::where_they_pay(&planning, query, sizes).await?;
     planning.physical(&mark_drawn_values(query)?).await
 }
 

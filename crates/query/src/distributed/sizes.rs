@@ -77,6 +77,8 @@ pub(super) struct Sizes {
     pub slack_rows: u64,
     /// Each site downloads up to this many rows of whole series, if that saves a second pass over the tiles.
     pub downloaded_rows: u64,
+    /// So many groups are shuffled, even if they are buckets of time that tasks could finish by themselves.
+    pub few_groups: u64,
     /// The shuffled bytes, uncompressed, that a task takes in.
     pub task_bytes: Range<u64>,
     /// If aggregates take their [low-memory](apiary_planner::optimizer::low_memory) forms, the rows of a large group.
@@ -115,6 +117,7 @@ impl Sizes {
             share_rows: LEAST_SHARE_ROWS,
             slack_rows: 1_500_000 * spread.threads as u64,
             downloaded_rows: 30_000_000,
+            few_groups: 1_000_000,
             task_bytes: 16 << 20..96 << 20,
             low_memory_group_rows: None,
             broadcast_bytes: 16 << 20,

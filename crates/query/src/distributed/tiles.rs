@@ -9,9 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_exec::scan::{
-    Direction, Piece, ScanExec, ScanFile, Share, Stretches, effort_rows, skipping,
-};
+use apiary_exec::scan::{Piece, ScanExec, ScanFile, Share, Stretches, effort_rows, skipping};
 use apiary_planner::optimizer::series_order::Reach;
 use apiary_table::{DataFile, Snapshot};
 
@@ -25,6 +23,9 @@ const MOST_DOUBLINGS: u32 = 16;
 
 /// A piece begins a stretch if it has at least one row for this many of the largest piece's.
 const LARGE_ONE_IN: u64 = 4;
+
+/// All uplinks together carry no more rows in a second than so many tasks get through.
+const TASKS_AS_QUICK_AS_A_SHUFFLE: u64 = 8;
 
 /// A file is kept for no more days than this after its first.
 const MOST_LATER_DAYS: usize = 15;
@@ -151,11 +152,17 @@ pub(super) fn is_in_one_share(scan: &ScanExec) -> bool {
 }
 
 /// Whether `column` is the time of `scan`, and its files follow one another well enough to keep tasks busy.
-pub(super) fn can_be_cut_by_time(scan: &ScanExec, column: usize, sizes: &Sizes) -> bool {
-    scan.in_series_order(&[], column, Direction::Forwards, 1).is_some() && {
-        let (tiling, rows) = (Tiling::new(scan, true, &[], sizes), effort_rows(scan.files()));
-        let most_rows = (rows / sizes.tasks_for_rows(rows) as u64).max(sizes.piece_rows);
-        tiling.units.iter().all(|unit| unit.rows <= LARGE_ONE_IN * most_rows)
+pub(super) fn can_be_cut_by_time(
+    scan: &ScanExec,
+    column: usize,
+    reach: Reach,
+    sizes: &Sizes,
+) -> bool {
+    scan.is_time_of_every_row(column) && {
+        let (tiling, rows) = (Tiling::new(scan, true, &[reach], sizes), effort_rows(scan.files()));
+        let even_rows = (rows / sizes.tasks_for_rows(rows) as u64).max(sizes.piece_rows);
+        let most_rows = (LARGE_ONE_IN * even_rows).max(rows / TASKS_AS_QUICK_AS_A_SHUFFLE);
+        tiling.units.iter().all(|unit| unit.rows <= most_rows)
     }
 }
 

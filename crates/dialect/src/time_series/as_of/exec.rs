@@ -90,6 +90,11 @@ impl AsOfJoinExec {
         self.broadcasts
     }
 
+    /// The same join, for a right input that is known to be small.
+    pub fn broadcasting(&self) -> AsOfJoinExec {
+        AsOfJoinExec::new(self.inputs.clone(), Arc::clone(&self.matching), true, self.schema())
+    }
+
     pub fn has_keys(&self) -> bool {
         !self.matching.keys.is_empty()
     }

@@ -186,6 +186,11 @@ impl AsOfJoin {
         Ok(AsOfJoin::new(left, right, self.conditions.clone(), self.is_outer)?.into_plan())
     }
 
+    /// Whether a left row without a match is kept.
+    pub fn is_outer(&self) -> bool {
+        self.is_outer
+    }
+
     /// The equalities, and the inequality.
     pub fn sides(&self) -> Result<(Vec<Sides<'_>>, Sides<'_>)> {
         let schemas = [&**self.left.schema(), &**self.right.schema()];

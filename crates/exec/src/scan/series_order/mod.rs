@@ -41,11 +41,16 @@ use parking_lot::Mutex;
 use self::merge::Merge;
 pub(super) use self::passes::passes;
 use self::sweep::{Subscription, Sweep};
-use super::{ScanExec, ScanFile, Selection, VectorStream, Witness, estimate, skipping};
+use super::{
+    ScanExec, ScanFile, Selection, VectorStream, Witness, effort_rows, estimate, skipping,
+};
 
 /// Files that overlap in time so much that more than this would be decoded at once are better
 /// sorted by an operator that can spill.
 const MAX_OVERLAP_BYTES: u64 = 128 << 20;
+
+/// Tasks that share tiles allow more, if it is no more than one row in so many.
+const OVERLAP_ONE_IN: u64 = 4;
 
 /// A row group of a tidy file may hold several slices of time if it has no more rows than this.
 const SMALL_ROW_GROUP_ROWS: u64 = 64 * 1024;
@@ -114,23 +119,8 @@ impl ScanExec {
     ) -> Option<ScanExec> {
         let (snapshot, output_schema) =
             (self.selection.snapshot.as_ref()?, &self.selection.output_schema);
-        let (table, field) = (snapshot.definition(), output_schema.field(time));
-        let is_time = table.options.time_column.as_ref() == Some(field.name())
-            && matches!(field.data_type(), DataType::Timestamp(TimeUnit::Microsecond, _));
-        if !is_time {
-            return None;
-        }
-        let files = self.files.iter().map(|file| snapshot.file(&file.key).map(|it| &**it));
-        let files: Vec<_> = files.collect::<Option<_>>()?;
-        let has_all_times = |file: &&DataFile| {
-            !field.is_nullable() || skipping::nulls(table, file, field.name()) == Some(0)
-        };
-        let row_bytes = estimate::row_bytes(output_schema) as u64;
-        let is_possible = files.iter().all(has_all_times)
-            && most_parquet_at_one_instant(table, &files, |_| row_bytes) <= MAX_OVERLAP_BYTES;
-        if !is_possible {
-            return None;
-        }
+        let table = snapshot.definition();
+        self.is_time_of_every_row(time).then_some(())?;
         let is_key = |column: &usize| {
             let field = output_schema.field(*column);
             columns.contains(column)
@@ -142,7 +132,52 @@ impl ScanExec {
             Some(SeriesOrder { keys, time, direction, share: Share { index: 0, of: 1 } });
         let selection = Selection { series_order, ..Selection::clone(&self.selection) };
         let scan = ScanExec::choosing_copies(selection, self.files.clone(), partitions);
-        Some(ScanExec { rows_skipped: self.rows_skipped, ..scan })
+        scan.overlaps_little()?.then_some(ScanExec { rows_skipped: self.rows_skipped, ..scan })
+    }
+
+    /// Whether it is worth merging the files that overlap in time, which must be held in memory together.
+    ///
+    /// Fresh files all overlap, since each has a few late rows, and at a few thousand rows a second they pass
+    /// the limit. Only one of the tasks that share the tiles has all their rows, and it can [sort](Self::in_any_order)
+    /// if it must. That costs far less than a shuffle of the whole history.
+    fn overlaps_little(&self) -> Option<bool> {
+        let (table, files) = (self.snapshot()?.definition(), self.entries()?);
+        let rows = most_parquet_at_one_instant(table, &files, |_| 1);
+        let is_key = |column: &str| {
+            let mut keys = self.series_order_keys().into_iter().flatten();
+            keys.any(|&key| self.columns().field(key).name() == column)
+        };
+        let has_tiles = self.selection.is_for_tasks
+            && (self.shared_by().is_some_and(is_key) || self.named_hashes().is_some());
+        Some(
+            rows * estimate::row_bytes(self.columns()) as u64 <= MAX_OVERLAP_BYTES
+                || has_tiles && rows * OVERLAP_ONE_IN <= effort_rows(&self.files),
+        )
+    }
+
+    /// The same rows in no order, which takes no memory for files that overlap. `None` if it has no order, or
+    /// only a [share of its keys](Self::for_share_of_series).
+    pub fn in_any_order(&self) -> Option<ScanExec> {
+        self.selection.series_order.as_ref().filter(|order| order.share.of == 1)?;
+        let selection = Selection { series_order: None, ..Selection::clone(&self.selection) };
+        Some(self.with_selection(Arc::new(selection)))
+    }
+
+    /// Whether `column` is the table's time column, and is NULL in no row of its files.
+    pub fn is_time_of_every_row(&self, column: usize) -> bool {
+        let (Some(snapshot), Some(files)) = (self.snapshot(), self.entries()) else { return false };
+        let (table, field) = (snapshot.definition(), self.selection.output_schema.field(column));
+        let has_all_times =
+            |file: &&DataFile| skipping::nulls(table, file, field.name()) == Some(0);
+        table.options.time_column.as_ref() == Some(field.name())
+            && matches!(field.data_type(), DataType::Timestamp(TimeUnit::Microsecond, _))
+            && (!field.is_nullable() || files.iter().all(has_all_times))
+    }
+
+    /// What the ledger says of each of its files.
+    fn entries(&self) -> Option<Vec<&DataFile>> {
+        let snapshot = self.snapshot()?;
+        self.files.iter().map(|file| snapshot.file(&file.key).map(|it| &**it)).collect()
     }
 
     /// This scan, which is in series order, of only the share `index` of the keys out of `of`.

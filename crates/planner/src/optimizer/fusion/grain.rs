@@ -16,6 +16,15 @@ const ZONES_SINCE: i64 = 15_340 * DAY_MICROS;
 
 /// The grain of `expr`, if it is a bucket or a part of a time column, in UTC or in a named zone.
 pub fn grain_of(expr: &Expr) -> Option<Grain> {
+    grain_given(expr, zone)
+}
+
+/// About how long such an `expr` keeps one value, at the least. A zone moves its buckets, but makes no more of them.
+pub fn usual_micros(expr: &Expr) -> Option<u64> {
+    Some(grain_given(expr, |_| Some(every(DAY_MICROS)))?.micros as u64)
+}
+
+fn grain_given(expr: &Expr, zone: fn(&ScalarValue) -> Option<Grain>) -> Option<Grain> {
     let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
     let constant = |index: usize| Some(call.args().get(index)?.downcast_ref::<Literal>()?.value());
     let (time, mut grain) = match (call.name(), call.args()) {

@@ -99,7 +99,8 @@ impl SeriesAggregateExec {
             });
             let grouping =
                 Grouping { keys, time, calls: calls.collect(), schema: operator.schema() };
-            return Ok(Some(Self::above(input, Arc::new(grouping))));
+            let ordered = Self::above(input, Arc::new(grouping));
+            return Ok(scans.gain_by(&ordered).then_some(ordered));
         }
         Ok(None)
     }

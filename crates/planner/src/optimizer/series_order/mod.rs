@@ -21,9 +21,11 @@
 //!
 //! The state cannot spill. A query that runs out of memory is planned again with the sort.
 
+mod above;
 mod aggregate;
 mod outer_join;
 mod requirement;
+mod sorted_by_series;
 mod window;
 
 use std::sync::Arc;
@@ -38,13 +40,15 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
+pub use self::above::Above;
 pub use self::aggregate::SeriesAggregateExec;
 use self::outer_join::KeepOrderExec;
 use self::requirement::Scans;
 pub use self::requirement::copied_column;
+pub use self::sorted_by_series::SortedBySeriesExec;
 pub use self::window::{
     Boundaries, EvaluateSortedWindows, FilterWindowArguments, Reach, SeriesWindowExec,
-    SortedWindowExec,
+    SortedWindowExec, bucket_of,
 };
 use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
@@ -52,9 +56,12 @@ use apiary_exec::scan::ScanExec;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// The same as `operator` with DataFusion's own means, if it is one that relies on series order.
+/// The same as `operator` with DataFusion's own means, if it is one that gives series order or relies on it.
 /// This is for a task, whose scans are settled.
 pub(crate) fn without_series_order(operator: &Plan) -> Result<Option<Plan>> {
+    if let Some(scan) = operator.downcast_ref::<ScanExec>() {
+        return Ok(scan.in_any_order().map(|it| Arc::new(it) as Plan));
+    }
     if operator.is::<KeepOrderExec>() {
         return Ok(operator.children().pop().cloned());
     }
@@ -62,7 +69,7 @@ pub(crate) fn without_series_order(operator: &Plan) -> Result<Option<Plan>> {
     window.or_else(|| operator.downcast_ref().map(SeriesAggregateExec::with_hash_table)).transpose()
 }
 
-/// Whether [`without_series_order`] has something to put in its place.
+/// Whether it needs its input in series order.
 pub fn relies_on_series_order(operator: &Plan) -> bool {
     operator.is::<KeepOrderExec>()
         || operator.is::<SeriesWindowExec>()
@@ -101,8 +108,7 @@ impl PhysicalOptimizerRule for UseSeriesOrder {
     fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
         // With as many partitions as DataFusion aims for, it deals no batches among more.
         let partitions = options.execution.target_partitions;
-        let scans =
-            Scans { partitions, are_for_tasks: self.is_for_tasks, may_be_shared_by_time: true };
+        let scans = Scans { partitions, are_for_tasks: self.is_for_tasks };
         let replace = |operator: Plan| {
             let window = SeriesWindowExec::in_place_of(&operator, scans)?;
             Ok(match window.or(SeriesAggregateExec::in_place_of(&operator, scans)?) {

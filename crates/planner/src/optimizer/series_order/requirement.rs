@@ -17,7 +17,10 @@ use datafusion::physical_plan::{
     replace_children_if_necessary as with_children,
 };
 
-use super::{KeepOrderExec, Plan, SeriesAggregateExec, SeriesWindowExec};
+use super::{
+    Above, KeepOrderExec, Plan, SeriesAggregateExec, SeriesWindowExec, SortedBySeriesExec,
+    relies_on_series_order,
+};
 
 /// Rows that agree on all `keys` must be in one partition, and come in order of `time`. It is met
 /// by an order with any subset of those keys. All are numbers of columns.
@@ -33,20 +36,21 @@ pub(super) struct Requirement {
 pub(super) struct Scans {
     pub(super) partitions: usize,
     pub(super) are_for_tasks: bool,
-    /// Whether the operator at hand would let tasks take a stretch of time each.
-    pub(super) may_be_shared_by_time: bool,
 }
 
 impl Scans {
-    /// Whether `scan`, which is in series order, is better than a sort.
-    fn gain_by(self, scan: &ScanExec) -> bool {
+    /// Whether `top`, whose scan is in series order, is better than a sort.
+    pub(super) fn gain_by(self, top: &Plan) -> bool {
+        let scan = path_to_scan(top).find_map(|it| it.downcast_ref::<ScanExec>());
+        let Some(scan) = scan else { return false };
         let (is_shared, is_of_few) = (scan.is_shared_by_series(), scan.is_of_few_series());
-        match self.are_for_tasks && !self.may_be_shared_by_time {
+        let below = |above: Above, operator| above.and_ordered(operator).unwrap_or(above);
+        match path_to_scan(top).fold(Above::Anything, below) {
             // Tasks would each look through all files for a few rows. It is better that they share
             // the files, and shuffle those rows.
-            true => is_shared && !is_of_few,
+            Above::WholeSeries if self.are_for_tasks => is_shared && !scan.is_of_few_rows_a_file(),
             // One thread would merge thousands of series, where all threads can sort.
-            false => is_shared || is_of_few,
+            _ => is_shared || is_of_few,
         }
     }
 }
@@ -61,14 +65,10 @@ impl Requirement {
             }
             let scan =
                 scan.in_series_order(&self.keys, self.time, self.direction, scans.partitions);
-            return Ok(scan.filter(|scan| scans.gain_by(scan)).map(|scan| Arc::new(scan) as Plan));
+            return Ok(scan.map(|scan| Arc::new(scan) as Plan));
         }
         if let Some(window) = plan.downcast_ref::<SeriesWindowExec>() {
-            // Under two windows, tasks can share a scan only by series.
-            let scans = Scans { may_be_shared_by_time: false, ..scans };
-            let scan = path_to_scan(plan).find_map(|it| it.downcast_ref());
-            let is_met = window.meets(self) && scan.is_some_and(|scan| scans.gain_by(scan));
-            return Ok(is_met.then(|| Arc::clone(plan)));
+            return Ok(window.meets(self).then(|| Arc::clone(plan)));
         }
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
         let (Some(below), Some(last)) = (self.below(plan), inputs.last_mut()) else {
@@ -83,50 +83,72 @@ impl Requirement {
 
     /// What it takes of the last input of `operator`, if that keeps its rows in order.
     fn below(&self, operator: &Plan) -> Option<Requirement> {
-        if operator.fetch().is_some() {
-            return None;
-        }
-        if operator.is::<KeepOrderExec>() {
-            return Some(self.clone());
-        }
-        let unprojected = |columns: &Option<Arc<[usize]>>, column: usize| {
-            columns.as_ref().map_or(column, |columns| columns[column])
-        };
-        if let Some(filter) = operator.downcast_ref::<FilterExec>() {
-            return self.renumbered(|column| Some(unprojected(filter.projection(), column)));
-        }
-        if let Some(projection) = operator.downcast_ref::<ProjectionExec>() {
-            let input = projection.input();
-            return self.renumbered(|column| copied_column(&projection.expr()[column].expr, input));
-        }
-        if let Some(aggregate) = operator.downcast_ref::<SeriesAggregateExec>() {
-            return self.renumbered(|column| aggregate.source_of(column));
-        }
-        let join = operator.downcast_ref::<HashJoinExec>()?;
-        if *join.partition_mode() != PartitionMode::CollectLeft {
-            return None;
-        }
-        let left_columns = match join.join_type() {
-            JoinType::Inner | JoinType::Right => join.left().schema().fields().len(),
-            JoinType::RightSemi | JoinType::RightAnti => 0,
-            _ => return None,
-        };
-        let equal_on_right = |column| {
-            let is_key = |(left, _): &&(_, _)| copied_column(left, join.left()) == Some(column);
-            let key =
-                join.on().iter().find(is_key).filter(|_| *join.join_type() == JoinType::Inner);
-            copied_column(&key?.1, join.right())
-        };
-        self.renumbered(|column| {
-            let column = unprojected(&join.projection, column);
-            column.checked_sub(left_columns).or_else(|| equal_on_right(column))
-        })
+        keeps_order(operator).then_some(())?;
+        let keys = self.keys.iter().filter_map(|&key| source_in_order(operator, key)).collect();
+        let time = source_in_order(operator, self.time)?;
+        Some(Requirement { keys, time, direction: self.direction })
     }
+}
 
-    fn renumbered(&self, source: impl Fn(usize) -> Option<usize>) -> Option<Requirement> {
-        let keys = self.keys.iter().filter_map(|&key| source(key)).collect();
-        Some(Requirement { keys, time: source(self.time)?, direction: self.direction })
+/// Whether `operator` yields rows in the order of its last input.
+fn keeps_order(operator: &Plan) -> bool {
+    use JoinType::{Inner, Right, RightAnti, RightSemi};
+    let streams = |join: &HashJoinExec| {
+        *join.partition_mode() == PartitionMode::CollectLeft
+            && matches!(join.join_type(), Inner | Right | RightSemi | RightAnti)
+    };
+    operator.fetch().is_none()
+        && (operator.is::<KeepOrderExec>()
+            || operator.is::<FilterExec>()
+            || operator.is::<ProjectionExec>()
+            || operator.is::<SeriesAggregateExec>()
+            || operator.downcast_ref().is_some_and(streams))
+}
+
+/// The column of its last input whose values `column` has, if `operator` [keeps order](keeps_order).
+fn source_in_order(operator: &Plan, column: usize) -> Option<usize> {
+    let unprojected =
+        |columns: &Option<Arc<[usize]>>| columns.as_ref().map_or(column, |all| all[column]);
+    if let Some(filter) = operator.downcast_ref::<FilterExec>() {
+        return Some(unprojected(filter.projection()));
     }
+    if let Some(projection) = operator.downcast_ref::<ProjectionExec>() {
+        return copied_column(&projection.expr()[column].expr, projection.input());
+    }
+    if let Some(aggregate) = operator.downcast_ref::<SeriesAggregateExec>() {
+        return aggregate.source_of(column);
+    }
+    let Some(join) = operator.downcast_ref::<HashJoinExec>() else { return Some(column) };
+    let left_columns = match join.join_type() {
+        JoinType::RightSemi | JoinType::RightAnti => 0,
+        _ => join.left().schema().fields().len(),
+    };
+    let column = unprojected(&join.projection);
+    column.checked_sub(left_columns).or_else(|| {
+        let is_key = |(left, _): &&(_, _)| copied_column(left, join.left()) == Some(column);
+        let key = join.on().iter().find(is_key).filter(|_| *join.join_type() == JoinType::Inner);
+        copied_column(&key?.1, join.right())
+    })
+}
+
+/// The next window in series order at or below `rows`, and its columns that these `columns` are copies of.
+/// `None` unless the operators on the way would also take rows that are in no order.
+pub(super) fn window_below<'a>(
+    rows: &'a Plan,
+    columns: &[usize],
+) -> Option<(&'a Plan, Vec<usize>)> {
+    if rows.is::<SeriesWindowExec>() {
+        return Some((rows, columns.to_vec()));
+    }
+    let input = rows.children().pop().filter(|_| !relies_on_series_order(rows))?;
+    let source = |column: usize| {
+        let has_its_type = |&it: &usize| {
+            input.schema().field(it).data_type() == rows.schema().field(column).data_type()
+        };
+        source_in_order(rows, column).filter(has_its_type)
+    };
+    keeps_order(rows).then_some(())?;
+    window_below(input, &columns.iter().map(|&it| source(it)).collect::<Option<Vec<_>>>()?)
 }
 
 /// `top`, its last input, and so on.
@@ -137,7 +159,7 @@ pub(super) fn path_to_scan(top: &Plan) -> impl Iterator<Item = &Plan> {
 /// Fails if a later rule has dealt the rows of `input`, which were in series order, anew.
 pub(super) fn check_is_still_met(input: &Plan) -> Result<()> {
     let deals = |it: &&Plan| it.is::<RepartitionExec>() || it.is::<CoalescePartitionsExec>();
-    match path_to_scan(input).find(deals) {
+    match path_to_scan(input).take_while(|it| !it.is::<SortedBySeriesExec>()).find(deals) {
         Some(operator) => internal_err!("{} has undone the series order", operator.name()),
         None => Ok(()),
     }

@@ -31,7 +31,7 @@ mod shape;
 use std::sync::Arc;
 
 use apiary_exec::scan::ScanExec;
-use apiary_planner::optimizer::series_order::{Reach, UseSeriesOrder, boundaries_of};
+use apiary_planner::optimizer::series_order::{Above, Reach, UseSeriesOrder, boundaries_of};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::config::ConfigOptions;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -42,7 +42,6 @@ use self::carry::CarryExec;
 pub(super) use self::labels::{OpenGroups, labelled};
 use self::shape::Shape;
 use super::mark::Mark;
-use super::need::Above;
 use super::sizes::Sizes;
 use super::tiles::{self, Tiling};
 use super::{Plan, by_time};

@@ -174,6 +174,9 @@ impl<'a> Shape<'a> {
         let Some(lag) = boundaries_of(window).filter(Boundaries::leaves_only_first_rows) else {
             return false;
         };
+        if lag.window_below(window.children()[0]).is_some() {
+            return false;
+        }
         let its_order = || lag.call().order_by().iter().map(|it| (column_of(&it.expr), it.options));
         self.counts.iter().zip(&self.windows).all(|(count, counting)| {
             let columns =

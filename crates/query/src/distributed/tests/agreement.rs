@@ -56,6 +56,7 @@ pub(super) fn random_sizes(seed: u64) -> Sizes {
         direct_tasks: pick(&[2, 3, 64, 64]) as usize,
         low_memory_group_rows: seed.is_multiple_of(2).then_some(pick(&[1, 100])),
         slack_rows: seed % 3 * 500,
+        few_groups: 0,
         task_bytes: pick(&[1, 1, 4_000])..u64::MAX,
         broadcast_bytes: pick(&[0, 2_000, 1 << 20]) as usize,
         finish_bytes: pick(&[0, 0, 5_000, 1 << 30]),

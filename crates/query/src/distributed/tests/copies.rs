@@ -195,6 +195,12 @@ async fn totals_are_sent_to_the_tiles_that_need_them() {
             "SELECT count(a), count(b), sum(id % 101 * a), sum(id % 7 * b) FROM (SELECT id, {a} AS a, {b} AS b FROM {rows})"
         )
     };
+    let local_day = "(ts AT TIME ZONE 'Asia/Kolkata')::date";
+    let within = |keys: &str| {
+        format!(
+            "SELECT sum(id % 101 * it) FROM (SELECT id, sum(x) OVER (PARTITION BY {keys}) AS it FROM {rows})"
+        )
+    };
     let rare = "CASE WHEN x = 5 THEN id END";
     let above_mean = |keys: &str, how: &str| {
         let rows = "(SELECT *, ts::date AS day FROM t)";
@@ -208,10 +214,84 @@ async fn totals_are_sent_to_the_tiles_that_need_them() {
         window([&format!("sum({rare})"), "sum(x::double)"], "ts DESC"),
         window(["row_number()", &format!("last_value({rare}) IGNORE NULLS")], "ts, id"),
         window([&format!("max({rare} % 50)"), "min(x::double)"], "ts"),
+        window(["lag(sensor)", "sum(x)"], "ts"),
         above_mean("sensor", "LEFT"),
+        within(&format!("sensor, {local_day} ORDER BY ts")),
+        within("sensor, date_trunc('week', ts) ORDER BY ts"),
+        within(&format!("sensor, {local_day}")),
+        within("field, date_trunc('hour', ts)"),
         above_mean("field, day", "INNER"),
     ] {
         let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];
         assert!(text.contains("In every task") && !text.contains(BY_SERIES), "{sql}\n{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn more_kinds_of_scan_shuffle_no_rows() {
+    let mut rig = rig().await;
+    let small = readings(9, 0..1, 100).project(&[1, 4]).unwrap();
+    rig.options.clear();
+    rig.add("small", small.schema(), [small]).await;
+    let sizes = [Sizes { downloaded_rows: 0, broadcast_bytes: 1 << 15, few_groups: 0, ..sizes(1) }];
+    let (w, rows) = ("PARTITION BY sensor ORDER BY ts", "(SELECT * FROM t WHERE id % 5 < 2)");
+    let hours = format!(
+        "(SELECT sensor, date_trunc('hour', ts) AS ts, sum(x) AS x FROM {rows} GROUP BY 1, 2)"
+    );
+    let fields = "(SELECT * FROM t WHERE field IN (2, 3, 4))";
+    for (rows, sharing) in [
+        (hours.clone(), BY_TILES),
+        (format!("(SELECT x * lag(x) OVER ({w}) AS x FROM {hours})"), BY_TILES),
+        (
+            format!("(SELECT x * sum(x) OVER ({w} RANGE '2 hours' PRECEDING) AS x FROM {hours})"),
+            BY_TILES,
+        ),
+        (
+            format!(
+                "(SELECT lag(sensor) OVER ({w}) * sum(x) OVER ({w} RANGE '9 minutes' PRECEDING) AS x FROM {rows})"
+            ),
+            BY_TILES,
+        ),
+        (
+            format!(
+                "(SELECT a.x * b.x + s.x AS x FROM {rows} a JOIN small s ON s.sensor = a.sensor
+                   JOIN t b ON b.sensor = s.sensor AND b.ts = a.ts)"
+            ),
+            BY_TILES,
+        ),
+        (
+            format!(
+                "(SELECT id * rank() OVER (PARTITION BY sensor ORDER BY x) AS x FROM {fields})"
+            ),
+            BY_SERIES,
+        ),
+    ] {
+        let sql = format!("SELECT count(x), sum(x % 1009) FROM {rows}");
+        let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];
+        assert!(text.contains(sharing) && !text.contains("Shuffle of"), "{sql}\n{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_as_of_join_finds_its_match_on_the_tile_or_among_the_ends_of_other_days() {
+    let mut rig = rig().await;
+    let sizes = [Sizes { downloaded_rows: 0, ..sizes(1) }];
+    // The first is so sparse that many matches are on another day.
+    let rights = ["x = 7 AND id % 2 = 0", "id % 2 = 0"];
+    for (number, (kind, operator)) in
+        [("", ">="), ("LEFT", ">"), ("LEFT", "<="), ("", "<"), ("", ">")].into_iter().enumerate()
+    {
+        let range = ["true", "ts BETWEEN '1970-01-01 14:10' AND '1970-01-02 09:30'"][number / 3];
+        let sql = format!(
+            "SELECT count(*), count(b.id), sum(a.id % 101 * b.id), max(b.ts)
+             FROM (SELECT * FROM t WHERE id % 3 = 0 AND {range}) a ASOF {kind} JOIN
+               (SELECT * FROM t WHERE {}) b ON a.sensor = b.sensor AND a.ts {operator} b.ts",
+            rights[number / 4]
+        );
+        for is_refined in [false, true] {
+            rig.is_refined = is_refined;
+            let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];
+            assert_eq!(text.matches(BY_TILES).count(), 2, "{sql}\n{text}");
+        }
     }
 }

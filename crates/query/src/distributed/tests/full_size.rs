@@ -15,30 +15,33 @@ const NODES: usize = 700;
 const COPY_TAG: &str = "apiary.seriesCopy";
 
 /// A table of so many `files` with copies, each of so many `seconds` and `rows`, of which one sensor has a tenth.
-/// After them comes one of two million rows that has no copy.
-async fn history(files: i64, seconds: i64, rows: i64) -> Rig {
+/// After them come some `fresh` ones of two million rows that have no copy, and overlap.
+async fn history(files: i64, seconds: i64, rows: i64, fresh: i64) -> Rig {
     let mut rig = rig().await;
     rig.edit_files("t", |all| {
         let model =
             all.iter().find(|it| it["tags"].to_string().contains("xxh64\\")).unwrap().clone();
         let file = |number: i64| {
-            let (mut file, first) = (model.clone(), number * seconds);
+            let (mut file, first) = (model.clone(), number.min(files) * seconds);
             let time = |seconds| DateTime::from_timestamp(seconds, 0).unwrap().to_rfc3339().into();
             let parsed = |text: &Value| text.as_str().unwrap().parse::<Value>().unwrap();
             let (mut stats, mut copy) = (parsed(&file["stats"]), parsed(&file["tags"][COPY_TAG]));
             (stats["numRecords"], copy["most"]) = (rows.into(), (rows / 10).into());
             stats["minValues"]["ts"] = time(first);
             stats["maxValues"]["ts"] = time(first + seconds - 1);
-            if number == files {
+            if number >= files {
                 (stats["numRecords"], copy) = (2_000_000.into(), Value::Null);
             }
             file["stats"] = stats.to_string().into();
             file["tags"][COPY_TAG] = copy.to_string().into();
             file["tags"]["apiary.sliceMinutes"] = "5".into();
+            if number > files {
+                file["tags"]["apiary.sliceMinutes"] = "46080".into();
+            }
             file["path"] = format!("data/{number}.parquet").into();
             file
         };
-        *all = (0..=files).map(file).collect();
+        *all = (0..files + fresh).map(file).collect();
     });
     rig
 }
@@ -51,7 +54,7 @@ fn farm(slowness: u8) -> Sizes {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn large_files_of_uneven_series_and_slivers_of_many_files_are_read_from_the_cards() {
-    let rig = history(12, 21_600, 16_000_000).await;
+    let rig = history(12, 21_600, 16_000_000, 1).await;
     let is_on_cards =
         async |sql: &str, sizes| rig.plan(sql, sizes).await.unwrap().stages()[0].has_parts;
     let window = "SELECT sum(id * field) FROM
@@ -72,7 +75,7 @@ async fn large_files_of_uneven_series_and_slivers_of_many_files_are_read_from_th
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scans_of_the_farm_run_on_the_cards_and_no_task_reads_hundreds_of_others() {
-    let (rig, sizes) = (history(FILES, FILE_SECONDS, FILE_SECONDS * 2_500).await, farm(1));
+    let (rig, sizes) = (history(FILES, FILE_SECONDS, FILE_SECONDS * 2_500, 1).await, farm(1));
     let w = "OVER (PARTITION BY sensor ORDER BY ts)";
     let drops = |rows: &str, w: &str| {
         format!(
@@ -122,4 +125,44 @@ async fn scans_of_the_farm_run_on_the_cards_and_no_task_reads_hundreds_of_others
             assert!(stage.inputs.iter().all(|&it| stages[it].tasks <= MAX_DIRECT_TASKS), "{sql}");
         }
     }
+}
+
+/// Three days of the farm, and the overlapping files of the last 40 minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_live_table_is_not_shuffled_for_its_fresh_files_or_for_a_short_period() {
+    let rig = history(216, FILE_SECONDS, FILE_SECONDS * 2_500, 3).await;
+    let w = "OVER (PARTITION BY sensor ORDER BY ts)";
+    let changes =
+        format!("(SELECT * FROM (SELECT *, lag(x) {w} AS before FROM t) WHERE x <> before)");
+    let minutes =
+        "(SELECT sensor, date_trunc('minute', ts) AS ts, avg(x * id) AS x FROM t GROUP BY 1, 2)";
+    let pairs = "(SELECT sensor, ts, a.x * b.id AS x FROM t a JOIN t b USING (sensor, ts))";
+    let steps = |rows: &str| format!("(SELECT x - lead(x) {w} AS x FROM {rows})");
+    for (rows, is_in_series_order) in [
+        (changes.clone(), true),
+        (steps("t WHERE field = 3"), true),
+        (steps(&changes), true),
+        (steps(&format!("{changes} WHERE field = 3")), true),
+        (pairs.to_owned(), false),
+        (steps(pairs), false),
+        (minutes.to_owned(), false),
+        (steps(minutes), false),
+        ("(SELECT median(x * 0.5) AS x FROM t GROUP BY sensor, ts::date)".into(), false),
+        (
+            "(SELECT ntile(9) OVER (PARTITION BY sensor, ts::date ORDER BY x) AS x FROM t)".into(),
+            false,
+        ),
+    ] {
+        let sql = format!("SELECT max(x) FROM {rows}");
+        let plan = rig.plan(&sql, farm(1)).await.unwrap();
+        let text = plan.explain(&rig.context()).await.unwrap();
+        assert!(plan.stages()[0].has_parts && !text.contains("Shuffle of"), "{sql}\n{text}");
+        assert_eq!(text.contains("series_order="), is_in_series_order, "{sql}\n{text}");
+    }
+    let islands = format!(
+        "SELECT max(n) FROM (SELECT count(*) AS n FROM
+           (SELECT sensor, count(nullif(x, 0)) {w} AS run FROM t) GROUP BY sensor, run)"
+    );
+    let plan = rig.plan(&islands, Sizes { downloaded_rows: 0, ..farm(1) }).await.unwrap();
+    assert_eq!(plan.stages().iter().filter(|it| it.scan_tasks > 0).count(), 1, "one pass");
 }

@@ -64,8 +64,88 @@ fn query(rng: &mut ChaCha8Rng) -> String {
     ])
 }
 
+/// A window over another window, a join or buckets of time.
+fn stacked_query(rng: &mut ChaCha8Rng) -> String {
+    let (sensor, field, x) =
+        (rng.random_range(0..257), rng.random_range(0..9), rng.random_range(0..997));
+    let mut pick = |choices: &[&str]| (*choices.choose(rng).unwrap()).to_owned();
+    let series = pick(&[
+        "sensor % 16 = 0 OR sensor IS NULL",
+        &format!("sensor IN ({sensor}, 7)"),
+        &format!("field = {field} AND sensor < 150"),
+        &format!("field = {field} AND x = {x}"),
+    ]);
+    let rows = format!("(SELECT * FROM TABLE WHERE {series})");
+    let keys = pick(&["sensor", "sensor", "sensor", "field, sensor"]);
+    let direction = pick(&["", "", "", "DESC"]);
+    let mut window_over = |rows: String| {
+        let keys = pick(&[&keys, &keys, &keys, &keys, "field, sensor", "sensor, ts::date"]);
+        let order = format!("PARTITION BY {keys} ORDER BY ts {direction}");
+        let by_id = format!("{order}, {}", pick(&["id", "id", "id", "id", "id DESC"]));
+        let call = pick(&[
+            &format!("lag(x) OVER ({by_id})"),
+            &format!("lag(x, 2) OVER ({by_id})"),
+            &format!("lead(x) OVER ({by_id})"),
+            &format!("lead(x, 3) OVER ({by_id})"),
+            &format!("sum(x) OVER ({by_id} ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING)"),
+            &format!(
+                "sum(x) OVER ({order} RANGE BETWEEN '3 hours' PRECEDING AND '7 minutes' FOLLOWING)"
+            ),
+            &format!("sum(x) OVER ({order})"),
+        ]);
+        let kept = pick(&["true", "true", "x % 3 <> 0", "x % 200 = 1"]);
+        format!(
+            "(SELECT * FROM (SELECT field, sensor, ts, id, (x + coalesce({call}, 5)) % 997 AS x
+                             FROM {rows}) WHERE {kept})"
+        )
+    };
+    let buckets = ["date_trunc('hour', ts)", "date_bin('20 minutes', ts)", "date_trunc('day', ts)"];
+    let sources = buckets.map(|bucket| {
+        format!(
+            "(SELECT field, sensor, {bucket} AS ts, min(id) AS id, sum(x) AS x FROM {rows} GROUP BY 1, 2, 3)"
+        )
+    });
+    let [hours, thirds, days] = &sources;
+    let join = |a: &str, b: &str| {
+        format!(
+            "(SELECT a.field, a.sensor, a.ts, a.id * 1000000 + b.id AS id, a.x + b.x AS x
+              FROM {a} a JOIN {b} b ON a.sensor = b.sensor AND a.ts = b.ts)"
+        )
+    };
+    let sources =
+        [&rows, &rows, &rows, hours, thirds, days, &join(&rows, &rows), &join(hours, thirds)];
+    let stacks = sources.map(|source| {
+        let once = window_over(source.clone());
+        let twice = window_over(once.clone());
+        [source.clone(), once, twice.clone(), window_over(twice)]
+    });
+    let rows = pick(&Vec::from_iter(stacks.iter().flatten().map(String::as_str)));
+    pick(&[
+        &format!("SELECT count(*), sum(id % 101 * x) FROM {rows}"),
+        &format!("SELECT sensor, count(*), sum(id % 101 * x) FROM {rows} GROUP BY 1"),
+        &format!("SELECT sensor, count(DISTINCT date_trunc('minute', ts)) FROM {rows} GROUP BY 1"),
+        &format!(
+            "SELECT sum(id % 101 * it) FROM (SELECT id, rank() OVER (PARTITION BY sensor, ts::date ORDER BY x) AS it FROM {rows})"
+        ),
+        &format!(
+            "SELECT n, count(*) FROM (SELECT count(*) AS n FROM
+               (SELECT *, count(*) FILTER (WHERE x > 900) OVER (PARTITION BY sensor ORDER BY ts, id) AS run FROM {rows})
+             GROUP BY sensor, run) GROUP BY 1"
+        ),
+    ])
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn generated_scans_agree_whatever_has_become_of_the_copies() {
+    check(query).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generated_stacks_of_windows_agree_whatever_has_become_of_the_copies() {
+    check(stacked_query).await;
+}
+
+async fn check(query: fn(&mut ChaCha8Rng) -> String) {
     let mut rig = rig().await;
     let files = files().concat();
     rig.options.clear();
@@ -84,6 +164,7 @@ async fn generated_scans_agree_whatever_has_become_of_the_copies() {
             buffer_bytes: *[1 << 16, 1 << 22].choose(rng).unwrap(),
             downloaded_rows: *[0, 1 << 30].choose(rng).unwrap(),
             broadcast_bytes: *[0, 1 << 16].choose(rng).unwrap(),
+            few_groups: if seed % 5 == 0 { u64::MAX } else { 0 },
             ..sizes(rng.random_range(0..4))
         };
         rig.taken_over = *[None, Some(1), Some(3)].choose(rng).unwrap();

@@ -38,6 +38,8 @@ pub(super) struct Rig {
     /// One task in so many is run in parts, as if it had been taken over.
     pub taken_over: Option<usize>,
     pub batch_rows: usize,
+    /// Whether plans are put through the rewrites that make them read less.
+    pub is_refined: bool,
     /// Of the tables that are added from now on.
     pub options: BTreeMap<String, String>,
     tables: BTreeMap<String, Snapshot>,
@@ -59,6 +61,7 @@ impl Rig {
             joins,
             taken_over: None,
             batch_rows: 8_192,
+            is_refined: false,
             options: BTreeMap::new(),
             tables: BTreeMap::new(),
         }
@@ -177,7 +180,13 @@ impl Rig {
 
     pub(super) fn planning(&self) -> Planning {
         let (state, env) = (self.session().state(), self.store.env().clone());
-        Planning { state, env, packs: None, facts: Arc::default(), keeper: None }
+        Planning {
+            state,
+            env,
+            packs: self.is_refined.then(Default::default),
+            facts: Arc::default(),
+            keeper: None,
+        }
     }
 
     /// The plan as DataFusion makes it, with no marks.

@@ -121,7 +121,11 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
         (format!("SELECT id, sum(id) {} FROM t", around("ts", 900, 0)), BY_SERIES),
         (format!("SELECT id, lag(id) {w}, sum(id) {w} FROM t"), BY_SERIES),
         (format!("SELECT id, row_number() {w} FROM t ORDER BY id"), BY_SERIES),
-        (format!("SELECT id, lag(before) {w} FROM {lags} t"), BY_SERIES),
+        (format!("SELECT id, lag(before) {w} FROM {lags} t"), BY_TIME),
+        (format!("SELECT id, lead(before, 2) {w} FROM {lags} t WHERE before % 3 > 0"), BY_TIME),
+        (format!("SELECT id, lag(before) {w} FROM {lags} t WHERE sensor = 2"), BY_TIME),
+        (format!("SELECT id, lag(before) OVER (PARTITION BY sensor ORDER BY ts, id DESC) FROM {lags}"), BY_SERIES),
+        (format!("SELECT id, lag(it) {w} FROM (SELECT *, lag(id) {w} + lead(id) {w} AS it FROM t) t"), BY_SERIES),
         (format!("SELECT id, before FROM {lags} UNION ALL SELECT -id - 1, 0 FROM t"), BY_SERIES),
         (format!("SELECT id, sum(id) {w} FROM t WHERE sensor = 2 ORDER BY id"), BY_FILES),
         ("SELECT id, lag(id) OVER (ORDER BY ts, id) FROM t".into(), BY_FILES),
@@ -134,8 +138,8 @@ async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
 
 /// The marked plans of `sql` for each of `sizes`, which must give one node's rows however tasks join.
 pub(super) async fn plans_that_agree(rig: &mut Rig, sql: &str, sizes: &[Sizes]) -> Vec<String> {
-    // DataFusion's own parser lacks this form of the as-of join.
-    let mut expected = if sql.contains("ASOF JOIN") {
+    // DataFusion's own parser lacks this form of the as-of join, and its time zones mean something else.
+    let mut expected = if sql.contains("ASOF ") || sql.contains("AT TIME ZONE") {
         let uncut = rig.uncut(sql, &forced()).await.unwrap();
         rows(&collect(uncut, rig.context()).await.unwrap())
     } else {
@@ -221,6 +225,37 @@ async fn rows_that_tie_are_in_one_order_on_both_sides_of_a_boundary() {
     let pairs = (7 * FILE_ROWS - sensors).to_string();
     for sizes in all_sizes() {
         assert_eq!(rig.ask(&sql, sizes).await.unwrap(), [[&pairs, &pairs, "0"]]);
+    }
+}
+
+/// The lower window numbers the rows in its order, so the upper must find each row's own predecessor before it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_that_tie_are_in_one_order_in_stacked_windows() {
+    let rig = rig().await;
+    let w = "OVER (PARTITION BY sensor ORDER BY ts)";
+    for function in ["lag", "lead"] {
+        let sql = format!(
+            "SELECT count(*) FILTER (WHERE lower IS DISTINCT FROM upper) FROM
+               (SELECT lower, {function}(it) {w} AS upper FROM
+                 (SELECT *, {function}(id) {w} AS lower, id + 0 * coalesce({function}(id) {w}, 0) AS it FROM t))"
+        );
+        for sizes in all_sizes() {
+            let plan = rig.plan(&sql, sizes.clone()).await.unwrap();
+            let text = plan.explain(&rig.context()).await.unwrap();
+            assert_eq!(text.matches("All but the boundaries").count(), 2, "{text}");
+            assert_eq!(rig.ask(&sql, sizes).await.unwrap(), [["0"]]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_task_that_falls_back_on_a_sort_no_longer_holds_the_files_that_overlap() {
+    let (rig, sql) = (rig().await, "SELECT lag(id) OVER (PARTITION BY sensor ORDER BY ts) FROM t");
+    let (plan, _) = rig.plan(sql, forced()).await.unwrap().marked(&rig.context()).await.unwrap();
+    for (joins, merges_files) in [(Joins::Hashed, true), (Joins::Merged, false)] {
+        let plan = joins.apply_to(Arc::clone(&plan), &Default::default()).unwrap();
+        let text = displayable(&*plan).indent(true).to_string();
+        assert_eq!(text.contains("series_order="), merges_files, "{text}");
     }
 }
 

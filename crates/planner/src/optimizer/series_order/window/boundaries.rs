@@ -11,6 +11,10 @@
 //! boundaries                 | 1       5 | 6     9 |      of which 1 and 6 are unfinished
 //! ```
 //!
+//! Such windows can be *stacked*, as when `lead` finds how long each change that `lag` has found lasts. The upper one
+//! takes the rows that the lower has finished for the whole of the stretch. The others lie before those or after
+//! them, so once they are mended they are just more unfinished rows of the upper window.
+//!
 //! A running count leaves no row unfinished, but begins again in each stretch. Its boundaries are the first and
 //! the last row, with their counts, from which the count before each stretch follows.
 
@@ -37,7 +41,7 @@ use datafusion::physical_plan::windows::{WindowExpr, create_udwf_window_expr};
 use super::call::{Function, Numbering};
 use super::frame::{Bound, Frame};
 use super::{Expr, Input, Plan, SeriesWindowExec, Window};
-use crate::optimizer::series_order::without_series_order;
+use crate::optimizer::series_order::{boundaries_of, requirement, without_series_order};
 
 /// The name of the function that gives the number of a time's stretch.
 pub(super) const STRETCH_OF: &str = "stretch_of";
@@ -53,6 +57,13 @@ pub struct Boundaries {
     before: i64,
     after: i64,
     is_running_count: bool,
+}
+
+/// An end of a stretch, in the order of a window.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    First,
+    Last,
 }
 
 impl Boundaries {
@@ -95,6 +106,35 @@ impl Boundaries {
             is_count && window.periods.is_empty() && window.direction == Direction::Forwards;
         let window = Arc::clone(window);
         suits.then_some(Boundaries { window, before: 1, after: 0, is_running_count: true })
+    }
+
+    /// The window that this one is stacked on, if it has one in its `input` and both can be run by stretches.
+    pub fn window_below<'a>(&self, input: &'a Plan) -> Option<&'a Plan> {
+        let own = &self.window;
+        let columns = own.series.iter().chain(own.tie_breaks.iter().map(|it| &it.expr));
+        let columns = columns.map(column_of).collect::<Option<Vec<_>>>()?;
+        let (window, sources) = requirement::window_below(input, &columns)?;
+        let (lower, (keys, tie_breaks)) =
+            (boundaries_of(window)?, sources.split_at(own.series.len()));
+        // The boundaries of both must be shuffled to the same task.
+        let its_keys = lower.window.series.iter().map(column_of);
+        let has_its_keys = its_keys.eq(keys.iter().map(|&it| Some(it)));
+        // The rows that it leaves unfinished must be at the same end in this window's order.
+        let its_order = lower.window.tie_breaks.iter().map(|it| (column_of(&it.expr), it.options));
+        let order = tie_breaks.iter().zip(&own.tie_breaks).map(|(&at, it)| (Some(at), it.options));
+        let suits = has_its_keys && its_order.take(tie_breaks.len()).eq(order);
+        (suits && lower.unfinished_end(window.children()[0]).is_some()).then_some(window)
+    }
+
+    /// The end of a stretch at which this window over `input` leaves all of its unfinished rows, if there is one.
+    fn unfinished_end(&self, input: &Plan) -> Option<End> {
+        let own = match (self.before, self.after) {
+            (_, 0) => End::First,
+            (0, _) => End::Last,
+            _ => return None,
+        };
+        let Some(lower) = self.window_below(input) else { return Some(own) };
+        boundaries_of(lower)?.unfinished_end(lower.children()[0]).filter(|&end| end == own)
     }
 
     /// The window's first function.
@@ -231,6 +271,16 @@ impl Boundaries {
         Ok((finished, boundaries.map(|it| it.to_batch(&self.schema())).transpose()?))
     }
 
+    /// The `rows` of its input that owe something to those which `lower` had left unfinished, as boundaries.
+    pub fn as_boundaries(&self, rows: Plan, lower: &Boundaries) -> Result<Plan> {
+        let (schema, number) = (self.schema(), if lower.after == 0 { 0 } else { i64::MAX });
+        let columns = self.input_fields().iter().enumerate();
+        let columns = columns.map(|(index, field)| Arc::new(Column::new(field.name(), index)) as _);
+        let columns = columns.chain([lit(number), lit(true)]);
+        let names = schema.fields().iter().map(|field| field.name().clone());
+        Ok(ForgetExec::above(Arc::new(ProjectionExec::try_new(columns.zip(names), rows)?)))
+    }
+
     /// The window's rows that were unfinished, given all `boundaries` of their series in any order.
     pub fn mend(&self, boundaries: Plan) -> Result<Plan> {
         let (inputs, schema) = (self.input_fields().len(), self.schema());
@@ -243,6 +293,10 @@ impl Boundaries {
         let unfinished = unfinished.apply_projection(Some(columns.collect()))?.build()?;
         Ok(ForgetExec::above(Arc::new(unfinished)))
     }
+}
+
+fn column_of(expr: &Expr) -> Option<usize> {
+    expr.downcast_ref().map(Column::index)
 }
 
 /// `call` with these `keys` as its `PARTITION BY`.

@@ -41,7 +41,7 @@ pub use self::boundaries::Boundaries;
 use self::buffer::Buffer;
 use self::call::Call;
 pub use self::filter::FilterWindowArguments;
-pub use self::reach::Reach;
+pub use self::reach::{Reach, bucket_of};
 pub use self::series::SeriesWindowExec;
 pub use self::sorted::{EvaluateSortedWindows, SortedWindowExec};
 use apiary_dialect::functions::time::is_utc;

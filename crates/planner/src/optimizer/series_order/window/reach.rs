@@ -66,6 +66,13 @@ fn computed_period<'a>(key: &Expr, time: usize, input: &'a Plan) -> Option<&'a E
     Some(&outputs[key.downcast_ref::<Column>()?.index()].expr).filter(|it| rises_with(it, time))
 }
 
+/// The column that `expr` puts in buckets and their width, if one begins at every midnight in UTC.
+pub fn bucket_of(expr: &Expr) -> Option<(usize, i64)> {
+    let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
+    let time = call.args().last()?.downcast_ref::<Column>()?.index();
+    Some((time, width_micros(expr).filter(|_| rises_with(expr, time))?))
+}
+
 /// The width of the buckets that `period` names, if one begins at every midnight.
 fn width_micros(period: &Expr) -> Option<i64> {
     let Some(call) = period.downcast_ref::<ScalarFunctionExpr>() else {

@@ -3,17 +3,19 @@
 use std::fmt;
 use std::sync::Arc;
 
-use apiary_exec::scan::{VectorStream, as_batches};
+use apiary_exec::scan::{Direction, VectorStream, as_batches};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNodeIterator, TreeNodeRecursion};
 use datafusion::common::{Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::execution_plan::InvariantLevel;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 
 use super::{Boundaries, Expr, Input, Plan, Window, calls_of};
+use crate::optimizer::series_order::SortedBySeriesExec;
 use crate::optimizer::series_order::requirement::{self, Requirement, Scans, copied_column};
 
 /// Yields the rows of its input with a column for each function, still in series order.
@@ -38,15 +40,32 @@ impl SeriesWindowExec {
         for window in columns.filter_map(|time| Window::of(operator, time, Input::InSeriesOrder)) {
             let keys = window.series.iter().filter_map(|key| copied_column(key, input)).collect();
             let requirement = Requirement { keys, time: window.time, direction: window.direction };
-            let window = Arc::new(window);
-            let may_be_shared_by_time =
-                Boundaries::of(&window).is_some() || super::Reach::of(&window, input).is_some();
-            let scans = Scans { may_be_shared_by_time, ..scans };
-            if let Some(input) = requirement.meet(input, scans)? {
-                return Ok(Some(Self::above(input, window)));
+            let input = requirement.meet(input, scans)?;
+            let ordered = input.map(|input| Self::above(input, Arc::new(window)));
+            if let Some(ordered) = ordered.filter(|it| scans.gain_by(it)) {
+                return Ok(Some(ordered));
             }
         }
         Ok(None)
+    }
+
+    /// The same rows as `operator` by way of a [sort](SortedBySeriesExec), if it is a window that looks only a few
+    /// rows or a short time from each row. It `suits` with these key columns and a time column that is never NULL.
+    pub fn after_a_sort(operator: &Plan, suits: impl Fn(&[usize], usize) -> bool) -> Option<Plan> {
+        let time = calls_of(operator)?.first()?.order_by().first()?;
+        let (time, input) =
+            (time.expr.downcast_ref::<Column>()?.index(), operator.children().pop()?);
+        let window = Arc::new(Window::of(operator, time, Input::InSeriesOrder)?);
+        let keys = Vec::from_iter(window.series.iter().filter_map(|key| copied_column(key, input)));
+        let looks_near = match super::Reach::of(&window, input) {
+            Some(reach) => reach.margin_micros() > 0,
+            None => Boundaries::of(&window).is_some(),
+        };
+        let goes_forwards = window.direction == Direction::Forwards;
+        (looks_near && goes_forwards && !keys.is_empty() && suits(&keys, time)).then(|| {
+            let sorted = SortedBySeriesExec::above(Arc::clone(input), window.series.clone(), time);
+            Self::above(sorted, window)
+        })
     }
 
     pub(super) fn above(input: Plan, window: Arc<Window>) -> Plan {
@@ -69,7 +88,8 @@ impl SeriesWindowExec {
     }
 
     pub(in crate::optimizer::series_order) fn boundaries(&self) -> Option<Boundaries> {
-        Boundaries::of(&self.window)
+        // One that begins again in each bucket of time leaves no row unfinished.
+        Boundaries::of(&self.window).filter(|_| self.reach().is_none())
     }
 
     pub(in crate::optimizer::series_order) fn running_count(&self) -> Option<Boundaries> {
