@@ -3,7 +3,7 @@
 //! It runs the tasks that it is first in line for, and stands by for others: those that it is named
 //! for, and those that it *adopts*. A task keeps gaining adopters while its job lasts, so
 //! it is found even if all of its named nodes die, yet each node adopts at a rate that does not grow
-//! with the swarm. The node at which a client waits adopts everything at once, so a job never waits
+//! with the swarm. The node at which a client waits adopts everything at once, so a query never waits
 //! for a sleeping swarm to do what that node could have done meanwhile.
 //!
 //! Standing by is one rule: *if a task's attempts have not changed for long enough, make one.* That
@@ -403,7 +403,7 @@ impl Work {
         let fetching = Duration::from_secs_f64(fetching);
         let grace = fetching.min(LONGEST_GRACE);
         let Some(last) = state.attempts.last() else {
-            let awake = match self.view.has_client() && fetching < WORTH_WAKING_FOR {
+            let awake = match self.is_in_a_hurry() && fetching < WORTH_WAKING_FOR {
                 true => self.all_awake().min(self.started + fetching),
                 false => self.all_awake(),
             };
@@ -446,6 +446,12 @@ impl Work {
         })
     }
 
+    /// Whether a person waits at this node, so that it takes the tasks of nodes that have yet to wake. The node
+    /// that posts upkeep leaves those to their owners: it shares a backlog to be free for the table's newest files.
+    fn is_in_a_hurry(&self) -> bool {
+        self.view.has_client() && self.view.job.kind == Kind::Query
+    }
+
     /// By when every node has had the chance to see the job.
     fn all_awake(&self) -> Moment {
         self.started + self.view.job.waking()
@@ -475,7 +481,7 @@ impl Work {
             seen.holders().count() == 0 && (!seen.attempts.is_empty() || self.has_lost_owner(task));
         // Until the other nodes have had time to see the job, only the node with the client can
         // work on it, so it should use every task permit.
-        let is_only_hope = self.view.has_client() && asked < self.all_awake();
+        let is_only_hope = self.is_in_a_hurry() && asked < self.all_awake();
         let is_due = is_orphan || is_only_hope || self.view.is_owner_behind(task);
         let idle_for = if is_due { Duration::ZERO } else { SPARE_FOR };
         let is_unchanged = || async {

@@ -100,7 +100,6 @@ async fn a_pack_that_no_longer_suits_its_table_is_made_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "tasks_of_others() > merges")] // See docs/known-issues.md.
 async fn the_swarm_packs_a_load_and_makes_no_pack_in_vain() {
     let (store, mut nodes) = farm(0, Profile::near(), 4, SENSOR_DATA).await;
     for file in 0..60 {
@@ -122,12 +121,12 @@ async fn the_swarm_packs_a_load_and_makes_no_pack_in_vain() {
     while packer.pending(&snapshot).await.unwrap() > 0 {
         assert_eq!(packer.tend(&readings()).await.unwrap().at_latest, Some(seconds(0)));
     }
+    assert!(tasks_of_others() > merges);
     let packs = Packs::<MadeFor>::new(store.connect().0, pace).of(vec![&snapshot]).await;
     let tops = &packs[&readings()].0;
     let packed: usize = tops.iter().map(|pack| pack.files().count()).sum();
     assert!(packed + 1 >= snapshot.files().len() && tops.iter().all(|it| it.holds_for(&snapshot)));
     assert_eq!(parts(&store).len(), packed - tops.len());
-    assert!(tasks_of_others() > merges);
 }
 
 #[tokio::test(start_paused = true)]
