@@ -44,6 +44,8 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(45);
 const LONGEST_SLEEP_IF_BUSY: Duration = Duration::from_secs(22);
 /// A node whose beat is overdue needs no more time than this to get it through.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(50);
+/// A grace that allows for longer round trips is cut short by that.
+const LONGEST_ALLOWED_TRIP: Duration = Duration::from_secs(5);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_secs(1);
 /// How long a node takes to exit after the heartbeat that tells it of a new format, requests apart.
@@ -264,6 +266,12 @@ impl Fencer {
         // A short lease is mostly grace, which each watcher must count for itself. In a large swarm
         // the dead may stay listed for minutes.
         let is_count_shared = (FASTEST_IDLE / 2..=FASTEST_IDLE).contains(&last.interval());
+        // The deadline already allows for round trips as they are now. Where the dead must soon be off the list,
+        // they do not count a second time.
+        let allowed_trip = match is_count_shared {
+            true => self.bucket.round_trip().min(LONGEST_ALLOWED_TRIP),
+            false => Duration::ZERO,
+        };
         let mut silence = Silence::new(&self.bucket, node, next);
         let usual_sleep = match is_count_shared && !last.holdings.is_empty() {
             true => LONGEST_SLEEP_IF_BUSY,
@@ -282,7 +290,8 @@ impl Fencer {
                 watcher.note_overdue(is_overdue());
             }
             // The store may have become slow since the deadline was set.
-            let fence_at = deadline + self.bucket.slowness().unwrap_or_default() * ROUND_TRIPS;
+            let slowing = self.bucket.slowness().unwrap_or_default().saturating_sub(allowed_trip);
+            let fence_at = deadline + slowing * ROUND_TRIPS;
             let due = match env.now() < expected {
                 true => {
                     let (late, soon) =

@@ -120,7 +120,6 @@ async fn an_idle_node_outlives_watchers_that_keep_restarting_while_the_stores_cl
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a dead node is listed as alive after 120 s")]
 async fn a_dead_node_is_listed_as_such_within_two_minutes_though_the_store_takes_seconds() {
     let slow = Profile { median: seconds(3), p99: seconds(6), ..Profile::near() };
     is_listed_as_dead_within_two_minutes(slow, false).await;

@@ -11,11 +11,14 @@ use parking_lot::Mutex;
 
 use super::{Node, OnCall, Roster, SHORT};
 use crate::floors::FloorChain;
-use crate::keys;
+use crate::membership::pace;
+use crate::{NodeState, keys};
 
 const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
 /// The longer the roster, the longer a notice is left for others to carry.
 const BACKOFF_PER_LINE: Duration = Duration::from_millis(2);
+/// How often a node that is leaving looks for its notice in the roster before it backs off.
+const ROUNDS_WHILE_LEAVING: u32 = 4;
 /// How many may have news at once. Those who are joining cannot tell from the roster.
 const CROWD: usize = 1_000;
 /// The connections to the store that the nodes may keep open between them.
@@ -174,9 +177,14 @@ impl RosterChain {
     async fn try_announce(&self, news: &[Node]) -> Result<()> {
         let env = self.bucket.env();
         let is_told = || self.latest.read(|roster| news.iter().all(|node| roster.knows(node)));
-        if !is_told() && self.cached().is_short() {
+        // A notice waits for many round trips, and a small swarm is to list its dead within two minutes.
+        let is_burial = news.iter().any(|node| node.state == NodeState::Expired);
+        let is_worth_a_race = |roster: &Roster| {
+            roster.is_short() || is_burial && pace::is_small_swarm(roster.alive().count())
+        };
+        if !is_told() && is_worth_a_race(&self.cached()) {
             let roster = self.refresh().await?;
-            if !is_told() && roster.is_short() {
+            if !is_told() && is_worth_a_race(&roster) {
                 self.append(&roster, news).await?;
             }
         }
@@ -190,6 +198,7 @@ impl RosterChain {
         // A node that makes few requests remembers a jam for minutes, and one that is leaving has only seconds.
         let mut latest_trip = env.since(sent);
         let mut backoff = BACKOFF_PER_LINE * self.cached().nodes.len().max(SHORT) as u32;
+        let mut quick_rounds = ROUNDS_WHILE_LEAVING;
         while !is_told() {
             let before = self.cached().next;
             let wait =
@@ -206,6 +215,11 @@ impl RosterChain {
             } else if is_overdue {
                 // Whoever moves a long roster carries notices, so ours may have been swept away.
                 post().await?;
+            }
+            // A node that is leaving has no time to make way for a crowd, which is leaving too.
+            if news.iter().any(|node| node.state == NodeState::Left) && quick_rounds > 0 {
+                quick_rounds -= 1;
+                continue;
             }
             // The more entries we slept through, the larger the crowd that we are part of.
             let missed = (roster.next.0 - before.0).min(8) as u32;

@@ -3,7 +3,7 @@
 //! It is a chain in which each entry is the whole list. Whoever has news leaves a notice and waits.
 //! The first to find the roster standing still carries every notice that it can list into the next
 //! entry, so a thousand nodes that boot or die together need only a few. While the list is short,
-//! losing a race for it costs little, and a node tries that first.
+//! losing a race for it costs little, and a node tries that first. So does one that buries another in a small swarm.
 //!
 //! A list of a thousand is 100 KB. So a node reads only the last entry, for all its callers at once, and
 //! of that only the [changes] that it lacks.
