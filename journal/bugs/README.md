@@ -133,7 +133,9 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | --- | --- |
 | [A check or a repair never ends beside steady writers on a slow link](new-a-check-follows-the-writers-for-ever.md) | **partly fixed: a repair of a lost file still does not end if a few round trips outlast the history** |
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
-| [A dead node is listed as alive for over two minutes](new-a-dead-node-is-listed-for-over-two-minutes.md) | **fixed for watchers that die or restart; not for a store that takes seconds** |
+| [A dead node is listed as alive for over two minutes](new-a-dead-node-is-listed-for-over-two-minutes.md) | fixed |
+| [Writers that are stopped together do not leave in time](new-writers-that-stop-together-do-not-leave.md) | fixed |
+| [One node makes all the packs of a short backlog](new-a-short-backlog-is-not-shared.md) | fixed |
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
 | [New: a file that holds another sound file's bytes is believed](new-a-file-with-anothers-bytes.md) | fixed |
 | [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | fixed |

@@ -87,6 +87,8 @@ const JOIN_LIMIT: Duration = Duration::from_secs(30);
 /// Together less than the 30 s after which service managers tend to kill.
 const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 const LEAVE_LIMIT: Duration = Duration::from_secs(10);
+/// How much longer a node that has closed its lease tries to tell the roster, as hundreds may be doing.
+const ROSTER_LIMIT: Duration = Duration::from_secs(5);
 
 /// The parts of a node that serves.
 struct Node {
@@ -280,7 +282,12 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
         if env.timeout(DRAIN_LIMIT, drain).await.is_none() {
             tracing::warn!("cut off the requests that were still running");
         }
-        match env.timeout(LEAVE_LIMIT, node.member.leave()).await {
+        let mut leave = std::pin::pin!(node.member.leave());
+        let mut left = env.timeout(LEAVE_LIMIT, &mut leave).await;
+        if left.is_none() && node.member.lease().is_lost() {
+            left = env.timeout(ROSTER_LIMIT, leave).await;
+        }
+        match left {
             Some(()) => tracing::info!("left"),
             None if node.member.lease().is_lost() => {
                 tracing::info!("left, and other nodes will enter that in the roster");

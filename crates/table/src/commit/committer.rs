@@ -16,6 +16,7 @@ use arrow::array::RecordBatch;
 use tokio::sync::mpsc;
 
 use super::commit_request::Operation;
+use super::departure::Departure;
 use super::draft::{Draft, Found};
 use super::loss_check::LossCheck;
 use super::overlaps::{Member, Overlaps};
@@ -60,6 +61,7 @@ struct Committer<'a> {
     waiting: VecDeque<Found>,
     /// How many commit requests at the front of `waiting` could not share the last version.
     left_over: usize,
+    departure: Option<Departure>,
     keys: Lookup,
     ranges: RangeFetcher<'a>,
     overlaps: Overlaps<'a>,
@@ -124,6 +126,7 @@ pub(crate) async fn carry(
         waiting: VecDeque::new(),
         keys: Lookup::new(context.ledger.bucket.clone(), context.common.key_sizes()),
         left_over: 0,
+        departure: None,
         ranges: RangeFetcher::new(context),
         overlaps: Overlaps::new(context),
         overlapping: Vec::new(),
@@ -159,10 +162,19 @@ impl Committer<'_> {
                 let (earliest, latest) = *paced.get_or_insert_with(|| self.pace());
                 deadline = if self.queue_poller.expects_more() { latest } else { earliest };
             }
+            if let Some(departure) = &self.departure {
+                // Only the winner of a version looks for the others' fences, so that version may be empty.
+                let due = self.last_round.map_or(env.now(), |_| departure.due(bucket));
+                deadline = deadline.min(due);
+            }
             tokio::select! {
                 biased;
                 Some(own) = own_commit_requests.recv() => self.queue_poller.hand_over(own),
                 Some((found, _room)) = self.found.recv() => {
+                    if Departure::is_for(&found, self.context.lease.node(), &self.state) {
+                        self.departure = Some(Departure::new(found, env.now()));
+                        continue;
+                    }
                     waiting_bytes += found.commit_request.size_bytes();
                     self.waiting.push_back(found);
                 }
@@ -174,7 +186,9 @@ impl Committer<'_> {
         if self.left_over == 0 {
             self.last_round = Some(env.now());
         }
-        !self.waiting.is_empty() || self.sealing.is_some()
+        let departure = self.departure.take_if(|it| it.is_due(self.waiting.iter(), bucket));
+        self.waiting.extend(departure.map(|it| it.fence));
+        !self.waiting.is_empty() || self.sealing.is_some() || self.departure.is_some()
     }
 
     /// The earliest and the latest time for the next version, whose first commit request has just come.
@@ -235,6 +249,9 @@ impl Committer<'_> {
         if self.sealing.is_none() && Sealed::is_due(&after, common.key_sizes()) {
             let seal = Sealed::write(ledger.clone(), after.clone(), common.key_sizes());
             self.sealing = Some(ledger.bucket.spawn(seal));
+        }
+        if let Some(departure) = &mut self.departure {
+            departure.note_version(&commit_requests, ledger.bucket.env().now());
         }
         self.keys.warm_up(&after);
         self.ranges.learn(&after, &entry, &commit_requests);

@@ -36,6 +36,7 @@ pub(crate) mod abandoned;
 mod column_change;
 pub(crate) mod commit_request;
 mod committer;
+mod departure;
 mod draft;
 mod envelope;
 mod fence;

@@ -44,8 +44,12 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn start(store: &SimStore) -> Node {
+        Node::with_heartbeat(store, Some(seconds(5)))
+    }
+
+    pub(crate) fn with_heartbeat(store: &SimStore, heartbeat: Option<Duration>) -> Node {
         let (bucket, link) = store.connect();
-        let config = MemberConfig { site: "shed".into(), heartbeat: Some(seconds(5)) };
+        let config = MemberConfig { site: "shed".into(), heartbeat };
         let member = Member::join(bucket, config);
         Node { tables: Tables::new(member.clone()), member, link }
     }

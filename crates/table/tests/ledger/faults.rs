@@ -7,7 +7,7 @@ use apiary_bucket::sim::{Profile, SimStore};
 use apiary_bucket::{Floor, Slot, Verb};
 use apiary_swarm::NodeState;
 use apiary_table::{Ack, ErrorKind, Result};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use crate::farm::{Audit, Node, farm, readings, rows_in, seconds};
@@ -82,6 +82,34 @@ async fn a_committer_that_leaves_makes_nobody_wait() -> Result<()> {
     nodes[1].write(1).await?;
     timeout(seconds(1), nodes[0].member.leave()).await.expect("it leaves promptly");
     timeout(seconds(1), nodes[1].write(2)).await.expect("the other steps in at once").map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn hundreds_of_writers_that_are_stopped_together_all_leave_in_time() -> Result<()> {
+    for (size, stopping_takes) in [(10, seconds(0)), (300, seconds(5))] {
+        let store = SimStore::new(size.into(), Profile::rural());
+        let nodes = Vec::from_iter((0..size).map(|_| Node::with_heartbeat(&store, None)));
+        join_all(nodes.iter().map(|node| node.member.joined())).await;
+        nodes[0].create(&[]).await?;
+        let acks =
+            try_join_all(nodes.iter().zip(0..).map(|(node, at)| node.write(at * 10))).await?;
+        let leave = async |(node, place): (&Node, u32)| {
+            sleep(stopping_takes * place / size).await;
+            // The limits of a node that is told to stop.
+            let lease = node.member.lease();
+            let (closed, left) = tokio::join!(
+                timeout(seconds(10), lease.lost()),
+                timeout(seconds(15), node.member.leave())
+            );
+            node.link.cut();
+            closed.is_ok() && left.is_ok()
+        };
+        let have_left = join_all(nodes.iter().zip(0..).map(leave)).await;
+        let late = have_left.iter().filter(|has_left| !**has_left).count();
+        assert_eq!(late, 0, "of {size} that were stopped within {stopping_takes:?}");
+        Audit::of(&store).assert_holds(&Vec::from_iter((0..).step_by(10).zip(acks)));
+    }
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]
