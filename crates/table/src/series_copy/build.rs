@@ -54,6 +54,7 @@ pub(super) fn build(
         order: &order,
         contents,
         share_rows,
+        room: Default::default(),
     };
     // Columns that were added since are passed over, so that a lost copy can be made again.
     let stored = footer.file_metadata().schema_descr().columns().iter();
@@ -92,6 +93,8 @@ struct Builder<'a> {
     share_rows: [usize; SHARES],
     index: Stored,
     copy: Vec<u8>,
+    /// For the numbers of the column in hand, and which are valid. Fresh pages for each column would cost more than filling them.
+    room: (Vec<i64>, Vec<bool>),
 }
 
 impl Builder<'_> {
@@ -102,7 +105,8 @@ impl Builder<'_> {
         let most_rows = LEAST_ROWS_HELD.max(self.contents.file.size_bytes as usize / 9);
         let most_rows = self.share_rows.into_iter().fold(most_rows, usize::max);
         let (mut ranks, mut nulls) = ([i64::MAX, i64::MIN], 0);
-        let (mut numbers, mut is_valid, mut held, mut start) = (Vec::new(), Vec::new(), 0..0, 0);
+        let ((mut numbers, mut is_valid), mut held, mut start) =
+            (std::mem::take(&mut self.room), 0..0, 0);
         for (share, rows) in self.share_rows.into_iter().enumerate() {
             if start + rows > held.end {
                 let totals = self.share_rows[share..].iter().scan(0, |total, rows| {
@@ -138,6 +142,7 @@ impl Builder<'_> {
             }
             start += rows;
         }
+        self.room = (numbers, is_valid);
         let bounds = bounds(ranks, data_type);
         self.index.columns.push(Column { name: field.name().clone(), nulls, bounds });
         Ok(true)

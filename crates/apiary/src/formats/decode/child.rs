@@ -5,7 +5,9 @@
 //! the node starts a copy of itself that may allocate only so much, gives it the file, and reads
 //! back a plain Arrow stream. A bomb ends the copy, and the node reports that.
 
+use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::fd::AsFd;
 use std::process::{ChildStdout, Command, ExitCode, Stdio};
 
 use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
@@ -142,7 +144,9 @@ fn transcode(file_bytes: usize, working_bytes: usize) -> anyhow::Result<()> {
     let row_bytes = row_bytes.max().unwrap_or(1).max(8 * builder.schema().fields().len() as i64);
     let batch_rows = (BATCH_BYTES / row_bytes.max(1) as usize).clamp(1, BATCH_ROWS);
 
-    let mut output = StreamWriter::try_new(BufWriter::new(io::stdout().lock()), builder.schema())?;
+    // The standard handle would search all the rows for line ends.
+    let pipe = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let mut output = StreamWriter::try_new(BufWriter::new(pipe), builder.schema())?;
     let mut rows = 0;
     for batch in builder.with_batch_size(batch_rows).build()? {
         let batch = batch?;
