@@ -151,6 +151,7 @@ paths:
                 required: [upkeep_pending]
                 properties:
                   upkeep_pending: {type: integer, description: 0 once the table is tidy.}
+                  has_key: {type: boolean, description: Whether its rows are matched by a key.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/tables/{name}/rows:
@@ -508,6 +509,7 @@ components:
         file: {type: string}
         key_prefix: {type: string, description: "Each batch's Idempotency-Key is this, a hyphen and its number."}
         batch_bytes: {type: integer}
+        is_bulk: {type: boolean, description: Whether the file is cut between its row groups.}
         batches: {type: integer, description: How many are known to be committed.}
         rows: {type: integer}
         batches_hash: {type: string}

@@ -14,6 +14,9 @@ pub(crate) struct LoadRecord {
     pub(crate) key_prefix: String,
     /// The size by which the file is cut into batches.
     pub(crate) batch_bytes: usize,
+    /// Whether it is cut between its row groups, to be sent in bulk.
+    #[serde(default)]
+    pub(crate) is_bulk: bool,
     /// How many batches are known to be committed.
     pub(crate) batches: u64,
     /// The rows in those.
@@ -26,4 +29,13 @@ pub(crate) struct LoadRecord {
     pub(crate) version: u64,
     /// Whether those are all.
     pub(crate) is_complete: bool,
+}
+
+impl LoadRecord {
+    /// Counts the next batch, whose `rows` were committed in `version`.
+    pub(crate) fn add(&mut self, rows: u64, version: u64) {
+        self.batches += 1;
+        self.rows += rows;
+        self.version = self.version.max(version);
+    }
 }

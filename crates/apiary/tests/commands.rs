@@ -10,7 +10,9 @@ use apiary_lab::rig::s3_env;
 use apiary_lab::{Client, Cut, NodeConfig, Profile, Rig, RigConfig, Scope};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::ipc::writer::{FileWriter, StreamWriter};
+use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::file::properties::WriterProperties;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -374,4 +376,74 @@ async fn the_demo_runs_on_s3_again_and_again_but_never_on_a_real_farms_table() {
 
     rig.client().sql("INSERT INTO readings (ts, sensor) VALUES (now(), 'real')").await.unwrap();
     assert!(run_demo().await.unwrap_err().contains("not the demo's"));
+}
+
+/// Rows of `t` for each of `numbers`, with text that does not compress, as a Parquet file of small row groups.
+fn write_noisy_parquet(path: &Path, numbers: impl Iterator<Item = Option<i64>> + Clone) {
+    let noise = numbers.clone().map(|n| {
+        let mut bytes = [0; 500];
+        blake3::Hasher::new().update(format!("{n:?}").as_bytes()).finalize_xof().fill(&mut bytes);
+        String::from_iter(bytes.map(|it| char::from(b'0' + it % 64)))
+    });
+    let columns: [(_, ArrayRef); 2] = [
+        ("n", Arc::new(Int64Array::from_iter(numbers))),
+        ("s", Arc::new(arrow::array::StringArray::from_iter_values(noise))),
+    ];
+    let rows = RecordBatch::try_from_iter(columns).expect("columns of one length");
+    let groups = WriterProperties::builder().set_max_row_group_row_count(Some(2_000)).build();
+    let file = File::create(path).expect("a file");
+    let mut writer = ArrowWriter::try_new(file, rows.schema(), Some(groups)).expect("a writer");
+    writer.write(&rows).and_then(|()| writer.close()).expect("the file is written");
+}
+
+#[tokio::test]
+async fn large_parquet_files_go_through_all_nodes_and_each_row_counts_once() {
+    let rig = rig(3).await;
+    let write = |name: &str, first: i64| {
+        write_noisy_parquet(&rig.dir().join(name), (first..first + 40_000).map(Some));
+    };
+    write("t.1.parquet", 0);
+    write("t.2.parquet", 40_000);
+    write("t.3.parquet", 40_000);
+    let files = ["t.1.parquet", "t.2.parquet", "t.3.parquet"];
+    let load = [&["load", "--batch-size", "4MiB", "--id", "history"], &files[..]].concat();
+    let report = run(&rig, &load).await.unwrap();
+    assert!(report.contains("Loaded 80000 rows") && report.contains("Skipped 1 file"), "{report}");
+    assert_eq!(tally(&rig.client()).await, tally_of(80_000));
+    for node in rig.nodes() {
+        let metrics = node.client().metrics().await.unwrap();
+        assert!(metrics["apiary_rows_acknowledged_total"] > 0.0, "{}", node.url());
+    }
+
+    // Under the same id nothing is added twice, and a file of which only the end has changed is refused.
+    run(&rig, &load).await.unwrap();
+    write_noisy_parquet(&rig.dir().join(files[0]), (0..40_000).chain(80_000..90_000).map(Some));
+    assert!(run(&rig, &load).await.unwrap_err().contains(files[0]));
+    assert_eq!(tally(&rig.client()).await, tally_of(80_000));
+}
+
+#[tokio::test]
+async fn a_large_parquet_file_with_a_bad_row_stops_there_and_can_be_mended() {
+    let (rig, load) = (rig(2).await, ["load", "t.parquet", "--batch-size", "4MiB"]);
+    let path = rig.dir().join("t.parquet");
+    write_noisy_parquet(&path, (0..40_000).map(|n| Some(n).filter(|&n| n != 30_000)));
+    let error = run(&rig, &load).await.unwrap_err();
+    assert!(error.contains("row 30001") && error.contains("had been committed"), "{error}");
+    write_noisy_parquet(&path, (0..40_000).map(Some));
+    run(&rig, &load).await.unwrap();
+    assert_eq!(tally(&rig.client()).await, tally_of(40_000));
+}
+
+#[tokio::test]
+async fn a_load_in_bulk_that_is_killed_is_finished_by_running_it_again() {
+    let (rig, load) = (rig(3).await, ["load", "t.parquet", "--batch-size", "1MiB"]);
+    write_noisy_parquet(&rig.dir().join("t.parquet"), (0..40_000).map(Some));
+    let mut first = apiary(&rig, &load).spawn().unwrap();
+    while rig.client().table("t").await.unwrap().rows == 0 {
+        assert!(first.try_wait().unwrap().is_none(), "the load has ended without a row");
+        tokio::time::sleep(POLL).await;
+    }
+    first.kill().await.unwrap();
+    run(&rig, &load).await.unwrap();
+    assert_eq!(tally(&rig.client()).await, tally_of(40_000));
 }

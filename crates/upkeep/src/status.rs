@@ -16,6 +16,8 @@ pub struct Status {
     pub rows: u64,
     /// Their size.
     pub bytes: u64,
+    /// Whether its rows are matched by a key.
+    pub has_key: bool,
     /// The merges that would begin if nothing more were written, and one if rows are due to expire.
     /// Those may call for others, so it does not only fall; but it is 0 only if the table is tidy.
     pub upkeep_pending: usize,
@@ -35,6 +37,7 @@ impl Status {
             files,
             rows: snapshot.rows(),
             bytes: snapshot.size_bytes(),
+            has_key: snapshot.definition().has_key(),
             upkeep_pending,
         }
     }

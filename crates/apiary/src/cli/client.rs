@@ -142,7 +142,7 @@ impl Answer {
     }
 }
 
-/// Rows that are ready to send, compressed with zstd.
+/// Rows that are ready to send. They are compressed with zstd, unless they are Parquet.
 #[derive(Clone)]
 pub(super) struct Batch {
     format: Format,
@@ -153,6 +153,10 @@ pub(super) struct Batch {
 impl Batch {
     pub(super) fn new(format: Format, rows: &[u8]) -> Result<Batch> {
         Ok(Batch { format, options: Vec::new(), body: zstd::bulk::compress(rows, 1)?.into() })
+    }
+
+    pub(super) fn parquet(body: Bytes) -> Batch {
+        Batch { format: Format::Parquet, options: Vec::new(), body }
     }
 
     /// The rows are in UTF-8 by now, whatever encoding `csv` names.
@@ -267,10 +271,11 @@ impl Client {
 
     pub(super) async fn write(&self, table: &str, key: &str, batch: &Batch) -> Result<Ack> {
         self.patiently(|node| async move {
+            let encoding = if batch.format == Format::Parquet { "identity" } else { "zstd" };
             let request = (self.http.post(at(node, &["v1", "tables", table, "rows"])))
                 .query(&batch.options)
                 .header(CONTENT_TYPE, batch.format.content_type())
-                .header(CONTENT_ENCODING, "zstd")
+                .header(CONTENT_ENCODING, encoding)
                 .header("Idempotency-Key", key);
             Ok(send(request.body(batch.body.clone())).await?.json().await?)
         })

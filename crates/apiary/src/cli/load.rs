@@ -15,18 +15,25 @@
 //! Each file also has a [`LoadRecord`] under the hash of its contents. A later load of the same
 //! contents follows that record: it skips the batches that are committed, and sends the rest under
 //! the first load's keys.
+//!
+//! Large Parquet files go [another way](super::load_bulk), unless their table has a key: then the order of rows matters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use apiary_bucket::Task;
 use apiary_table::TableName;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::client::{Ack, Batch, Client, Nodes};
+use super::load_bulk::{self, BulkFile, BulkSender};
 use super::load_history::{History, chained};
 use super::load_table::{self, NewTable};
 use super::split::{self, Input, Part};
@@ -36,6 +43,9 @@ use crate::load_record::LoadRecord;
 use crate::size;
 
 pub(super) const MOST_BATCH_BYTES: usize = MAX_BODY_BYTES / 2;
+const USUAL_BATCH_BYTES: usize = 16 << 20;
+/// How many files are read ahead of the one that is being sent. Each may hold two bodies.
+const MOST_SURVEYS: usize = 8;
 
 /// What to load, and where.
 #[derive(Debug, clap::Args)]
@@ -60,9 +70,9 @@ pub struct Options {
     #[arg(long)]
     again: bool,
 
-    /// About how much to commit at a time.
-    #[arg(long, value_name = "SIZE", default_value = "16MiB", value_parser = size::parse)]
-    batch_size: usize,
+    /// About how much to commit at a time. [default: 16MiB, or 32MiB of a large Parquet file]
+    #[arg(long, value_name = "SIZE", value_parser = size::parse)]
+    batch_size: Option<usize>,
 
     #[command(flatten)]
     nodes: Nodes,
@@ -81,7 +91,14 @@ struct Source {
     bytes: u64,
 }
 
-#[derive(Default)]
+/// What is learnt of a file by reading it through.
+struct Survey {
+    /// `None` for a pipe.
+    hash: Option<String>,
+    is_bulk: bool,
+}
+
+#[derive(Clone, Copy, Default)]
 struct Totals {
     rows: u64,
     batches: u64,
@@ -93,15 +110,27 @@ struct Load<'a> {
     client: &'a Client,
     bar: &'a ProgressBar,
     again: bool,
-    totals: Totals,
+    totals: Arc<Mutex<Totals>>,
+    bulk: Arc<BulkSender>,
+    /// The files that are being sent in bulk, each with its hash.
+    under_way: VecDeque<(String, Task<Result<()>>)>,
+}
+
+impl Totals {
+    fn count(&mut self, &Ack { version, rows }: &Ack) {
+        if rows > 0 {
+            self.rows += rows;
+            self.batches += 1;
+            self.version = self.version.max(version);
+        }
+    }
 }
 
 /// Loads the files, each batch exactly once.
 pub async fn run(options: Options) -> Result<()> {
-    ensure!(
-        (1..=MOST_BATCH_BYTES).contains(&options.batch_size),
-        "--batch-size may be up to 32MiB"
-    );
+    let [batch_bytes, bulk_bytes] =
+        [USUAL_BATCH_BYTES, MOST_BATCH_BYTES].map(|usual| options.batch_size.unwrap_or(usual));
+    ensure!((1..=MOST_BATCH_BYTES).contains(&batch_bytes), "--batch-size may be up to 32MiB");
     ensure!(options.id.as_deref() != Some(""), "--id is empty");
     options.csv.check()?;
     let sources = options.files.iter().map(|path| {
@@ -121,35 +150,55 @@ pub async fn run(options: Options) -> Result<()> {
     }
     let schemas = schemas_of(&sources, &client).await?;
     let id = options.id.unwrap_or_else(|| client.fresh_id());
-    let mut histories = BTreeMap::new();
+    let (mut histories, mut takes_bulk) = (BTreeMap::new(), BTreeMap::new());
     for table in schemas.keys() {
-        record_plan(&id, table, &sources, options.batch_size, &client).await?;
+        record_plan(&id, table, &sources, batch_bytes, &client).await?;
+        let has_large = sources.iter().any(|it| it.table == *table && it.is_large_parquet());
+        takes_bulk.insert(table, has_large && !load_table::has_key(table, &client).await?);
         histories.insert(table, History::read(&client, table.as_str()).await?);
     }
     eprintln!("If this load is cut short, run it again with --id {id} to finish it.");
 
     let bar = progress_bar("[{bar:40}] {bytes} of {total_bytes}, {eta} to go");
     bar.set_length(sources.iter().map(|source| source.bytes).sum());
-    let (again, batch_bytes) = (options.again, options.batch_size);
     let started = client.env().now();
-    let mut load = Load { client: &client, bar: &bar, again, totals: Totals::default() };
+    let mut load = Load {
+        client: &client,
+        bar: &bar,
+        again: options.again,
+        totals: Arc::default(),
+        bulk: Arc::new(BulkSender::new(&client, &bar)),
+        under_way: VecDeque::new(),
+    };
+    let surveys = stream::iter(&sources).map(|source| {
+        let bulk_bytes = takes_bulk[&source.table].then_some(bulk_bytes);
+        let (source, schema) = (source.clone(), schemas[&source.table].clone());
+        tokio::task::spawn_blocking(move || source.survey(&schema, bulk_bytes))
+    });
+    let mut surveys = surveys.buffered(MOST_SURVEYS.min(client.node_count() + 1));
     let outcome = async {
         for (number, source) in sources.iter().enumerate() {
+            let survey = surveys.next().await.expect("each file has one")?;
+            if !survey.as_ref().is_ok_and(|it| it.is_bulk) {
+                load.finish_all_but(0).await?;
+            }
+            let Survey { hash, is_bulk } = survey?;
             let record = LoadRecord {
                 file: source.input.path.file_name().unwrap_or_default().to_string_lossy().into(),
                 key_prefix: format!("load-{id}-{number}"),
-                batch_bytes,
+                batch_bytes: if is_bulk { bulk_bytes } else { batch_bytes },
+                is_bulk,
                 ..LoadRecord::default()
             };
             let history = histories.get_mut(&source.table).expect("each table has one");
-            load.file(source, &schemas[&source.table], history, record).await?;
+            load.file((source, hash.as_deref()), &schemas[&source.table], history, record).await?;
         }
-        anyhow::Ok(())
+        load.finish_all_but(0).await
     };
     let outcome = outcome.await;
     bar.finish_and_clear();
 
-    let Totals { rows, batches, version, skipped_files } = load.totals;
+    let Totals { rows, batches, version, skipped_files } = *load.totals.lock();
     let rows = count(rows, "row");
     if outcome.is_err() && batches > 0 {
         eprintln!("At least {rows} had been committed by then.");
@@ -167,18 +216,20 @@ pub async fn run(options: Options) -> Result<()> {
 }
 
 impl Load<'_> {
-    /// Sends what the table lacks of `source`. `fresh` is its record if it has never been loaded.
+    /// Sends what the table lacks of `source`, or begins to if it goes in bulk. `fresh` is its record if it has
+    /// never been loaded.
     async fn file(
         &mut self,
-        source: &Source,
+        (source, hash): (&Source, Option<&str>),
         schema: &SchemaRef,
         history: &mut History,
         fresh: LoadRecord,
     ) -> Result<()> {
-        let (path, name) = (source.input.path.clone(), source.input.path.display().to_string());
-        let hash = tokio::task::spawn_blocking(move || split::content_hash(&path)).await?;
-        let hash = hash.with_context(|| format!("cannot read {name}"))?;
-        let (hash, file) = (hash.as_deref(), (source.input.clone(), schema.clone()));
+        if self.under_way.iter().any(|(theirs, _)| Some(&**theirs) == hash) {
+            self.finish_all_but(0).await?;
+        }
+        let name = source.input.path.display().to_string();
+        let file = (source.input.clone(), schema.clone());
         let mut record = match hash {
             Some(hash) if !self.again => {
                 history.record_of(hash, file, fresh).await.context(name.clone())?
@@ -194,10 +245,15 @@ impl Load<'_> {
         }
         if record.is_complete {
             self.bar.inc(source.bytes);
-            self.totals.skipped_files += u64::from(record.rows > 0);
+            self.totals.lock().skipped_files += u64::from(record.rows > 0);
             return Ok(());
         }
 
+        if let Some(hash) = hash.filter(|_| record.is_bulk) {
+            return self.begin_bulk((source, hash), record).await;
+        }
+
+        self.finish_all_but(0).await?;
         let (sender, mut batches) = mpsc::channel(1);
         let cutter = {
             let (source, schema) = (source.clone(), schema.clone());
@@ -207,15 +263,10 @@ impl Load<'_> {
         while let Some((batch, batches_hash)) = batches.recv().await {
             let key = format!("{}-{}", record.key_prefix, record.batches);
             let ack = self.client.write(source.table.as_str(), &key, &batch).await;
-            let Ack { version, rows } = ack.context(name.clone())?;
-            if rows > 0 {
-                self.totals.rows += rows;
-                self.totals.batches += 1;
-                self.totals.version = self.totals.version.max(version);
-            }
-            record.batches += 1;
-            record.rows += rows;
-            (record.batches_hash, record.version) = (batches_hash, record.version.max(version));
+            let ack = ack.context(name.clone())?;
+            self.totals.lock().count(&ack);
+            record.add(ack.rows, ack.version);
+            record.batches_hash = batches_hash;
             history.note(hash, &record).await?;
         }
         if let Err(error) = cutter.await? {
@@ -225,9 +276,53 @@ impl Load<'_> {
         record.is_complete = true;
         history.note(hash, &record).await
     }
+
+    async fn begin_bulk(
+        &mut self,
+        (source, hash): (&Source, &str),
+        record: LoadRecord,
+    ) -> Result<()> {
+        self.finish_all_but(self.client.node_count()).await?;
+        let (path, table) = (source.input.path.clone(), source.table.clone());
+        let (bulk, totals, own_hash) = (self.bulk.clone(), self.totals.clone(), hash.to_owned());
+        let name = path.display().to_string();
+        let send = async move {
+            let open = move || BulkFile::open(path, &own_hash, record.batch_bytes);
+            let file = Arc::new(tokio::task::spawn_blocking(open).await??);
+            bulk.send((file, table.as_str()), record, |ack| totals.lock().count(ack)).await
+        };
+        let task = self.client.env().spawn(async move { send.await.context(name) });
+        self.under_way.push_back((hash.to_owned(), task));
+        Ok(())
+    }
+
+    /// Waits until no more than so many `files` are being sent in bulk.
+    async fn finish_all_but(&mut self, files: usize) -> Result<()> {
+        while self.under_way.len() > files
+            && let Some((_, sending)) = self.under_way.pop_front()
+        {
+            sending.await?;
+        }
+        Ok(())
+    }
 }
 
 impl Source {
+    fn is_large_parquet(&self) -> bool {
+        self.input.format == Format::Parquet && self.bytes >= load_bulk::LEAST_FILE_BYTES
+    }
+
+    /// `bulk_bytes` is the size of a batch that goes in bulk, if the table takes those. A file with a flaw
+    /// goes a batch at a time, which reports it.
+    fn survey(&self, table: &SchemaRef, bulk_bytes: Option<usize>) -> Result<Survey> {
+        let path = &self.input.path;
+        let hash =
+            split::content_hash(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let file = (hash.as_deref().zip(bulk_bytes).filter(|_| self.is_large_parquet()))
+            .and_then(|(hash, bytes)| BulkFile::open(path.clone(), hash, bytes).ok());
+        Ok(Survey { is_bulk: file.is_some_and(|it| it.is_acceptable(table)), hash })
+    }
+
     fn new(path: &Path, options: &Options) -> Result<Source> {
         let is_stdin = path == Path::new("-");
         let bytes = if is_stdin { 0 } else { std::fs::metadata(path)?.len() };

@@ -99,14 +99,19 @@ impl History {
     /// Replaces the record of the file that has `hash`. A pipe has none.
     pub(super) async fn note(&self, hash: Option<&str>, record: &LoadRecord) -> Result<()> {
         let Some(hash) = hash else { return Ok(()) };
-        let noted = self.client.record_load(Method::PUT, (&self.table, hash), record).await;
-        noted.map(drop).context("cannot record the load's progress")
+        note(&self.client, (&self.table, hash), record).await
     }
 
     /// Notes that the file of `record` has stopped at a bad row.
     pub(super) async fn note_stop(&self, record: &LoadRecord) -> Result<()> {
         self.note(Some(STOPPED).filter(|_| record.rows > 0), record).await
     }
+}
+
+/// Replaces the record of a `file`, which is named by its table and its hash.
+pub(super) async fn note(client: &Client, file: (&str, &str), record: &LoadRecord) -> Result<()> {
+    let noted = client.record_load(Method::PUT, file, record).await;
+    noted.map(drop).context("cannot record the load's progress")
 }
 
 /// The hash of some batches and one more.

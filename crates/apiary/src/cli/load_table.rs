@@ -60,6 +60,12 @@ pub(super) async fn columns(table: &TableName, client: &Client) -> Result<Option
     }
 }
 
+/// Whether the rows of `table` are matched by a key.
+pub(super) async fn has_key(table: &TableName, client: &Client) -> Result<bool> {
+    let status: serde_json::Value = client.get(&["v1", "tables", table.as_str()]).await?;
+    Ok(status["has_key"] != false)
+}
+
 /// Makes `table` for `inputs` unless it exists, and prints what was understood.
 pub(super) async fn create(
     table: &TableName,

@@ -7,6 +7,7 @@ mod client;
 pub mod demo;
 pub mod gaps;
 pub mod load;
+mod load_bulk;
 mod load_history;
 mod load_table;
 mod output;

@@ -45,6 +45,12 @@ use crate::media;
 
 /// The most that a body may hold, both as sent and once its `Content-Encoding` is undone.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// What the smallest node lets the decoder of a large body use.
+pub const LEAST_DECODER_BYTES: usize = 16 << 20;
+/// Sorted readings in Parquet expand some twentyfold. A body that expands past both of these is
+/// taken for a bomb.
+const MOST_EXPANSION: usize = 100;
+const ALWAYS_ALLOWED_BYTES: usize = 256 << 20;
 
 /// A batch ends with the row that takes it past either of these.
 const BATCH_ROWS: usize = 8192;
@@ -98,6 +104,11 @@ impl Limits {
     fn check_total(&self, bytes: usize) -> Result<(), Error> {
         check_total(bytes, self.total_bytes)
     }
+}
+
+/// What the rows of a body of so many bytes may take.
+pub fn most_decoded_bytes(body_bytes: usize) -> usize {
+    ALWAYS_ALLOWED_BYTES.max(body_bytes.saturating_mul(MOST_EXPANSION))
 }
 
 /// Refuses a body whose rows take so many `bytes`, if that is too many.

@@ -25,15 +25,13 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage};
-use crate::formats::decode::{self, CsvOptions, Encoding, Flaw, Format, Limits, Source};
+use crate::formats::decode::{
+    self, CsvOptions, Encoding, Flaw, Format, Limits, Source, most_decoded_bytes,
+};
 
 /// A body up to this size is first tried in one go, within these limits.
 const ONE_GO_BYTES: usize = 1 << 20;
 const ONE_GO_LIMITS: Limits = Limits { working_bytes: 8 << 20, total_bytes: 2 << 20 };
-/// Sorted readings in Parquet expand some twentyfold. A body that expands past both of these is
-/// taken for a bomb.
-const MOST_EXPANSION: usize = 100;
-const ALWAYS_ALLOWED_BYTES: usize = 256 << 20;
 /// A small body that needs a file does not queue for it, unless the table is so wide that a writer
 /// alone takes more than this.
 const SMALL_WRITER_BYTES: usize = 4 << 20;
@@ -41,10 +39,6 @@ const SMALL_WRITER_BYTES: usize = 4 << 20;
 const LONGEST_WAIT_TO_OPEN: Duration = Duration::from_secs(15);
 /// A smaller node has no room to sort a large body while it holds that too.
 const LEAST_SORTING_NODE_BYTES: usize = 576 << 20;
-
-fn most_decoded_bytes(body_bytes: usize) -> usize {
-    ALWAYS_ALLOWED_BYTES.max(body_bytes.saturating_mul(MOST_EXPANSION))
-}
 
 /// The body of a write, as it was sent.
 pub(super) struct Batch {

@@ -1,0 +1,201 @@
+//! Sending a large Parquet file *in bulk*: in bodies so large that a node sorts them on their way in, and
+//! through all the nodes at once. The rows are then written once, and need no compaction.
+//!
+//! A body is some of the file's row groups, copied as they are. Bodies are committed in any order, so the
+//! committed ones may have gaps. Two things make that safe. The whole file is checked before any of it is sent, so
+//! nobody has to mend it halfway. And batch 0 has no rows but names the hash of the file, and is committed before
+//! the rest are sent, so a changed file is refused under the same keys.
+
+use std::fs::File;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use indicatif::ProgressBar;
+use parquet::column::writer::ColumnCloseResult;
+use parquet::file::metadata::{KeyValue, ParquetMetaData};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use tokio::sync::{Mutex, Semaphore};
+
+use super::client::{Ack, Batch, Client};
+use super::load_history;
+use crate::formats::decode::child::open_parquet;
+use crate::formats::decode::{
+    CsvOptions, Decoder, Format, LEAST_DECODER_BYTES, Limits, most_decoded_bytes,
+};
+use crate::load_record::LoadRecord;
+
+/// A smaller file would not be sorted on its way in.
+pub(super) const LEAST_FILE_BYTES: u64 = 16 << 20;
+
+/// A Parquet file, and where it is cut.
+pub(super) struct BulkFile {
+    path: PathBuf,
+    metadata: Arc<ParquetMetaData>,
+    hash: String,
+    batch_bytes: usize,
+    /// The row groups of each batch.
+    batches: Vec<Range<usize>>,
+}
+
+/// What a batch may take at most, if it should take `batch_bytes`.
+fn most_bytes(batch_bytes: usize) -> usize {
+    batch_bytes / 2 * 3
+}
+
+/// Batches of about `batch_bytes` for row groups of these `sizes`, after the one that has none.
+fn cut(sizes: &[usize], batch_bytes: usize) -> Vec<Range<usize>> {
+    let (mut batches, mut start, mut bytes) = (Vec::from_iter(Some(0..0)), 0, 0);
+    let mut left_bytes: usize = sizes.iter().sum();
+    for (group, size) in sizes.iter().enumerate() {
+        // A short last batch would be written twice, so it joins the one before if it can.
+        let rest_fits = bytes + left_bytes <= most_bytes(batch_bytes);
+        let is_full = bytes >= batch_bytes || bytes + size > most_bytes(batch_bytes);
+        if group > start && is_full && !rest_fits {
+            batches.push(start..group);
+            (start, bytes) = (group, 0);
+        }
+        (bytes, left_bytes) = (bytes + size, left_bytes - size);
+    }
+    batches.push(start..sizes.len());
+    batches
+}
+
+impl BulkFile {
+    /// The file at `path`, whose contents have this `hash`.
+    pub(super) fn open(path: PathBuf, hash: &str, batch_bytes: usize) -> Result<BulkFile> {
+        let metadata = open_parquet(File::open(&path)?)?.metadata().clone();
+        let sizes = metadata.row_groups().iter().map(|it| it.compressed_size().try_into());
+        let batches = cut(&sizes.collect::<Result<Vec<usize>, _>>()?, batch_bytes);
+        Ok(BulkFile { path, metadata, hash: hash.to_owned(), batch_bytes, batches })
+    }
+
+    /// Whether even the smallest node would take every batch for `table`.
+    pub(super) fn is_acceptable(&self, table: &SchemaRef) -> bool {
+        let fits = |batch| self.bytes_of(batch) <= most_bytes(self.batch_bytes) as u64;
+        let decode = |batch| {
+            let body = self.body(batch)?;
+            let total_bytes = most_decoded_bytes(body.len());
+            let limits = Limits { working_bytes: LEAST_DECODER_BYTES, total_bytes };
+            let csv = CsvOptions::default();
+            let mut rows =
+                Decoder::with_options(Format::Parquet, &csv, body, table.clone(), limits)?;
+            anyhow::Ok(rows.try_fold(0, |count, rows| rows.map(|it| count + it.num_rows() as i64))?)
+        };
+        let rows = || (0..self.batches.len()).map(decode).sum::<Result<i64>>().ok();
+        (0..self.batches.len()).all(fits)
+            && rows() == Some(self.metadata.file_metadata().num_rows())
+    }
+
+    fn bytes_of(&self, batch: usize) -> u64 {
+        let groups = &self.metadata.row_groups()[self.batches[batch].clone()];
+        groups.iter().map(|group| group.compressed_size() as u64).sum()
+    }
+
+    fn body(&self, batch: usize) -> Result<Bytes> {
+        let (file, whole) = (File::open(&self.path)?, self.metadata.file_metadata());
+        // The body is part of its idempotency key, so it must not name this build's Parquet library.
+        let properties = WriterProperties::builder()
+            .set_created_by(whole.created_by().unwrap_or_default().to_owned())
+            .set_key_value_metadata(Some(vec![KeyValue::new("part of".into(), self.hash.clone())]));
+        let (schema, properties) = (whole.schema_descr().root_schema_ptr(), properties.build());
+        let body = Vec::with_capacity(self.bytes_of(batch) as usize + (1 << 20));
+        let mut writer = SerializedFileWriter::new(body, schema, properties.into())?;
+        for group in &self.metadata.row_groups()[self.batches[batch].clone()] {
+            let mut copy = writer.next_row_group()?;
+            for chunk in group.columns() {
+                let closed = ColumnCloseResult {
+                    bytes_written: chunk.compressed_size().try_into()?,
+                    rows_written: group.num_rows().try_into()?,
+                    metadata: chunk.clone(),
+                    bloom_filter: None,
+                    column_index: None,
+                    offset_index: None,
+                };
+                copy.append_column(&file, closed)?;
+            }
+            copy.close()?;
+        }
+        Ok(writer.into_inner()?.into())
+    }
+}
+
+/// Sends the batches of any number of files, one at a time to each node.
+pub(super) struct BulkSender {
+    client: Client,
+    bar: ProgressBar,
+    /// A client for each node, which is locked while that has a batch.
+    nodes: Vec<Mutex<Client>>,
+    /// One for each that is not.
+    permits: Semaphore,
+}
+
+impl BulkSender {
+    pub(super) fn new(client: &Client, bar: &ProgressBar) -> BulkSender {
+        let nodes = Vec::from_iter((0..client.node_count()).map(|nth| client.spread(nth).into()));
+        let permits = Semaphore::new(nodes.len());
+        BulkSender { client: client.clone(), bar: bar.clone(), nodes, permits }
+    }
+
+    /// Sends the batches of `file` that `record` does not count, and shows each acknowledgement to `count`.
+    pub(super) async fn send(
+        &self,
+        (file, table): (Arc<BulkFile>, &str),
+        mut record: LoadRecord,
+        count: impl Fn(&Ack),
+    ) -> Result<()> {
+        let (all, prefix) = (file.batches.len(), record.key_prefix.clone());
+        let first = all.min(record.batches.try_into()?);
+        self.bar.inc((0..first).map(|batch| file.bytes_of(batch)).sum());
+        for batches in [first..1, first.max(1)..all] {
+            let sends = batches.map(|batch| self.send_batch((file.clone(), batch), table, &prefix));
+            let mut acks = stream::iter(Vec::from_iter(sends)).buffered(self.client.node_count());
+            while let Some(ack) = acks.next().await.transpose()? {
+                count(&ack);
+                record.add(ack.rows, ack.version);
+                record.is_complete = record.batches == all as u64;
+                load_history::note(&self.client, (table, &file.hash), &record).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_batch(
+        &self,
+        (file, batch): (Arc<BulkFile>, usize),
+        table: &str,
+        key_prefix: &str,
+    ) -> Result<Ack> {
+        let (key, bytes) = (format!("{key_prefix}-{batch}"), file.bytes_of(batch));
+        let read = move || file.body(batch).map(Batch::parquet);
+        if batch == 0 {
+            return self
+                .client
+                .write(table, &key, &tokio::task::spawn_blocking(read).await??)
+                .await;
+        }
+        let _permit = self.permits.acquire().await?;
+        let free = self.nodes.iter().find_map(|node| node.try_lock().ok());
+        let node = free.expect("each permit has a node");
+        let ack = node.write(table, &key, &tokio::task::spawn_blocking(read).await??).await?;
+        self.bar.inc(bytes);
+        Ok(ack)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_are_full_but_not_overfull_and_a_short_end_joins_the_last() {
+        assert_eq!(cut(&[4; 11], 10), [0..0, 0..3, 3..6, 6..9, 9..11]);
+        assert_eq!(cut(&[5, 5, 5, 5, 4], 10), [0..0, 0..2, 2..5]);
+        assert_eq!(cut(&[9, 9, 30, 1], 10), [0..0, 0..1, 1..2, 2..3, 3..4]);
+    }
+}
