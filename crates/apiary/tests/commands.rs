@@ -389,7 +389,8 @@ fn write_noisy_parquet(path: &Path, numbers: impl Iterator<Item = Option<i64>> +
         ("n", Arc::new(Int64Array::from_iter(numbers))),
         ("s", Arc::new(arrow::array::StringArray::from_iter_values(noise))),
     ];
-    let rows = RecordBatch::try_from_iter(columns).expect("columns of one length");
+    let columns = columns.map(|(name, column)| (name, column, true));
+    let rows = RecordBatch::try_from_iter_with_nullable(columns).expect("columns of one length");
     let groups = WriterProperties::builder().set_max_row_group_row_count(Some(2_000)).build();
     let file = File::create(path).expect("a file");
     let mut writer = ArrowWriter::try_new(file, rows.schema(), Some(groups)).expect("a writer");
@@ -408,7 +409,7 @@ async fn large_parquet_files_go_through_all_nodes_and_each_row_counts_once() {
     let files = ["t.1.parquet", "t.2.parquet", "t.3.parquet"];
     let load = [&["load", "--batch-size", "4MiB", "--id", "history"], &files[..]].concat();
     let report = run(&rig, &load).await.unwrap();
-    assert!(report.contains("Loaded 80000 rows") && report.contains("Skipped 1 file"), "{report}");
+    assert!(report.contains("Loaded 80,000 rows") && report.contains("Skipped 1 file"), "{report}");
     assert_eq!(tally(&rig.client()).await, tally_of(80_000));
     for node in rig.nodes() {
         let metrics = node.client().metrics().await.unwrap();
