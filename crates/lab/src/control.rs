@@ -3,6 +3,7 @@
 //! Each [`Command`] is posted to `/` as JSON, with its name under `"do"`.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
-use crate::proxy::{Cut, Match, NotFound, Outage, Scope, Stage, Trap, Watch};
+use crate::proxy::{Cut, Injection, Match, NotFound, Outage, Scope, Stage, Trap, Watch};
 use crate::rig::{self, Node, NodeConfig, Rig, s3_env};
 
 /// The longest that one call waits for a request to come by.
@@ -35,6 +36,7 @@ pub enum Command {
     Pause { node: usize },
     Resume { node: usize },
     Restart { node: usize },
+    Launch { node: usize },
     SetClock { node: usize, time: DateTime<Utc> },
     AddNode { config: Option<NodeConfig> },
     Profile { name: String },
@@ -44,7 +46,14 @@ pub enum Command {
     IgnoreIfAbsent { ignore: bool },
     Cut { scope: Scope, way: Cut },
     Heal { scope: Scope },
-    OpenPort { site: String },
+    OpenPort { site: String, node: Option<usize>, at: Option<SocketAddr> },
+    Inject { name: String, fault: Box<Injection> },
+    Withdraw { name: String },
+    Struck { name: String },
+    Injected,
+    StoreLag,
+    KillStore,
+    StartStore,
     Trap { name: String, requests: Match, stage: Stage },
     Caught { name: String },
     Release { name: String },
@@ -122,6 +131,7 @@ impl Control {
             Command::Pause { node } => self.node(node)?.pause(),
             Command::Resume { node } => self.node(node)?.resume(),
             Command::Restart { node } => self.node(node)?.restart().await?,
+            Command::Launch { node } => self.node(node)?.launch()?,
             Command::SetClock { node, time } => self.node(node)?.set_clock(time)?,
             Command::AddNode { config } => {
                 let config = config.unwrap_or_else(|| self.node_config.clone());
@@ -136,7 +146,19 @@ impl Control {
             Command::IgnoreIfAbsent { ignore } => proxy.set_ignores_if_absent(ignore),
             Command::Cut { scope, way } => proxy.cut(scope, way),
             Command::Heal { scope } => proxy.heal(scope),
-            Command::OpenPort { site } => return Ok(json!(proxy.open_port(None, &site)?)),
+            Command::OpenPort { site, node, at } => {
+                return Ok(json!(match at {
+                    Some(at) => proxy.open_port_at(at, node, &site)?,
+                    None => proxy.open_port(node, &site)?,
+                }));
+            }
+            Command::Inject { name, fault } => proxy.inject(&name, *fault),
+            Command::Withdraw { name } => proxy.withdraw(&name),
+            Command::Struck { name } => return Ok(json!(proxy.struck_by(&name))),
+            Command::Injected => return Ok(json!(proxy.injected())),
+            Command::StoreLag => return Ok(json!(proxy.take_store_lag())),
+            Command::KillStore => self.rig.kill_store(),
+            Command::StartStore => self.rig.start_store().await?,
             Command::Trap { name, requests, stage } => {
                 self.traps.lock().insert(name, proxy.trap(requests, stage));
             }

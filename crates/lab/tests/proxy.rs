@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig};
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 /// Long enough for a request that nothing stops to have been answered.
@@ -354,4 +355,88 @@ async fn a_sharded_bucket_decides_lists_and_deletes_as_one() {
     let spread = stream::iter(spread).map(|key| Ok(key.into())).boxed();
     store.delete_stream(spread).try_collect::<Vec<_>>().await.unwrap();
     assert_eq!(listed().await, crowd);
+}
+
+fn inject(rig: &Rig, fault: serde_json::Value) {
+    rig.proxy().inject("fault", serde_json::from_value(fault).unwrap());
+}
+
+async fn read(store: &Store, key: &str) -> Result<Vec<u8>> {
+    Ok(store.get(&key.into()).await?.bytes().await?.into())
+}
+
+#[tokio::test]
+async fn an_injection_strikes_only_its_node_pattern_and_body_and_only_once_if_told_so() {
+    let rig = rig(Profile::DIRECT).await;
+    let (store, other) = (node(&rig, 0, "a"), node(&rig, 1, "a"));
+    inject(
+        &rig,
+        json!({"action": "refuse", "status": 500, "match": "^PUT .*/hit/", "nodes": [0], "contains": "mine", "once": true}),
+    );
+
+    claim(&other, "hit/other-node").await.unwrap();
+    claim(&store, "other-key").await.unwrap();
+    store.put(&"hit/other-body".into(), "theirs".into()).await.unwrap();
+    assert!(rig.proxy().struck_by("fault").is_none());
+    claim(&store, "hit/1").await.unwrap_err();
+    claim(&store, "hit/2").await.unwrap();
+
+    assert!(!exists(&rig, "hit/1").await);
+    let struck = rig.proxy().struck_by("fault").unwrap();
+    assert_eq!((struck.node, struck.line.as_str()), (Some(0), "PUT /lab/farm/hit/1"));
+    assert_eq!(rig.proxy().injected(), [("refuse".to_owned(), 1)].into());
+}
+
+#[tokio::test]
+async fn an_injection_decides_whether_a_write_lands_and_whether_its_sender_is_told() {
+    let rig = rig(Profile::DIRECT).await;
+    let store = node(&rig, 0, "a");
+    for (action, is_acknowledged, landings) in
+        [("drop", false, 0), ("late", false, 1), ("lose_reply", false, 1), ("replay", true, 2)]
+    {
+        let mut record = rig.proxy().watch(Match::any().key(action));
+        inject(&rig, json!({"action": action, "match": "^PUT", "status": 500, "secs": 0.2}));
+        let written = store.put(&action.into(), "x".into()).await;
+        rig.proxy().withdraw("fault");
+
+        assert_eq!(written.is_ok(), is_acknowledged, "{action}");
+        for _ in 0..landings {
+            assert!(record.next().await.succeeded(), "{action}");
+        }
+        assert!(timeout(MOMENT, record.next()).await.is_err(), "{action}");
+    }
+}
+
+#[tokio::test]
+async fn an_injection_flips_truncates_or_repeats_a_reply() {
+    let rig = rig(Profile::DIRECT).await;
+    let store = node(&rig, 0, "a");
+    rig.bucket().put(&"d/old".into(), vec![0; 100].into()).await.unwrap();
+
+    inject(&rig, json!({"action": "flip", "match": "^GET", "once": true}));
+    let flipped = read(&store, "d/old").await.unwrap();
+    assert_eq!(flipped.iter().map(|byte| byte.count_ones()).sum::<u32>(), 1);
+
+    inject(&rig, json!({"action": "truncate", "match": "^GET", "once": true}));
+    read(&store, "d/old").await.unwrap_err();
+
+    inject(&rig, json!({"action": "stale", "match": "list-type", "secs": 600}));
+    let before = list(&store, "d").await;
+    claim(&store, "d/new").await.unwrap();
+    assert_eq!(list(&store, "d").await, before);
+    rig.proxy().withdraw("fault");
+    assert_eq!(list(&store, "d").await.len(), 2);
+}
+
+#[tokio::test]
+async fn a_killed_store_comes_back_with_its_objects() {
+    let rig = rig(Profile::DIRECT).await;
+    let store = node(&rig, 0, "a");
+    claim(&store, "kept").await.unwrap();
+
+    rig.kill_store();
+    read(&store, "kept").await.unwrap_err();
+    rig.start_store().await.unwrap();
+
+    assert_eq!(read(&node(&rig, 1, "a"), "kept").await.unwrap(), b"mine");
 }

@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 use super::counts::{Count, Label, key_class};
+use super::injection::{PORTAL, portal};
 use super::limits::{Link, PIECE_BYTES, Transfer};
 use super::profile::{Bandwidth, LostReply, Luck, Profile};
 use super::request::{Exchange, Operation, StoreVisit};
@@ -51,6 +52,9 @@ impl Port {
         let (head, body) = request.into_parts();
         let mut trip = OpenTrip::begin(&self.shared, self.node, &head);
         let body = self.receive(body, &profile, &mut trip).await?;
+        if head.uri.path() == PORTAL {
+            return portal();
+        }
         let operation = Operation::decode(&head, &body);
         let request = Request::from_parts(head, body);
         let exchange = self.describe(&request, &operation);
@@ -59,15 +63,43 @@ impl Port {
         self.wait_while(|now| now.blocks(&exchange, Cut::Requests)).await;
         self.count(&exchange, Count { requests: 1, bytes_up: exchange.bytes_up, bytes_down: 0 });
 
-        // From here on the request is in the network, and its sender cannot call it back.
-        let journey = self.clone().travel(request, operation, exchange.clone(), luck);
-        let Some(reply) = tokio::spawn(journey).await?? else {
-            sleep(LONGEST_SILENCE).await;
-            bail!("the reply was lost");
+        let injections = &self.shared.injections;
+        let reply = match injections.pick(self.node, &request) {
+            None => self.deliver(Duration::ZERO, request, operation, exchange.clone(), luck).await?,
+            Some(injection) => {
+                let deliver = |after| {
+                    self.deliver(after, request.clone(), operation.clone(), exchange.clone(), luck)
+                };
+                injections.strike(&injection, request.uri(), luck.one_way * 2, deliver).await?
+            }
         };
         self.wait_while(|now| now.blocks(&exchange, Cut::Replies)).await;
         let (head, body) = reply.into_parts();
         Ok(Response::from_parts(head, self.send(body, &profile, trip).await))
+    }
+
+    /// Puts the request into the network, where its sender cannot call it back: it goes on though
+    /// the future of its reply is dropped.
+    fn deliver(
+        self: &Arc<Self>,
+        after: Duration,
+        request: Request<Bytes>,
+        operation: Operation,
+        exchange: Exchange,
+        luck: Luck,
+    ) -> impl Future<Output = Result<Response<Body>>> + use<> {
+        let port = self.clone();
+        let journey = tokio::spawn(async move {
+            delay(after).await;
+            port.travel(request, operation, exchange, luck).await
+        });
+        async move {
+            let Some(reply) = journey.await?? else {
+                sleep(LONGEST_SILENCE).await;
+                bail!("the reply was lost");
+            };
+            Ok(reply)
+        }
     }
 
     /// Returns the reply as it arrives back at the site, or none if it is lost.
@@ -117,6 +149,7 @@ impl Port {
         let answer = answer.unwrap_or_else(|_| s3_error(StatusCode::BAD_GATEWAY, "InternalError"));
         exchange.store =
             Some(StoreVisit { sent, answered: upstream.now(), status: answer.status().as_u16() });
+        self.shared.store_lag.lock().note(upstream.now() - sent);
 
         let reply = match luck.lost_reply.filter(|_| exchange.succeeded()) {
             None => Some(answer),

@@ -10,6 +10,8 @@
 //! 5. any trap set after the store, the other half of the latency, any cut of replies, and the
 //!    site's downlink.
 //!
+//! An [`Injection`] that strikes a request comes round steps 2 to 4, and may skip or repeat them.
+//!
 //! Past step 1 a request goes on to its end even if its sender gives up or dies, which is how a
 //! write that timed out still lands.
 //!
@@ -18,6 +20,7 @@
 
 mod counts;
 mod hot_keys;
+mod injection;
 mod journey;
 mod limits;
 mod listener;
@@ -38,11 +41,13 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::watch;
 
 pub use self::counts::{Count, Counts, Label, key_class};
+use self::injection::Injections;
+pub use self::injection::{Injection, Struck};
 use self::journey::{Port, Site};
 use self::limits::{BusyKeys, Throttle};
 pub use self::profile::{Bandwidth, Latency, Profile};
@@ -95,6 +100,22 @@ pub enum NotFound {
     UnknownAccessKey,
 }
 
+/// How promptly the store itself has answered. A starved machine shows here.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct StoreLag {
+    /// The requests that reached the store.
+    pub requests: u64,
+    /// Those of them that took it over half a second.
+    pub slow: u64,
+}
+
+impl StoreLag {
+    fn note(&mut self, took: Duration) {
+        self.requests += 1;
+        self.slow += u64::from(took > Duration::from_millis(500));
+    }
+}
+
 #[derive(Clone)]
 struct Conditions {
     profile: Profile,
@@ -119,6 +140,8 @@ struct Shared {
     throttle: Mutex<Option<Throttle>>,
     busy_keys: Mutex<BusyKeys>,
     rules: Arc<Rules>,
+    injections: Injections,
+    store_lag: Mutex<StoreLag>,
     /// Those that have ended, if they are being recorded.
     trips: Mutex<Option<Vec<Trip>>>,
 }
@@ -173,6 +196,8 @@ impl Proxy {
                 throttle: Mutex::new(None),
                 busy_keys: Mutex::default(),
                 rules: Arc::default(),
+                injections: Injections::default(),
+                store_lag: Mutex::default(),
                 trips: Mutex::default(),
             }),
             seed,
@@ -268,6 +293,31 @@ impl Proxy {
     pub fn trap(&self, requests: Match, stage: Stage) -> Trap {
         let _runtime = self.handle.enter();
         self.shared.rules.trap(requests, stage)
+    }
+
+    /// Puts an injection in force, until it is withdrawn by its name.
+    pub fn inject(&self, name: &str, injection: Injection) {
+        self.shared.injections.add(name.to_owned(), injection);
+    }
+
+    /// Ends an injection. Requests that it has made late still land.
+    pub fn withdraw(&self, name: &str) {
+        self.shared.injections.remove(name);
+    }
+
+    /// The request that an injection which strikes once has struck, if it has.
+    pub fn struck_by(&self, name: &str) -> Option<Struck> {
+        self.shared.injections.struck_by(name)
+    }
+
+    /// How many requests have been struck, by action or by label.
+    pub fn injected(&self) -> BTreeMap<String, u64> {
+        self.shared.injections.counts()
+    }
+
+    /// How the store has done since the last call.
+    pub fn take_store_lag(&self) -> StoreLag {
+        std::mem::take(&mut self.shared.store_lag.lock())
     }
 
     /// Records matching requests from now on, to wait for one or to check them all afterwards.

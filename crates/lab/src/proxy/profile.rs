@@ -78,6 +78,15 @@ impl Profile {
         ..Profile::DIRECT
     };
 
+    /// A healthy store whose replies often overtake each other.
+    pub const JITTERY: Profile = Profile {
+        latency: Latency::Uniform {
+            least: Duration::from_millis(5),
+            most: Duration::from_millis(25),
+        },
+        ..Profile::DIRECT
+    };
+
     /// A healthy store behind a farm's links.
     pub const RURAL: Profile = Profile {
         latency: Latency::LogNormal {
@@ -134,13 +143,14 @@ impl FromStr for Profile {
         Ok(match name {
             "direct" => Profile::DIRECT,
             "near" => Profile::NEAR,
+            "jittery" => Profile::JITTERY,
             "rural" => Profile::RURAL,
             "rural-queued" => Profile::RURAL_QUEUED,
             "stale" => Profile::STALE,
             "r2" => Profile::R2,
             "hostile" => Profile::HOSTILE,
             _ => anyhow::bail!(
-                "no profile {name:?}: there are direct, near, rural, rural-queued, stale, r2 and hostile"
+                "no profile {name:?}: there are direct, near, jittery, rural, rural-queued, stale, r2 and hostile"
             ),
         })
     }
@@ -160,7 +170,7 @@ impl Latency {
 }
 
 /// What chance has in store for one request.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Luck {
     pub(super) one_way: Duration,
     pub(super) refused: bool,

@@ -165,6 +165,7 @@ impl Match {
 }
 
 /// A path-style S3 request, decoded.
+#[derive(Clone)]
 pub(super) struct Operation {
     pub(super) verb: Verb,
     pub(super) bucket: String,

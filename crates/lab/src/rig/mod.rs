@@ -231,7 +231,17 @@ impl Rig {
 
     /// What the store's process has used.
     pub fn store_usage(&self) -> Usage {
-        self.store.process.as_ref().and_then(|store| Usage::of(store.id())).unwrap_or_default()
+        self.store.pid().and_then(Usage::of).unwrap_or_default()
+    }
+
+    /// Sends the store SIGKILL. The proxy answers 502 until it is started again.
+    pub fn kill_store(&self) {
+        self.store.kill();
+    }
+
+    /// Starts the store again, at its address and with its objects.
+    pub async fn start_store(&self) -> Result<()> {
+        self.store.launch(&self.yard).await
     }
 
     /// Where other Delta readers find a table.

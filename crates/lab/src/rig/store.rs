@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use object_store::ObjectStore;
 use object_store::aws::AmazonS3Builder;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 
 use super::yard::{Yard, tail};
@@ -21,27 +22,33 @@ const START_LIMIT: Duration = Duration::from_secs(60);
 pub(super) struct Store {
     pub(super) address: SocketAddr,
     pub(super) dir: PathBuf,
-    /// Unless it runs elsewhere.
-    pub(super) process: Option<Child>,
+    /// Unless it runs elsewhere, or has been killed.
+    process: Mutex<Option<Child>>,
 }
 
 impl Store {
     pub(super) async fn start(yard: &Yard, config: &RigConfig) -> Result<Store> {
-        let versitygw = tokio::task::spawn_blocking(xtask::versitygw).await??;
         let dir = config.store_dir.clone().unwrap_or_else(|| yard.dir().join("store"));
         let dir = std::path::absolute(dir)?;
         if let Some(original) = &config.store_from {
             copy_bucket(original, &dir).with_context(|| format!("copying {original:?}"))?;
         }
         std::fs::create_dir_all(dir.join(BUCKET))?;
-        let address = yard.address(PORT);
+        let store = Store { address: yard.address(PORT), dir, process: Mutex::default() };
+        store.launch(yard).await?;
+        Ok(store)
+    }
+
+    pub(super) async fn launch(&self, yard: &Yard) -> Result<()> {
+        let versitygw = tokio::task::spawn_blocking(xtask::versitygw).await??;
+        let Store { address, dir, .. } = self;
         let log = yard.dir().join("store.log");
         let mut process = yard.spawn(
             Command::new(versitygw)
                 .args(["--port", &address.to_string(), "--region", REGION])
                 .args(["--access", ACCESS_KEY, "--secret", SECRET_KEY])
                 .args(["--keep-alive", "--quiet", "posix"])
-                .arg(&dir),
+                .arg(dir),
             &log,
         )?;
 
@@ -52,12 +59,24 @@ impl Store {
             }
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        Ok(Store { address, dir, process: Some(process) })
+        *self.process.lock() = Some(process);
+        Ok(())
+    }
+
+    pub(super) fn pid(&self) -> Option<u32> {
+        self.process.lock().as_ref().map(Child::id)
+    }
+
+    pub(super) fn kill(&self) {
+        if let Some(mut process) = self.process.lock().take() {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
     }
 
     /// A store that somebody else runs.
     pub(super) fn at(address: SocketAddr) -> Store {
-        Store { address, dir: PathBuf::new(), process: None }
+        Store { address, dir: PathBuf::new(), process: Mutex::default() }
     }
 
     pub(super) fn endpoint(&self) -> String {
@@ -71,10 +90,7 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        if let Some(process) = &mut self.process {
-            let _ = process.kill();
-            let _ = process.wait();
-        }
+        self.kill();
     }
 }
 
