@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .model import Model
 from .postgres import TRY_AGAIN
 from .queries import ROUNDED
-from .record import BY_CHANCE, CHANGES, CLOCK_GAP, POISONS, Attempt, Cell, Fault, Op, Record, Request
+from .record import BY_CHANCE, CHANGES, CLOCK_GAP, ON_A_DIRECTORY, POISONS, Attempt, Cell, Fault, Op, Record, Request
 
 QUERY_LIMIT = 60.0
 REVOCATION_LIMIT = 60.0
@@ -201,8 +201,9 @@ def joins_get_the_same_answer(record: Record, model: Model) -> Iterator[str]:
 
     def swept_between(op: Op, earlier: Attempt, later: Attempt) -> bool:
         # The hash from an id to its key is not documented, so any job submitted while the query ran may be its own.
-        return later.done >= (op.joinable_until or math.inf) and any(
-            within(job, op.sent, earlier.done) and within(floor, earlier.sent, later.done) for job, floor in sweeps
+        return later.done >= (op.joinable_until or math.inf) and (
+            bool(record.trials_of(ON_A_DIRECTORY))
+            or any(within(job, op.sent, earlier.done) and within(floor, earlier.sent, later.done) for job, floor in sweeps)
         )
 
     for op in _queries(record):
@@ -238,10 +239,13 @@ def _cancels(record: Record) -> dict[str | None, list[Op]]:
 
 def errors_are_as_documented(record: Record, model: Model) -> Iterator[str]:
     lives, cancels = _certain_lives(record), _cancels(record)
+    flips = [fault for fault in record.faults if fault.kind == "flipped-reads"]  # Dealt only if asked for by name.
 
     def invited(op: Op, attempt: Attempt) -> bool:
         """The client did something to which this refusal is the documented reply."""
         match attempt.status, (attempt.error or {}).get("code"):
+            case (500, _) | (400, "XX000") if any(f.start < attempt.done and op.sent < f.end for f in flips):
+                return True
             case 409, "cancelled" if op.kind == "query":
                 return any(cancel.sent < attempt.done for cancel in cancels[op.key])
             case 400, code if op.by_postgres:

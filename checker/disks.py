@@ -11,6 +11,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from random import Random
 
+from . import damage
+
 _OWN_MOUNTS = "CHECKER_HAS_OWN_MOUNTS"
 _UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
 
@@ -62,6 +64,17 @@ def corrupt(disk: Path, random: Random) -> None:
             for offset in range(random.randrange(64), size, 4_096):
                 file.seek(offset)
                 file.write(random.randbytes(min(8, size - offset)))
+
+
+def nick(folder: Path, random: Random) -> None:
+    """The least harm to each file: one bit is flipped, or now and then it is cut short."""
+    for path in _files(folder):
+        with suppress(OSError):
+            offset = random.randrange(max(1, path.stat().st_size))
+            if random.random() < 0.2:
+                os.truncate(path, offset)
+            else:
+                damage.flip_bit(path, offset, random.randrange(8))
 
 
 def snapshot(disk: Path) -> Path:

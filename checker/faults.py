@@ -6,13 +6,14 @@ import itertools
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta, timezone
 from functools import partial
 from pathlib import Path
 from random import Random
+from typing import Any
 
 from . import damage, disks
 from .lab import Lab
@@ -33,7 +34,8 @@ _EXTRA_GAP = 12.0
 _TASKS = "jobs/*/*/tasks/*/*"
 _CLOCK_JUMPS = [-50 * 365 * 86_400, -86_400, -90, 90, 86_400, 10 * 365 * 86_400]
 
-Action = Callable[[Random, list[Node]], None]
+Action = Callable[[Random, list[Node]], dict[str, Any] | None]  # It may give details for the record.
+Kinds = dict[str, tuple[str, Action]]
 
 
 class Nemesis:
@@ -83,6 +85,19 @@ class Nemesis:
         self._extras: dict[str, tuple[str, Action]] = {kind: extras[kind] for kind in extras if kind in settings.extras}
         self._extras_random = Random(f"{settings.seed} extra faults")
 
+    def choose(self, more: Kinds, only: Collection[str], without: Collection[str]) -> None:
+        """Adds kinds to those that are dealt. Then it keeps only those named, if any are, and leaves out others."""
+        self._kinds |= more
+        if unknown := {*only, *without} - {*self._kinds, *self._extras}:
+            raise SystemExit(f"no such kind: {', '.join(unknown)}; there are {', '.join(self._kinds | self._extras)}")
+        self._kinds, self._extras = (
+            {kind: how for kind, how in kinds.items() if kind not in without and (kind in only or not only)}
+            for kinds in (self._kinds, self._extras)
+        )
+
+    def time_left(self) -> float:
+        return max(0.0, self._end - self._lab.now())
+
     def run(self) -> None:
         """Deals every kind of fault in each round. They overlap, but in each third round come one by one."""
         self._end = self._lab.now() + self._duration
@@ -96,6 +111,7 @@ class Nemesis:
                     time.sleep(0.2)
                 started.append(pool.submit(self._inject, kind, Random(self._random.random())))
                 time.sleep(self._random.uniform(0.5, 1.5) * _GAP)
+            time.sleep(self.time_left())  # There may be no kind to deal.
         for fault in started + extras:
             fault.result()
         self.note_crashes(self._lab.nodes)
@@ -135,6 +151,23 @@ class Nemesis:
         fault.end = self._lab.now()
 
     @contextmanager
+    def holding(self, kind: str, wanted: list[Node], **details: Any) -> Iterator[list[Node]]:
+        """For a fault that finds its own victims. Gives those that no other fault holds, and records it if any."""
+        with self._freed:
+            nodes = [node for node in wanted if node.index not in self._lab.harmed]
+            self._lab.harmed.update(node.index for node in nodes)
+        self.note_crashes(nodes)
+        start = self._lab.now()
+        try:
+            yield nodes
+        finally:
+            if nodes:
+                self.faults.append(Fault(kind, start, self._lab.now(), [node.index for node in nodes], False, details))
+            with self._freed:
+                self._lab.harmed.difference_update(node.index for node in nodes)
+                self._freed.notify_all()
+
+    @contextmanager
     def paused(self, node: Node) -> Iterator[None]:
         self._each("pause", [node])
         yield
@@ -162,7 +195,7 @@ class Nemesis:
         self._lab.order("release", name=name)
 
     def _deal(self) -> Iterator[tuple[str, bool]]:
-        for number in itertools.count():
+        for number in itertools.count() if self._kinds else ():
             kinds = list(self._kinds)
             self._random.shuffle(kinds)
             kinds.sort(key=lambda kind: kind != "pause")  # The longest goes first, to fit a short run.
@@ -180,14 +213,16 @@ class Nemesis:
                 return
             self.note_crashes(nodes)
             start = self._lab.now()
-            act(random, nodes)
-            self.faults.append(Fault(kind, start, self._lab.now(), [node.index for node in nodes], whom == "store"))
+            details = act(random, nodes) or {}
+            if whom != "found":  # Those record themselves, through `holding`.
+                indexes = [node.index for node in nodes]
+                self.faults.append(Fault(kind, start, self._lab.now(), indexes, whom == "store", details))
 
     @contextmanager
     def _claim(self, whom: str, random: Random) -> Iterator[list[Node]]:
         """Takes the store, or nodes that no other fault holds. Three nodes in eight are always left well."""
         lab = self._lab
-        if whom == "nobody":
+        if whom in ("nobody", "found"):
             yield []
             return
         if whom == "store":
@@ -202,6 +237,7 @@ class Nemesis:
                 else None
             )
             with self._freed:
+                self._freed.wait_for(lambda: len(lab.harmed) < len(lab.nodes))
                 free = [node for node in lab.nodes if node.index not in lab.harmed]
                 first = next((node for node in free if node.index == busy), random.choice(free))
                 wanted = [node for node in lab.nodes if node.site == first.site] if whom == "site" else [first]
@@ -292,10 +328,11 @@ class Nemesis:
                     random.choice(list(damage.HARMS.values()))(self._lab.prefix / key, random)
                     self.damaged.append(key)
 
-    def _stall_disk(self, random: Random, nodes: list[Node]) -> None:
+    def _stall_disk(self, random: Random, nodes: list[Node]) -> dict[str, Any]:
         self._lab.stall_disk(nodes[0], True)
-        time.sleep(random.choice([10, 10, PAUSE]))
+        time.sleep(seconds := random.choice([10, 10, PAUSE]))
         self._lab.stall_disk(nodes[0], False)
+        return {"stalled_for": seconds}
 
     def _block_disk(self, random: Random, nodes: list[Node]) -> None:
         with disks.unwritable(self._lab.disk(nodes[0])):

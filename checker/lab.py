@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import itertools
 import json
 import os
 import subprocess
 import tempfile
+import time
 import urllib.error
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from datetime import datetime, timezone
 from pathlib import Path
 from subprocess import DEVNULL, PIPE, STDOUT
@@ -68,6 +72,7 @@ class Lab(Swarm):
         self.every_node: list[Node] = []  # Those that no client is sent to, as well.
         self._disks: dict[int, Path] = {}
         self._links: dict[int, Path] = {}
+        self._injections = itertools.count()
         self.with_clocks: set[int] = set()
         self.bucket: str = about["bucket"]
         self.environment = os.environ | about["env"] | {"APIARY_BUCKET": self.bucket}  # Not through the proxy.
@@ -94,6 +99,27 @@ class Lab(Swarm):
 
     def order(self, do: str, **details: Any) -> Any:
         return order(self.control, do, **details)
+
+    @contextmanager
+    def injected(self, action: str, match: str = "", **more: Any) -> Iterator[str]:
+        """Has the proxy do this to matching requests meanwhile. Gives the injection's name."""
+        name = str(next(self._injections))
+        self.order("inject", name=name, fault={"action": action, "match": match, **more})
+        try:
+            yield name
+        finally:
+            self.order("withdraw", name=name)
+
+    def await_struck(self, name: str, patience: float) -> dict[str, Any] | None:
+        """The `node` and `line` of the request that an injection with `once` strikes, if it does so in time."""
+        deadline = self.now() + patience
+        while not (struck := self.order("struck", name=name)) and self.now() < deadline:
+            time.sleep(0.02)
+        return struck
+
+    def use_directory(self) -> None:
+        """Nodes that are added from now on, and commands, use the store's directory and not the store."""
+        self.bucket = self.environment["APIARY_BUCKET"] = str(self.prefix)
 
     def start_nodes(
         self,
@@ -126,7 +152,7 @@ class Lab(Swarm):
         config = {
             "site": site,
             "args": [*_NODE_FLAGS, *flags, "--spread", spread],
-            "env": [["CHECKER_PROGRAM", str(link)]],
+            "env": [["CHECKER_PROGRAM", str(link)], ["APIARY_BUCKET", self.bucket]],
             "caged": True,
             "postgres": True,
         }
@@ -153,9 +179,12 @@ class Lab(Swarm):
     def disk(self, node: Node) -> Path:
         return self._disks[node.index]
 
-    def stopped(self) -> set[int]:
+    def pids(self) -> dict[int, int | None]:
         with _DIRECT.open(self.control, timeout=300) as reply:
-            return {node["node"] for node in json.load(reply)["nodes"] if node["pid"] is None}
+            return {node["node"]: node["pid"] for node in json.load(reply)["nodes"]}
+
+    def stopped(self) -> set[int]:
+        return {index for index, pid in self.pids().items() if pid is None}
 
     def stall_disk(self, node: Node, stalled: bool) -> None:
         """The switch is the second 64-bit word of the file that the rig shares with a caged node."""

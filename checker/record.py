@@ -24,6 +24,7 @@ DERIVED = ("summaries/", "packs/", "partials/", "manifests/", "key-index/")  # K
 POISONS = {"crash": range(3, 4), "wreck": range(16, 20), "bad-luck": range(3, 4)}
 BY_CHANCE = "by-chance"  # In place of a sort of poison: whoever claims one task dies, so many times over.
 FORMAT_STEP = "format-step"  # Recorded as a fault of every node.
+ON_A_DIRECTORY = "directory"  # Recorded as a trial: the bucket is a directory, so the proxy sees no request.
 NEW_BUILD = "new-build"  # Recorded as a fault: from then on, the node runs the newer of two builds.
 CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
 
@@ -126,6 +127,7 @@ class Fault:
     end: float
     nodes: list[int] = field(default_factory=list)
     store_unwell: bool = False
+    details: dict[str, Any] = field(default_factory=dict)  # With `lingers`, its writes may land so long after its end.
 
 
 @dataclass
@@ -199,6 +201,7 @@ class Record:
     crashes: list[str] = field(default_factory=list)
     trials: list[Trial] = field(default_factory=list)
     scene: str = ""  # Empty for a run of random faults.
+    census: list[dict[str, Any]] = field(default_factory=list)  # The ops of those clients, in a full run.
 
     def by_build(self, attempts: list[Attempt]) -> list[list[Attempt]]:
         """Each build that a query id reaches runs a job of its own for it (docs/upgrades.md)."""
@@ -225,6 +228,7 @@ class Record:
     def load(folder: Path) -> Record:
         return Record(
             ops=list(map(_op, _read(folder / "ops.jsonl.gz"))),
+            census=list(_read(folder / "census.jsonl.gz")),
             scene=next(_read(folder / "scene.jsonl.gz"), ""),
             trials=list(map(_trial, _read(folder / "trials.jsonl.gz"))),
             faults=[Fault(**line) for line in _read(folder / "faults.jsonl.gz")],

@@ -20,9 +20,10 @@ from . import (
     scene_checks,
     story_checks,
 )
+from .census import rules as census_rules
 from .client import TIMEOUT
 from .model import Model
-from .record import Record
+from .record import ON_A_DIRECTORY, Record
 from .settings import LONG_RUN
 
 _ESSENTIAL = ["writes acknowledged", "deletes", "batches of lines", "drops", "refusals", "answers", "compactions"]
@@ -146,9 +147,11 @@ def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
         return
     counted = figures(record, model)
     essential = list(_ESSENTIAL)
-    if record.in_lab:
+    is_proxied = not record.trials_of(ON_A_DIRECTORY)
+    if record.in_lab and is_proxied:
         essential += _ESSENTIAL_IN_LAB
-    if any(fault.start > LONG_RUN and fault.store_unwell for fault in record.faults):
+    began = min((fault.start for fault in record.faults), default=0) if record.census else 0  # It takes long to set up.
+    if is_proxied and any(fault.start > began + LONG_RUN and fault.store_unwell for fault in record.faults):
         essential += _ESSENTIAL_IN_LONG_RUN
         if any(op.how == "eras" for op in record.ops):
             essential.append("reads of packs")
@@ -160,7 +163,10 @@ def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
     if unread := counted["slots deleted unread"]:
         yield f"{unread} entries of leases and tasks could not be read, so fences and outputs may have gone unseen"
     copied = {version.key for version in record.versions}
+    followed = {version.table for version in record.versions}
     for key in model.bucket.slots:
+        if record.census and key.startswith("tables/") and key.split("/")[1] not in followed:
+            continue
         if "/_delta_log/" in key and key.endswith(".json") and key not in copied:
             yield f"{key} was won, and cannot be reached from version 0"
 
@@ -188,7 +194,7 @@ LAB_CHECKS = [
     damage_checks.the_bucket_ends_sound,
 ]
 SCENE_CHECKS = scene_checks.CHECKS | damage_checks.CHECKS  # By the sort of trial that each judges.
-CHECKS = [*LAB_CHECKS, *SCENE_CHECKS]
+CHECKS = [*LAB_CHECKS, *roster_checks.FULL_RUN_CHECKS, *SCENE_CHECKS]
 
 
 def judge(folder: Path) -> bool:
@@ -212,16 +218,18 @@ def judge(folder: Path) -> bool:
         print(f"the store itself took a median of {_slowest_store(record):.2f} s in its worst ten seconds")
     else:
         print("a guest knows neither the faults nor the store's requests: waits, leases and fences are not judged")
-    checks, failed = list(LAB_CHECKS if record.in_lab else GUEST_CHECKS), 0
+    checks = list(LAB_CHECKS if record.in_lab else GUEST_CHECKS)
     checks += [check for check, sort in SCENE_CHECKS.items() if record.trials_of(sort)]
+    checks += roster_checks.FULL_RUN_CHECKS if record.census else []
+    verdicts = census_rules.report(record) if record.census else {}
+    verdicts |= {check.__name__: list(check(record, model)) for check in checks}
     with (folder / "violations.txt").open("w") as file:
-        for check in checks:
-            violations = list(check(record, model))
-            failed += bool(violations)
-            print(f"FAIL {check.__name__} ({len(violations)})" if violations else f"ok   {check.__name__}")
+        for name, violations in verdicts.items():
+            print(f"FAIL {name} ({len(violations)})" if violations else f"ok   {name}")
             for violation in violations[:3]:
                 print(f"       {violation[:700]}")
-            file.writelines(f"{check.__name__}: {violation}\n" for violation in violations)
+            file.writelines(f"{name}: {violation}\n" for violation in violations)
+    failed = sum(map(bool, verdicts.values()))
     print(f"the record and the logs are in {folder}")
-    print(f"{len(checks) - failed} passed, {failed} failed")
+    print(f"{len(verdicts) - failed} passed, {failed} failed")
     return not failed

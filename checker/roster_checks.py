@@ -24,6 +24,7 @@ class Lease:
     beats: list[float] = field(default_factory=list)
     closed: float = math.inf
     fenced: bool = False  # By somebody else.
+    has_fence: bool = False  # By anybody.
 
 
 def leases(bucket: Bucket) -> dict[str, Lease]:
@@ -35,20 +36,44 @@ def leases(bucket: Bucket) -> dict[str, Lease]:
             lease.beats.append(won.sent / 1e6)
         elif lease.closed == math.inf:
             lease.closed, lease.fenced = won.sent / 1e6, "fence" in won.body and won.node != lease.process
+            lease.has_fence = "fence" in won.body
     return {node: lease for node, lease in found.items() if lease.beats}
 
 
 def well_nodes_are_not_fenced(record: Record, model: Model) -> Iterator[str]:
     """Stale listings, a slow store and wrong clocks are no excuse. A fault of the node, or an unwell store, is."""
+    yield from (violation for is_given_up, violation in _fences_of_well_nodes(record, model) if not is_given_up)
+
+
+def well_nodes_keep_their_lease(record: Record, model: Model) -> Iterator[str]:
+    """Nor does a well node fence its own lease, or leave it for another."""
+    yield from (violation for is_given_up, violation in _fences_of_well_nodes(record, model) if is_given_up)
+
+
+def _fences_of_well_nodes(record: Record, model: Model) -> Iterator[tuple[bool, str]]:
     known = leases(model.bucket)
     for node, lease in known.items():
-        if not lease.fenced:
+        if not lease.has_fence:
             continue
         last = max((beat for beat in lease.beats if beat <= lease.closed), default=lease.beats[0])
         starts = (other.beats[0] for other in known.values() if other.process == lease.process)
         replaced = any(lease.beats[0] < start < lease.closed for start in starts)
-        if not replaced and not _troubles(record, lease.process, last, lease.closed):
-            yield f"{node} (node {lease.process}) beat at {last:.1f}s, was well, and was fenced at {lease.closed:.1f}s"
+        troubles = _troubles(record, lease.process, -math.inf, lease.closed)
+        if not any(last <= fault.end + fault.details.get("lingers", 0) + CLOCK_GAP for fault in troubles):
+            said = f"{node} (node {lease.process}) beat at {last:.1f}s, was well, and was fenced at {lease.closed:.1f}s"
+            yield replaced or not lease.fenced, said
+
+
+def nodes_listed_as_expired_commit_nothing(record: Record, model: Model) -> Iterator[str]:
+    listed: dict[str, float] = {}
+    for listing in (op.ack for op in record.ops if op.kind == "roster" and op.ack):
+        for node, state in (listing.body or {}).items():
+            if state == "expired":
+                listed[node] = min(listing.done, listed.get(node, math.inf))
+    for version in record.versions + record.receipts:
+        for won in model.bucket.slots.get(version.key, [])[:1]:
+            if won.sent / 1e6 > listed.get(version.carrier, math.inf) + CLOCK_GAP:
+                yield f"{version.key} was written by {version.carrier}, listed as expired at {listed[version.carrier]:.1f}s"
 
 
 def the_list_of_nodes_is_true(record: Record, model: Model) -> Iterator[str]:
@@ -98,4 +123,5 @@ def _well_since(record: Record, process: int, now: float) -> float:
     return now - needed
 
 
-CHECKS = [well_nodes_are_not_fenced, the_list_of_nodes_is_true]
+CHECKS = [well_nodes_are_not_fenced, the_list_of_nodes_is_true, nodes_listed_as_expired_commit_nothing]
+FULL_RUN_CHECKS = [well_nodes_keep_their_lease]

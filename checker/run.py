@@ -11,7 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import duckdb
@@ -19,11 +19,15 @@ import pyarrow.dataset
 from deltalake import DeltaTable
 
 from . import format_step, observer, queries, rows
+from .census import model as census_model
+from .census.faults import CensusFaults
+from .census.workload import OPTIONAL, Census
 from .faults import Nemesis
+from .harsh_faults import HarshFaults
 from .lab import Lab, Programs
 from .other_tables import Poisoned
 from .poison import Poison
-from .record import POISONS, Attempt, Op, save
+from .record import ON_A_DIRECTORY, POISONS, Attempt, Op, save
 from .settings import LONG_RUN, Settings
 from .stage import Stage
 from .swarm import Swarm
@@ -72,31 +76,48 @@ def run_as_guest(swarm: Swarm, folder: Path, settings: Settings) -> None:
 def random_faults(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
     """Load and faults, then healing, then the loss of every node."""
     settings = stage.settings
-    memory = "256MiB" if settings.packs else "1GiB"
-    lab.program = lab.programs.format_1 or lab.program
+    memory = "256MiB" if settings.packs else f"{census_model.MEMORY}MiB" if settings.full else "1GiB"
+    harsh, census = HarshFaults(stage, lab, nemesis), Census(stage, lab) if settings.full else None
+    more = (harsh.kinds() if census or settings.faults else {}) | (CensusFaults(census, harsh).kinds() if census else {})
+    nemesis.choose(more, settings.faults, set(settings.without) - set(OPTIONAL))
+    if settings.directory:
+        lab.use_directory()
+        stage.trial(ON_A_DIRECTORY, "")
+    lab.program = lab.programs.format_1 or lab.programs.older or lab.program
     lab.start_nodes(settings.nodes, settings.sweep, memory, keeps_partials=settings.has_analysts)
 
     def faults() -> None:
-        lab.order("profile", name=settings.links)
-        nemesis.run()
+        with census.at_work() if census else nullcontext(), harsh.upgrading() if lab.programs.older else nullcontext():
+            lab.order("profile", name=settings.links)
+            nemesis.run()
 
     workload = _load_across_formats(stage, lab, nemesis, faults) if lab.programs.format_1 else load(stage, faults)
     with limited(stage):
         workload.finish_analyses()
     with limited(stage):
         workload.cancel_endless_queries(lab.nodes[:3])
-    audit(stage, lab, nemesis, workload)
-    if settings.duration >= LONG_RUN:
+    audit(stage, lab, nemesis, workload, census)
+    if settings.duration >= LONG_RUN and not settings.directory:
         ask_poisoned(stage, lab, nemesis, workload.poisoned)
 
 
-def audit(stage: Stage, lab: Lab, nemesis: Nemesis, workload: Workload) -> None:
+def audit(stage: Stage, lab: Lab, nemesis: Nemesis, workload: Workload, census: Census | None = None) -> None:
     """Every node must serve, before and after all are lost with their disks, and the bucket must be sound."""
     with limited(stage):
         workload.audit("after-healing", lab.nodes)
-    nemesis.lose_everything(while_down=lambda: _read_as_delta(stage))
+    if census:
+        census.audit_after_healing()
+
+    def read_as_delta() -> None:
+        _read_as_delta(stage)
+        if census:
+            census.read_as_delta()
+
+    nemesis.lose_everything(while_down=read_as_delta)
     with limited(stage):
         workload.audit("after-losing-all", lab.nodes)
+    if census:
+        census.audit_after_losing_all()
     check_bucket(stage, lab, nemesis)
 
 
@@ -158,6 +179,7 @@ def _finish(stage: Stage, folder: Path) -> None:
     stage.give_up.set()
     save(folder, "ops", stage.ops)
     save(folder, "trials", stage.trials)
+    save(folder, "census", stage.census)
 
 
 @contextmanager

@@ -25,6 +25,10 @@ class Settings:
     scene: str = ""
     only: str = ""
     links: str = "near"
+    full: bool = False
+    faults: tuple[str, ...] = ()
+    without: tuple[str, ...] = ()
+    directory: bool = False
 
     @property
     def has_analysts(self) -> bool:

@@ -29,6 +29,8 @@ class Stage:
         self.swarm, self.settings = swarm, settings
         self.ops: list[Op] = []
         self.trials: list[Trial] = []
+        self.census: list[dict[str, Any]] = []
+        self.quiet = threading.Event()  # Begin nothing for now.
         self.stop = threading.Event()  # Begin nothing new.
         self.give_up = threading.Event()  # Send nothing again.
         self.newest_batch = 0

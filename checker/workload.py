@@ -109,7 +109,8 @@ class Workload:
 def set_going(stage: Stage, roles: list[Role]) -> list[Future[None]]:
     def play(role: Role, client: Client) -> None:
         while not stage.stop.wait(client.random.uniform(0, 2 * role.think)):
-            role.turn(client)
+            if not stage.quiet.is_set():
+                role.turn(client)
 
     pool = ThreadPoolExecutor(sum(role.clients for role in roles))
     running = [

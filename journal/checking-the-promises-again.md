@@ -1,6 +1,6 @@
 # Checking the promises again
 
-An independent review, which read no source, put [the frozen promises](../docs/internals/promises.md) to the binary with [the black-box checks](../blackbox/README.md):
+An independent review, which read no source, put [the frozen promises](../docs/internals/promises.md) to the binary with [the black-box checks](one-checker.md):
 first on da5d092, and again after the fixes that followed. Every run is here, the failed ones too. The records were not kept in the project.
 
 ## On da5d092

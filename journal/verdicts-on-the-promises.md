@@ -20,7 +20,7 @@ From 1bbd170 on, most BROKEN verdicts rest on the open entries that they name, a
 The verdicts on b7c7245 rest mostly on the scenarios of 0ec512f, eight fixes before it, and on the known issues. Their last finished runs under random faults are those of c3ca109 ([more](checking-the-promises-again.md#on-the-last-fixes)).
 
 A source is a page of `docs/`, or the brief, README or ARCHITECTURE. A name in `code` is a rule of `blackbox/check.py` or an audit of `run.py`, which judge runs under random faults.
-Other names are scenarios that `blackbox/scripted.py` runs; `*` stands for any text. See [its README](../blackbox/README.md).
+Other names are scenarios that `blackbox/scripted.py` runs; `*` stands for any text. They are now [part of the history checker](one-checker.md).
 In a verdict, B and a number is a bug (B23, B69, B76 and B79 have several entries each), and a linked C and a number is a finding of the check of da5d092, as D is of 89e6f08, E of 1663ed2, F of 4776504 and G of c3ca109.
 
 The promises assume what protocol.md does: the store's put-if-absent has one winner, a GET sees every finished write, what the store acknowledged is durable, and its clock does not leap.

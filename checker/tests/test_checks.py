@@ -362,6 +362,24 @@ class Roster(Case):
         self.record.faults[1].start, self.record.faults[1].end = 1, 2
         self.assertEqual(self.failing(), {"well_nodes_are_not_fenced"})
 
+    def test_a_node_is_fenced_while_its_held_writes_may_still_land(self) -> None:
+        self.record.faults[1] = Fault("very-late-writes", 1, 2, [1], details={"lingers": 8})
+        self.passes()
+        self.record.faults[1].details["lingers"] = 0.5
+        self.assertEqual(self.failing(), {"well_nodes_are_not_fenced"})
+
+    def test_a_well_node_fences_its_own_lease(self) -> None:
+        self.h.lease_fence.node = 1
+        self.passes()
+        self.record.faults[1].nodes = [2]
+        self.assertEqual(self.failing(), {"well_nodes_keep_their_lease"})
+
+    def test_a_node_commits_after_it_was_listed_as_expired(self) -> None:
+        self.listing(101, a="expired")
+        self.passes()
+        self.listing(99, a="expired")
+        self.assertEqual(self.failing(), {"nodes_listed_as_expired_commit_nothing"})
+
     def test_a_node_with_an_open_lease_is_listed_as_dead(self) -> None:
         self.listing(20, z="expired")
         self.passes()

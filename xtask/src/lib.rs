@@ -98,9 +98,9 @@ pub fn mqtt() -> Result<PathBuf> {
     python_with("mqtt", include_str!("../requirements-mqtt.txt"))
 }
 
-/// One that can run the scenarios of `blackbox/`.
-pub fn blackbox() -> Result<PathBuf> {
-    python_with("blackbox", include_str!("../../blackbox/requirements.txt"))
+/// One that can run `checker/`.
+pub fn checker() -> Result<PathBuf> {
+    python_with("checker", include_str!("../../checker/requirements.txt"))
 }
 
 /// A program that runs a script in R, with RPostgreSQL. Unless the machine has both, installing it needs apt.

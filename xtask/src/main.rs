@@ -8,16 +8,20 @@ mod suites;
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::mpsc;
+use std::time::Instant;
 use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use xtask::{run, workspace_root};
 
+use crate::suites::Named;
+
 const USAGE: &str = "usage: cargo xtask TASK
   test [FILTER...]                  check formatting and lints, and run every test
   quick CRATE[/SUITE] [FILTER...]   build one crate's tests unoptimised, and run them
   check-history [FLAG...]           run the history checker
-  scenarios                         play the quick scenarios of blackbox/ on the last release build
+  scenarios                         play the checker's quick scenarios on the last release build
   lint-python                       run ruff and mypy
   tools                             install the programs that tests need
   package [ARCH | BINARY]...        make tarballs, .debs and the wheel, in target/packages
@@ -41,74 +45,124 @@ fn main() -> Result<()> {
     }
 }
 
+/// Side by side, since each mostly waits for a registry or for one core.
 fn install_tools() -> Result<()> {
-    println!("{}", xtask::versitygw()?.display());
-    println!("{}", xtask::python()?.display());
-    println!("{}", xtask::clients()?.display());
-    println!("{}", xtask::telegraf()?.display());
-    println!("{}", xtask::influxd()?.display());
-    println!("{}", xtask::postgres()?.display());
-    println!("{}", xtask::arrow_drivers()?.display());
-    println!("{}", xtask::jdbc()?.display());
-    println!("{}", xtask::rscript()?.display());
-    println!("{}", xtask::home_assistant()?.display());
-    println!("{}", xtask::mqtt()?.display());
-    println!("{}", xtask::blackbox()?.display());
-    println!("{}", xtask::chromium()?.display());
-    println!("{}", xtask::cargo_deny()?.display());
+    let tools: [fn() -> Result<PathBuf>; _] = [
+        xtask::versitygw,
+        xtask::python,
+        xtask::clients,
+        xtask::telegraf,
+        xtask::influxd,
+        xtask::postgres,
+        xtask::arrow_drivers,
+        xtask::jdbc,
+        xtask::rscript,
+        xtask::home_assistant,
+        xtask::mqtt,
+        xtask::checker,
+        xtask::chromium,
+        xtask::cargo_deny,
+    ];
+    let installed =
+        tools.map(thread::spawn).map(|it| it.join().expect("installing does not panic"));
+    for path in installed {
+        println!("{}", path?.display());
+    }
     Ok(())
 }
 
 fn test(filters: &[String]) -> Result<()> {
+    let started = Instant::now();
+    let report = |phase: &str| println!("=== {phase} after {:.0?}", started.elapsed());
     run(&mut cargo("fmt --all --check"))?;
-    lint_python::check()?;
-    let suites = thread::scope(|scope| {
-        let tools = scope.spawn(install_tools);
-        // Cargo locks a target folder, and much of the build keeps only a few cores busy.
-        let lints =
-            "clippy --target-dir target/clippy --release --workspace --all-targets -- -D warnings";
-        let lints = scope.spawn(|| run(&mut cargo(lints)));
-        let suites = suites::build("--release")?;
-        lints.join().expect("linting does not panic")?;
-        tools.join().expect("installing does not panic")?;
-        anyhow::Ok(suites)
+
+    // The build ends with minutes in which it keeps only a few cores busy. All that judges no time
+    // runs beside it, on the cores that it leaves.
+    let (mut timed, (early, ready)) = (Vec::new(), mpsc::channel());
+    let mut failed = thread::scope(|scope| {
+        let lints = scope.spawn(|| {
+            anyhow::Ok(suites::run_all(untimed_checks(filters)?.into_iter().map(at_low_priority)))
+        });
+        let simulated = scope.spawn(|| suites::run_all(ready.into_iter().map(at_low_priority)));
+        let timed = &mut timed;
+        suites::build("--release", move |suite| match suite.is_simulated() {
+            true => early.send(suite.named(filters)).expect("its receiver outlives it"),
+            false => timed.push(suite),
+        })?;
+        report("built");
+        let failed = lints.join().expect("no check panics")?;
+        ensure!(failed.is_empty(), "{} failed", failed.join(", "));
+        Ok(simulated.join().expect("no suite panics"))
     })?;
     let checks = ["check", "licenses", "bans", "sources"];
     run(Command::new(xtask::cargo_deny()?).args(checks).current_dir(workspace_root()))?;
+    report("linted, and ran the simulated suites");
+
+    suites::sort(&mut timed);
+    let mut commands: Vec<_> = timed.iter().map(|suite| suite.named(filters)).collect();
+    if filters.is_empty() {
+        commands.push(("scenarios".into(), quick_scenarios()?));
+    }
     let mut doctests = cargo("test --release --workspace --doc --no-fail-fast --");
     doctests.args(filters);
-    let mut others = vec![("doctests", doctests)];
-    if filters.is_empty() {
-        others.insert(0, ("blackbox", quick_scenarios()?));
-        others.push(("checker", python(&["-m", "unittest"])?));
-    }
-    let failed = suites::run_all(suites, filters, others);
+    commands.push(("doctests".into(), doctests));
+    failed.extend(suites::run_all(commands.into_iter()));
+    report("ran the other suites");
     ensure!(failed.is_empty(), "tests failed in {}", failed.join(", "));
+
     if filters.is_empty() {
         // Last and alone, since it holds the swarm to its promises about time.
         check_history(&["--nodes", "8", "--duration", "60s", "--seed", "1"])?;
+        report("checked a history");
     }
     Ok(())
 }
 
-fn check_history(args: &[&str]) -> Result<()> {
-    run(python(&["-m", "checker", "--bin-dir"])?.arg(binaries()?).args(args))
+/// What needs nothing of the release build.
+fn untimed_checks(filters: &[String]) -> Result<Vec<Named>> {
+    let own_task = |task: &str| {
+        let mut command = Command::new(binaries()?.join("xtask"));
+        command.arg(task);
+        anyhow::Ok((task.to_owned(), command))
+    };
+    // Cargo locks a target folder.
+    let clippy =
+        "clippy --target-dir target/clippy --release --workspace --all-targets -- -D warnings";
+    let mut checks =
+        vec![own_task("tools")?, ("clippy".into(), cargo(clippy)), own_task("lint-python")?];
+    if filters.is_empty() {
+        checks.push(("checker".into(), python(&["-m", "unittest"])?));
+    }
+    Ok(checks)
 }
 
-/// Plays the scenarios that `blackbox/quick.txt` lists.
+fn at_low_priority((name, command): Named) -> Named {
+    let mut nice = Command::new("nice");
+    nice.args(["-n", "19"]).arg(command.get_program()).args(command.get_args());
+    for (variable, value) in command.get_envs() {
+        match value {
+            Some(value) => nice.env(variable, value),
+            None => nice.env_remove(variable),
+        };
+    }
+    nice.current_dir(command.get_current_dir().unwrap_or(workspace_root()));
+    (name, nice)
+}
+
+fn check_history(args: &[&str]) -> Result<()> {
+    run(checker()?.args(args))
+}
+
+/// Plays the scenarios that `checker/scenarios/quick.txt` lists.
 fn quick_scenarios() -> Result<Command> {
-    let names = include_str!("../../blackbox/quick.txt").lines();
-    let store = xtask::versitygw()?.with_file_name("");
-    let path = env::var_os("PATH").unwrap_or_default();
-    let mut command = Command::new(xtask::blackbox()?);
-    command
-        .args(["blackbox/scripted.py", &format!("--jobs={}", suites::at_once())])
-        .args(names.filter(|name| !name.is_empty() && !name.starts_with('#')))
-        .env("APIARY", binaries()?.join("apiary"))
-        .env("APIARY_SOURCE", workspace_root())
-        .env("PYTHONDONTWRITEBYTECODE", "1")
-        .env("PATH", env::join_paths([store].into_iter().chain(env::split_paths(&path)))?)
-        .current_dir(workspace_root());
+    let mut command = checker()?;
+    command.args(["--scenarios", "quick", &format!("--at-once={}", suites::at_once())]);
+    Ok(command)
+}
+
+fn checker() -> Result<Command> {
+    let mut command = python(&["-m", "checker", "--bin-dir"])?;
+    command.arg(binaries()?);
     Ok(command)
 }
 
@@ -118,8 +172,8 @@ fn binaries() -> Result<PathBuf> {
 }
 
 fn python(args: &[&str]) -> Result<Command> {
-    let mut command = Command::new(xtask::python()?);
-    command.args(args).current_dir(workspace_root());
+    let mut command = Command::new(xtask::checker()?);
+    command.args(args).env("PYTHONDONTWRITEBYTECODE", "1").current_dir(workspace_root());
     Ok(command)
 }
 

@@ -28,8 +28,9 @@ pub(crate) fn test(target: &str, filters: &[String]) -> Result<()> {
         known.join(", ")
     );
 
-    let mut failed = Vec::new();
-    for suite in suites::build(&flags)?.into_iter().filter(|it| it.package_dir == package_dir) {
+    let (mut built, mut failed) = (Vec::new(), Vec::new());
+    suites::build(&flags, |suite| built.push(suite))?;
+    for suite in built.into_iter().filter(|it| it.package_dir == package_dir) {
         println!("=== {}", suite.name);
         if !suite
             .command(filters)

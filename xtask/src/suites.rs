@@ -1,6 +1,6 @@
 //! Builds the test executables, and runs several of them at once.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
@@ -15,6 +15,13 @@ use crate::cargo;
 
 /// This suite takes nearly three times as long as any other, so it starts first.
 const LONGEST: &str = "crates/apiary/tests/answers.rs";
+/// These suites run real processes and wait out real leases, so they are the next longest.
+const ON_PROCESSES: &str = "crates/apiary/tests/";
+/// The tests of these crates run on a simulated clock, so a busy machine cannot fail them.
+const SIMULATED: [&str; 4] = ["swarm", "table", "upkeep", "simulation"];
+
+/// A command, and the name under which its output and its failure are reported.
+pub(crate) type Named = (String, Command);
 
 /// One test executable.
 pub(crate) struct Suite {
@@ -23,44 +30,39 @@ pub(crate) struct Suite {
     pub(crate) package_dir: PathBuf,
 }
 
-/// Builds the suites that `flags` select. The whole workspace is always named, because Cargo would
-/// choose other features for one package alone, and build DataFusion again.
-pub(crate) fn build(flags: &str) -> Result<Vec<Suite>> {
-    let output = cargo("test --workspace --no-run --message-format=json-render-diagnostics")
+/// Builds the suites that `flags` select, and passes each to `built` as soon as it can be run.
+/// The whole workspace is always named, because Cargo would choose other features for one package
+/// alone, and build DataFusion again.
+pub(crate) fn build(flags: &str, built: impl FnMut(Suite)) -> Result<()> {
+    let mut cargo = cargo("test --workspace --no-run --message-format=json-render-diagnostics")
         .args(flags.split(' '))
-        .stderr(Stdio::inherit())
-        .output()?;
-    ensure!(output.status.success(), "the tests do not build");
-    let messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
-    Ok(messages.filter_map(|message| Suite::built_by(&message.ok()?)).collect())
+        .stdout(Stdio::piped())
+        .spawn()?;
+    let lines = BufReader::new(cargo.stdout.take().context("no pipe")?).lines();
+    let messages = lines.map_while(Result::ok).filter_map(|line| serde_json::from_str(&line).ok());
+    messages.filter_map(|message| Suite::built_by(&message)).for_each(built);
+    ensure!(cargo.wait()?.success(), "the tests do not build");
+    Ok(())
 }
 
-/// Returns the names of the suites that failed. Cargo would run them one after another, but tests
-/// on real processes spend most of their time waiting out pauses and leases, so they overlap well.
-/// The named commands in `others` come last, and take the places that the final suites leave free.
-pub(crate) fn run_all(
-    mut suites: Vec<Suite>,
-    filters: &[String],
-    others: Vec<(&str, Command)>,
-) -> Vec<String> {
-    let tests_at_once = (cores() / 2).clamp(2, 12);
+/// Puts the longest first, so that the shortest are left to fill the last free places.
+pub(crate) fn sort(suites: &mut [Suite]) {
+    suites.sort_by_key(|suite| (suite.name != LONGEST, !suite.name.starts_with(ON_PROCESSES)));
+}
 
-    suites.sort_by_key(|suite| suite.name != LONGEST);
-    let commands = suites.iter().map(|suite| {
-        let mut command = suite.command(filters);
-        command.arg(format!("--test-threads={tests_at_once}"));
-        (suite.name.as_str(), command)
-    });
-    let waiting = Mutex::new(commands.chain(others));
+/// Returns the names of the commands that failed. Cargo would run suites one after another, but tests
+/// on real processes spend most of their time waiting out pauses and leases, so they overlap well.
+pub(crate) fn run_all(commands: impl Iterator<Item = Named> + Send) -> Vec<String> {
+    let waiting = Mutex::new(commands);
     let next = || waiting.lock().expect("no worker panics").next();
     let failed = Mutex::new(Vec::new());
     thread::scope(|scope| {
         for _ in 0..at_once() {
             scope.spawn(|| {
                 while let Some((name, command)) = next() {
-                    if let Err(error) = run(name, command) {
+                    if let Err(error) = run(&name, command) {
                         println!("{name}: {error:#}");
-                        failed.lock().expect("no worker panics").push(name.to_owned());
+                        failed.lock().expect("no worker panics").push(name);
                     }
                 }
             });
@@ -90,6 +92,17 @@ impl Suite {
             executable: message["executable"].as_str()?.into(),
             package_dir: manifest.parent()?.into(),
         })
+    }
+
+    pub(crate) fn is_simulated(&self) -> bool {
+        SIMULATED.iter().any(|name| self.package_dir.ends_with(name))
+    }
+
+    /// The suite, with its share of the machine.
+    pub(crate) fn named(&self, filters: &[String]) -> Named {
+        let mut command = self.command(filters);
+        command.arg(format!("--test-threads={}", (cores() / 2).clamp(2, 12)));
+        (self.name.clone(), command)
     }
 
     /// The suite, set up as `cargo test` would run it.

@@ -1,0 +1,1 @@
+"""Programs that put the same SQL to Apiary and to other engines."""
