@@ -175,8 +175,9 @@ impl Injections {
             Action::Count => deliver(now).await,
             Action::Drop => hang_up_after(latency + a_while).await,
             Action::Refuse => {
- sleep(latency).await;
- injection.refusal() }
+                sleep(latency).await;
+                injection.refusal()
+            }
             Action::Late => {
                 drop(deliver(a_while));
                 sleep(latency).await;
@@ -223,7 +224,8 @@ impl Injections {
                 }
                 None => {
                     old_replies.retain(|_, (at, ..)| at.elapsed() < age);
-                    old_replies.insert(uri.clone(), (Instant::now(), head.headers.clone(), body.clone()));
+                    old_replies
+                        .insert(uri.clone(), (Instant::now(), head.headers.clone(), body.clone()));
                 }
             }
         }

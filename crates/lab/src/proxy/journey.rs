@@ -65,7 +65,9 @@ impl Port {
 
         let injections = &self.shared.injections;
         let reply = match injections.pick(self.node, &request) {
-            None => self.deliver(Duration::ZERO, request, operation, exchange.clone(), luck).await?,
+            None => {
+                self.deliver(Duration::ZERO, request, operation, exchange.clone(), luck).await?
+            }
             Some(injection) => {
                 let deliver = |after| {
                     self.deliver(after, request.clone(), operation.clone(), exchange.clone(), luck)
