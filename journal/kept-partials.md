@@ -78,3 +78,11 @@ table some fresh file nearly always spans everything, since a few rows say 1970 
 - To make an empty state for an aggregate without `GROUP BY`, we merged no states into one group. DataFusion takes that to mean that every group has been seen, and `min` of no rows came out as NaN. The generated questions found it in their first run.
 - Our first two planted bugs did not give wrong answers, but made the choice among results loop for ever, and one took 50 GB before the kernel ended it. Those that replaced them are caught at seeds 5 and 140.
 - We expected an unknown operator to stop filters from being pushed down. One that names no column, such as `(SELECT ...) > 0`, passes through anything, and would have had an empty result kept as the truth. We found that by reading.
+
+## What keeping cost on the farm
+
+On [70 boards](a-smaller-farm-on-separate-machines.md), each sensor's regression slope over 17 days took 71 s alone, where five other scans took 3 to 9. Its cells were 2 million, of which one result holds a sixteenth.
+The other fifteen sixteenths were grouped by period all the same, and the tasks sent them through the bucket. It was charged with 96 to 145 MB up, for an answer of 2,500 rows. Writes waited up to 52 s beside it.
+
+Now rows whose cells are not kept have no period, and a query whose cells would fill over four results neither keeps nor reads any. One node reads a cell of 80 bytes over a rural link in 6 µs, and 70 boards scan its thousand rows in well under 1.
+What is lost: a small swarm no longer collects such a range over five or more askings.

@@ -89,6 +89,34 @@ async fn late_rows_deletions_compaction_and_new_columns_cost_only_the_files_that
     assert!(plan.contains(TO_BE_KEPT), "{plan}");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_that_are_not_kept_are_not_grouped_by_period() {
+    let node = four_days().await;
+    let sql = correlation("ts >= '2026-10-01T09:41' AND ts < '2026-10-03T07:07'");
+    ask(&node, &sql).await;
+    let notes = ask(&node, &sql).await;
+    assert!(notes.contains(KEPT) && notes.contains("at the ends of the range"), "{notes}");
+    let plan = format!("{:?}", node.ask(&format!("EXPLAIN {sql}")).await.unwrap());
+    assert!(plan.contains("state_of_corr") && !plan.contains("date_bin"), "{plan}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cells_that_would_fill_many_results_are_not_kept() {
+    let mut node = empty_farm().await;
+    node.engine = node.engine.clone().keeping(Keeping::Auto);
+    node.ask(&readings("2026-10-01T00:00:00", 0.0625, 1_400_000)).await.unwrap();
+    compact_into(&node, None).await;
+    let by_minute = |calls: u32| {
+        let calls = Vec::from_iter((0..calls).map(|it| format!("corr(depth + {it}, price)")));
+        let calls = calls.join(", ");
+        format!("SELECT date_trunc('minute', ts), sensor, {calls} FROM readings GROUP BY 1, 2")
+    };
+    let (narrow, wide) =
+        (explain(&node, &by_minute(2)).await, explain(&node, &by_minute(150)).await);
+    assert!(narrow.contains(TO_BE_KEPT), "{narrow}");
+    assert!(!wide.contains(TO_BE_KEPT), "{wide}");
+}
+
 /// How many cells the bucket has once upkeep has had a round, and when the next is due.
 async fn cells_after_upkeep(node: &Node, upkeep_task: &impl UpkeepTask) -> (u64, Option<Duration>) {
     let round = upkeep_task.tend(&"readings".parse().unwrap()).await.unwrap();

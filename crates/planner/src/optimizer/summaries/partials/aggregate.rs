@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::{DFSchemaRef, Result, ScalarValue};
+use datafusion::common::{DFSchemaRef, Result};
 use datafusion::execution::SessionState;
 use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, ident, lit,
+    Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, ident,
 };
 
 use super::super::{Planner, Report};
@@ -97,7 +97,7 @@ impl Candidate {
         let cells = choice.cells(session, &self.subject, self.cell(), compute, report)?;
         let mut cells = LogicalPlanBuilder::from(cells);
         if let Some(others) = &self.others {
-            let no_period = lit(ScalarValue::try_new_null(self.subject.time.data_type())?);
+            let no_period = self.subject.no_period()?;
             let columns = others.schema().columns().into_iter().map(Expr::from);
             let rows = LogicalPlanBuilder::from(others.clone());
             let rows = rows.project(columns.chain([no_period.alias(PERIOD)]))?;

@@ -91,7 +91,11 @@ pub(super) async fn make(
         wanted.add(&file.key, periods(&range.whole.within(span), granularity));
     }
     let rows_of = |extent: &Extent| rows_in(subject, extent, granularity);
-    if rows_of(&wanted) < least_rows {
+    let cell_bytes = estimate::row_bytes(&Schema::new(work.cell.to_vec())) + size_of::<i64>();
+    let most_cells = (MOST_BYTES / 2 / cell_bytes) as f64;
+    let cells_of = |extent: &Extent| rows_of(extent) as f64 * sizing.share / sizing.rows_per_cell;
+    // Cells come over one node's link, while raw rows are read from the disks of all.
+    if rows_of(&wanted) < least_rows || cells_of(&wanted) > MOST_READ as f64 * most_cells {
         return Ok(None);
     }
     let context = (granularity, keeper.build, &**session.config_options());
@@ -106,9 +110,6 @@ pub(super) async fn make(
     let taken = wanted.take_from(&extents);
 
     // What does not fit in one result is left for the next query, the newest periods first.
-    let cell_bytes = estimate::row_bytes(&Schema::new(work.cell.to_vec())) + size_of::<i64>();
-    let most_cells = (MOST_BYTES / 2 / cell_bytes) as f64;
-    let cells_of = |extent: &Extent| rows_of(extent) as f64 * sizing.share / sizing.rows_per_cell;
     let all = wanted.periods();
     let fitting = (all.len() as f64 * most_cells / cells_of(&wanted).max(1.0)) as usize;
     let newest: BTreeSet<_> = all.into_iter().rev().take(fitting).collect();
@@ -243,14 +244,14 @@ impl Choice {
         }
         if !fresh.is_empty() {
             let (plan, reads) = (subject.without(&range)?, subject.reads_of(&fresh, granularity));
-            to_keep.push(compute(subject.over(session, &plan, reads, granularity)?)?.build()?);
+            to_keep
+                .push(compute(subject.over(session, &plan, reads, Some(granularity))?)?.build()?);
         }
         if let Some(intent) = intent {
             branches.push(Keep::plan(union(to_keep)?, intent));
         }
         if !rest.files.is_empty() {
-            branches
-                .push(compute(subject.over(session, &subject.plan, rest, granularity)?)?.build()?);
+            branches.push(compute(subject.over(session, &subject.plan, rest, None)?)?.build()?);
         }
         union(branches)
     }

@@ -18,7 +18,7 @@
 //!       Aggregate: period, field; state of corr(moisture, salt)
 //!         Filter: moisture > 0
 //!           TableScan: readings
-//!     Aggregate: period, field; state of ...      the ends of the range, and files that are new
+//!     Aggregate: field; state of ...              the ends of the range, and files that are new
 //!       Filter: moisture > 0 AND ts >= '2026-03-01 09:30'
 //!         TableScan: readings
 //! ```

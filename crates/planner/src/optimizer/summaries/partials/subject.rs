@@ -126,26 +126,32 @@ impl Subject {
     }
 
     /// `plan`, which is the subject's with or without its range, over just these `reads` and with a
-    /// column for the [`PERIOD`].
+    /// column for the [`PERIOD`], which is NULL without a `granularity`.
     pub(super) fn over(
         &self,
         session: &SessionState,
         plan: &LogicalPlan,
         reads: Reads,
-        granularity: Granularity,
+        granularity: Option<Granularity>,
     ) -> Result<LogicalPlan> {
         let trace = Trace::of_any_part(plan)?.filter(|it| it.has_table_of(&self.trace));
         let trace = trace.ok_or_else(|| internal_datafusion_err!("a trace has gone astray"))?;
-        let length = lit(ScalarValue::new_interval_mdn(0, 0, granularity.micros() * 1_000));
-        let epoch = lit(ScalarValue::from(0i64).cast_to(self.time.data_type())?);
-        let period = session.scalar_functions()["date_bin"].call(vec![
-            length,
-            ident(self.time.name()),
-            epoch,
-        ]);
+        let period = match granularity {
+            Some(granularity) => session.scalar_functions()["date_bin"].call(vec![
+                lit(ScalarValue::new_interval_mdn(0, 0, granularity.micros() * 1_000)),
+                ident(self.time.name()),
+                lit(ScalarValue::from(0i64).cast_to(self.time.data_type())?),
+            ]),
+            None => self.no_period()?,
+        };
         let columns = trace.scan.projected_schema.fields().iter().map(|it| ident(it.name()));
         let leaf = trace.raw_rows(reads)?.project(columns.chain([period.alias(PERIOD)]))?;
         trace.graft(plan, leaf.build()?, &[PERIOD.to_owned()])
+    }
+
+    /// The [`PERIOD`] of rows whose cells are not kept, and so need not be told apart by time.
+    pub(super) fn no_period(&self) -> Result<Expr> {
+        ScalarValue::try_new_null(self.time.data_type()).map(lit)
     }
 
     /// The rows of `extent`.
