@@ -59,3 +59,27 @@ another $40, and it needs the carrier to keep time even when it has other reason
 The tickets cost $391. A scan must have an idle swarm working within 3 s, and nodes cannot wake each other, so each must ask the
 store that often: $290. That is $681 before any version is written or any node heartbeats, so **$500 cannot be had with both.** Flushing every
 30 s would save about $420, and waking within 10 s about $220. With both the month would be near $560 and its scans.
+
+## On a far store
+
+[The whole farm](../docs/sizing.md#the-bill) came to $1,641 and $1,976. The timed looks above apply only to a near store, so we counted again on `rural`:
+`apiary-lab fleet --nodes 24 --writers 16 --profile rural --acts bill`, for 120 s, on `d81a1c9` and a very busy machine. Of $242 a month, listing the write queues took $42, versions and their files $51,
+and reading the ledger $37. Only the last grows with the writes, apart from their own PUTs: it was 22 GETs for each.
+
+A steady writer read the head hint as it sent its request, though no result comes within three round trips. It then read two versions at once, and then four, of which most were not there yet.
+These are single runs of 60 writers in the simulation, with 1,500 writes, and count all GETs of all nodes.
+
+| the hint is read after | versions read at once | GETs a write | median wait, s | p99, s |
+| --- | --- | --- | --- | --- |
+| no time, as it was | doubling | 15.8 | 0.95 | 1.63 |
+| no time | two | 14.5 | 0.95 | 1.59 |
+| 2 round trips | doubling | 14.5 | 0.98 | 1.56 |
+| **2 round trips** | **two, for the first six** | **14.2** | **0.99** | **1.59** |
+| 3 | two | 12.8 | 1.03 | 1.71 |
+| 4 | two | 12.0 | 1.07 | 1.67 |
+| 5 | doubling | 12.5 | 1.12 | 1.82 |
+| 3 | one | 12.0 | 1.11 | 1.76 |
+
+Writes miss their p99 on the farm, so we took only what left that as it was. Beside scans, in `thin_links.rs`, it is 2.8 s before and after.
+**That saves about $50 with 300 writers and $7 with 40, so both aims are still missed by far.** The largest item is the boards that do not write: $574 to $1,128 with 40 gateways, of which polling the board is $290.
+Why they cost $0.87 to $1.71 each on the whole farm, and $0.60 here at first, has not been traced. We suspect the looks with which they stock their cards, which begin again at 30 s after a restart.

@@ -24,9 +24,8 @@ const SKIP_AFTER: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 16;
 /// After this many versions in a row, loading the table's state is likely to be quicker than reading on.
 const LONG_STREAK: u64 = 32;
-/// A writer that waits for the committer's next listing reads this many versions one at a time
-/// before it starts to read ahead.
-const READ_SINGLY: u64 = 6;
+/// A steady writer among many reads this many versions one or two at a time before it starts to read further ahead.
+const READ_SPARINGLY: u64 = 6;
 /// After a version without a compact header, this many versions are read whole. A version that is
 /// too full for a compact header is usually followed by more of the kind.
 const READ_WHOLE: u64 = 100;
@@ -80,7 +79,8 @@ struct Due {
     /// A head hint that is asked for by this time is unlikely to be past the commit result, so the
     /// follower can still skip to it.
     earliest_head_hint: Moment,
-    latest: Moment,
+    /// `None` if the store is far away, since its round trips then vary too much to tell.
+    latest: Option<Moment>,
 }
 
 struct Follower<'a> {
@@ -149,11 +149,16 @@ impl Follower<'_> {
         // The commit result is equally likely to appear at any moment until it is due. Sleeping for
         // half of the time that is left takes few polls, and adds least to the longest waits.
         let due = self.commit_result_due();
-        if let Some(due) = due.filter(|_| is_behind || self.streak == 0) {
-            env.sleep((due.latest - env.now()) / 2).await;
+        if let Some(latest) = due.and_then(|due| due.latest).filter(|_| is_behind || self.streak == 0) {
+            env.sleep((latest - env.now()) / 2).await;
         }
         // One new version is no sign that there are more, unless we are waiting for several.
-        let streak = if due.is_some() && self.streak < READ_SINGLY { 0 } else { self.streak };
+        // A far store gains a version in a few round trips, so reading singly would hardly catch up with it.
+        let streak = match due.filter(|_| self.streak < READ_SPARINGLY) {
+            Some(Due { latest: Some(_), .. }) => 0,
+            Some(Due { latest: None, .. }) => self.streak.min(2),
+            _ => self.streak,
+        };
         let read_ahead = streak
             .clamp(1, MOST_READ_AHEAD)
             .max(unanswered.commit_requests.lock().len().min(2) as u64);
@@ -205,17 +210,19 @@ impl Follower<'_> {
         ledger.read(from, most).await
     }
 
-    /// When our oldest commit request should have its commit result. `None` unless the committer is
-    /// expected to find it by its next listing of the write queues.
+    /// When our oldest commit request should have its commit result. `None` unless it is from a steady
+    /// writer among many, whose commit requests wait for each other.
     fn commit_result_due(&self) -> Option<Due> {
         let Context { ledger, unanswered, .. } = self.context;
-        let commit_requests = unanswered.commit_requests.lock();
-        let is_listed = self.head_hint.has_many_write_queues() && is_near(&ledger.bucket);
-        let commit_request = commit_requests
-            .front()
-            .filter(|it| is_listed && it.polling_rate == PollingRate::Steady)?;
-        let committed = commit_request.sent_at + ledger.bucket.round_trip() * 5;
-        Some(Due { earliest_head_hint: committed, latest: committed + list_every(&ledger.bucket) })
+        let (bucket, commit_requests) = (&ledger.bucket, unanswered.commit_requests.lock());
+        let commit_request = commit_requests.front().filter(|it| {
+            self.head_hint.has_many_write_queues() && it.polling_rate == PollingRate::Steady
+        })?;
+        let after = |round_trips| commit_request.sent_at + bucket.round_trip() * round_trips;
+        Some(match is_near(bucket) {
+            true => Due { earliest_head_hint: after(5), latest: Some(after(5) + list_every(bucket)) },
+            false => Due { earliest_head_hint: after(2), latest: None },
+        })
     }
 
     /// Jumps to the head hint in the bucket, unless that would pass a commit result that we wait for. If it

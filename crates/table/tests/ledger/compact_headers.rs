@@ -3,7 +3,7 @@
 use apiary_bucket::checksum;
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Ack, Alteration, Result};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use crate::farm::{Audit, Node, farm, readings, seconds};
@@ -91,5 +91,32 @@ async fn writers_that_read_compact_headers_learn_of_an_alteration_whenever_it_co
         }
     }
     Audit::of(&store).assert_holds(&acks);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_steady_writer_far_from_the_store_makes_few_reads_and_is_answered_in_time() -> Result<()> {
+    let store = &SimStore::new(1, Profile::rural());
+    let nodes = Vec::from_iter((0..60).map(|_| Node::with_heartbeat(store, None)));
+    join_all(nodes.iter().map(|node| node.member.joined())).await;
+    nodes[0].create(&[]).await?;
+    write_steadily(store, &nodes, 0..3).await?;
+    let (env, before) = (store.env(), store.usage());
+    let writers = (0..).zip(&nodes).map(async |(writer, node): (i64, &Node)| {
+        let (mut due, mut waits) = (env.now() + seconds(5).mul_f64(env.random_fraction()), vec![]);
+        for round in 3..28 {
+            env.sleep_until(due).await;
+            node.write((round * WRITERS as i64 + writer) * 10).await?;
+            waits.push(env.since(due));
+            due = due + seconds(5);
+        }
+        Result::Ok(waits)
+    });
+    let mut waits = try_join_all(writers).await?.concat();
+    waits.sort();
+    let gets = (store.usage() - before).gets as f64 / waits.len() as f64;
+    let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    println!("{gets:.1} GETs a write, which takes {median:.2?}, or {p99:.2?} at the p99");
+    assert!(gets < 15.0 && p99 < seconds(2));
     Ok(())
 }
