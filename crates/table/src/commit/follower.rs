@@ -149,7 +149,9 @@ impl Follower<'_> {
         // The commit result is equally likely to appear at any moment until it is due. Sleeping for
         // half of the time that is left takes few polls, and adds least to the longest waits.
         let due = self.commit_result_due();
-        if let Some(latest) = due.and_then(|due| due.latest).filter(|_| is_behind || self.streak == 0) {
+        if let Some(latest) =
+            due.and_then(|due| due.latest).filter(|_| is_behind || self.streak == 0)
+        {
             env.sleep((latest - env.now()) / 2).await;
         }
         // One new version is no sign that there are more, unless we are waiting for several.
@@ -220,7 +222,9 @@ impl Follower<'_> {
         })?;
         let after = |round_trips| commit_request.sent_at + bucket.round_trip() * round_trips;
         Some(match is_near(bucket) {
-            true => Due { earliest_head_hint: after(5), latest: Some(after(5) + list_every(bucket)) },
+            true => {
+                Due { earliest_head_hint: after(5), latest: Some(after(5) + list_every(bucket)) }
+            }
             false => Due { earliest_head_hint: after(2), latest: None },
         })
     }

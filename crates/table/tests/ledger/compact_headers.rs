@@ -95,7 +95,8 @@ async fn writers_that_read_compact_headers_learn_of_an_alteration_whenever_it_co
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_steady_writer_far_from_the_store_makes_few_reads_and_is_answered_in_time() -> Result<()> {
+async fn a_steady_writer_far_from_the_store_makes_few_reads_and_is_answered_in_time() -> Result<()>
+{
     let store = &SimStore::new(1, Profile::rural());
     let nodes = Vec::from_iter((0..60).map(|_| Node::with_heartbeat(store, None)));
     join_all(nodes.iter().map(|node| node.member.joined())).await;
