@@ -48,10 +48,47 @@ The first two lines are the gain of the buffer and the policy together. We did n
 - **Packs that waited for a load counted as pending,** so a loader that holds back by `upkeep_pending` would have waited for them. They count once.
 - **A tidy table was not.** Small cells were gathered only once a newer cell arrived, so the first write to a loaded bucket began merges, and until then every long question read 128 tiny files.
 
+## `apiary load`
+
+Only a client of one's own could send bodies that are sorted on their way in. `apiary load` turned Parquet into Arrow, and sent 16 MiB at a time to one node.
+It now copies a large file's row groups into bodies of 32 MiB, and sends one to each node of `--url` at once.
+
+| need | chosen | others, and why not |
+| --- | --- | --- |
+| large bodies | the row groups as they are | Encoding them again costs the client as much as a node's plain write, and the bytes under a key would depend on the build. It would also serve text, and row groups of over 48 MiB |
+| batches in any order | the file is checked first, and an empty batch with its hash is committed before the rest | With a gap among the committed batches, a mended file's batch could be accepted and overlap the next. A file with a bad row goes the old way |
+
+The file had 7.1 million of the mixed run's readings, at the real density, in 152 MB. Nodes had 1 GiB and a directory for a bucket. Each row is one run, at a load of 100 to 300, until the table was tidy.
+
+| | nodes' CPU, s | client's | data files written, as a multiple of the table |
+| --- | --- | --- | --- |
+| `apiary load` of `d81a1c9`, one node | 33.5 | 7.1 | 2.36 |
+| the same rows as three Parquet bodies, to `d81a1c9` | 22.8 | | 1.00 |
+| the same, with `MIMALLOC_PURGE_DELAY=1000` | 21.9 | | 1.00 |
+| `apiary load` in bulk, three nodes, unoptimised | | 4.2 | 1.00 |
+
+So the command gains about 1.5 times, if its bodies cost what those three did. It was not timed on a release build.
+
+## Where a sorted load's time goes
+
+This is `perf` of `d81a1c9` on `apiary-lab ingest --rows 12000000 --density real --nodes 1 --parts-per-request 6 --profile direct`, by the name of each function.
+
+| share | what |
+| --- | --- |
+| 27% | the kernel, of which page faults and giving pages back are 17% |
+| 9% | decoding Parquet, five times over |
+| 9% | two loops that we take for those that read the sort's buffer |
+| 9% | allocating and copying |
+| 7%, 5%, 5% | the summaries' own code, the copy's, and encoding with zstd |
+
+The buffer is now read a block at a time, the copy keeps its buffer from column to column, and the Parquet child no longer writes through a search for line ends.
+**Their gain has not been measured,** and the profile bounds it at about a seventh. We expected much of a longer delay before pages go back. It spared 42% of the faults and 4% of the time, so the allocator is as it was.
+A third of `e253b37`'s cost is still not in sight by such steps.
+
 ## What is left
 
 - Summaries are a quarter of a load, the copy 14%, and the kernel 18%, mostly for pages that the allocator has handed back. The sorted file is still decoded four times over.
   Three times cheaper needs summaries and the copy to be made from the buffer's integers.
-- `apiary load` sends batches of 16 MiB, one at a time, so it still writes the table twice.
+- `apiary load` still sends text and Arrow in batches of 16 MiB, one at a time, and so writes the table twice. So it does for a table with a key.
 - A body that straddles two wide cells leaves pieces that are merged again.
 - With a `history` of seconds, collection lists every summary again and again, on one node. A load no longer needs a short history.
