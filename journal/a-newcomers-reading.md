@@ -46,20 +46,19 @@ Some 180 comments in 26 files of `table`, `swarm` and `query` were rewritten, an
 the words of the first two rows, but for *settle* and *standing*, which need renaming instead. The other files of those
 crates have not had this treatment.
 
+Later these were renamed: `is_compact_header` to `forgets_keys_early`, `carry` to `run_committer`, `ring` to `wake`, `Loudness` to `WakeHints`,
+the committer's `Standing` to `FenceStatus`, `Draft::above` and `knowing` to `with_floor` and `with_key_ranges`, the `Doubt` of an abandoned request to
+`AbandonedRequest`, `Lease::settle` to `retry_until_answered`, and `Fencer::unborn` to `placeholder_beat`.
+
 ## Identifiers that should still be renamed
 
 | now | where | suggested |
 | --- | --- | --- |
-| `is_compact_header` | `Draft::needs_reminder` | `forgets_keys_early`: it tests `key_retention`, and has nothing to do with headers |
-| `carry`, `is_carrying`, `carry_when_asked` | `table::commit` | `run_committer`, `is_committer`, `commit_when_asked` |
-| `ring`, `ring_again`, `Loudness` | `table::commit` | `wake`, `wake_again`, `WakeHints` |
-| `Standing` | `commit/committer.rs`, and three other types | `FenceStatus` here |
-| `Found`, `Draft::above`, `Draft::knowing` | `commit/draft.rs` | `QueuedRequest`, `with_floor`, `with_key_ranges` |
-| `Doubt` | `commit/abandoned.rs` | `AbandonedRequest` |
+| `Found` | `commit/draft.rs` | `QueuedRequest` |
 | `Doubt`, `is_unfounded` | `ledger/catch_up.rs` | `SnapshotCheck`, `passes` |
 | `likely_latest`, `surely_latest` | `ledger/catch_up.rs` | `latest_with_pending_check`, `latest_checked_thoroughly` |
 | `Operation::Condemn`, `State::condemns` | `table` | `RaiseWatermark`, `is_below_watermark` |
-| `Lease::settle`, `Engine::settle` | `swarm`, `query` | `retry_until_answered`, `agree_on_answer` |
-| `Stake`, `Fencer::unborn` | `swarm` | `PendingHold`, `placeholder_beat` |
+| `Engine::settle` | `query` | `agree_on_answer` |
+| `Stake` | `swarm` | `PendingHold` |
 | `Retry::Outlasted` | `exec` | `VersionNotKept` |
 | `Witness`, `Stage::mends` | `query::distributed` | `ScanAuditor`, `boundary_input` |

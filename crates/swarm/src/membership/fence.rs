@@ -168,7 +168,7 @@ impl Fencer {
         let (mut next, mut entry) = match self.head(node).await? {
             None => return Ok(Some(NodeState::Expired)),
             Some((_, Some((slot, entry)))) => (slot.next(), entry),
-            Some((from, None)) => (from, Entry::Beat(self.unborn())),
+            Some((from, None)) => (from, Entry::Beat(self.placeholder_beat())),
         };
         let mut has_had_notice = false;
         loop {
@@ -377,8 +377,8 @@ impl Fencer {
         let before = Slot(damaged.0.saturating_sub(1));
         Ok(match lease::chain(&self.bucket, node).read(before).await? {
             Some(Entry::Beat(beat)) => Beat { at: self.bucket.store_time(), ..beat },
-            Some(Entry::Fence { holdings, .. }) => Beat { holdings, ..self.unborn() },
-            _ => self.unborn(),
+            Some(Entry::Fence { holdings, .. }) => Beat { holdings, ..self.placeholder_beat() },
+            _ => self.placeholder_beat(),
         })
     }
 
@@ -394,7 +394,7 @@ impl Fencer {
 
     /// A stand-in for the last heartbeat of a node that has made its id known but has yet to write
     /// one.
-    fn unborn(&self) -> Beat {
+    fn placeholder_beat(&self) -> Beat {
         let (at, next_in_ms) = (self.bucket.store_time(), FASTEST_URGENT.as_millis() as u64);
         let (holdings, floors_read) = (BTreeSet::new(), Slot::FIRST);
         Beat {

@@ -325,7 +325,7 @@ impl Lease {
     async fn beat(&self, holder: &impl Holder, floors: &FloorChain) -> bool {
         let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
         let chain = chain(bucket, self.node());
-        let next = self.settle(|| floors.recent()).await.next;
+        let next = self.retry_until_answered(|| floors.recent()).await.next;
         let mut seen = FloorsSeen { next, own_floor: Slot::FIRST };
         let (mut slot, mut may_rest) = (Slot::FIRST, false);
         let (mut looked_back, mut looked_past_gaps) = ((slot, env.now()), env.now());
@@ -338,9 +338,9 @@ impl Lease {
             });
             let claim = || chain.claim(slot, &entry);
             let claim = if may_rest {
-                self.settle_at_leisure(claim).await
+                self.retry_at_leisure(claim).await
             } else {
-                self.settle(claim).await
+                self.retry_until_answered(claim).await
             };
             if claim != Claim::Won {
                 return false;
@@ -351,9 +351,9 @@ impl Lease {
                 // identity is checked. Later ones need only check that an earlier heartbeat is
                 // still there.
                 if slot == Slot::FIRST {
-                    self.settle(|| bucket.check_identity_after_loss()).await;
+                    self.retry_until_answered(|| bucket.check_identity_after_loss()).await;
                 } else if env.since(looked_back.1) >= LOOK_BACK_EVERY {
-                    self.settle(|| self.look_back(looked_back.0)).await;
+                    self.retry_until_answered(|| self.look_back(looked_back.0)).await;
                     looked_back = (slot, env.now());
                 }
             };
@@ -397,7 +397,7 @@ impl Lease {
                     entry => entry.map(Ok),
                 }
             };
-            match self.settle(read).await {
+            match self.retry_until_answered(read).await {
                 Ok(None) => return Some(seen),
                 Ok(Some(entry)) => {
                     let own_floor = entry.lease(self.node());
@@ -458,7 +458,7 @@ impl Lease {
 
     /// Makes `request` until it is answered. One attempt is patient, since the store may be slow. Short
     /// ones are made beside it, so that a beat follows the end of an outage well within its grace.
-    async fn settle<T, F>(&self, request: impl Fn() -> F) -> T
+    async fn retry_until_answered<T, F>(&self, request: impl Fn() -> F) -> T
     where
         F: Future<Output = apiary_bucket::Result<T>>,
     {
@@ -487,22 +487,22 @@ impl Lease {
         }
     }
 
-    /// Like `settle`, but with long rests between short tries, until somebody asks for a heartbeat.
-    async fn settle_at_leisure<T, F>(&self, request: impl Fn() -> F) -> T
+    /// Like `retry_until_answered`, but with long rests between short tries, until somebody asks for a heartbeat.
+    async fn retry_at_leisure<T, F>(&self, request: impl Fn() -> F) -> T
     where
         F: Future<Output = apiary_bucket::Result<T>>,
     {
         let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
         let mut limit = REST_AFTER;
         loop {
-            if let Some(answer) = env.timeout(limit, self.settle(&request)).await {
+            if let Some(answer) = env.timeout(limit, self.retry_until_answered(&request)).await {
                 return answer;
             }
             if env.timeout(env.jitter(REST_FOR), self.0.beat_now.notified()).await.is_some() {
                 // The caller needs a heartbeat that is sent after it asked, so the signal is kept
                 // for the next one.
                 self.0.beat_now.notify_one();
-                return self.settle(request).await;
+                return self.retry_until_answered(request).await;
             }
             limit = short_try(bucket);
         }

@@ -12,13 +12,13 @@ pub(crate) type UnderWay = watch::Receiver<()>;
 /// The abandoned requests of one process.
 #[derive(Debug, Default)]
 pub(crate) struct Abandoned {
-    doubts: Mutex<Vec<Doubt>>,
+    requests: Mutex<Vec<AbandonedRequest>>,
     /// When damage last held up a writer, whose requests will not be decided without a repair.
     pub(crate) damage_met_at: Mutex<Option<Moment>>,
 }
 
 #[derive(Debug, Clone)]
-struct Doubt {
+struct AbandonedRequest {
     under_way: watch::Sender<()>,
     lease: Lease,
 }
@@ -26,19 +26,25 @@ struct Doubt {
 /// Counts its request as abandoned if it is dropped before [`Self::decided`].
 pub(crate) struct Awaited<'a> {
     all: &'a Abandoned,
-    doubt: Option<Doubt>,
+    request: Option<AbandonedRequest>,
 }
 
 impl Abandoned {
     pub(crate) fn follow(&self, lease: &Lease) -> (Awaited<'_>, UnderWay) {
         let (under_way, token) = watch::channel(());
-        (Awaited { all: self, doubt: Some(Doubt { under_way, lease: lease.clone() }) }, token)
+        (
+            Awaited {
+                all: self,
+                request: Some(AbandonedRequest { under_way, lease: lease.clone() }),
+            },
+            token,
+        )
     }
 
     /// Waits until each request that has been abandoned so far is in the ledger, or never can be.
     pub(crate) async fn until_decided(&self, member: &Member) {
-        let doubts = self.doubts.lock().clone();
-        for Doubt { under_way, lease } in doubts {
+        let requests = self.requests.lock().clone();
+        for AbandonedRequest { under_way, lease } in requests {
             under_way.closed().await;
             // The lease is lost, but the commit request may be in the write queue, where it would
             // be committed ahead of the fence. So its outcome is final only once the node has been
@@ -46,21 +52,21 @@ impl Abandoned {
             if lease.is_lost() {
                 member.watch(lease.node()).await;
             }
-            self.doubts.lock().retain(|other| !other.under_way.same_channel(&under_way));
+            self.requests.lock().retain(|other| !other.under_way.same_channel(&under_way));
         }
     }
 }
 
 impl Awaited<'_> {
     pub(crate) fn decided(mut self) {
-        self.doubt = None;
+        self.request = None;
     }
 }
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
-        let Some(doubt) = self.doubt.take() else { return };
-        let mut all = self.all.doubts.lock();
+        let Some(request) = self.request.take() else { return };
+        let mut all = self.all.requests.lock();
         // Of those that are no longer under way only the lease matters, so one stands for each lease.
         let mut leases = Vec::new();
         all.retain(|it| {
@@ -68,6 +74,6 @@ impl Drop for Awaited<'_> {
             leases.extend((it.under_way.is_closed() && !is_known).then(|| it.lease.node()));
             !is_known
         });
-        all.push(doubt);
+        all.push(request);
     }
 }

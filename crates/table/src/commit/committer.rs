@@ -77,7 +77,7 @@ struct Committer<'a> {
 
 /// Whether the ledger's state shows that a node which would build the next version has been fenced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(super) enum FenceStatus {
     Open,
     Fenced,
     /// The ledger forgets fenced write queues in time, so a node that it does not list may be new
@@ -86,12 +86,12 @@ pub(super) enum Standing {
     Unknown,
 }
 
-impl Standing {
-    pub(super) fn of(node: NodeId, state: &State) -> Standing {
+impl FenceStatus {
+    pub(super) fn of(node: NodeId, state: &State) -> FenceStatus {
         match state.write_queues.get(&node) {
-            Some(write_queue) if write_queue.fenced_in.is_some() => Standing::Fenced,
-            None if state.watermark > Version(0) => Standing::Unknown,
-            _ => Standing::Open,
+            Some(write_queue) if write_queue.fenced_in.is_some() => FenceStatus::Fenced,
+            None if state.watermark > Version(0) => FenceStatus::Unknown,
+            _ => FenceStatus::Open,
         }
     }
 }
@@ -99,19 +99,19 @@ impl Standing {
 /// Acts as the committer until another node wins a version, or there is nothing to do.
 /// `own_commit_requests` are those that this node puts in write queues, which need not be searched
 /// for.
-pub(crate) async fn carry(
+pub(crate) async fn run_committer(
     context: &Context,
     mut own_commit_requests: mpsc::UnboundedReceiver<Found>,
 ) -> Result<()> {
     let asked_at = context.ledger.bucket.env().now();
     let state = context.ledger.partial_latest(Care::Usual).await?;
-    match Standing::of(context.lease.node(), &state) {
-        Standing::Open => {}
-        Standing::Unknown => context.lease.confirm().await?,
+    match FenceStatus::of(context.lease.node(), &state) {
+        FenceStatus::Open => {}
+        FenceStatus::Unknown => context.lease.confirm().await?,
         // The lease is given up here because nothing else may notice the fence. The follower may
         // have skipped the version that records it, and would wait for ever. Heartbeats go on
         // succeeding too, if the write queue was closed only because its base version was too old.
-        Standing::Fenced => {
+        FenceStatus::Fenced => {
             context.lease.abandon();
             return Err(LeaseLost(context.lease.node()).into());
         }
@@ -301,7 +301,7 @@ impl Committer<'_> {
         };
         let unique_key = self.ranges.unique_key(&self.state, &self.waiting).await;
         let nearby = self.ranges.prepare(&self.state, &self.waiting);
-        let mut draft = draft.above(ledger.known_floor()).knowing(nearby, unique_key);
+        let mut draft = draft.with_floor(ledger.known_floor()).with_key_ranges(nearby, unique_key);
 
         let admitted = self.fill(&mut draft).await;
         if admitted.is_empty() && !self.waiting.is_empty() {

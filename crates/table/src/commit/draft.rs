@@ -133,14 +133,14 @@ impl<'a> Draft<'a> {
     }
 
     /// Tells the draft that no version before `floor` has to be kept any more.
-    pub(crate) fn above(self, floor: Version) -> Self {
+    pub(crate) fn with_floor(self, floor: Version) -> Self {
         Draft { floor, ..self }
     }
 
     /// Gives the draft what it needs to check primary keys: the `nearby` files, which may hold the
     /// keys of any commit request that it will be offered, and perhaps a key by which the table's
     /// rows are known to be unique.
-    pub(crate) fn knowing(self, nearby: Nearby, unique_key: Option<RowKey>) -> Self {
+    pub(crate) fn with_key_ranges(self, nearby: Nearby, unique_key: Option<RowKey>) -> Self {
         Draft { nearby: Some(nearby), unique_key, ..self }
     }
 
@@ -434,11 +434,11 @@ impl<'a> Draft<'a> {
     /// table whose `key_retention` is shorter than such keys must be kept. A *reminder* is an extra
     /// key that marks the version, so that its keys are kept for long enough.
     fn needs_reminder(&self, request: &Request) -> bool {
-        let is_compact_header =
+        let forgets_keys_early =
             |table: &Arc<Definition>| table.options.key_retention < STATEMENTS_KEPT_FOR;
-        let before = self.state.definition.as_ref().map(is_compact_header);
+        let before = self.state.definition.as_ref().map(forgets_keys_early);
         let after = match self.changes.iter().rfind(|it| matches!(it, Change::Define(_))) {
-            Some(Change::Define(table)) => table.as_ref().map(is_compact_header),
+            Some(Change::Define(table)) => table.as_ref().map(forgets_keys_early),
             _ => before,
         };
         after == Some(true) && (request.is_statement || before == Some(false))

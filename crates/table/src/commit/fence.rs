@@ -42,7 +42,7 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
             Some(placed) => placed,
             None => {
                 let slot = place(ledger, node, next).await?;
-                context.ring_again(node);
+                context.wake_again(node);
                 placed
                     .insert((slot, TakeoverTimer::new(ledger.bucket.clone(), PollingRate::Rested)))
             }
@@ -50,7 +50,7 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
 
         match takeover_timer.advise(context.lease.node(), &HeadHint::at(ledger, &state).await?) {
             Advice::Wait => {}
-            Advice::Ring => context.ring_again(node),
+            Advice::Wake => context.wake_again(node),
             Advice::StepIn => {
                 context.hold().await?;
                 // The write queue may have been forgotten since, and our fence deleted.

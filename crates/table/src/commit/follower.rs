@@ -329,8 +329,8 @@ impl Follower<'_> {
         let pause = takeover_timer.poll_interval();
         match takeover_timer.advise(lease.node(), &self.head_hint) {
             Advice::Wait => {}
-            Advice::Ring => self.context.ring_again(lease.node()),
-            Advice::StepIn if self.context.is_carrying() => {}
+            Advice::Wake => self.context.wake_again(lease.node()),
+            Advice::StepIn if self.context.is_committer() => {}
             Advice::StepIn => {
                 self.context.step_in();
                 // The ledger may only seem to stand still, because the version that we are polling

@@ -30,7 +30,7 @@ const CLOCK_ERROR: Duration = Duration::from_secs(4);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Advice {
     Wait,
-    Ring,
+    Wake,
     StepIn,
 }
 
@@ -110,7 +110,7 @@ impl TakeoverTimer {
         if now >= self.next_ring {
             self.ring_after = self.ring_after.mul_f64(1.3);
             self.next_ring = now + env.jitter(self.ring_after);
-            return Advice::Ring;
+            return Advice::Wake;
         }
         Advice::Wait
     }

@@ -19,7 +19,7 @@ const MAIN_WAKE_HINT: u64 = 0;
 const SIDE_WAKE_HINTS: u64 = 48;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Ring {
+struct WakeHint {
     #[serde(rename = "lane")]
     write_queue: NodeId,
     /// Makes this hint differ from the last one for the same write queue, so that the committer
@@ -28,26 +28,29 @@ struct Ring {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Loudness {
-    MainWakeHint,
-    SideWakeHintToo,
+pub(crate) enum WakeHints {
+    Main,
+    MainAndSide,
 }
 
 /// Asks the committer to look at `write_queue`. A failed PUT is no worse than a hint that another
 /// writer overwrites: in both cases the writer asks again.
-pub(crate) async fn ring(
+pub(crate) async fn wake(
     bucket: &Bucket,
     table: &TableName,
     write_queue: NodeId,
-    loudness: Loudness,
+    hints: WakeHints,
 ) {
     let nonce = bucket.env().random_u64();
     let strike = |wake_hint| async move {
-        bucket.put_hint(&table.wake_hint_key(wake_hint), &Ring { write_queue, nonce }).await.ok();
+        bucket
+            .put_hint(&table.wake_hint_key(wake_hint), &WakeHint { write_queue, nonce })
+            .await
+            .ok();
     };
-    match loudness {
-        Loudness::MainWakeHint => strike(MAIN_WAKE_HINT).await,
-        Loudness::SideWakeHintToo => {
+    match hints {
+        WakeHints::Main => strike(MAIN_WAKE_HINT).await,
+        WakeHints::MainAndSide => {
             join(strike(1 + nonce % SIDE_WAKE_HINTS), strike(MAIN_WAKE_HINT)).await;
         }
     }
@@ -57,7 +60,7 @@ pub(crate) async fn ring(
 pub(crate) struct Listener {
     bucket: Bucket,
     table: TableName,
-    heard: Vec<Option<Ring>>,
+    heard: Vec<Option<WakeHint>>,
 }
 
 impl Listener {
@@ -78,7 +81,7 @@ impl Listener {
     async fn listen(&mut self, wake_hints: std::ops::RangeInclusive<u64>) -> Vec<NodeId> {
         let keys: Vec<_> =
             wake_hints.clone().map(|wake_hint| self.table.wake_hint_key(wake_hint)).collect();
-        let rings = join_all(keys.iter().map(|key| self.bucket.get_hint::<Ring>(key))).await;
+        let rings = join_all(keys.iter().map(|key| self.bucket.get_hint::<WakeHint>(key))).await;
         let news = wake_hints.zip(rings).filter_map(|(wake_hint, ring)| {
             let ring = ring.ok()??;
             (self.heard[wake_hint as usize].replace(ring) != Some(ring)).then_some(ring.write_queue)

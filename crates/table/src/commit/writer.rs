@@ -17,7 +17,7 @@ use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::head_hint::HeadHint;
 use super::polling_rate::PollingRate;
 use super::post_commit_work::{self, Won};
-use super::wake_hints::{self, Loudness};
+use super::wake_hints::{self, WakeHints};
 use super::{HOLDING_KIND, committer};
 use crate::collect::pin;
 use crate::ledger::Ledger;
@@ -121,7 +121,7 @@ impl Writer {
                     running.lease.abandon();
                 }
             };
-            let committer = running.carry_when_asked(stint_receiver);
+            let committer = running.commit_when_asked(stint_receiver);
             tokio::select! {
                 biased;
                 _ = running.lease.lost() => running.unanswered.commit_requests.lock().clear(),
@@ -355,7 +355,7 @@ impl Context {
         });
         self.unanswered.news.notify_one();
         if polling_rate == PollingRate::Rested {
-            self.ring(node, Loudness::MainWakeHint);
+            self.wake(node, WakeHints::Main);
         }
 
         // The PUT is retried until its outcome is known. The committer reads slots in order, so a
@@ -376,23 +376,23 @@ impl Context {
         Ok(())
     }
 
-    fn ring(&self, write_queue: NodeId, loudness: Loudness) {
+    fn wake(&self, write_queue: NodeId, hints: WakeHints) {
         let (bucket, table) = (self.ledger.bucket.clone(), self.ledger.table.clone());
         let ring = self
             .ledger
             .bucket
-            .spawn(async move { wake_hints::ring(&bucket, &table, write_queue, loudness).await });
+            .spawn(async move { wake_hints::wake(&bucket, &table, write_queue, hints).await });
         let mut ringing = self.ringing.lock();
         ringing.retain(|_, ring| !ring.is_finished());
         ringing.insert(write_queue, ring);
     }
 
     /// Writes wake-up hints in the background, to ask the committer to look at `write_queue`.
-    pub(crate) fn ring_again(&self, write_queue: NodeId) {
-        self.ring(write_queue, Loudness::SideWakeHintToo);
+    pub(crate) fn wake_again(&self, write_queue: NodeId) {
+        self.wake(write_queue, WakeHints::MainAndSide);
     }
 
-    pub(crate) fn is_carrying(&self) -> bool {
+    pub(crate) fn is_committer(&self) -> bool {
         self.to_committer.lock().as_ref().is_some_and(|committer| !committer.is_closed())
     }
 
@@ -423,13 +423,13 @@ impl Context {
         self.unanswered.news.notify_one();
     }
 
-    async fn carry_when_asked(
+    async fn commit_when_asked(
         &self,
         mut stints: mpsc::UnboundedReceiver<mpsc::UnboundedReceiver<Found>>,
     ) {
         while let Some(own_commit_requests) = stints.recv().await {
             let began = self.ledger.bucket.env().now();
-            if let Err(error) = committer::carry(self, own_commit_requests).await {
+            if let Err(error) = committer::run_committer(self, own_commit_requests).await {
                 self.report("stopped carrying", began, error);
             }
         }

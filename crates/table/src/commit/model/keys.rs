@@ -208,7 +208,7 @@ impl Keyed {
             Some(Arc::new(ranges(files[file.path()].keys().take(known_keys))))
         });
         let stamp = Stamp { committer: node(9), at_ms: 0 };
-        let mut draft = Draft::new(state, stamp, BTreeMap::new()).knowing(nearby, None);
+        let mut draft = Draft::new(state, stamp, BTreeMap::new()).with_key_ranges(nearby, None);
         for (write_queue, request) in (0..).zip(requests) {
             let commit_request = CommitRequest::Requests {
                 base_version: state.next,

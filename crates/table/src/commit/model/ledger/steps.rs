@@ -11,7 +11,7 @@ use super::{
 use crate::collect::is_spent;
 use crate::commit::HeadHint;
 use crate::commit::commit_request::{CommitRequest, Operation, Request};
-use crate::commit::committer::Standing;
+use crate::commit::committer::FenceStatus;
 use crate::commit::draft::Found;
 use crate::commit::model::Replica;
 use crate::delta::actions::Add;
@@ -31,7 +31,7 @@ pub(super) enum Action {
     Follow(Replica),
     CheckFloor,
     StepIn,
-    // `carry`.
+    // `run_committer`.
     ConfirmLease,
     WriterCommits(Load),
     PeerCommits(Replica, Load),
@@ -321,11 +321,11 @@ impl Ledger {
     /// It starts from a true state, as the reader's steps show.
     fn step_in(&self, world: &mut World) {
         let replica = world.head().clone();
-        match Standing::of(writer_node(), &replica.state) {
-            Standing::Fenced if self.flaw == Some(Flaw::ClosedWriteQueueIgnored) => {}
-            Standing::Fenced => world.stop_writer(),
-            standing => {
-                let needs_heartbeat = standing == Standing::Unknown
+        match FenceStatus::of(writer_node(), &replica.state) {
+            FenceStatus::Fenced if self.flaw == Some(Flaw::ClosedWriteQueueIgnored) => {}
+            FenceStatus::Fenced => world.stop_writer(),
+            status => {
+                let needs_heartbeat = status == FenceStatus::Unknown
                     && self.flaw != Some(Flaw::CommitterSkipsHeartbeat);
                 world.committer = Some(Committer { replica, needs_heartbeat });
             }
