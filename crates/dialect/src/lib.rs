@@ -11,6 +11,7 @@ mod hidden_columns;
 pub mod limits;
 pub mod passes;
 mod rewrite;
+mod schemas;
 pub mod session;
 pub mod subqueries;
 pub mod text;

@@ -23,6 +23,7 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use datafusion::sql::parser::Statement as Tree;
+use futures::FutureExt;
 
 use crate::functions::grouping_sets::NameGroupingKeys;
 use crate::hidden_columns::{OrderHiddenKeys, with_join_keys_as_columns};
@@ -64,11 +65,16 @@ pub async fn plan_with_meanings(
     Ok((insertion.plan(state, tree, rows).await?, Vec::new()))
 }
 
+fn plan_without_tables(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
+    let plan = Box::pin(statement_to_plan(state, tree)).now_or_never();
+    plan.expect("only a table is waited for")
+}
+
 async fn plan_with_our_types(
     state: &SessionState,
     mut tree: Tree,
 ) -> Result<(LogicalPlan, Vec<Meaning>)> {
-    frame_offsets::work_out(state, &mut tree)?;
+    frame_offsets::work_out(state, &mut tree, plan_without_tables)?;
     literals::mark(&mut tree);
     let state = &literals::reading_decimals(state);
     let plan = query_syntax::with_every_column(name_clashes::plan(state, tree).await?)?;

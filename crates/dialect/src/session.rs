@@ -11,14 +11,9 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 
 use crate::limits::NoViewsInWindows;
+pub use crate::schemas::{CATALOG, PG_CATALOG, SCHEMA};
 use crate::workarounds::{Microseconds, taking_microseconds};
 use crate::{functions, passes};
-
-/// Every table is `apiary.public.NAME`.
-pub const CATALOG: &str = "apiary";
-pub const SCHEMA: &str = "public";
-/// Only an [`Inspector`](crate::Inspector) has this schema.
-pub const PG_CATALOG: &str = "pg_catalog";
 
 /// Settings for plans of `partitions` partitions. Scans also need a [`apiary_exec::scan::Reader`] among
 /// the extensions.

@@ -38,7 +38,7 @@ pub use apiary_exec::runtime::{
 };
 pub use apiary_exec::scan::{self, one_nan};
 pub use apiary_planner::catalog::sql_type;
-pub use apiary_planner::optimizer::summaries::partials::Keeping;
+pub use apiary_planner::optimizer::Keeping;
 pub use apiary_planner::resources::Load;
 pub use apiary_planner::sql::scope::Scope;
 pub use apiary_planner::sql::{header_of_create_as, tokenize, verb_of_write};

@@ -6,7 +6,7 @@ use apiary_exec::error::Result;
 use apiary_exec::wire::{Columns, Held};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::optimizer::summaries::SearchAbove;
-use apiary_planner::optimizer::summaries::partials::{Keeper, Keeping};
+use apiary_planner::optimizer::{Keeper, Keeping};
 use apiary_swarm::Build;
 use datafusion::sql::parser::Statement as Tree;
 use serde::{Deserialize, Serialize};

@@ -21,14 +21,14 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, Interval, Statement, Value, WindowFrame, WindowFrameBound,
     WindowType,
 };
-use futures::FutureExt;
 
 use super::query_syntax::rows::filled;
-use crate::passes::statement_to_plan;
 use crate::walk::{visit_expressions, visit_expressions_mut};
 
 /// Each takes a query to be planned, and planning cannot be interrupted.
 const MOST_FORMULAS: usize = 64;
+
+type Planner = fn(&SessionState, Tree) -> Result<LogicalPlan>;
 
 pub fn offsets_of(frame: &mut WindowFrame) -> impl Iterator<Item = &mut Expr> {
     use WindowFrameBound::{CurrentRow, Following, Preceding};
@@ -38,9 +38,10 @@ pub fn offsets_of(frame: &mut WindowFrame) -> impl Iterator<Item = &mut Expr> {
     })
 }
 
-pub(crate) fn work_out(state: &SessionState, tree: &mut Tree) -> Result<()> {
+/// `plan` is asked only for queries that read no table.
+pub(crate) fn work_out(state: &SessionState, tree: &mut Tree, plan: Planner) -> Result<()> {
     let statement = match tree {
-        Tree::Explain(explain) => return work_out(state, &mut explain.statement),
+        Tree::Explain(explain) => return work_out(state, &mut explain.statement, plan),
         Tree::Statement(statement) => statement,
         _ => return Ok(()),
     };
@@ -51,7 +52,7 @@ pub(crate) fn work_out(state: &SessionState, tree: &mut Tree) -> Result<()> {
                 if known.len() == MOST_FORMULAS {
                     return plan_err!("at most {MOST_FORMULAS} offsets of frames may be formulas");
                 }
-                known.insert(offset.clone(), worked_out(state, offset)?);
+                known.insert(offset.clone(), worked_out(state, offset, plan)?);
             }
             *offset = known[offset].clone();
         }
@@ -90,13 +91,12 @@ fn is_formula(offset: &Expr) -> bool {
     other.is_continue() && !matches!(offset, Expr::Value(_) | Expr::Interval(_))
 }
 
-fn worked_out(state: &SessionState, formula: &Expr) -> Result<Expr> {
+fn worked_out(state: &SessionState, formula: &Expr, plan: Planner) -> Result<Expr> {
     let Expr::Subquery(query) = filled("(SELECT $1)", std::slice::from_ref(formula)) else {
         unreachable!("the template is a subquery")
     };
     let tree = Tree::Statement(Box::new(Statement::Query(query)));
-    let plan = Box::pin(statement_to_plan(state, tree)).now_or_never();
-    let value = match state.optimize(&plan.expect("it reads no table")?)? {
+    let value = match state.optimize(&plan(state, tree)?)? {
         LogicalPlan::Projection(select) => select.expr[0].clone().unalias().as_literal().cloned(),
         _ => None,
     };

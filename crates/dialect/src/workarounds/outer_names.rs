@@ -42,7 +42,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::query_syntax::keys::without_brackets;
-use crate::session::SCHEMA;
+use crate::schemas::SCHEMA;
 use crate::subqueries::names_outer_query;
 use crate::walk::{Visit, visit_expressions_mut};
 

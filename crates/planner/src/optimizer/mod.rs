@@ -10,6 +10,7 @@ mod first_of_key;
 pub mod fusion;
 mod group_constants;
 pub mod interval_join;
+mod keeper;
 pub mod low_memory;
 pub mod merge_joins;
 pub mod neighbours_last;
@@ -28,6 +29,6 @@ pub mod top_rows;
 mod window_limits;
 pub mod window_totals;
 
-pub use self::planning::Planning;
+pub use self::keeper::{Keeper, Keeping};
+pub use self::planning::{Planning, Refined};
 pub use self::session::add_rules;
-pub use refine::Refined;

@@ -22,7 +22,8 @@ use serde::de::DeserializeOwned;
 
 use super::batch_size::{most_threads, rows_per_batch};
 use super::facts::Facts;
-use super::summaries::partials::Keeper;
+use super::keeper::Keeper;
+use super::summaries::Report;
 use super::{fusion, interval_join};
 use crate::summary::packs::Indexes;
 
@@ -42,6 +43,12 @@ pub struct Planning {
     pub facts: Arc<Facts>,
     /// `None` where nothing new can be [learnt](Planning::learn) of partial results.
     pub keeper: Option<Keeper>,
+}
+
+/// A plan that reads less than it did, and why.
+pub struct Refined {
+    pub plan: LogicalPlan,
+    pub summaries: Report,
 }
 
 impl Planning {

@@ -8,14 +8,9 @@ use datafusion::logical_expr::LogicalPlan;
 use super::pre_evaluation::{self, Phase};
 use super::summaries::{self, Report, partials};
 use super::{
-    Planning, as_of, first_of_key, group_constants, ranked_limit, single_value, time_differences,
+    Planning, Refined, as_of, first_of_key, group_constants, ranked_limit, single_value,
+    time_differences,
 };
-
-/// A plan that reads less than it did, and why.
-pub struct Refined {
-    pub plan: LogicalPlan,
-    pub summaries: Report,
-}
 
 impl Planning {
     /// `plan` must be optimised. Each task of the swarm does this again, and must come to the same

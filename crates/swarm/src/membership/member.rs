@@ -21,8 +21,8 @@ use crate::membership::pace;
 use crate::membership::pin::{self, PinCloser};
 use crate::membership::roster::RosterChain;
 use crate::{
-    Bill, Build, Closer, Holding, Lease, LeaseLost, Node, NodeId, NodeState, Roster, SettingsFloor,
-    Urgency,
+    Bill, Build, Closer, Holding, Lease, LeaseLost, MemberConfig, Node, NodeId, NodeState, Roster,
+    SettingsFloor, Urgency,
 };
 
 /// How many punctual neighbours a node watches. Late ones are watched on top of these, so that a
@@ -40,15 +40,6 @@ const SLOWEST_REFRESH: Duration = Duration::from_secs(20);
 const LOOK_FOR_LOST_ROSTER_EVERY: Duration = Duration::from_secs(10 * 60);
 /// Keeps the whole swarm to about 20 refreshes a second while a crowd is joining.
 const REFRESH_PER_NODE: Duration = Duration::from_millis(50);
-
-/// What a node says about itself.
-#[derive(Debug, Clone, Default)]
-pub struct MemberConfig {
-    /// The shed that it is in.
-    pub site: String,
-    /// Heartbeat at least this often, even when nobody waits on this node.
-    pub heartbeat: Option<Duration>,
-}
 
 /// This process as a member of the swarm. It falls silent when the last clone is dropped.
 #[derive(Clone)]

@@ -1,6 +1,7 @@
 //! Leases, fences and the roster: who is alive, and what a node that is not may no longer do.
 
 pub(crate) mod boards;
+pub(crate) mod config;
 pub(crate) mod fence;
 pub(crate) mod health;
 pub(crate) mod lease;

@@ -25,9 +25,9 @@ use super::super::report::Tally;
 use super::shape::{self, Digest, Relation};
 use super::sizing::Sizing;
 use super::subject::{PERIOD, Subject, periods, stretches};
-use super::{Keeper, Keeping};
 use crate::catalog::PinnedTable;
 use crate::optimizer::Planning;
+use crate::optimizer::{Keeper, Keeping};
 use crate::summary::file_set::scan_of;
 use crate::summary::{Granularity, Summarised};
 

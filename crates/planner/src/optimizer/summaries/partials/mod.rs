@@ -37,10 +37,7 @@ mod states;
 mod subject;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use apiary_swarm::Build;
-use apiary_upkeep::partials::Partials;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::LogicalPlan;
@@ -56,26 +53,6 @@ use crate::summary::packs::Indexes;
 
 /// A query has no more than this many of its aggregates kept.
 const MOST_CANDIDATES: usize = 8;
-
-/// Which partial results a node keeps.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Keeping {
-    /// Those that spare much reading.
-    Auto,
-    /// All that it can, however little they spare. For tests.
-    Always,
-    /// None, and it reads none either.
-    Never,
-}
-
-/// What the node that takes a query needs in order to find partial results, and to plan new ones.
-#[derive(Debug, Clone)]
-pub struct Keeper {
-    pub partials: Arc<Partials>,
-    pub keeping: Keeping,
-    /// The states of aggregates are private to a build.
-    pub build: Build,
-}
 
 /// The optimised `plan`, with partial results read and kept wherever it still aggregates raw rows.
 pub async fn rewrite(
