@@ -80,10 +80,41 @@ pub(super) struct Waiting {
     pub(super) during: Range<Duration>,
 }
 
+impl Waiting {
+    fn of(asking: &Asking) -> Waiting {
+        Waiting { node: asking.node, during: asking.during.clone() }
+    }
+}
+
+/// Each of `askings` with its statements, and a line for each request of its node, copies included.
+pub(super) fn trace(askings: &[Asking], trips: &[Trip]) -> String {
+    let (trips, mut lines) = (Trips::of(trips), Vec::new());
+    for asking @ Asking { node, idle_for, during, visit, .. } in askings {
+        let wait_ms = (during.end - during.start).as_millis();
+        lines.push(format!("\n# {} {wait_ms} ms, node {node}, idle {idle_for:.0?}", visit.shape));
+        for exchange in &visit.exchanges {
+            let timing = exchange.answer.as_ref().map_or("failed", |answer| &answer.timing);
+            lines.push(format!("-- {}\n-- {timing}", exchange.query.sql));
+        }
+        let wait = Waiting::of(asking);
+        let own = trips.during(&wait).filter(|trip| trip.node == Some(*node));
+        lines.extend(own.map(|trip| {
+            let outcome = if trip.is_answered { "" } else { " given up" };
+            format!("{} {}{outcome}", describe(trip, during.start), trip.range)
+        }));
+    }
+    lines.join("\n")
+}
+
+/// When `trip` began and ended, in milliseconds since `origin`, and what it was.
+fn describe(trip: &Trip, origin: Duration) -> String {
+    let [began, ended] = [trip.began, trip.ended].map(|it| (it - origin).as_millis());
+    format!("{began}..{ended} {} {} {}", trip.verb, trip.key, trip.bytes_down)
+}
+
 /// The cost of each of `askings`, in their order.
 pub(super) fn costs(askings: &[Asking], trips: &[Trip]) -> Vec<Cost> {
-    let waiting = |asking: &Asking| Waiting { node: asking.node, during: asking.during.clone() };
-    let (waits, trips) = (Vec::from_iter(askings.iter().map(waiting)), Trips::of(trips));
+    let (waits, trips) = (Vec::from_iter(askings.iter().map(Waiting::of)), Trips::of(trips));
     let mut costs = Vec::from_iter(waits.iter().map(|wait| trips.own_cost(wait)));
     let jobs = Vec::from_iter((0..costs.len()).filter(|&index| costs[index].is_a_job));
     for (&job, helpers) in jobs.iter().zip(trips.helpers_costs(&waits, &jobs)) {
@@ -160,13 +191,8 @@ impl Cost {
             }
         }
         let path = critical_path(&requests, answered);
-        let describe = |trip: &&Trip| {
-            let [began, ended] =
-                [trip.began, trip.ended].map(|it| (it - trips[0].began).as_millis());
-            format!("{began}..{ended} {} {} {}", trip.verb, trip.key, trip.bytes_down)
-        };
-        let (rounds, critical_path) =
-            (path.len() as u64, path.iter().rev().map(describe).collect());
+        let rounds = path.len() as u64;
+        let critical_path = path.iter().rev().map(|it| describe(it, trips[0].began)).collect();
         Cost { requests: requests.len() as u64, rounds, critical_path, ..cost }
     }
 
@@ -190,6 +216,12 @@ impl Cost {
 /// request that was answered last before then, which is the one that was most likely awaited.
 fn critical_path(requests: &[Trip], end: Duration) -> Vec<&Trip> {
     let mut answered = Vec::from_iter(requests.iter().filter(|trip| trip.is_answered));
+    // A query looks for its id's job again and again while it runs. Such a look is a round only if it was sent
+    // after all else had been answered.
+    let is_look = |trip: &Trip| trip.verb == Verb::Get && trip.key.ends_with("/job");
+    let others = answered.iter().filter(|trip| !is_look(trip) && trip.ended < end);
+    let last_other = others.map(|trip| trip.ended).max();
+    answered.retain(|trip| !is_look(trip) || Some(trip.began) >= last_other);
     answered.sort_by_key(|trip| trip.ended);
     let awaited = |time: Duration| {
         let before = answered.partition_point(|trip| trip.ended < time);
@@ -242,6 +274,20 @@ mod tests {
         let [cost] = &costs(&[asking(0)], &trips)[..] else { panic!("there is one asking") };
         assert_eq!((cost.rounds, cost.requests, cost.bytes_down), (3, 5, 600));
         assert_eq!(cost.critical_path[0], "1..290 GET packs/b 100");
+    }
+
+    #[test]
+    fn a_look_for_a_job_is_a_round_only_if_it_follows_all_else() {
+        let rounds = |last_look_ms| {
+            let trips = [
+                get(0, "packs/a", 10, 300),
+                get(0, "jobs/k/job", 20, 100),
+                get(0, "jobs/k/job", 110, 200),
+                get(0, "jobs/k/job", last_look_ms, 400),
+            ];
+            costs(&[asking(0)], &trips)[0].rounds
+        };
+        assert_eq!([rounds(290), rounds(310)], [1, 2]);
     }
 
     #[test]

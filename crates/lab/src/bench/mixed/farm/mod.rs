@@ -131,6 +131,9 @@ pub struct Args {
     /// Writes the full report here, as JSON
     #[arg(long)]
     report: Option<PathBuf>,
+    /// Writes each question here, with every request that its node made meanwhile
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
     #[command(flatten)]
     rig: RigArgs,
 }
@@ -202,6 +205,10 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
     let figures = Figures::of(args, &loaded, &deck, &record)?;
     print!("{figures}");
     args.save(&figures)?;
+    if let Some(path) = &args.trace {
+        std::fs::write(path, cost::trace(&record.askings, &record.trips))
+            .with_context(|| format!("writing {}", path.display()))?;
+    }
     if let Some(path) = &args.transcript {
         oracle::transcribe(&record, args.ingest.writers, path)?;
     }
