@@ -26,7 +26,9 @@ use datafusion::execution::SessionState;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt};
 
-use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone};
+use crate::distributed::swarm::{
+    JobWatch, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
+};
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Planned};
 use crate::planning::Plan;
@@ -243,6 +245,8 @@ impl Engine {
                 // The snapshots' last check against the ledger is made while the query runs.
                 // `doubts` collects those checks, and no row is returned until they have passed.
                 let doubts = Doubts::default();
+                let swarm = self.swarm.as_ref().filter(|_| is_first);
+                let watch = swarm.and_then(|swarm| swarm.watch_for_job(request));
                 let planned = self.plan(
                     request,
                     rewrites,
@@ -283,13 +287,15 @@ impl Engine {
                     planned.as_ref().map_or(ReadSnapshot::default(), |(catalog, query)| {
                         catalog.read_snapshot(query.start_time)
                     });
+                let watch = watch.filter(|_| earlier.is_none());
                 let run = Box::pin(async {
                     let outcome =
                         self.run(request, rewrites, earlier, planned, permit, take_id).await;
                     doubts.settle().await.and(outcome)
                 });
                 let answer = run.await?;
-                self.settle(request, rewrites, answer, read_snapshot).await
+                let watch = watch.filter(|_| !rewrites.is_posted());
+                self.settle(request, rewrites, watch, answer, read_snapshot).await
             }
             Statement::Write(write) => self.write(request, rewrites, write, permit).await,
         }
@@ -301,6 +307,7 @@ impl Engine {
         &self,
         request: &Request,
         rewrites: &Rewrites,
+        watch: Option<JobWatch>,
         answer: Answer,
         planned: ReadSnapshot,
     ) -> Result<Answer> {
@@ -312,7 +319,7 @@ impl Engine {
                 false => Ok(planned),
             }
         };
-        let settled = swarm.settle(request, answer, read_snapshot);
+        let settled = swarm.settle(request, watch, answer, read_snapshot);
         request.account.time(|profile| &mut profile.swarm, settled).await?.ok_or_else(|| {
             rewrites.abandon_versions();
             Error::outlasted("this id has been answered with other versions".into())

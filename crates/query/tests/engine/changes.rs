@@ -67,9 +67,9 @@ impl Node {
         }
     }
 
-    pub(crate) fn spreading_all(mut self) -> Node {
+    pub(crate) fn spreading(mut self, spreading: Spreading) -> Node {
         let (engine, member) = (self.engine.clone(), self.tables.member().clone());
-        self.engine = engine.in_swarm(member, Spreading::Always, Arc::new(NoQuarantine), None).0;
+        self.engine = engine.in_swarm(member, spreading, Arc::new(NoQuarantine), None).0;
         self
     }
 }
@@ -166,7 +166,8 @@ async fn an_insert_that_joins_its_job_puts_each_value_in_the_column_that_it_name
         let (first, other) = two_nodes();
         other.run(&["CREATE TABLE t (low INT, high INT)", "CREATE TABLE s (x INT)"]).await;
         other.run(&["INSERT INTO s VALUES (1)", "INSERT INTO s VALUES (2)"]).await;
-        let (first, other) = (first.spreading_all(), other.spreading_all());
+        let (first, other) =
+            (first.spreading(Spreading::Always), other.spreading(Spreading::Always));
         let sql = format!("INSERT INTO t {columns} SELECT min(x + 1), max(x + 1) FROM s");
         first.abandon("id", &sql).await;
         other.run(change).await;

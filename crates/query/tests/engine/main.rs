@@ -8,6 +8,7 @@ mod changes;
 mod deletes;
 mod differences;
 mod layout;
+mod local_ids;
 mod materialized_views;
 mod opening;
 mod ordinary;

@@ -360,6 +360,11 @@ impl Jobs {
         view.map(|view| self.handle(view, statement).map(Handle::joined)).transpose()
     }
 
+    /// Whether the bucket has a job of this build with this id. That takes one request.
+    pub async fn is_posted(&self, id: &str) -> Result<bool, Error> {
+        Ok(self.worker.bucket().has(&self.worker.key_of(id).job()).await?)
+    }
+
     /// The plan of the job that another build in the roster has made of this id and statement, if any.
     pub async fn plan_of_another_build(
         &self,

@@ -7,6 +7,7 @@
 //! the same rows of the same versions.
 
 mod answered;
+mod job_watch;
 mod kept;
 mod last_step;
 mod prefetch;
@@ -32,6 +33,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::answered::ShortAnswer;
+pub(crate) use self::job_watch::JobWatch;
 pub use self::quarantine::{Quarantine, run_quarantined};
 use self::staging::Candidate;
 pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};

@@ -15,7 +15,7 @@ async fn an_id_is_answered_though_two_of_its_jobs_have_met_a_damaged_summary() {
     }
     let sql = "SELECT sensor, count(moisture) FROM readings GROUP BY 1 ORDER BY 1";
     let right = answer(&writer, sql, true).await.unwrap();
-    let node = Node::start(&writer.store).spreading_all();
+    let node = Node::start(&writer.store).spreading(apiary_query::Spreading::Always);
     node.link.refuse(|verb, key| verb == apiary_bucket::Verb::Put && key.starts_with("summaries/"));
     for summary in writer.bucket.list("summaries").await.unwrap() {
         writer.bucket.put(&summary.key, "".into()).await.unwrap();
