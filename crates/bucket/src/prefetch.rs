@@ -97,14 +97,15 @@ impl Bucket {
     }
 
     /// The whole object at `key`, if it has been prefetched. It is given once for each `range`, since whoever asks
-    /// again may have found it garbled.
+    /// again may have found it garbled. Reading ahead does not count, since that reader may be stopped before it has
+    /// kept anything.
     pub(crate) async fn prefetched_for(&self, key: &str, range: &Range<u64>) -> Option<Object> {
         let request = {
             let Prefetched { announced, in_vain, .. } = &mut *self.prefetched().lock();
             let Announced { request, ranges_read } = announced.get_mut(key)?;
             *in_vain = 0;
             request.take_if(|_| ranges_read.contains(range));
-            ranges_read.push(range.clone());
+            ranges_read.extend((!matches!(self.traffic, Traffic::Ahead)).then(|| range.clone()));
             request.clone()?
         };
         request.await

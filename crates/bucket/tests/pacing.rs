@@ -258,6 +258,17 @@ async fn a_read_ahead_outlives_its_caller_and_answers_one_later_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_prefetched_object_that_was_read_ahead_still_answers_one_later_read() {
+    let bucket = SimStore::new(0, Profile::near()).connect().0;
+    bucket.put("data", "abcdef".into()).await.unwrap();
+    bucket.prefetch(vec!["data".into()]);
+    for (reader, gets) in [(&bucket.reading_ahead(), 1), (&bucket, 1), (&bucket, 2)] {
+        assert_eq!(reader.get_range("data", 0..6).await.unwrap().unwrap().bytes, "abcdef");
+        assert_eq!(bucket.usage().gets, gets);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn urgent_reads_that_wait_in_their_own_queue_are_seldom_copied() {
     let shed = Shed::rural(0, 0).await;
     let before = shed.asked.usage().gets;
