@@ -30,6 +30,10 @@ const MICROS_PER_MINUTE: i64 = 60_000_000;
 const SORTED_ROW_GROUP_ROWS: usize = 1 << 20;
 /// A look-up fetches one page of each column.
 const SORTED_PAGE_ROWS: usize = 16 << 10;
+/// The last minutes of a busy table are in a dozen files of up to this size, and a look-up fetches a page of each
+/// column from every one. A usual page would be a quarter of such a file.
+const SMALL_SORTED_BYTES: usize = 3 << 20;
+const SMALL_SORTED_PAGE_ROWS: usize = 4 << 10;
 
 /// Builds one data file in memory.
 pub(crate) struct FileBuilder {
@@ -97,17 +101,19 @@ impl FileBuilder {
     }
 
     /// For rows in the order that [`SortedLayout`](super::SortedLayout) describes, which are expected to
-    /// take `capacity_bytes` at most.
+    /// take `capacity_bytes` at most. That is 0 if it is not known.
     pub(crate) fn sorted(
         definition: &Arc<Definition>,
         slice_minutes: Option<i64>,
         capacity_bytes: usize,
         incompressible: &Incompressible,
     ) -> Result<FileBuilder> {
+        let is_small = (1..=SMALL_SORTED_BYTES).contains(&capacity_bytes);
+        let page_rows = if is_small { SMALL_SORTED_PAGE_ROWS } else { SORTED_PAGE_ROWS };
         let mut properties = incompressible
             .amend(encodings(definition.stored_schema()))
             .set_max_row_group_row_count(Some(SORTED_ROW_GROUP_ROWS))
-            .set_data_page_row_count_limit(SORTED_PAGE_ROWS);
+            .set_data_page_row_count_limit(page_rows);
         for name in &definition.options.series {
             let column = ColumnPath::new(vec![name.clone()]);
             properties = properties.set_column_statistics_enabled(column, EnabledStatistics::Page);

@@ -5,9 +5,10 @@
 //! writer must be told before its first row, and goes by the files that those rows come from.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::{DataType, Float64Type, Schema};
 use parquet::basic::{Compression, Type};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::properties::WriterPropertiesBuilder;
@@ -19,6 +20,8 @@ use crate::series_copy::numbers::scale;
 /// In fewer rows than this, even a rounded reading may hardly repeat.
 const LEAST_ROWS: u64 = 32 << 10;
 const LEAST_SAMPLE_ROWS: usize = 4 << 10;
+/// A sample of so many takes up to 6 MiB.
+const MOST_SAMPLED_COLUMNS: usize = 64;
 
 /// The names of such columns.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -32,6 +35,30 @@ impl Incompressible {
             large.filter_map(Contents::footer),
             files.iter().map(|it| it.file.rows).sum(),
         )
+    }
+
+    /// Those of the `inputs` of a merge, which have this `schema`. Where most rows are in files that are too small to
+    /// tell by their sizes, some of those are read. A look-up would otherwise fetch a dictionary of all the values of
+    /// each new file.
+    pub fn of_inputs(inputs: Vec<Contents>, schema: &Schema) -> Incompressible {
+        let rows = |is_small: bool| -> u64 {
+            inputs.iter().map(|it| it.file.rows).filter(|&it| (it < LEAST_ROWS) == is_small).sum()
+        };
+        let doubles = schema.fields().iter().filter(|it| *it.data_type() == DataType::Float64);
+        let doubles = Arc::new(Schema::new(Vec::from_iter(doubles.cloned())));
+        if rows(true) <= rows(false).max(LEAST_SAMPLE_ROWS as u64)
+            || !(1..=MOST_SAMPLED_COLUMNS).contains(&doubles.fields().len())
+        {
+            return Incompressible::among(&inputs);
+        }
+        // The merge itself reports an input that cannot be read.
+        let files = inputs.into_iter().filter_map(|it| it.batches(doubles.clone()).ok());
+        let mut sampled = 0;
+        let sample = files.flatten().map_while(Result::ok).take_while(|batch| {
+            sampled += batch.num_rows();
+            sampled - batch.num_rows() < 2 * LEAST_SAMPLE_ROWS
+        });
+        Incompressible::in_sample(&Vec::from_iter(sample))
     }
 
     /// Those of rows that are in no file yet, going by some `batches` of them: the doubles that hardly ever
@@ -93,8 +120,6 @@ impl Incompressible {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{ArrayRef, Float64Array};
     use parquet::arrow::ArrowWriter;
 

@@ -52,7 +52,8 @@ impl Rewriter<'_> {
             inputs.iter().map(|it| policy::weight_bytes(it.file(), self.definition)).sum();
         let outputs = self.choose_outputs(&inputs, compaction.level()).await?;
         let contents: Vec<_> = inputs.iter().map(Input::preview).collect();
-        let incompressible = self.step(move || Incompressible::among(&contents)).await;
+        let schema = self.definition.stored_schema().clone();
+        let incompressible = self.step(move || Incompressible::of_inputs(contents, &schema)).await;
         let order =
             Arc::new(Order::new(self.definition.clone(), outputs).map_err(Error::internal)?);
         let (mut runs, mut unsorted) = self.open(inputs)?;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{DataFile, Snapshot, SortedLayout};
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{AsArray, Float64Array, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader};
 use tokio::time::sleep;
 
 use crate::audit::Audit;
@@ -136,6 +137,32 @@ async fn under_constant_ingest_files_level_off_and_no_row_is_rewritten_more_than
     assert!(audit.most_files < 120, "{} files", audit.most_files);
     assert!((4..=5).contains(&audit.most_rewrites), "{} rewrites", audit.most_rewrites);
     assert!(store.contents("jobs/").is_empty(), "the swarm was not woken");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_of_new_files_has_small_pages_and_a_dictionary_only_of_rounded_readings() {
+    for divisor in [100.0, 7_919.0] {
+        let (store, _) = farm(3, Profile::near(), 1, SENSOR_DATA).await;
+        let mut node = Node::with_memory(&store, Some(seconds(5)), 640 << 20);
+        for ids in (0..16).map(|file| file * 1_000..(file + 1) * 1_000) {
+            let values = ids.clone().map(|id| (dice(id) % 1_000_000) as f64 / divisor);
+            let batch = rows_at(ids, |id| Some(SPRING + id));
+            let mut columns = batch.columns().to_vec();
+            columns[3] = Arc::new(Float64Array::from_iter_values(values));
+            node.write(&RecordBatch::try_new(batch.schema(), columns).expect("alike")).await;
+        }
+        node.begin_upkeep();
+        node.until_tidy(seconds(120)).await;
+
+        let snapshot = node.snapshot().await;
+        let [file] = Vec::from_iter(snapshot.files())[..] else { panic!("they are not merged") };
+        let reader =
+            ParquetMetaDataReader::new().with_offset_index_policy(PageIndexPolicy::Required);
+        let footer = reader.parse_and_finish(&store.contents(&file.key)[&file.key]).expect("sound");
+        let has_dictionary = footer.row_group(0).column(3).dictionary_page_offset().is_some();
+        let pages = footer.offset_index().expect("it was asked for")[0][3].page_locations().len();
+        assert_eq!((has_dictionary, pages), (divisor == 100.0, 4));
+    }
 }
 
 #[tokio::test(start_paused = true)]
