@@ -1,7 +1,8 @@
 //! Finding the head of the ledger, at a cost that does not depend on how long the node was idle.
 //!
 //! 1. The reader starts from the state that it last saw. If it has likely missed many versions, it takes the
-//!    state in the [manifest list](super::manifest_list) instead, or failing that a checkpoint.
+//!    state in the [manifest list](super::manifest_list) instead, or failing that a checkpoint. If that
+//!    guess is from long ago, a query's reader asks for the list beside step 2.
 //! 2. It asks at once for the versions that it expects, for a few more, and for the [witnesses](super::losses).
 //!    The first empty slot is the end. That GET was sent after the question was asked, so the state has every
 //!    write that was acknowledged before it, on any node.
@@ -20,7 +21,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared, try_join_all}
 use super::losses::{Care, End, LONGEST_PROBED_HOLE, Reading};
 use super::manifest_list::LISTED_EVERY_VERSIONS;
 use super::old_manifests::fetch_all;
-use super::{Ledger, MOST_READ_AHEAD, Position, Prefetcher, State};
+use super::{Files, Ledger, MOST_READ_AHEAD, Position, Prefetcher, State};
 use crate::recovery::bulk::unless_damaged;
 use crate::{Result, Version};
 
@@ -84,7 +85,8 @@ impl Known {
         let (pace, idle) = (self.state.pace, now - self.at);
         let had_stopped = self.at - self.written_at > STOPPED_AFTER.max(pace * 5);
         let expected = if had_stopped { 0 } else { idle.div_duration_f64(pace) as u64 };
-        Start { state: self.state.clone(), expected, may_skip: idle > LIST_DELAY * 2 }
+        let (may_skip, is_old) = (idle > LIST_DELAY * 2, idle > STOPPED_AFTER);
+        Start { state: self.state.clone(), expected, may_skip, is_old }
     }
 }
 
@@ -95,6 +97,15 @@ struct Start {
     expected: u64,
     /// Whether the manifest list may be further on.
     may_skip: bool,
+    /// Whether `expected` rests on what the table did so long ago that it may be far too few.
+    is_old: bool,
+}
+
+impl Start {
+    /// From a `state` that no manifest list is known to be ahead of.
+    fn without_list(state: Arc<State>, expected: u64) -> Start {
+        Start { state, expected, may_skip: false, is_old: false }
+    }
 }
 
 /// The readings that queries share.
@@ -173,19 +184,30 @@ impl Ledger {
         // that these GETs miss.
         *self.shared_readings.lock() = SharedReadings { upcoming: None, began_at: Some(env.now()) };
         let start = start?;
-        let prefetch = |keys: Vec<String>| {
-            if let Some(prefetcher) = prefetcher.as_ref().filter(|_| !keys.is_empty()) {
-                prefetcher.prefetch(keys);
+        let read_from = |start| self.catch_up_for_queries(start, &seen, prefetcher.as_deref());
+        // A table that was quiet may have become busy, which the first round would only reveal. So the list is
+        // asked for beside that round, and the reading begins anew from there if that is beyond the round's versions.
+        let doubted = start.is_old.then(|| start.state.clone()).filter(|it| it.is_worth_listing());
+        let (began, expected) = (env.now(), start.expected);
+        let far_ahead = async {
+            if let Some(state) = doubted
+                && let Ok(Some(listed)) = self.start_from_list(&state).await
+                && listed.state.next.0 > state.next.0 + expected + expected / 2 + FEW
+            {
+                return listed;
             }
+            std::future::pending().await
         };
-        prefetch(start.state.likely_new_files(&seen, start.expected, self.bucket.is_near()));
-        let at_start = start.state.files.clone();
-        let read = self.catch_up(start, FloorCheck::Later, Care::Thorough).await;
+        let read = tokio::select! {
+            biased;
+            listed = far_ahead => {
+                self.dismiss_listing_since(began);
+                Box::pin(read_from(listed)).await
+            }
+            read = read_from(start) => read,
+        };
         self.shared_readings.lock().began_at = None;
         let (state, unchecked) = read?;
-        if !self.bucket.is_near() {
-            prefetch(state.newly_merged_files(&at_start));
-        }
         let check = unchecked.map(|(start, end)| {
             let (this, state, at) = (self.clone(), state.clone(), end.asked_at);
             let check = self.bucket.spawn(async move {
@@ -199,6 +221,27 @@ impl Ledger {
             check.boxed().shared()
         });
         Ok((state, Doubt(check)))
+    }
+
+    /// Reads to the end from `start`, and tells `prefetcher` of the new files that are not among those `seen`.
+    async fn catch_up_for_queries(
+        &self,
+        start: Start,
+        seen: &Files,
+        prefetcher: Option<&dyn Prefetcher>,
+    ) -> Result<(Arc<State>, Option<Unchecked>)> {
+        let prefetch = |keys: Vec<String>| {
+            if let Some(prefetcher) = prefetcher.filter(|_| !keys.is_empty()) {
+                prefetcher.prefetch(keys);
+            }
+        };
+        prefetch(start.state.likely_new_files(seen, start.expected, self.bucket.is_near()));
+        let at_start = start.state.files.clone();
+        let (state, unchecked) = self.catch_up(start, FloorCheck::Later, Care::Thorough).await?;
+        if !self.bucket.is_near() {
+            prefetch(state.newly_merged_files(&at_start));
+        }
+        Ok((state, unchecked))
     }
 
     /// Waits until some reader has a state that is only a few versions behind the head. It makes no request.
@@ -223,11 +266,7 @@ impl Ledger {
         let known = self.known.lock().clone();
         let Some(Known { state, at, .. }) = known else { return self.first_start().await };
         let expected = if env.since(at) > LISTED_WITHIN { FEW } else { MOST_WORTH_READING };
-        Ok(self.start_from_list(&state).await?.unwrap_or(Start {
-            state,
-            expected,
-            may_skip: false,
-        }))
+        Ok(self.start_from_list(&state).await?.unwrap_or(Start::without_list(state, expected)))
     }
 
     async fn first_start(&self) -> Result<Start> {
@@ -241,11 +280,11 @@ impl Ledger {
         if let Some(version) = last.filter(|&it| it == self.known_floor() && it.0 < MOST_READ_AHEAD)
             && let Some(state) = Box::pin(self.checkpoint_if_sound(version)).await?
         {
-            return Ok(Start { state, expected: FEW, may_skip: false });
+            return Ok(Start::without_list(state, FEW));
         }
         Ok(match self.checkpoint_well_after(&empty, last).await? {
-            Some(state) => Start { state, expected: MOST_READ_AHEAD, may_skip: false },
-            None => Start { state: empty, expected: FEW, may_skip: false },
+            Some(state) => Start::without_list(state, MOST_READ_AHEAD),
+            None => Start::without_list(empty, FEW),
         })
     }
 
@@ -259,7 +298,8 @@ impl Ledger {
         let Some(listed) = listed else { return Ok(None) };
         let now = self.bucket.env().now();
         let lag = LIST_DELAY + listed.pace * LISTED_EVERY_VERSIONS as u32 / 2;
-        Ok(Some(Start { may_skip: false, ..self.learn(listed, now.earlier_by(lag)).start(now) }))
+        let Start { state, expected, .. } = self.learn(listed, now.earlier_by(lag)).start(now);
+        Ok(Some(Start::without_list(state, expected)))
     }
 
     /// The listed state for a node that opens the table. A power cut harms the newest objects, so that node also
@@ -286,7 +326,7 @@ impl Ledger {
 
     async fn catch_up(
         &self,
-        Start { state: mut base, mut expected, mut may_skip }: Start,
+        Start { state: mut base, mut expected, mut may_skip, .. }: Start,
         check: FloorCheck,
         care: Care,
     ) -> Result<(Arc<State>, Option<Unchecked>)> {

@@ -314,6 +314,11 @@ impl Ledger {
         self.witnesses.lock().listing.take_if(|listing| listing.began == asked.at);
     }
 
+    /// The same for a reader that set out at `began`, and has been dropped.
+    pub(super) fn dismiss_listing_since(&self, began: Moment) {
+        self.witnesses.lock().listing.take_if(|listing| listing.began >= began);
+    }
+
     /// How far the ledger reaches past a hole at `version`, by the next few slots and by a listing that serves a
     /// question `asked_at` that moment. `under_way` are reads of the slots from the second after `version` on.
     async fn sought_reach(

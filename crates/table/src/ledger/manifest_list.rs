@@ -49,7 +49,7 @@ pub(super) struct ManifestList {
 
 impl State {
     /// A shorter ledger is read in a round or two.
-    fn is_worth_listing(&self) -> bool {
+    pub(super) fn is_worth_listing(&self) -> bool {
         self.next.0 >= MOST_READ_AHEAD
     }
 

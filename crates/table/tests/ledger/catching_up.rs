@@ -101,6 +101,21 @@ async fn a_quiet_table_takes_one_round_however_long_ago_it_was_read() -> Result<
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_table_that_was_last_seen_to_be_slow_and_is_now_busy_takes_two_rounds() -> Result<()> {
+    let (_store, writer, reader) = farm("1 day").await;
+    write(&writer, 0..64).await?;
+    for batch in 64..72 {
+        write(&writer, batch..batch + 1).await?;
+        sleep(seconds(10)).await;
+    }
+    ask(&reader).await?;
+    write(&writer, 72..92).await?;
+    let (snapshot, rounds, _) = ask(&reader).await?;
+    assert_eq!((snapshot.files().len(), rounds), (92, 2));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn queries_share_a_reading_only_if_it_has_yet_to_ask_for_versions() -> Result<()> {
     let (_store, writer, reader) = farm("1 day").await;
     write(&writer, 0..5).await?;
