@@ -7,6 +7,9 @@
 //!
 //! A node that has been idle needs one or two round trips to come by such a state. But the large files in the
 //! state that it last read are nearly all still there. So it plans against that at once too, and fetches their pages.
+//!
+//! Planning runs the small parts of a query one after another, and only then comes to the large table. So the files
+//! that [nearly any plan has](surely_read) are opened without waiting for it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,14 +17,15 @@ use std::sync::Arc;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_exec::runtime::{Account, Traffic};
+use apiary_exec::scan::ScanFile;
 use apiary_exec::wire::Held;
 use apiary_planner::catalog::LargeFilesOnly;
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Statement, Views};
 use apiary_planner::summary::packs::latest_rows_of;
-use apiary_table::{Snapshot, TableName, Tables};
+use apiary_table::{Checksums, Snapshot, TableName, Tables};
 use futures::FutureExt;
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::query::Query;
@@ -32,6 +36,11 @@ use crate::worker::{Call, Client, Context, Session, Worker};
 const LONGEST_SQL_BYTES: usize = 4 << 10;
 /// A worker with more statements than this has no processor to spare. A dashboard's panels count three times each.
 const MOST_RUNNING_PER_THREAD: usize = 4;
+/// A table within both of these is fetched whole in the time of one request.
+const SMALL_TABLE_FILES: usize = 8;
+const SMALL_TABLE_BYTES: u64 = 256 << 10;
+/// Compaction leaves fewer new files than this without summaries, unless it is behind.
+const MOST_NEW_FOOTERS: usize = 8;
 
 /// Reads ahead for `request`, while somebody else reads the ledgers of the tables with these `names`. Dropping
 /// this stops the planning, and leaves the reads that are under way for the query to take over.
@@ -108,8 +117,25 @@ impl Call for ReadAhead {
             }
             Ok(())
         };
-        permit.run(open_files).await
+        let reader = Arc::clone(&resources.reader);
+        // The plan of one table comes to its files at once, and knows better which they are.
+        let joined = snapshots.iter().filter(|_| snapshots.len() > 1);
+        let files = Vec::from_iter(joined.flat_map(|it| surely_read(it, are_old)));
+        let footers = async move { join_all(files.iter().map(|file| reader.footer(file))).await };
+        permit.run(async move { tokio::join!(biased; footers, open_files).1 }).await
     }
+}
+
+/// The files of a small table. Of another that `is_old` none, and otherwise the newest that have no summaries and
+/// whose pages can be asked for only once their footers have come.
+fn surely_read(snapshot: &Snapshot, is_old: bool) -> Vec<ScanFile> {
+    if snapshot.files().len() <= SMALL_TABLE_FILES && snapshot.size_bytes() <= SMALL_TABLE_BYTES {
+        return snapshot.files().map(|file| ScanFile::from(&**file)).collect();
+    }
+    let paged = snapshot.newest_files().filter(|file| {
+        !is_old && file.size_bytes > Checksums::READ_WHOLE_BYTES && file.summaries().is_none()
+    });
+    paged.take(MOST_NEW_FOOTERS).map(|file| ScanFile::from(&**file)).collect()
 }
 
 /// Has the worker read the index of each table's packs, and puts the packs' latest rows on the card. Nearly every

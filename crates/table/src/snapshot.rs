@@ -81,6 +81,11 @@ impl Snapshot {
         self.state.files.values_among(chosen)
     }
 
+    /// The files that have been added since the manifests were made, from the newest.
+    pub fn newest_files(&self) -> impl Iterator<Item = &Arc<DataFile>> {
+        self.state.files.added().rev()
+    }
+
     /// Whether the table is so large that the manifests of its older files are fetched only when they are needed.
     pub fn has_old_files(&self) -> bool {
         self.state.files.len() > RECENT_FILES

@@ -50,6 +50,41 @@ async fn on_a_distant_store_the_files_of_a_query_are_opened_before_the_head_is_f
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_distant_store_new_files_are_opened_without_waiting_for_the_small_parts_of_a_query() {
+    let store = store();
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    let statements = [
+        "CREATE TABLE t (n BIGINT, x DOUBLE)",
+        "INSERT INTO t SELECT n, sin(n) FROM range(120000) AS numbers(n)",
+        "CREATE TABLE wanted (n BIGINT)",
+        "INSERT INTO wanted VALUES (0), (7)",
+    ];
+    writer.run(&statements).await;
+    for name in ["t", "wanted"] {
+        reader.tables.snapshot(&TableName::parse(name).unwrap()).await.unwrap();
+    }
+    let distant = Duration::from_millis(100);
+    store.set_profile(Profile { median: distant, p99: distant, ..Profile::default() });
+    try_join_all((0..64).map(|_| reader.bucket.get("nothing"))).await.unwrap();
+
+    let (fetched, mut fetches) = mpsc::unbounded_channel();
+    reader.link.hold_back(move |_, key| {
+        if key.starts_with("tables/t/data/") {
+            fetched.send(()).ok();
+        }
+        key.contains("/_delta_log/") || key.starts_with("tables/wanted/data/")
+    });
+    let opened = async {
+        let opened = reader.bucket.env().timeout(Duration::from_secs(8), fetches.recv()).await;
+        reader.link.heal();
+        opened
+    };
+    let ask = reader.ask("SELECT count(x) FROM t WHERE n IN (SELECT n FROM wanted WHERE n > 1)");
+    let (answer, opened) = tokio::join!(ask, opened);
+    assert_eq!((answer.unwrap(), opened), (vec!["1".to_owned()], Some(Some(()))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_fetches_an_old_manifest_only_if_it_may_have_its_rows() {
     let store = store();
     let writer = Node::start(&store);

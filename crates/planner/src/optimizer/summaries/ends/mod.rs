@@ -181,7 +181,7 @@ impl Search {
         }
         let (column, place) = self.series().unzip();
         let columns = [ident(FIRST), ident(LAST)].into_iter().chain(place.map(key_name).map(ident));
-        let groups = self.grouped(table, [])?.project(columns)?;
+        let groups = self.grouped(table, [], [])?.project(columns)?;
         let Some(groups) = from_rollups(planning, packs, groups, MOST_GROUPS).await? else {
             return Ok(None);
         };
@@ -219,9 +219,10 @@ impl Search {
             .partition_by((0..self.keys.len()).map(|index| ident(key_name(index))).collect())
             .order_by(vec![ident(LAST).sort(self.ends.first, false)])
             .window_frame(WindowFrame::new(Some(true)));
-        let days = (self.grouped(table, [self.day()])?.window([so_far.build()?.alias(SO_FAR)])?)
-            .filter((ident(SO_FAR) - ident(ROWS)).lt(lit(wanted)))?
-            .filter(ident(ROWS).gt(lit(0i64)))?;
+        let days =
+            (self.grouped(table, [self.day()], [])?.window([so_far.build()?.alias(SO_FAR)])?)
+                .filter((ident(SO_FAR) - ident(ROWS)).lt(lit(wanted)))?
+                .filter(ident(ROWS).gt(lit(0i64)))?;
         let Some(batch) = from_rollups(planning, packs, days, MOST_DAYS).await? else {
             return Ok(None);
         };
@@ -268,7 +269,11 @@ impl Search {
         let starts = times.of_any_series().ranges().iter().map(|range| range.start).collect();
         let stretch = snap(column_of_table(self.time.name()), starts);
         let (rows, _) = self.rows_at(&planning.state, times)?;
-        let days = self.grouped(rows.alias(TABLE)?, [self.day(), stretch])?;
+        // The query will read these rows in any case, so its other columns are fetched in the same round.
+        let columns = self.trace.scan.projected_schema.fields().iter().enumerate();
+        let others = columns
+            .map(|(index, it)| count(column_of_table(it.name())).alias(format!("{ROWS}{index}")));
+        let days = self.grouped(rows.alias(TABLE)?, [self.day(), stretch], others)?;
         let plan = session::optimize_again(&planning.state, days.build()?)?;
         let Some(batch) = planning.rows_if_light(plan, MOST_GROUPS / 2).await? else {
             return Ok(HashMap::new());
@@ -311,18 +316,21 @@ impl Search {
         times.rows(session, (&self.trace, &self.time), "rollups find the first or last rows")
     }
 
-    /// The span and count of the `rows` of each group, which `more` keys divide further.
+    /// The span and count of the `rows` of each group, which `more` keys divide further, and any `other` aggregates.
     fn grouped(
         &self,
         rows: LogicalPlanBuilder,
         more: impl IntoIterator<Item = Expr>,
+        other: impl IntoIterator<Item = Expr>,
     ) -> Result<LogicalPlanBuilder> {
         let time = || column_of_table(self.time.name());
         let counted = self.counted.clone().map_or_else(time, Expr::from);
         let keys = self.keys.iter().cloned().chain(more).enumerate();
         rows.filter(self.filter.clone())?.aggregate(
             keys.map(|(index, key)| key.alias(key_name(index))),
-            [min(time()).alias(FIRST), max(time()).alias(LAST), count(counted).alias(ROWS)],
+            [min(time()).alias(FIRST), max(time()).alias(LAST), count(counted).alias(ROWS)]
+                .into_iter()
+                .chain(other),
         )
     }
 

@@ -66,7 +66,8 @@ impl Search {
         let filter = conjunction(known.into_iter().cloned()).unwrap_or(lit(true));
         let all = Search { filter, counted: None, ..self.clone() };
         let Some(groups) =
-            from_rollups(planning, packs, all.grouped(all.table()?, [])?, MOST_GROUPS / 8).await?
+            from_rollups(planning, packs, all.grouped(all.table()?, [], [])?, MOST_GROUPS / 8)
+                .await?
         else {
             return Ok(None);
         };
@@ -124,7 +125,7 @@ impl Search {
     ) -> Result<Option<HashMap<Vec<ScalarValue>, Range<i64>>>> {
         let rows = self.rows_at(&planning.state, times)?.0.alias(TABLE)?;
         let has_value = self.counted.clone().map_or(lit(true), |it| Expr::from(it).is_not_null());
-        let groups = self.grouped(LogicalPlanBuilder::filter(rows, has_value)?, [])?.build()?;
+        let groups = self.grouped(LogicalPlanBuilder::filter(rows, has_value)?, [], [])?.build()?;
         let groups = session::optimize_again(&planning.state, groups)?;
         let Some(groups) = planning.rows_if_light(groups, MOST_GROUPS / 8).await? else {
             return Ok(None);
