@@ -71,11 +71,3 @@ pub use upgrade::delete_obsolete_objects;
 pub use upsert::key::DEFAULT_TIME_COLUMN;
 pub use upsert::{OnMatch, Resolver};
 pub use view::{Alert, AlertState, AlertStatus, TableKind, View};
-
-#[doc(hidden)] pub mod tmp {
-use std::collections::BTreeMap;
-thread_local!{ pub static T: std::cell::RefCell<BTreeMap<(u64,u64),[Option<apiary_bucket::Moment>;8]>> = Default::default();
- pub static K: std::cell::Cell<u64> = Default::default(); }
-pub fn k(bit: u64) -> bool { K.get() & bit != 0 }
-pub fn mark(n: apiary_swarm::NodeId, s: apiary_bucket::Slot, i: usize, b: &apiary_bucket::Bucket) { T.with_borrow_mut(|t| { t.entry((n.as_u64(), s.0)).or_default()[i].get_or_insert(b.env().now()); }) }
-}

@@ -216,10 +216,7 @@ impl Committer<'_> {
             ledger.bucket.env().sleep(LEAST_PAUSE.max(ledger.bucket.round_trip() / 2)).await;
             return Ok(true);
         };
-        let mark = |i| commit_requests.iter().for_each(|f: &Found| crate::tmp::mark(f.node, f.slot, i, &ledger.bucket));
-        mark(2);
         let file = self.upload(rows).await?;
-        mark(3);
         entry.changes.extend(file.clone().map(Change::AddFile));
         if let Some(sealing) = self.sealing.take_if(|sealing| sealing.is_finished()) {
             match sealing.await {
@@ -247,7 +244,6 @@ impl Committer<'_> {
             }
             return Ok(false);
         }
-        mark(4);
         self.loss_check.advance(after.position(), checked_until);
         let before = std::mem::replace(&mut self.state, after.clone());
         if self.sealing.is_none() && Sealed::is_due(&after, common.key_sizes()) {

@@ -170,13 +170,9 @@ impl Follower<'_> {
 
         let has_news = entries.iter().any(|entry| entry.concerns(lease.node()));
         if has_news {
-            let mark = |i| entries.iter().flat_map(|e| &e.commit_results).filter(|r| r.node == lease.node()).for_each(|r| crate::tmp::mark(r.node, r.slot, i, &ledger.bucket));
-            mark(5);
-            let care = if crate::tmp::k(2) { Care::Thorough } else { self.care() };
-            if !ledger.check_after(self.unchecked_from, care).await? {
+            if !ledger.is_intact_after(self.unchecked_from).await? {
                 return self.start_afresh().await;
             }
-            mark(6);
             let (next, stamp) =
                 (Version(self.head_hint.next.0 + count), entries.last().map(|it| it.stamp));
             self.unchecked_from = Position { next, stamp };
@@ -201,28 +197,19 @@ impl Follower<'_> {
     /// writers fill a version with too many commit results for it to have a compact header.
     async fn read(&mut self, most: u64) -> Result<Vec<Arc<Entry>>> {
         let Context { ledger, lease, unanswered, .. } = self.context;
-        let (from, care) = (self.head_hint.next, self.care());
+        let from = self.head_hint.next;
         let is_busy = unanswered
             .commit_requests
             .lock()
             .front()
             .is_some_and(|it| it.polling_rate == PollingRate::Busy);
         if self.head_hint.has_many_write_queues() && !is_busy && from >= self.compact_headers_from {
-            match ledger.read_compact_headers(from, most, lease.node(), care).await? {
+            match ledger.read_compact_headers(from, most, lease.node()).await? {
                 Some(entries) => return Ok(entries),
                 None => self.compact_headers_from = Version(from.0 + READ_WHOLE),
             }
         }
-        ledger.read_with(from, most, care).await
-    }
-
-    fn care(&self) -> Care {
-        let Context { ledger, unanswered, .. } = self.context;
-        let sent_at = unanswered.commit_requests.lock().front().map(|it| it.sent_at);
-        let waited = sent_at.map(|at| ledger.bucket.env().since(at)).unwrap_or_default();
-        let from = if crate::tmp::k(32) { 600 } else { 1000 };
-        let is_late = (Duration::from_millis(from)..Duration::from_secs(3)).contains(&waited);
-        if crate::tmp::k(1) && is_late { Care::Thorough } else { Care::Usual }
+        ledger.read(from, most).await
     }
 
     /// When our oldest commit request should have its commit result. `None` unless it is from a steady

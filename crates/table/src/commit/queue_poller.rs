@@ -279,7 +279,7 @@ impl WriteQueues {
         let Shared { bucket, table, listing, .. } = &*self.shared;
         let mut must_show = std::mem::take(&mut listing.lock().must_show);
         must_show.retain(|(_, read)| bucket.env().since(*read) < KEPT_FOR / 2);
-        let lines = if crate::tmp::k(16) { bucket.urgent() } else { bucket.clone() }.list(&table.write_queues_prefix()).await?;
+        let lines = bucket.list(&table.write_queues_prefix()).await?;
         let shown: BTreeSet<_> = lines
             .iter()
             .filter_map(|line| TableName::parse_commit_request_key(&line.key))
@@ -350,7 +350,6 @@ impl Shared {
             )),
             Probed::HandedOver(commit_request) => commit_request,
         };
-        crate::tmp::mark(node, slot, 1, &self.bucket);
         let is_fence = *commit_request == CommitRequest::Fence;
         let queued =
             (Found { node, slot, commit_request }, room.expect("the semaphore is never closed"));
@@ -378,9 +377,7 @@ impl Shared {
                 return Some((slot, Probed::HandedOver(commit_request)));
             }
             let key = self.table.commit_request_key(node, slot);
-            let is_there = slot < write_queue.clues.lock().filled_below;
-            let bucket = if crate::tmp::k(4) && is_there || crate::tmp::k(8) { self.bucket.urgent() } else { self.bucket.clone() };
-            let mut object = bucket.get(&key).await.ok()??;
+            let mut object = self.bucket.get(&key).await.ok()??;
             if super::envelope::open(&object.bytes).is_none() {
                 // The reply may have been garbled on its way.
                 object = self.bucket.get(&key).await.ok()??;

@@ -343,7 +343,6 @@ impl Context {
         let key = self.ledger.table.commit_request_key(node, slot);
         let bytes =
             commit_request.encode(&key).expect("requests that passed their checks can be encoded");
-        crate::tmp::mark(node, slot, 0, bucket);
         self.unanswered.commit_requests.lock().push_back(Outstanding {
             slot,
             commit_request: commit_request.clone(),

@@ -136,7 +136,7 @@ impl Ledger {
         self.check_after(start, Care::Usual).await
     }
 
-    pub(crate) async fn check_after(&self, start: Position, care: Care) -> Result<bool> {
+    async fn check_after(&self, start: Position, care: Care) -> Result<bool> {
         let is_intact = async {
             match care {
                 Care::Usual => self.is_intact_from(start.next).await,

@@ -213,13 +213,9 @@ impl Ledger {
     /// Up to `most` consecutive entries from `from`, asked for all at once. If there are fewer, the
     /// next version did not exist at some time during the call.
     pub(crate) async fn read(&self, from: Version, most: u64) -> Result<Vec<Arc<Entry>>> {
-        self.read_with(from, most, Care::Usual).await
-    }
-
-    pub(crate) async fn read_with(&self, from: Version, most: u64, care: Care) -> Result<Vec<Arc<Entry>>> {
         let versions = (from.0..from.0 + most).map(Version);
         let mut reads: FuturesOrdered<_> =
-            versions.map(|version| self.fetch(version, care)).collect();
+            versions.map(|version| self.fetch(version, Care::Usual)).collect();
         let mut entries = Vec::new();
         while let Some(entry) = reads.next().await.transpose()?.flatten() {
             entries.push(self.remember(entry));
@@ -235,7 +231,6 @@ impl Ledger {
         from: Version,
         most: u64,
         node: NodeId,
-        care: Care,
     ) -> Result<Option<Vec<Arc<Entry>>>> {
         let read = |version| async move {
             let recent = self.recent_entries.lock().get(&version).cloned();
@@ -244,7 +239,7 @@ impl Ledger {
             }
             let key = self.table.version_key(version);
             let opening =
-                self.bucket_for(care).get_range(&key, 0..Entry::COMPACT_HEADER_WITHIN_BYTES).await?;
+                self.bucket.get_range(&key, 0..Entry::COMPACT_HEADER_WITHIN_BYTES).await?;
             Ok(opening
                 .map(|it| Entry::from_compact_header(&key, version, &it.bytes, node).map(Arc::new)))
         };

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use crate::farm::{readings, seconds};
 
 const BOARDS_PER_SHED: usize = 17;
-const WRITES_PER_SECOND: u32 = 7;
+const WRITES_PER_SECOND: u32 = 50;
 /// A client that has this many seconds of writes unanswered sends no more.
 const MOST_UNANSWERED: Duration = seconds(30);
 const OUTAGE_BEGINS: Duration = seconds(30);
@@ -156,11 +156,6 @@ impl Run {
         println!(
             "median {median:.1?}, p99 {p99:.1?}, longest {longest:.1?}, cleared after {cleared_after:.1?}; {down:.1} MB/s down a link, {up:.2} up"
         );
-        let mut all: Vec<Vec<Duration>> = apiary_table::tmp::T.take().into_values().filter_map(|m| { let m: Vec<_> = m[..7].iter().copied().collect::<Option<_>>()?; (m[0] - began > seconds(15)).then(|| m.windows(2).map(|w| w[1] - w[0]).collect()) }).collect();
-        all.sort_by_key(|d| d.iter().sum::<Duration>());
-        let mean = |s: &[Vec<Duration>]| Vec::from_iter((0..6).map(|i| s.iter().map(|d| d[i].as_millis()).sum::<u128>() / s.len() as u128));
-        let n = all.len();
-        println!("K={} jobs={} n={n} p50 {median:.2?} p95 {:.2?} p99 {p99:.2?} find,wait,upload,claim,see,check {:?} tail {:?} gets/write {:.1}", apiary_table::tmp::K.get(), self.has_jobs, waits[waits.len()*95/100], mean(&all), mean(&all[n*96/100..]), store.usage().gets as f64 / writes.len() as f64);
         Waits { p99, cleared_after }
     }
 }
@@ -181,11 +176,4 @@ async fn the_backlog_of_a_minutes_outage_clears_within_seconds_beside_scans_and_
             .waits()
             .await;
     assert!(waits.cleared_after < seconds(15));
-}
-
-#[tokio::test(start_paused = true)]
-async fn tmp_knobs() {
-    let v = |n| std::env::var(n).unwrap().parse::<u64>().unwrap();
-    apiary_table::tmp::K.set(v("K"));
-    Run { seed: v("S"), sheds: 2, has_jobs: v("J") == 1, outage: Duration::ZERO, length: seconds(v("L")) }.waits().await;
 }
