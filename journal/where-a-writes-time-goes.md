@@ -37,3 +37,18 @@ Each sends some reads twice, as a query's are. These are single runs of 944 writ
 
 **None reaches 2 s, and none was kept.** The best takes a tenth off for seven to nine more GETs a write, which is $200 to $280 a month for 300 writers, on a bill that is already missed.
 We had guessed that the tail was a few slow requests. Most of it seems to be the sheds' queues, in which a copy waits just as long. So shorter queues beside scans are the thing to try.
+
+## A committer on a full uplink
+
+On 70 boards of separate machines, writes once waited 50 s while shuffles filled the committer's uplink. A full queue is shared out by connection, and the committer's one got 38 kB/s, just less than the farm wrote.
+The simulated sheds show the same if every board makes three unpaced uploads for 40 s, beside 50 writes a second. The commit "Try uploading a backlog as eight files at once" has that test, and these changes. Each figure is one run.
+
+| once a small version has been slow to upload | p99, s |
+| --- | --- |
+| nothing changes | 34.0 |
+| its rows go as eight files at once | 28.8 |
+| and a version grows up to 1 MiB while they take under 1 s | 26.5 |
+| or up to 2 MiB while they take under 1.5 s | 27.1 |
+
+**It was removed.** An upload fell from 4.4 s to about 1.2, but versions still came 3 to 4 s apart. We take the rest for the version itself, which has each write's key and result, and is one object on one connection.
+The cure is to keep the uplink from filling.

@@ -13,7 +13,6 @@ use std::time::Duration;
 use apiary_bucket::{Moment, Task};
 use apiary_swarm::{LeaseLost, NodeId};
 use arrow::array::RecordBatch;
-use futures::future::try_join_all;
 use tokio::sync::mpsc;
 
 use super::commit_request::Operation;
@@ -52,9 +51,6 @@ const LEAST_PAUSE: Duration = Duration::from_millis(2);
 const LEAST_LOAD_BYTES: usize = 256 << 10;
 const MOST_LOAD_BYTES: usize = 8 << 20;
 const QUICK_UPLOAD: Duration = Duration::from_millis(400);
-/// A full uplink is shared out by connection, and one of fifty gets less than a farm writes. So a backlog that goes
-/// slowly even in small versions is uploaded as this many files at once.
-const FILES_WHEN_CROWDED: usize = 8;
 
 struct Committer<'a> {
     context: &'a Context,
@@ -73,8 +69,6 @@ struct Committer<'a> {
     overlapping: Vec<Member>,
     sealing: Option<Task<Result<Sealed>>>,
     load_bytes: usize,
-    /// Whether a small version of the present backlog has been slow to upload.
-    is_crowded: bool,
     last_round: Option<Moment>,
     /// Ends the name of each file of small batches, so that readers can guess the next. The names differ in
     /// their version, since a committer stops after any version that it does not know itself to have won.
@@ -138,7 +132,6 @@ pub(crate) async fn run_committer(
         overlapping: Vec::new(),
         sealing: None,
         load_bytes: LEAST_LOAD_BYTES * 2,
-        is_crowded: false,
         last_round: None,
         file_nonce: context.ledger.bucket.env().random_u64(),
     };
@@ -223,8 +216,8 @@ impl Committer<'_> {
             ledger.bucket.env().sleep(LEAST_PAUSE.max(ledger.bucket.round_trip() / 2)).await;
             return Ok(true);
         };
-        let files = self.upload(rows).await?;
-        entry.changes.extend(files.iter().cloned().map(Change::AddFile));
+        let file = self.upload(rows).await?;
+        entry.changes.extend(file.clone().map(Change::AddFile));
         if let Some(sealing) = self.sealing.take_if(|sealing| sealing.is_finished()) {
             match sealing.await {
                 Ok(sealed) if self.state.condemns(sealed.id()) => {}
@@ -235,19 +228,19 @@ impl Committer<'_> {
                 Err(error) => tracing::warn!(table = %ledger.table, %error, "cannot seal keys"),
             }
         }
-        self.state.fetch(&self.state.manifests_around(files.iter().map(|it| &it.path))).await?;
+        self.state.fetch(&self.state.manifests_around(file.iter().map(|it| &it.path))).await?;
         let entry = Arc::new(entry);
         let after = Arc::new(self.state.after(&entry)?);
 
         let Some(checked_until) = self.loss_check.passes().await? else {
-            data_file::discard(&ledger.bucket, &ledger.table, &files).await;
+            data_file::discard(&ledger.bucket, &ledger.table, file.as_slice()).await;
             return Ok(false);
         };
 
-        // After an error the version may be ours all the same, so the files must stay.
+        // After an error the version may be ours all the same, so the file must stay.
         if !ledger.claim(&entry).await? {
-            if !files.is_empty() && ledger.is_intact_from(entry.version).await? {
-                data_file::discard(&ledger.bucket, &ledger.table, &files).await;
+            if file.is_some() && ledger.is_intact_from(entry.version).await? {
+                data_file::discard(&ledger.bucket, &ledger.table, file.as_slice()).await;
             }
             return Ok(false);
         }
@@ -373,54 +366,28 @@ impl Committer<'_> {
         admitted
     }
 
-    /// Writes everybody's small batches, as one file unless the uplink is crowded.
-    async fn upload(&mut self, rows: Vec<RecordBatch>) -> Result<Vec<Add>> {
+    /// Writes everybody's small batches as one file.
+    async fn upload(&mut self, rows: Vec<RecordBatch>) -> Result<Option<Add>> {
         let Context { ledger, lease, common, .. } = self.context;
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let Some(definition) = self.state.definition.as_ref().filter(|_| !rows.is_empty()) else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let bytes: usize = rows.iter().map(super::commit_request::batch_bytes).sum();
-        // The limit grows while the uplink is shared out, so it cannot say whether the backlog has gone.
-        self.is_crowded &= bytes > LEAST_LOAD_BYTES / 2;
-        let (started, nonce) = (env.now(), self.file_nonce);
+        let started = env.now();
+        let file = FileBuilder::for_table(definition)?.push(rows, bucket).await?;
         let origin = Origin { node: lease.node(), base_version: self.state.next };
-        let upload = |(number, rows): (u64, Vec<RecordBatch>)| async move {
-            let file = FileBuilder::for_table(definition)?.push(rows, bucket).await?;
-            let path = TableName::new_file_path(origin, nonce.wrapping_add(number));
-            let (add, ranges) = file.upload_as(bucket, &ledger.table, path).await?;
-            if let Some((key, ranges)) = definition.row_key().zip(ranges) {
-                let file_key = ledger.table.file_key(&add.path);
-                common.key_ranges().insert(&file_key, &key, Arc::new(ranges));
-            }
-            Result::Ok(add)
-        };
-        let count =
-            if self.is_crowded && std::env::var("ONE").is_err() { FILES_WHEN_CROWDED } else { 1 };
-        let parts = Vec::from_iter(rows.chunks(rows.len().div_ceil(count)).map(<[_]>::to_vec));
-        drop(rows);
-        let files = try_join_all((0..).zip(parts).map(upload)).await?;
-        if bytes > self.load_bytes / 2 {
-            self.adjust_load(env.since(started).saturating_sub(bucket.round_trip()));
+        let path = TableName::new_file_path(origin, self.file_nonce);
+        let (add, ranges) = file.upload_as(bucket, &ledger.table, path).await?;
+        if let Some((key, ranges)) = definition.row_key().zip(ranges) {
+            common.key_ranges().insert(&ledger.table.file_key(&add.path), &key, Arc::new(ranges));
         }
-        Ok(files)
-    }
-
-    /// Sets the limit for the next version, by how long the rows of a full one `took` to upload.
-    fn adjust_load(&mut self, took: Duration) {
-        let knob = |name, or: usize| std::env::var(name).map_or(or, |it| it.parse().unwrap());
-        let crowded_bytes = knob("CAP", 1024) << 10;
-        let (is_quick, limit) = (took < QUICK_UPLOAD, self.load_bytes);
-        let grows = is_quick || self.is_crowded && took < Duration::from_millis(knob("Q", 1000) as u64);
-        self.is_crowded = match self.is_crowded {
-            true => !(is_quick && limit >= crowded_bytes),
-            false => {
-                !is_quick && limit <= 2 * LEAST_LOAD_BYTES && !self.context.ledger.bucket.is_near()
-            }
-        };
-        let most_bytes = if self.is_crowded { crowded_bytes } else { MOST_LOAD_BYTES };
-        let adjusted = if grows { limit * 2 } else { limit * 3 / 4 };
-        self.load_bytes = adjusted.clamp(LEAST_LOAD_BYTES, most_bytes);
-        if std::env::var("V").is_ok() { println!("{} {:?} v{} took {took:.1?} limit {} -> {} {}", self.context.lease.node(), self.context.ledger.bucket.store_time().time(), self.state.next, limit >> 10, self.load_bytes >> 10, self.is_crowded); }
+        if bytes > self.load_bytes / 2 {
+            let took = env.since(started).saturating_sub(bucket.round_trip());
+            let adjusted =
+                if took < QUICK_UPLOAD { self.load_bytes * 2 } else { self.load_bytes * 3 / 4 };
+            self.load_bytes = adjusted.clamp(LEAST_LOAD_BYTES, MOST_LOAD_BYTES);
+        }
+        Ok(Some(add))
     }
 }

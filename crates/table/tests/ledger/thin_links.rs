@@ -20,18 +20,10 @@ const WRITES_PER_SECOND: u32 = 50;
 const MOST_UNANSWERED: Duration = seconds(30);
 const OUTAGE_BEGINS: Duration = seconds(30);
 
-/// What every board does beside writing.
-#[derive(Clone, Copy)]
-enum Beside {
-    Jobs,
-    /// Three uploads that do not give way, for 40 s.
-    UnpacedUploads,
-}
-
 struct Run {
     seed: u64,
     sheds: usize,
-    beside: Beside,
+    has_jobs: bool,
     outage: Duration,
     length: Duration,
 }
@@ -92,16 +84,6 @@ async fn run_worker(store: &SimStore, site: &Site, node: &Bucket) {
     }
 }
 
-async fn upload_unpaced(store: &SimStore, site: &Site) {
-    let ((bucket, link), output) = (store.connect(), Bytes::from(vec![1; 400_000]));
-    link.join(site);
-    store.env().sleep(seconds(10)).await;
-    let upload = async |_| loop {
-        bucket.put("out", output.clone()).await.ok();
-    };
-    store.env().timeout(seconds(40), join_all((0..3).map(upload))).await;
-}
-
 impl Run {
     async fn waits(self) -> Waits {
         let store = &SimStore::new(self.seed, Profile::rural());
@@ -146,16 +128,12 @@ impl Run {
         let numbers = (0..self.length.as_secs() as u32 * WRITES_PER_SECOND)
             .filter(|&it| !(OUTAGE_BEGINS + MOST_UNANSWERED..back_after).contains(&sent_after(it)));
         let writes = Vec::from_iter(numbers.map(write));
-        let _workers = Vec::from_iter(boards.iter().map(|(tables, site)| {
-            let (store, site, node) =
-                (store.clone(), (*site).clone(), tables.member().bucket().clone());
-            env.spawn(async move {
-                match self.beside {
-                    Beside::Jobs => run_worker(&store, &site, &node).await,
-                    Beside::UnpacedUploads => upload_unpaced(&store, &site).await,
-                }
-            })
-        }));
+        let _workers =
+            Vec::from_iter(boards.iter().filter(|_| self.has_jobs).map(|(tables, site)| {
+                let (store, site, node) =
+                    (store.clone(), (*site).clone(), tables.member().bucket().clone());
+                env.spawn(async move { run_worker(&store, &site, &node).await })
+            }));
         if !self.outage.is_zero() {
             env.sleep(OUTAGE_BEGINS).await;
             store.set_profile(Profile { throttled: 1.0, ..Profile::rural() });
@@ -184,30 +162,18 @@ impl Run {
 
 #[tokio::test(start_paused = true)]
 async fn writes_stay_quick_beside_scans_and_shuffles_on_every_board() {
-    let waits = Run {
-        seed: 0,
-        sheds: 2,
-        beside: Beside::Jobs,
-        outage: Duration::ZERO,
-        length: seconds(120),
-    }
-    .waits()
-    .await;
+    let waits =
+        Run { seed: 0, sheds: 2, has_jobs: true, outage: Duration::ZERO, length: seconds(120) }
+            .waits()
+            .await;
     assert!(waits.p99 < Duration::from_millis(3_400));
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_backlog_of_a_minutes_outage_clears_within_seconds_beside_scans_and_shuffles() {
     let waits =
-        Run { seed: 0, sheds: 2, beside: Beside::Jobs, outage: seconds(60), length: seconds(120) }
+        Run { seed: 0, sheds: 2, has_jobs: true, outage: seconds(60), length: seconds(120) }
             .waits()
             .await;
     assert!(waits.cleared_after < seconds(15));
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_committer_keeps_up_on_an_uplink_that_fifty_other_connections_fill() {
-    let (beside, outage) = (Beside::UnpacedUploads, Duration::ZERO);
-    let waits = Run { seed: 0, sheds: 2, beside, outage, length: seconds(50) }.waits().await;
-    assert!(waits.p99 < seconds(10));
 }
