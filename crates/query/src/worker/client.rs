@@ -153,6 +153,13 @@ impl Client {
         self.admit_since(self.now(), Queue::Class(class), false).await
     }
 
+    /// Waits for a permit in place of one that the attempt has given up. An attempt that began alone goes on alone,
+    /// or the death of its worker could never show that it is too large.
+    pub(crate) async fn admit_again(&self) -> Result<Permit> {
+        let class = if self.0.state.lock().is_alone { Class::Alone } else { Class::Light };
+        self.admit(class).await
+    }
+
     /// Gives the `attempt` at `sql` a permit of `class`. A light one that is cut short, in the fast path
     /// admission class or for planning too long, is started again when its turn has come.
     pub(crate) async fn serve<T, F>(

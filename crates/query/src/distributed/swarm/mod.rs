@@ -44,7 +44,7 @@ pub(crate) use self::tasks::{FindParts, OpenJob, ReadActivity, ReadProfile, RunT
 use apiary_exec::buffers::Buffers;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
-use apiary_exec::runtime::{Class, Rows, SwarmAdmissionClass};
+use apiary_exec::runtime::{Rows, SwarmAdmissionClass};
 use apiary_exec::wire::Columns;
 use apiary_planner::catalog::{Catalog, ReadSnapshot};
 
@@ -343,7 +343,7 @@ impl Swarm {
         let start = async {
             let plan = PlanWithTables::send(Arc::new(staged), &snapshots?, client).await?;
             let last_step = RunLastStep { plan, outputs, columns: Columns(schema.clone()) };
-            let permit = client.admit(Class::Light).await?;
+            let permit = client.admit_again().await?;
             let (confirmed, first) = tokio::join!(job.confirm(), permit.call(last_step));
             Ok(confirmed.map(|()| first)??.into_rows(client.clone()))
         };
