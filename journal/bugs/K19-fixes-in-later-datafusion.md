@@ -25,6 +25,7 @@ or a data file that Apiary does not have, or differ on purpose. The wrong answer
 | `trunc(x, 2^63 - 1)` rounded to tens | the places are limited first |
 | a 32-bit or 64-bit decimal from `arrow_cast` was compared with an integer as an integer | both become 128-bit decimals |
 | an alias of `random()` that `HAVING` or `QUALIFY` names was drawn again there | `workarounds/named_draws.rs` |
+| `array_distance`, `array_normalize` and `cosine_distance` overflowed beyond 1e154, and took components below 1e-162 for zero | `functions/vectors.rs` |
 | `to_char` of a constant with a column of patterns; fractions of a second before 1970 in `to_timestamp_seconds` | with K4 |
 
 A fix whose only test is in Rust was not tried.
@@ -35,7 +36,7 @@ A fix whose only test is in Rust was not tried.
 
 Postgres and DuckDB do not both accept any of these.
 
-- `array_distance`, `array_normalize` and `cosine_distance` overflow beyond 1e154, and `approx_distinct` of a struct can be far out.
+- `approx_distinct` of a struct can be far out.
 - `trunc(-0.0)` loses its sign, `array_concat` of a NULL and an array of arrays adds a NULL item, and -0.0 is not equal to 0.0 in a 16-bit float or a dictionary.
 - Comparisons through `arrow_cast` to a coarser type can be made in the finer one.
 - 500, where an answer is due: `array_slice` with a step near 2^31, `make_array` of a column that has no type, a map whose keys are arrays or structs, a `RANGE` frame ordered by arrays with NULLs, and `min` of run-end encoded values.

@@ -160,15 +160,13 @@ pub(super) fn nulls_last(call: &mut ScalarFunctionArgs) -> Result<()> {
 }
 
 /// These accept an array of arrays, and then fail as if DataFusion were at fault.
-pub(super) const OF_NUMBERS: [&str; 9] = [
+pub(super) const OF_NUMBERS: [&str; 7] = [
     "array_add",
     "array_avg",
-    "array_normalize",
     "array_product",
     "array_scale",
     "array_subtract",
     "array_sum",
-    "cosine_distance",
     "inner_product",
 ];
 

@@ -28,6 +28,7 @@ mod size;
 pub mod snap;
 pub mod span;
 pub mod time;
+mod vectors;
 mod width_bucket;
 pub mod window;
 pub mod zone;
@@ -130,6 +131,8 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "regexp_replace" => how.prepare = Some(matching::respell_replacement),
         "array_has_any" => how.is_strict = true,
         "array_sort" => how.prepare = Some(arrays::nulls_last),
+        "array_distance" => how.finish = Some(vectors::mend_distances),
+        "array_normalize" | "cosine_distance" => how.prepare = Some(vectors::rescale),
         name if arrays::OF_NUMBERS.contains(&name) => how.prepare = Some(arrays::refuse_nested),
         "lpad" | "rpad" | "array_resize" => how.prepare = Some(size::floor_length),
         "generate_series" | "range" => how.prepare = Some(instants::bounds_in_nanoseconds),
