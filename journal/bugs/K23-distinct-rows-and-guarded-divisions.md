@@ -16,4 +16,6 @@ A condition with no operand that can fail is not touched. One whose guards would
 **Tests.** `distinct_rows_of_several_columns_are_counted_in_little_memory`, the examples of `workarounds/short_circuits.rs`, and the `guards` lines of `verdicts/numbers.txt`.
 
 **Review.** An independent review found that `n = 0 OR 10 / n IN (SELECT ...)` still failed, since the quotient becomes the key of a join. It is now guarded too.
-A division by an outer column inside a correlated subquery is still worked out for every outer row: the subquery is planned for all of them at once.
+A division by an outer column inside a correlated subquery was worked out for every outer row, since the subquery is planned for all of them at once.
+The conditions round the subquery are now copied into it, round each part that can fail (`subqueries/guards.rs`, whose examples are the tests). Filtering the outer rows first would serve only
+the subqueries that we unnest ourselves, and would need a second copy of the outer query for the others. A subquery within that subquery, and a `CASE x WHEN`, are not guarded.

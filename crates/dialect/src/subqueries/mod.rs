@@ -35,6 +35,7 @@
 
 mod choices;
 mod conditions;
+mod guards;
 mod lift;
 mod materialize;
 mod references;
@@ -75,6 +76,7 @@ pub struct Decorrelate;
 impl AnalyzerRule for Decorrelate {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut names = Names::default();
+        let plan = plan.transform_up_with_subqueries(guards::copy_inwards)?.data;
         let plan =
             plan.transform_up_with_subqueries(|node| conditions::of_join(node, &mut names))?.data;
         // From the top, so that the outer query of a subquery never has one of its own.

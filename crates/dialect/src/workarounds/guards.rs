@@ -154,25 +154,24 @@ fn is_of_a_join(condition: &Expr) -> Result<bool> {
         || condition.exists(|part| Ok(matches!(part, Expr::InSubquery(_))))?)
 }
 
-pub(super) fn can_fail(expr: &Expr, input: &DFSchema) -> Result<bool> {
+pub(crate) fn can_fail(expr: &Expr, input: &DFSchema) -> Result<bool> {
     expr.exists(|part| Ok(is_partial(part, input)))
 }
 
 /// Whether the outermost operation of `expr` is undefined for some rows. Overflow does not count.
-fn is_partial(expr: &Expr, input: &DFSchema) -> bool {
+pub(crate) fn is_partial(expr: &Expr, input: &DFSchema) -> bool {
+    let varies = |it: &Expr| it.any_column_refs() || it.contains_outer();
     match expr {
         Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => {
-            right.any_column_refs() && !expr.get_type(input).is_ok_and(|it| it.is_floating())
+            varies(right) && !expr.get_type(input).is_ok_and(|it| it.is_floating())
         }
-        Expr::Cast(Cast { expr: from, field }) if from.any_column_refs() => {
+        Expr::Cast(Cast { expr: from, field }) if varies(from) => {
             let to = field.data_type();
             let narrows =
                 |from: DataType| from.is_string() || from.is_floating() && !to.is_floating();
             !to.is_string() && from.get_type(input).is_ok_and(narrows)
         }
-        Expr::ScalarFunction(call) => {
-            PARTIAL_FUNCTIONS.contains(&call.name()) && expr.any_column_refs()
-        }
+        Expr::ScalarFunction(call) => PARTIAL_FUNCTIONS.contains(&call.name()) && varies(expr),
         _ => false,
     }
 }

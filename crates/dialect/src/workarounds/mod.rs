@@ -78,6 +78,7 @@ pub use draws::DrawForEachRow;
 pub use filtered_totals::SkipFilteredTotals;
 pub use frame_offsets::offsets_of;
 pub use guards::KeepGuards;
+pub(crate) use guards::{can_fail, is_partial};
 pub use intervals::{CompareByLength, by_length};
 pub use membership::SpellOutUnknowns;
 pub use microseconds::{Microseconds, taking_microseconds};
