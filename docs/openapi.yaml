@@ -512,7 +512,8 @@ components:
         is_bulk: {type: boolean, description: Whether the file is cut between its row groups.}
         batches: {type: integer, description: How many are known to be committed.}
         rows: {type: integer}
-        batches_hash: {type: string}
+        sent_bytes: {type: integer, description: How much of the file those batches took.}
+        sent_hash: {type: string, description: A hash of that much.}
         version: {type: integer, description: A version that has those rows.}
         is_complete: {type: boolean}
     Month:

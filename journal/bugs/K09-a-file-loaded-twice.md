@@ -18,7 +18,12 @@ so two loads at once send the same batches under the same keys. A later load ski
 
 **Tests.** `a_file_that_is_loaded_again_adds_its_rows_only_on_purpose`, `a_load_that_stopped_is_continued_without_its_id`.
 
-**Limits.** A file is read twice. A pipe is not recognised, nor is a file that has changed. A backup does not hold the records.
+**Limits.** A file is read twice. A pipe is not recognised, nor is a file whose first row has changed. A backup does not hold the records.
 
 **Review.** An independent review found two more ways. After a `DELETE` of everything, only the first file was loaded again, since the table then had rows; a load that finds the table empty now records that version,
 and earlier records no longer count. A file that was mended at a bad line and loaded again without `--id` doubled the batches before that line; the table now keeps the hash of those batches, and a file that begins with them goes on after them.
+
+**A file that has grown** still doubled its earlier rows, which is what a logger's file does every night. Each record now has the size and the hash of what was sent, and is also kept under a hash of the file's header and first row.
+Those stay as a file grows, and its name may not. A file that begins with what was sent goes on from there. That replaced the table's one record of a stopped file, since a mended file is the same case.
+A last line without its end may gain one, but nothing else: `2,2` that becomes `2,25` is an edit. Nothing says which rows an edit has replaced, so an edited file of the same name is refused, unless a primary key can say.
+It costs one more small write for each batch. Tests: `test_a_file_that_has_grown_adds_only_its_new_rows` and the two after it.

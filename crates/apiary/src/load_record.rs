@@ -21,9 +21,12 @@ pub(crate) struct LoadRecord {
     pub(crate) batches: u64,
     /// The rows in those.
     pub(crate) rows: u64,
-    /// A hash of those batches, by which a mended file is seen to begin with them.
+    /// How much of the file those batches took, which is where the next one begins.
     #[serde(default)]
-    pub(crate) batches_hash: String,
+    pub(crate) sent_bytes: u64,
+    /// A hash of that much, by which a file that has grown or been mended is seen to begin with it.
+    #[serde(default)]
+    pub(crate) sent_hash: String,
     /// A version of the table that has those rows.
     #[serde(default)]
     pub(crate) version: u64,

@@ -14,7 +14,7 @@
 //!
 //! Each file also has a [`LoadRecord`] under the hash of its contents. A later load of the same
 //! contents follows that record: it skips the batches that are committed, and sends the rest under
-//! the first load's keys.
+//! the first load's keys. So does a load of a file that has grown or been mended, and [begins](History) with those batches.
 //!
 //! Large Parquet files go [another way](super::load_bulk), unless their table has a key: then the order of rows matters.
 
@@ -34,7 +34,7 @@ use tokio::sync::mpsc;
 
 use super::client::{Ack, Batch, Client, Nodes};
 use super::load_bulk::{self, BulkFile, BulkSender};
-use super::load_history::{History, chained};
+use super::load_history::{History, Unsent};
 use super::load_table::{self, NewTable};
 use super::split::{self, Input, Part};
 use super::{count, progress_bar};
@@ -230,12 +230,8 @@ impl Load<'_> {
         }
         let name = source.input.path.display().to_string();
         let file = (source.input.clone(), schema.clone());
-        let mut record = match hash {
-            Some(hash) if !self.again => {
-                history.record_of(hash, file, fresh).await.context(name.clone())?
-            }
-            _ => history.note(hash, &fresh).await.map(|()| fresh)?,
-        };
+        let (mut record, places) =
+            history.record_of(hash, file, fresh, self.again).await.context(name.clone())?;
         if record.rows > 0 {
             let (rows, table, first) = (count(record.rows, "row"), &source.table, &record.file);
             let which = if record.is_complete { "all" } else { "the first" };
@@ -260,21 +256,18 @@ impl Load<'_> {
             let (record, bar) = (record.clone(), self.bar.clone());
             tokio::task::spawn_blocking(move || cut(&source, &schema, &record, &bar, &sender))
         };
-        while let Some((batch, batches_hash)) = batches.recv().await {
+        while let Some((batch, sent)) = batches.recv().await {
             let key = format!("{}-{}", record.key_prefix, record.batches);
             let ack = self.client.write(source.table.as_str(), &key, &batch).await;
             let ack = ack.context(name.clone())?;
             self.totals.lock().count(&ack);
             record.add(ack.rows, ack.version);
-            record.batches_hash = batches_hash;
-            history.note(hash, &record).await?;
+            (record.sent_bytes, record.sent_hash) = sent;
+            history.note(&places, &record).await?;
         }
-        if let Err(error) = cutter.await? {
-            history.note_stop(&record).await?;
-            return Err(error);
-        }
+        cutter.await??;
         record.is_complete = true;
-        history.note(hash, &record).await
+        history.note(&places, &record).await
     }
 
     async fn begin_bulk(
@@ -383,37 +376,36 @@ async fn record_plan(
     })
 }
 
-/// Hands `sender` each batch that `record` does not count as committed, with the hash of all so far, until it is closed.
+/// Hands `sender` each batch that `record` does not count as committed, with the size and the hash of all so far,
+/// until it is closed.
 fn cut(
     source: &Source,
     schema: &SchemaRef,
     record: &LoadRecord,
     bar: &ProgressBar,
-    sender: &mpsc::Sender<(Batch, String)>,
+    sender: &mpsc::Sender<(Batch, (u64, String))>,
 ) -> Result<()> {
     let (Input { path, csv, .. }, part_bytes) = (&source.input, record.batch_bytes);
     let unreadable = || format!("cannot read {}", path.display());
-    let mut parts =
-        split::parts(&source.input, schema, part_bytes, bar).with_context(unreadable)?.fuse();
-    let (mut is_closed, mut hash) = (false, record.batches_hash.clone());
-    for number in 0.. {
-        let part = match parts.next() {
-            Some(part) => part.with_context(unreadable)?,
-            None if is_closed => break,
-            None => Part { format: Format::Ndjson, body: Bytes::new(), skipped: 0 },
+    let parts = Unsent::after(record, &source.input, schema, bar).with_context(unreadable)?;
+    let mut parts = parts.with_context(|| format!("{} has just changed", path.display()))?;
+    let mut is_closed = false;
+    loop {
+        let part = match parts.next().with_context(unreadable)? {
+            Some(part) => part,
+            None if is_closed => return Ok(()),
+            None => {
+                Part { format: Format::Ndjson, body: Bytes::new(), skipped: 0, repeated_bytes: 0 }
+            }
         };
         is_closed = part.body.len() < part_bytes;
-        if number >= record.batches {
-            check(&part, csv, schema).with_context(|| path.display().to_string())?;
-            hash = chained(&hash, &part.body);
-            let csv = if part.format == Format::Csv { csv.clone() } else { CsvOptions::default() };
-            let batch = Batch::new(part.format, &part.body)?.read_with(csv);
-            if sender.blocking_send((batch, hash.clone())).is_err() {
-                break;
-            }
+        check(&part, csv, schema).with_context(|| path.display().to_string())?;
+        let csv = if part.format == Format::Csv { csv.clone() } else { CsvOptions::default() };
+        let batch = Batch::new(part.format, &part.body)?.read_with(csv);
+        if sender.blocking_send((batch, parts.passed())).is_err() {
+            return Ok(());
         }
     }
-    Ok(())
 }
 
 /// Decodes a part as a node will.

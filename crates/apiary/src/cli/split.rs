@@ -53,9 +53,16 @@ pub(super) struct Part {
     pub(super) body: Bytes,
     /// What to add to a line or row of the body to get that of the file.
     pub(super) skipped: u64,
+    /// The body begins with so many bytes of the file's header, which an earlier part had too.
+    pub(super) repeated_bytes: usize,
 }
 
 impl Part {
+    /// The body, without what an earlier part had too.
+    pub(super) fn own_bytes(&self) -> &[u8] {
+        &self.body[self.repeated_bytes..]
+    }
+
     /// Starts to decode it as a node will.
     pub(super) fn decoder(
         &self,
@@ -67,7 +74,7 @@ impl Part {
     }
 }
 
-type Parts = Box<dyn Iterator<Item = Result<Part>>>;
+pub(super) type Parts = Box<dyn Iterator<Item = Result<Part>>>;
 
 /// The format that a file's name suggests, looking past `.gz` and `.zst`.
 pub(super) fn format_of(path: &Path) -> Option<Format> {
@@ -88,13 +95,24 @@ pub(super) fn parts(
     part_bytes: usize,
     bar: &ProgressBar,
 ) -> Result<Parts> {
+    parts_cut_at(0, file, table, part_bytes, bar)
+}
+
+/// As [`parts`], but text is also cut after the record in which its first `cut_bytes` end.
+pub(super) fn parts_cut_at(
+    cut_bytes: u64,
+    file: &Input,
+    table: &SchemaRef,
+    part_bytes: usize,
+    bar: &ProgressBar,
+) -> Result<Parts> {
     let (path, format) = (&file.path, file.format);
     if format == Format::Parquet {
         return parquet_parts(File::open(path)?, part_bytes, bar.clone());
     }
     let mut input = BufReader::new(file.open(bar)?);
     if format != Format::Arrow {
-        let mut text = Text::new(input, file, table, part_bytes)?;
+        let mut text = Text { cut_bytes, ..Text::new(input, file, table, part_bytes)? };
         return Ok(Box::new(std::iter::from_fn(move || text.next_part().transpose())));
     }
     if input.fill_buf()?.starts_with(b"ARROW1") {
@@ -154,6 +172,8 @@ struct Text<R> {
     syntax: Option<Syntax>,
     encoding: Option<&'static encoding_rs::Encoding>,
     part_bytes: usize,
+    /// A part is to end so many bytes on, unless this is 0.
+    cut_bytes: u64,
     /// Read, but not yet in a part.
     rest: Vec<u8>,
     /// What every part after the first begins with.
@@ -172,7 +192,8 @@ impl<R: Read> Text<R> {
             (header, syntax) = (rest[..found.end].to_vec(), Some(found.syntax));
         }
         let encoding = file.csv.encoding()?;
-        Ok(Text { input, syntax, encoding, part_bytes, rest, header, is_first: true, lines: 0 })
+        let (cut_bytes, is_first, lines) = (0, true, 0);
+        Ok(Text { input, syntax, encoding, part_bytes, cut_bytes, rest, header, is_first, lines })
     }
 
     fn next_part(&mut self) -> Result<Option<Part>> {
@@ -194,7 +215,9 @@ impl<R: Read> Text<R> {
 
         let mut body =
             if std::mem::take(&mut self.is_first) { Vec::new() } else { self.header.clone() };
+        let repeated_bytes = body.len();
         body.extend(self.rest.drain(..len));
+        self.cut_bytes = self.cut_bytes.saturating_sub(len as u64);
         // The decoder puts this character for whatever it cannot read.
         if let Some(encoding) = self.encoding {
             ensure!(
@@ -206,13 +229,13 @@ impl<R: Read> Text<R> {
             self.syntax.map_or((Format::Ndjson, b'\n'), |it| (Format::Csv, it.ending));
         let skipped = self.lines;
         self.lines += memchr::memchr_iter(ending, &body[self.header.len()..]).count() as u64;
-        Ok(Some(Part { format, body: body.into(), skipped }))
+        Ok(Some(Part { format, body: body.into(), skipped, repeated_bytes }))
     }
 
     /// Up to the end of the record that fills a part, if that has been read.
     fn full_part_len(&self) -> Option<usize> {
         let mut len = if self.is_first { self.header.len() } else { 0 };
-        while len < self.part_bytes {
+        while len < self.part_bytes && (self.cut_bytes == 0 || (len as u64) < self.cut_bytes) {
             len += match self.syntax {
                 Some(syntax) => syntax.record_len(&self.rest[len..])?,
                 None => memchr::memchr(b'\n', &self.rest[len..])? + 1,
@@ -264,7 +287,7 @@ fn arrow_parts(
         if body.len() > MAX_BODY_BYTES {
             bail!("the rows from row {} on are too long to send", skipped + 1);
         }
-        Ok(Some(Part { format: Format::Arrow, body: body.into(), skipped }))
+        Ok(Some(Part { format: Format::Arrow, body: body.into(), skipped, repeated_bytes: 0 }))
     };
     Box::new(std::iter::from_fn(move || next_part().transpose()))
 }

@@ -296,13 +296,35 @@ class Commands(WithFiles):
         self.assertEqual(pq.read_table(self.folder / "a.parquet")["x"].to_pylist(), [1001, 1002])
 
     def test_a_file_that_has_grown_adds_only_its_new_rows(self) -> None:
-        """A known issue, so this is expected to fail: only a whole file is recognised."""
         sql("CREATE TABLE grown_log (x INT)")
         for text in ("x\n1\n", "x\n1\n2\n"):
             (self.folder / "grown_log.csv").write_text(text)
             self.succeed("load", "grown_log.csv")
-        with self.assertRaises(AssertionError):
-            self.assertEqual(column("SELECT x FROM grown_log ORDER BY x"), [1, 2])
+        self.assertEqual(column("SELECT x FROM grown_log ORDER BY x"), [1, 2])
+
+    def test_a_log_is_followed_however_its_lines_end_and_its_batches_fall(self) -> None:
+        for case, (suffix, ending, is_ended) in enumerate([("csv", "\n", True), ("csv", "\r\n", False), ("ndjson", "\n", False)]):
+            sql(f"CREATE TABLE followed_{case} (x INT)")
+            for rows in (1, 2, 9, 9, 30, 31):
+                lines = ["x", *map(str, range(rows))] if suffix == "csv" else [f'{{"x": {x}}}' for x in range(rows)]
+                (self.folder / f"{rows}.{suffix}").write_bytes((ending.join(lines) + ending * is_ended).encode())
+                self.succeed("load", f"{rows}.{suffix}", "--table", f"followed_{case}", "--batch-size", "32B")
+                self.assertEqual(column(f"SELECT x FROM followed_{case} ORDER BY x"), list(range(rows)))
+
+    def test_an_edited_file_is_refused_unless_the_table_has_a_key(self) -> None:
+        sql("CREATE TABLE edited (k INT, x INT)")
+        sql("CREATE TABLE edited_by_key (k INT PRIMARY KEY, x INT)")
+        (self.folder / "edited.csv").write_text("k,x\n1,1\n2,2")
+        for table in ("edited", "edited_by_key"):
+            self.succeed("load", "edited.csv", "--table", table)
+        # The logger was in the middle of a line.
+        (self.folder / "edited.csv").write_text("k,x\n1,1\n2,25\n")
+        for _ in range(2):
+            self.fail_with("has been edited", "load", "edited.csv")
+        self.succeed("load", "edited.csv", "--table", "edited_by_key")
+        self.assertEqual(column("SELECT x FROM edited_by_key ORDER BY k"), [1, 25])
+        self.succeed("load", "edited.csv", "--again")
+        self.assertEqual(column("SELECT x FROM edited ORDER BY x"), [1, 1, 2, 25])
 
     def test_no_export_is_made_under_the_name_of_a_format_that_it_does_not_have(self):
         script = self.archive("misnamed")
@@ -470,9 +492,7 @@ class Postgres(unittest.TestCase):
         self.assertLess(max(draws), 0.5)
 
     def test_a_distance_beyond_1e154_is_finite(self) -> None:
-        """A known issue, so this is expected to fail: DataFusion's sum of squares overflows."""
-        with self.assertRaises(AssertionError):
-            self.assertEqual(self.ask("SELECT array_distance(ARRAY[1e200], ARRAY[0e0])"), [1e200])
+        self.assertEqual(self.ask("SELECT array_distance(ARRAY[1e200], ARRAY[0e0])"), [1e200])
 
     def test_parameters_without_a_type_take_that_of_their_context(self):
         self.db.execute("CREATE TABLE untyped (v DOUBLE, sensor VARCHAR)")
