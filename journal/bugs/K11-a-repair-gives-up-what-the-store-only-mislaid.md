@@ -26,7 +26,11 @@ The new rows were lost without a word, and no record waited for the file. Such a
 Calling the file simply lost was not chosen: it is mostly a copy of rows that the replaced files still have. On a running swarm those files are soon compacted,
 so the change is then applied row by row (`repair/old_rows.rs`). Test: `an_upsert_that_is_given_up_is_reported_and_comes_back_whole`.
 
-Still left: a sound upsert of rows from a lost version is left out whole, and reported, until that version returns. Rows without a key that were sent again and then updated come back beside their new values.
+Still left: a sound upsert of rows from a lost version is left out whole, and reported, until that version returns.
+
+Rows that were sent again and then updated came back beside their new values, and deleted ones came back too. We had held that nothing shows the two to be one row, but the history does: the update's inputs have the row, and its outputs do not.
+A repair now counts such rows as sent again (`rows_that_were_sent_again_and_then_changed_do_not_come_back`). Once the change has left the history, the old row is nowhere. Keeping it longer would keep deleted rows
+past the `history`, for ever if the loss is real, and a list of their hashes would grow with each `DELETE`. So that case stays, with a test that is expected to fail.
 
 It also lost the version of an `ADD COLUMN`, and added the column again with another type. No later repair could read the files in between. A repair now takes such columns from the newest files,
 and sets aside a returning file that no longer fits.

@@ -110,6 +110,47 @@ async fn rows_that_were_sent_again_meanwhile_are_not_doubled() -> Result<()> {
     assert_resending_mends(&node, 10).await
 }
 
+/// Batches 2 and 5 are given up. The first is sent again, and is then deleted or turned into batch 10.
+async fn sent_again_and_changed(is_update: bool) -> Result<(SimStore, Node, Objects)> {
+    let (store, node) = ten_batches().await?;
+    let hidden = hide(&store, [version_key(3), file_of(6)]);
+    repair(&store, Options::default()).await?;
+    node.write_patiently(2).await;
+    node.merge_files().await?;
+    let (snapshot, change) = (node.tables.snapshot(&readings()).await?, node.tables.transaction());
+    change.delete(&snapshot, Arc::new(IsBatch(2)), 1 << 20, None).await?;
+    if is_update {
+        let mut new_rows = change.append(&snapshot).await?;
+        new_rows.push(crate::farm::rows(10)).await?;
+        change.insert(&snapshot, new_rows).await?;
+    }
+    change.commit_with_key(&readings(), None).await?;
+    node.merge_files().await?;
+    Ok((store, node, hidden))
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_were_sent_again_and_then_changed_do_not_come_back() -> Result<()> {
+    for is_update in [false, true] {
+        let (store, _node, hidden) = sent_again_and_changed(is_update).await?;
+        hidden.into_iter().for_each(|(key, bytes)| store.damage(&key, Some(bytes)));
+        let report = repair(&store, Options::default()).await?;
+        assert_eq!((report.rows_sent_again, report.taken_back.len()), (rows_in(2), 1));
+        let right = (0..10).filter(|&it| it != 2).chain(is_update.then_some(10));
+        assert_eq!(Node::start(&store).read().await?, batches(right));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a known issue")]
+async fn rows_that_were_sent_again_and_changed_before_the_history_do_not_come_back() {
+    let (store, node, hidden) = sent_again_and_changed(true).await.unwrap();
+    bring_back(&store, hidden, &node).await.unwrap();
+    repair(&store, Options::default()).await.unwrap();
+    assert!(!Node::start(&store).read().await.unwrap().contains_key(&2), "a known issue");
+}
+
 #[tokio::test(start_paused = true)]
 async fn objects_that_come_back_one_by_one_are_each_taken_back_once() -> Result<()> {
     let (store, node) = ten_batches().await?;

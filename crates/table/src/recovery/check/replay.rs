@@ -72,6 +72,8 @@ pub(crate) struct Replay {
     pub(crate) deleted_unseen: BTreeSet<String>,
     /// What versions did to rows that `state` lacked, and was therefore left out.
     pub(crate) left_out: Vec<RowChange>,
+    /// The changes that took rows out of the table while an earlier repair's loss was on record.
+    pub(crate) removals: Vec<RowChange>,
     /// The last version that created or dropped a table after a loss. Earlier losses were another table's.
     pub(crate) table_since: Version,
     /// What should be under the keys of the checkpoints that are damaged or missing.
@@ -121,6 +123,7 @@ impl Replay {
             undone_writes: BTreeSet::new(),
             deleted_unseen: BTreeSet::new(),
             left_out: Vec::new(),
+            removals: Vec::new(),
             table_since: Version(0),
             recomputed: BTreeMap::new(),
             keys: Vec::new(),
@@ -315,7 +318,7 @@ impl Replay {
             match self.state.after(entry) {
                 Ok(state) => {
                     self.state = state;
-                    rewrites.iter().for_each(|rewrite| self.track(rewrite, entry.version));
+                    rewrites.iter().for_each(|rewrite| self.track(rewrite, entry));
                     return;
                 }
                 Err(error) => {
@@ -380,7 +383,7 @@ impl Replay {
             for &add in &rewrite.outputs {
                 self.state.apply(Change::AddFile(add.clone())).ok();
             }
-            return self.track(rewrite, entry.version);
+            return self.track(rewrite, entry);
         }
         match has_new_rows {
             true => self.undone_writes.extend([entry.version]),
@@ -398,10 +401,17 @@ impl Replay {
         self.state.definition = definition;
     }
 
-    fn track(&mut self, rewrite: &Rewrite, version: Version) {
+    fn track(&mut self, rewrite: &Rewrite, entry: &Entry) {
+        if self.state.given_up.is_some()
+            && rewrite.changes_rows
+            && !rewrite.inputs.is_empty()
+            && (OperationName::Expire..=OperationName::Update).contains(&entry.operation_name)
+        {
+            self.removals.push(RowChange::of(rewrite, entry));
+        }
         for &path in &rewrite.inputs {
             if let Some(named) = self.named.get_mut(path) {
-                named.removed_in = Some(version);
+                named.removed_in = Some(entry.version);
             }
         }
         let inputs: Arc<[String]> = rewrite.inputs.iter().map(|&path| path.to_owned()).collect();

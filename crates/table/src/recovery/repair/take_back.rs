@@ -2,7 +2,8 @@
 //!
 //! The returned versions are applied in order, as far as they changed rows. What they added, and the files that
 //! have returned, become new files of the table. Clients were told to send lost rows again, so each row is first
-//! looked for among those written since, and is left out if it is there.
+//! looked for among those written since, and is left out if it is there, or was until the table's history
+//! shows it to have been updated or deleted.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -81,8 +82,7 @@ impl TakeBack {
                     .await?;
                 let files =
                     [files, adopt(inspector, &mut loss, &returned, replay, report).await?].concat();
-                plan.choose_rows(inspector, log, (index, &loss), files, &replay.state, report)
-                    .await?;
+                plan.choose_rows(inspector, log, (index, &loss), files, replay, report).await?;
             }
             plan.losses.push(loss);
         }
@@ -241,9 +241,10 @@ impl TakeBack {
         log: &Log,
         (index, loss): (usize, &Loss),
         files: Vec<Add>,
-        state: &State,
+        replay: &Replay,
         report: &mut Report,
     ) -> Result<()> {
+        let state = &replay.state;
         let table = state.definition.as_deref().expect("a table that has losses exists");
         let mut files = files.into_iter().peekable();
         while files.peek().is_some() {
@@ -268,12 +269,19 @@ impl TakeBack {
                     && group.iter().any(|(other, ..)| own.may_overlap(other))
             };
             for file in state.files.values().filter(may_have_copies) {
-                let Some(bytes) = inspector.bytes(&Needed::rows(file)).await? else { continue };
-                let hashes = row_ids(Contents::check(file.clone(), bytes)?, table)?;
+                let Some(contents) = contents_of(inspector, file).await? else { continue };
+                let hashes = row_ids(contents, table)?;
                 let hashes = hashes.into_iter().zip(self.kept_rows(&file.add()));
                 for (hash, _) in hashes.filter(|&(_, is_kept)| is_kept) {
                     copies.entry(hash).and_modify(|count| *count += 1);
                 }
+            }
+            for change in replay.removals.iter().filter(|it| it.version >= loss.repaired_in) {
+                let named = |path: &String| Some(&replay.named.get(path.as_str())?.file);
+                let inputs = change.inputs.iter().filter_map(named).filter(may_have_copies);
+                let outputs = change.outputs.iter().filter_map(|add| named(&add.path));
+                let (inputs, outputs) = (Vec::from_iter(inputs), Vec::from_iter(outputs));
+                count_removed(inspector, table, (&inputs, &outputs), &mut copies).await?;
             }
 
             for (whole, hashes, add) in group {
@@ -332,6 +340,43 @@ impl TakeBack {
         }
         Ok(())
     }
+}
+
+/// Adds to `copies` the rows that a change took out of the table: those of its `inputs` that its `outputs` lack.
+async fn count_removed(
+    inspector: &Inspector,
+    table: &Definition,
+    (inputs, outputs): (&[&Arc<DataFile>], &[&Arc<DataFile>]),
+    copies: &mut HashMap<RowId, u64>,
+) -> Result<()> {
+    // A file from before a change of columns may no longer be readable as rows of the table.
+    let ids_of = async |file| {
+        Result::Ok(contents_of(inspector, file).await?.and_then(|it| row_ids(it, table).ok()))
+    };
+    let mut removed = HashMap::<RowId, u64>::new();
+    for &input in inputs {
+        for id in ids_of(input).await?.into_iter().flatten().filter(|it| copies.contains_key(it)) {
+            *removed.entry(id).or_default() += 1;
+        }
+    }
+    if removed.is_empty() {
+        return Ok(());
+    }
+    for &output in outputs {
+        let Some(ids) = ids_of(output).await? else { return Ok(()) };
+        for id in ids {
+            removed.entry(id).and_modify(|count| *count = count.saturating_sub(1));
+        }
+    }
+    for (id, count) in removed {
+        *copies.entry(id).or_default() += count;
+    }
+    Ok(())
+}
+
+async fn contents_of(inspector: &Inspector, file: &Arc<DataFile>) -> Result<Option<Contents>> {
+    let bytes = inspector.bytes(&Needed::rows(file)).await?;
+    bytes.map(|bytes| Contents::check(file.clone(), bytes)).transpose()
 }
 
 /// Those of `files` that can be read with the table's columns. The others are set aside: since they were given
