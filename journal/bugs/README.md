@@ -266,3 +266,4 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A table that has taken line protocol gets no packs](new-a-table-with-tags-gets-no-packs.md) | fixed |
 | [A job that was cancelled before any task began could run after it was swept](new-a-cancelled-job-is-swept-unannounced.md) | fixed |
 | [An id failed for good after two of its jobs had met a damaged summary](new-an-id-fails-for-good-after-a-damaged-summary.md) | fixed |
+| [An `UPDATE ... FROM` of three million keys is refused](new-a-large-update-is-refused.md) | **fixed for that size; the matches must still fit in memory** |

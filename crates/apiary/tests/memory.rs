@@ -177,6 +177,19 @@ async fn a_delete_from_many_large_files_fits_a_small_node() {
 }
 
 #[tokio::test]
+async fn an_update_joins_on_three_million_keys() {
+    let board = Board::start(640, &[]).await;
+    for (table, value) in [("t", "0"), ("fixes", "value % 7")] {
+        board.ask(&format!("CREATE TABLE {table} (k BIGINT, v BIGINT)")).await;
+        board.ask(&format!("INSERT INTO {table} SELECT value, {value} FROM range(3000000)")).await;
+    }
+    let update = "UPDATE t SET v = fixes.v FROM fixes WHERE fixes.k = t.k";
+    assert_eq!(board.ask(update).await, ["3000000"]);
+    assert_eq!(board.ask("SELECT count(*) FROM t WHERE v = k % 7").await, ["3000000"]);
+    board.assert_within_limit();
+}
+
+#[tokio::test]
 async fn a_table_of_a_thousand_empty_columns_is_written_copied_scanned_and_compacted() {
     let board = Board::start(512, &[]).await;
     let work = async {

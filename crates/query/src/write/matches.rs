@@ -5,8 +5,6 @@
 //! those columns are among the [`Matches`] that came back. For an `UPDATE`, each match also has the
 //! values that `SET` takes from the other tables. Of several, the first counts, as in Postgres.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use apiary_exec::error::{Error, Result};
@@ -18,21 +16,19 @@ use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result as DataFusionResult, internal_datafusion_err};
 use datafusion::execution::SessionState;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::physical_plan::execute_stream;
 use futures::TryStreamExt;
 
-/// What a map takes for an entry beyond its key and value, with its spare room and the allocator's.
-const ENTRY_BYTES: usize = 96;
+use super::byte_map::ByteMap;
 
 pub(super) struct Matches {
     /// The positions of the columns that the condition names.
     pub(super) columns: Vec<usize>,
     keys: Encoder,
     values: Encoder,
-    found: HashMap<Box<[u8]>, Box<[u8]>>,
-    _memory: MemoryReservation,
+    found: ByteMap,
 }
 
 /// Turns rows into bytes, which tell apart whatever any condition could, such as the two zeros.
@@ -63,25 +59,20 @@ impl Matches {
         let keys = Encoder::new(columns.iter().map(|&at| schema.field(at).data_type()))?;
         let values = Encoder::new(values_at.clone().map(|at| output.field(at).data_type()))?;
         let memory = MemoryConsumer::new("Matches").register(&state.runtime_env().memory_pool);
-        let mut found = HashMap::new();
+        let mut found = ByteMap::new(memory);
         while let Some(batch) = batches.try_next().await? {
             let its_keys = keys.encode(&batch.columns()[..columns.len()], batch.num_rows())?;
             let its_values =
                 values.encode(&batch.columns()[values_at.clone()], batch.num_rows())?;
-            let mut new_bytes = 0;
             for (key, value) in its_keys.iter().zip(&its_values) {
-                if let Entry::Vacant(entry) = found.entry(key.data().into()) {
-                    entry.insert(value.data().into());
-                    new_bytes += key.data().len() + value.data().len() + ENTRY_BYTES;
-                }
+                found.insert_if_absent(key.data(), value.data())?;
             }
-            memory.try_grow(new_bytes)?;
         }
-        Ok(Matches { columns, keys, values, found, _memory: memory })
+        Ok(Matches { columns, keys, values, found })
     }
 
     pub(super) fn is_same_as(&self, other: &Matches) -> bool {
-        (&self.columns, &self.found) == (&other.columns, &other.found)
+        self.columns == other.columns && self.found == other.found
     }
 
     /// The types of the values that a match has.
@@ -92,7 +83,7 @@ impl Matches {
     /// For each row of the table, whether it is a match.
     pub(super) fn test(&self, rows: &RecordBatch) -> DataFusionResult<BooleanArray> {
         let keys = self.keys_of(rows)?;
-        Ok(keys.iter().map(|key| Some(self.found.contains_key(key.data()))).collect())
+        Ok(keys.iter().map(|key| Some(self.found.get(key.data()).is_some())).collect())
     }
 
     /// The values of `rows`, each of which must be a match.

@@ -2,6 +2,7 @@
 
 mod alter;
 mod assignments;
+mod byte_map;
 mod condition;
 mod create;
 mod create_as;
