@@ -19,9 +19,9 @@ Postgres, DuckDB and `e253b37` were the judges. There were 23 findings.
 | A failed message kept its `SET TIME ZONE` | mended |
 | A table with a key and no `WITH` refused every line | mended |
 | Wrong SQLSTATEs for keys, parameters of `DO UPDATE` described as text, `ORDER BY ALL` with capitals, units in capitals | mended |
-| `OR` did not guard a division in a subquery | mended for `IN`. A correlated subquery becomes a join, and is still worked out for every row, so the query fails |
+| `OR` did not guard a division in a subquery | mended for `IN`, and [later](bugs/K23-distinct-rows-and-guarded-divisions.md) for correlated subqueries |
 | A driver outside UTC shifts a `TIMESTAMP` (two findings) | **left**; see below |
-| A large `UPDATE ... FROM` gets 53200 | **left**: it needs random access to its matches, and spill files are read in order |
+| A large `UPDATE ... FROM` gets 53200 | [mended later](bugs/new-a-large-update-is-refused.md) for the three million keys that were tried. Matches must still fit in memory |
 | `DELETE ... USING`, `TRUNCATE`, `RETURNING`, `CREATE INDEX`, `set_config`, `ADD PRIMARY KEY` in a transaction, keys in `pg_catalog`, and some rarer forms (five findings) | those named were added later. [Rarer forms](bugs/new-ordinary-sql-that-is-refused.md) are still refused, and change no row |
 
 The released manual says that a `TIMESTAMP` column is described as `timestamptz`. Drivers convert such a value to and from their own zone, whatever the server sends.
@@ -40,7 +40,7 @@ This review cut power, removed and returned objects, moved clocks, killed the wo
 | A worker that hung was never noticed | mended |
 | Shortening `history` did not expire kept partials | mended |
 | `repair` failed for good if a lost `ADD COLUMN` returned after the name was used with another type | mended |
-| Rows that were sent again and then updated are doubled when their lost file returns | **left** in tables without a key, where nothing shows that the two are one row. The report warns of it |
+| Rows that were sent again and then updated are doubled when their lost file returns | [mended later](bugs/K11-a-repair-gives-up-what-the-store-only-mislaid.md), while the update is in the table's history |
 | With two nodes, the race found two real gateways without shared locks in only 3 of 8 starts. No fork was seen in 1,504 racing writes | mended: each pair of a small swarm races several times. See [K12](bugs/K12-a-store-that-is-atomic-only-within-a-gateway.md) |
 | A leap of the clocks under a running node expires nothing, but `apiary gaps` lists it only after a node next starts | the manual was mended. A running node records its time every four minutes, and the gap is listed then: `a_leap_under_a_running_node_is_listed_as_a_gap_within_five_minutes`. The review probably looked sooner |
 

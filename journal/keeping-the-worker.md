@@ -88,6 +88,4 @@ Some 1,200 of 32,000 requests had no answer. One worker ended at the limit, and 
 
 ## What is left
 
-- The last step of a spread query always takes a light permit, even in the attempt that is to run alone. If it ends the worker before its pool refuses it, a query that is too large gets 429 and not 422.
-  `a_spread_query_whose_last_step_is_refused_has_failed_until_it_is_answered` fails in that way on a barely optimised build, whose program is larger, and passes on the release build.
 - Stopping a query comes only one point before the end of the worker, so on a small node the worker usually ends first.

@@ -39,3 +39,22 @@ A key is forgotten with its row, so a point that is sent again after it has expi
 Keeping each expired file's key ranges would too, since a range covers the times that a series lacks. An exact test needs every expired key, which is a list as long as the rows that retention is meant to remove.
 A correction would need the old values besides, to take them out of a sum or a minimum. So it is a known issue, with a test that is expected to fail.
 Figures of one hour from several expiries are never merged with each other. With rows that mostly come on time there are one or two.
+
+## Remembering expired rows
+
+We came back to that, and measured the lists that a cure needs. These are bytes a row in Parquet with zstd, for 250 made-up series of 3,600 times each, a second apart.
+
+| times | keys | keys and a 32-bit hash of the values | the whole row, with one rounded reading |
+| --- | --- | --- | --- |
+| exactly regular | 0.02 | 4.02 | 0.68 |
+| off by up to 200 whole milliseconds | 2.43 | 6.44 | 3.10 |
+
+| cure | against |
+| --- | --- |
+| A write leaves out the rows whose keys have expired. | Keys cannot tell a repeat from a correction, so an acknowledged correction would be lost. So would an archive that is loaded again to be looked at. |
+| It is refused instead. | A backlog that overlaps expired rows also has new ones, and agents drop a batch that gets 4xx. |
+| It leaves out only the rows whose values are the same too. | That is exact, but the hashes are larger than narrow rows, and over a quarter of the farm's 15 bytes. Kept for the view's ten years, they take five times the room of six months of rows. |
+| The table takes every row, and each query of the view leaves out those with expired keys. | Summaries cannot do that. One late row keeps its whole file live among expired times, so each query would read such files raw, with their keys. |
+
+Only the sizes were measured; none of these was built. With times that jitter, even keys alone for ten years take three times the room of the farm's six months.
+A longer `retention` costs no more than the exact cure for narrow rows, and also takes corrections. So the issue stays.

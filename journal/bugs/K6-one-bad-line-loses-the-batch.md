@@ -6,7 +6,7 @@
 
 **Cause.** A request was all or nothing, as at the rows endpoint, but InfluxDB's clients drop what is refused. Only Telegraf was led to the bad line, by 413s.
 
-**Fix.** Lines are judged one by one (`rows/lines/sift.rs`), each against the table as the good lines before it would leave it, so a bad line adds no column and chooses no type.
+**Fix.** Lines are judged one by one (`formats/decode/lines/sift.rs`), each against the table as the good lines before it would leave it, so a bad line adds no column and chooses no type.
 Bad ones go to `apiary_rejected_lines` (`ingest/rejected.rs`). Every measurement has a table name, and `/write` is served.
 Telegraf's output for InfluxDB 1 drops a batch on any 4xx, 429 included, so an overload there is 503.
 
