@@ -18,19 +18,19 @@ use tokio::time::{sleep, timeout};
 use crate::farm::{eventually, node_config, with_upkeep};
 
 /// For what must happen in the end, however busy the machine is.
-const PATIENCE: Duration = Duration::from_secs(240);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(240);
 
-async fn rig(nodes: usize, node: NodeConfig) -> Result<Rig> {
+pub(crate) async fn rig(nodes: usize, node: NodeConfig) -> Result<Rig> {
     Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(nodes).node(node)).await
 }
 
 /// What is directly in this `folder` of the bucket.
-fn entries(rig: &Rig, folder: &str) -> Vec<PathBuf> {
+pub(crate) fn entries(rig: &Rig, folder: &str) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(rig.bucket_dir().join(folder)).into_iter().flatten();
     entries.flatten().map(|entry| entry.path()).collect()
 }
 
-async fn stop_all(rig: &Rig) -> Result<()> {
+pub(crate) async fn stop_all(rig: &Rig) -> Result<()> {
     for node in rig.nodes().iter().filter(|node| node.pid().is_some()) {
         node.terminate();
         node.exited().await?;
