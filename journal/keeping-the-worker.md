@@ -86,6 +86,33 @@ Some 1,200 of 32,000 requests had no answer. One worker ended at the limit, and 
 
 **So it is still not shown that heaps level off,** nor what each of the three changes above gains.
 
+## On `d81a1c9b`
+
+**The aging script passes unchanged,** on the release build at a load of about 200. The node rested at 103, 109, 113, 110, 111, 117, 115 and 115 MiB, and none of 5,998 small statements was refused.
+
+**The run of 90 minutes fails, on the limit.** These figures are of its first 56 minutes, on seed 3703, at a load of 67 to 362. Of 68,600 requests none got 422, though some 4,000 had no answer. No node died.
+
+| `--memory` | peak with the worker, MiB | the node's median heap in each ten minutes | workers |
+| --- | --- | --- | --- |
+| 256 MiB | **260** | 55, 66, 70, 73, 74, 75 | 74 |
+| 256 | 252 | 43, 52, 53, 57, 56, 58 | 65 |
+| 256 | 255 | 45, 53, 55, 60, 61, 62 | 85 |
+| 640 | 375 | 51, 61, 66, 66, 73, 71 | 1 |
+| 640 | 434 | 54, 71, 78, 83, 84, 98 | 1 |
+
+We read mimalloc's pages out of the first, second and last node while they ran. Each cell has the MiB in use, and then those resident.
+
+| minute | first | second | last |
+| --- | --- | --- | --- |
+| 20 | 29, 58 | 26, 46 | 29, 63 |
+| 38 | 30, 64 | 23, 52 | 34, 84 |
+| 56 | 28, 65 | 21, 49 | 26, 73 |
+
+**So nothing leaks.** Most blocks in use are connections' buffers, requests under way and the entries of live files. What grows is part-empty pages, about half of which belong to the two threads that coordinate.
+On a node of 256 MiB those and the program's 127 MiB leave the worker about 40, so it ends every minute or so.
+The first node passed its limit twice, each time just as its worker ended. We infer that the node's own bursts of 10 to 15 MiB, which no ceiling stops, came while the worker stood at 91%.
+Neither another allocator for the node nor a lower ceiling has been tried against this.
+
 ## What is left
 
 - Stopping a query comes only one point before the end of the worker, so on a small node the worker usually ends first.
