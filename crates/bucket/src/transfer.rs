@@ -23,7 +23,7 @@ const ROUNDS: u32 = 5;
 const BYTES_PER_EARLY_HEDGE: usize = 64 << 10;
 /// How many pieces of one bulk download may have arrived while an earlier one is awaited.
 const PIECES_AHEAD: usize = 64;
-/// Nothing is ever written here. Reading it measures the delay during a bulk upload.
+/// Nothing is ever written here. Reading it measures the delay during a bulk transfer.
 const EMPTY_KEY: &str = "hints/_swarm/empty";
 /// A rural link carries this many bytes in a second, and about a tenth of that without a queue.
 const LINK_BYTES_PER_SECOND: usize = 12 << 20;
@@ -177,7 +177,15 @@ impl Bucket {
         let (pacer, least) = (&self.shared.pacer, self.least_window_bytes());
         let _metered = pacer.begin(&flow.down);
         let fetch = |(start, piece): (u64, Piece)| async move {
-            let part = self.download_at_once(key, Some(start..start + piece.bytes)).await;
+            // A store that is slow as a whole is not given more to do.
+            let check = async {
+                if self.slowness().is_some() { None } else { self.time_an_empty_read().await }
+            };
+            let part = tokio::select! {
+                biased;
+                part = self.download_at_once(key, Some(start..start + piece.bytes)) => part,
+                never = pacer.check_if_slow(check) => never,
+            };
             drop(piece);
             part
         };

@@ -163,6 +163,25 @@ async fn a_board_that_is_alone_gets_most_of_the_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_short_upload_does_not_spend_most_of_its_time_gaining_speed() {
+    let mut took_s = 0.0;
+    for seed in 0..4 {
+        let shed = Shed::rural(seed, 1).await;
+        took_s += shed.run("short upload", async |it| upload(&it.bulk(), 1).await).await.took_s;
+    }
+    assert!(took_s < 2.3 * (20 * MB) as f64 / UP_BYTES_PER_S);
+}
+
+#[tokio::test(start_paused = true)]
+async fn boards_keep_a_quarter_of_their_link_under_a_delay_that_begins_with_their_transfers() {
+    let shed = Shed::rural(0, BOARDS).await;
+    let [median, p99] = [180, 580].map(Duration::from_millis);
+    shed.store.set_profile(Profile { median, p99, ..Profile::default() });
+    let outcome = shed.run("delayed uploads", async |it| upload(&it.bulk(), 1).await).await;
+    assert!(outcome.took_s < 4.0 * (BOARDS as u64 * 5 * MB) as f64 / UP_BYTES_PER_S);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_query_that_takes_the_link_has_it_at_once_and_leaves_look_ups_quick() {
     let least_s = (40 * MB) as f64 / DOWN_BYTES_PER_S;
     for seed in 0..3 {
@@ -223,6 +242,35 @@ async fn a_store_that_has_become_slower_while_the_link_was_idle_is_not_taken_for
     assert!(up.took_s < 1.6 * (30 * MB) as f64 / UP_BYTES_PER_S);
     let down = shed.run("scan of a slower store", async |it| scan(&it.bulk(), 30).await).await;
     assert!(down.took_s < 1.6 * (180 * MB) as f64 / DOWN_BYTES_PER_S);
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_that_the_store_is_slow_to_serve_are_not_read_in_ever_smaller_pieces() {
+    let shed = Shed::new(0, 0, Profile::near(), 10.0).await;
+    let (env, (node, _), (worker, link)) = (shed.env(), shed.store.connect(), shed.store.connect());
+    let poll = async {
+        loop {
+            node.get("board").await.unwrap();
+            worker.adopt(node.view());
+        }
+    };
+    let serve_data_slowly = async {
+        loop {
+            link.hold_back(|_, key| key == "data");
+            env.sleep(Duration::from_secs(9)).await;
+            link.heal();
+        }
+    };
+    let read = async {
+        env.sleep(Duration::from_secs(3)).await;
+        // Ten rounds of twelve reads take 87 s.
+        env.timeout(Duration::from_secs(100), scan(&worker.bulk(), 120)).await
+    };
+    tokio::select! {
+        biased;
+        _ = futures::future::join(poll, serve_data_slowly) => unreachable!(),
+        read = read => assert!(read.is_some()),
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,7 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, select_all};
 use parking_lot::Mutex;
 
 use self::base_delay::{BaseDelay, Uptime};
@@ -58,6 +58,9 @@ const FOREIGN_DELAY_PERIOD: Duration = Duration::from_secs(30);
 /// A near store that has turned slow is more likely to have a queue of its own.
 const FOREIGN_DELAY_IF_NEAR_FOR: Duration = Duration::from_secs(600);
 
+/// A piece that takes longer than this is checked against an empty read.
+const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+
 /// The transfers of one [bulk](crate::Bucket::bulk) handle.
 #[derive(Debug, Default)]
 pub(crate) struct Flow {
@@ -94,6 +97,10 @@ struct Delays {
     latest_median: Duration,
     /// A delay that giving way has not cured, and until when it stands in for the base delay.
     foreign: Option<(Duration, Moment)>,
+    /// When the latest empty read beside a slow piece was sent.
+    last_check: Option<Moment>,
+    /// The same for the latest that was answered, and how long it took.
+    check: Option<(Moment, Duration)>,
 }
 
 #[derive(Debug)]
@@ -238,6 +245,8 @@ impl Pacer {
 
     /// Notes how long the first byte of a piece `took`.
     pub(crate) fn note_download(&self, bytes: u64, took: Duration) {
+        let check = self.delays.lock().check.filter(|&(sent, _)| self.env.since(sent) < took);
+        let took = check.map_or(took, |(_, of_empty_read)| took.min(of_empty_read));
         self.downloads.change(|Downloads { window, bytes_in_flight, .. }| {
             let is_window_full = *bytes_in_flight * 2 >= window.bytes();
             self.note_answer(
@@ -245,6 +254,23 @@ impl Pacer {
                 Answer { bytes: bytes.max(REQUEST_BYTES), took, is_window_full },
             );
         });
+    }
+
+    /// Runs beside the read of a piece. A queue at the link delays every request, so if an empty read overtakes a slow
+    /// piece, it is the store that is slow with that object. A smaller window would then only add round trips.
+    pub(crate) async fn check_if_slow<Never>(
+        &self,
+        time_a_read: impl Future<Output = Option<Duration>>,
+    ) -> Never {
+        self.env.sleep(SUSPECT_AFTER).await;
+        let sent = self.env.now();
+        if self.delays.lock().last_check.is_none_or(|last| sent - last >= SUSPECT_AFTER) {
+            self.delays.lock().last_check = Some(sent);
+            if let Some(took) = time_a_read.await {
+                self.delays.lock().check = Some((sent, took));
+            }
+        }
+        std::future::pending().await
     }
 
     fn note_answer(&self, window: &mut Window, answer: Answer) {
@@ -325,14 +351,32 @@ impl Pacer {
     where
         F: Future<Output = Option<Duration>>,
     {
-        const AT_MOST_EVERY: Duration = Duration::from_millis(50);
         /// An upload that the window does not hold back is mostly over by then.
         const AT_LATEST_AFTER: Duration = Duration::from_secs(1);
+        /// One answer moves the window only a little, so a board that has the link to itself needs several at once.
+        /// One more is made from each of these sizes of window.
+        const READS_FROM_BYTES: [u64; 4] = [0, 18 << 10, 28 << 10, 42 << 10];
         self.env.timeout(AT_LATEST_AFTER, progress.until_held_back()).await;
         let _alone = self.measuring.lock().await;
+        let readers =
+            READS_FROM_BYTES.map(|bytes| Box::pin(self.measure_above(bytes, &time_a_read)));
+        select_all(readers).await.0
+    }
+
+    /// Times one read after another, whenever the window for uploads has at least `least_window_bytes`.
+    async fn measure_above<Never, F>(
+        &self,
+        least_window_bytes: u64,
+        time_a_read: &impl Fn() -> F,
+    ) -> Never
+    where
+        F: Future<Output = Option<Duration>>,
+    {
+        const AT_MOST_EVERY: Duration = Duration::from_millis(50);
         loop {
             let began = self.env.now();
-            if let Some(took) = time_a_read().await {
+            let is_needed = self.upload_window.lock().bytes() >= least_window_bytes;
+            if is_needed && let Some(took) = time_a_read().await {
                 let is_window_full = self.upload_queue.try_lock().map_or(true, |due| *due > began);
                 let answer = Answer { bytes: u64::MAX, took, is_window_full };
                 let window = &mut self.upload_window.lock();
