@@ -27,7 +27,7 @@ use super::task::{
 use super::task_permits::TaskPermit;
 use super::view::View;
 use super::worker::{Worker, back_off};
-use super::{Assignment, Failure, Fault, Results, TaskId, parts};
+use super::{Assignment, Failure, Fault, Results, TaskId, parts, reports};
 use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
@@ -194,6 +194,10 @@ impl Run {
     /// `None` if nobody wants to hear any more of this attempt.
     async fn unless_interrupted(&self, work: impl Future<Output = Change>) -> Option<Change> {
         let look_for_winner = async {
+            // Nobody races a task's own node before that can have reported.
+            if self.view.job.placement.owner(self.task) == Some(self.node()) {
+                self.worker.env().sleep(reports::time_to_report(&self.view, self.task)).await;
+            }
             loop {
                 self.worker.env().sleep(self.worker.env().jitter(LOOK_FOR_WINNER_EVERY)).await;
                 self.view.look(self.task, Interest::Ending).await.ok();

@@ -85,6 +85,8 @@ struct Known {
     complete: Results,
     /// The stages whose manifests this node has read.
     manifests: BTreeSet<usize>,
+    /// The stages in which this node stands by for a task that has its inputs.
+    watched: BTreeSet<usize>,
     verdict: Option<Verdict>,
     has_client: bool,
 }
@@ -98,6 +100,17 @@ impl View {
 
     pub(super) fn note_client(&self) {
         self.known.change(|known| known.has_client = true);
+    }
+
+    /// Notes that this node stands by for a task of `stage`, and so needs to know its [usual time](View::usual_time).
+    pub(super) fn note_watching(&self, stage: usize) {
+        if !self.is_watching(stage) {
+            self.known.change(|known| known.watched.insert(stage));
+        }
+    }
+
+    fn is_watching(&self, stage: usize) -> bool {
+        self.known.read(|known| known.watched.contains(&stage))
     }
 
     /// Whether a client has asked this node for the job's answer.
@@ -355,6 +368,7 @@ impl View {
             }
             // A stand-by needs some result, to tell whether the task that it watches is slow.
             if pace == Pace::Lazy
+                && self.is_watching(stage)
                 && self.usual_time(stage).is_none()
                 && let Some(task) = samples.next()
             {

@@ -217,6 +217,7 @@ impl Work {
         let stand_by = async {
             let Some(inputs) = self.view.inputs(task, Pace::Lazy).await else { return };
             let ready = self.env().now();
+            self.view.note_watching(task.stage);
             if rank > 1 && self.needs_few_watchers(task.stage) {
                 tokio::select! {
                     biased;

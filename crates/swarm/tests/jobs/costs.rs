@@ -16,6 +16,7 @@ use apiary_swarm::{Member, MemberConfig};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,11 @@ enum Step {
     /// So many of its tasks turn out to be needed. With none, the client's node does its work.
     Shuffle(usize),
 }
+
+/// What the scan of a large shuffle writes for each tile.
+const SHUFFLED_TILE_BYTES: usize = 100_000;
+const LARGE_SHUFFLE: &[Step] =
+    &[Step::Scan, Step::Relay, Step::Shuffle(MOST_DIRECT_TASKS), Step::Shuffle(0)];
 
 const JOBS: [&[Step]; 3] = [
     &[Step::Scan, Step::Relay, Step::Shuffle(0)],
@@ -93,14 +99,17 @@ impl Board {
 
 impl Runner for Board {
     fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String> {
-        let steps = serde_json::from_slice(plan.trim_ascii_end()).unwrap();
-        Ok(Arc::new(Query { board: self.clone(), steps, activity: Mutex::default() }))
+        let steps: Vec<_> = serde_json::from_slice(plan.trim_ascii_end()).unwrap();
+        let bulk = steps.contains(&LARGE_SHUFFLE[2]).then(|| self.bucket.bulk());
+        Ok(Arc::new(Query { board: self.clone(), steps, bulk, activity: Mutex::default() }))
     }
 }
 
 struct Query {
     board: Board,
     steps: Vec<Step>,
+    /// Set for the large shuffle.
+    bulk: Option<Bucket>,
     activity: Mutex<Activity>,
 }
 
@@ -126,7 +135,35 @@ impl Query {
         sum
     }
 
+    /// As in a query, relays leave large outputs where they are, and each consumer reads a range of every one.
+    async fn shuffle(&self, bulk: &Bucket, work: Assignment) -> apiary_bucket::Result<Bytes> {
+        let (mut output, task) = (Descriptor::of_all(work.inputs.values().flatten()), work.task);
+        let bytes = SHUFFLED_TILE_BYTES * if work.part.is_some() { 1 } else { TILES };
+        match self.steps[task.stage] {
+            Step::Scan => {
+                output.sum = self.scan(&work).await;
+                output.objects.push(format!("{}/0", work.output_prefix));
+                bulk.put(&output.objects[0], vec![0; bytes].into()).await?;
+            }
+            Step::Relay => {}
+            Step::Shuffle(tasks) => {
+                let share = 0..(bytes / tasks.max(1)) as u64;
+                let reads = stream::iter(std::mem::take(&mut output.objects)).map(Ok);
+                let read = |key: String| {
+                    let share = share.clone();
+                    async move { bulk.get_range(&key, share).await.map(drop) }
+                };
+                reads.try_for_each_concurrent(128, read).await?;
+                output.sum *= u64::from(task.index == 0);
+            }
+        }
+        Ok(output.encode())
+    }
+
     async fn run_task(&self, assignment: Assignment) -> apiary_bucket::Result<Bytes> {
+        if let Some(bulk) = &self.bulk {
+            return self.shuffle(bulk, assignment).await;
+        }
         let (bucket, task) = (&self.board.bucket, assignment.task);
         let inputs = Descriptor::of_all(assignment.inputs.values().flatten());
         let (sum, readers) = match self.steps[task.stage] {
@@ -171,7 +208,9 @@ impl Plan for Query {
     }
 
     async fn activity(&self) -> Option<Activity> {
-        Some(*self.activity.lock())
+        let mut activity = *self.activity.lock();
+        activity.transferred_bytes += self.bulk.as_ref().map_or(0, Bucket::bulk_bytes);
+        Some(activity)
     }
 
     fn tasks_needed(&self, stage: usize, _: &Results) -> Option<usize> {
@@ -224,9 +263,10 @@ struct Farm {
 }
 
 impl Farm {
-    async fn start() -> Farm {
+    /// The store has the profile `at_first` while the boards join, and then is `later` for 200 s.
+    async fn start(at_first: Profile, later: Profile) -> Farm {
         let sheds = std::env::var("APIARY_TEST_SHEDS").map_or(8, |it| it.parse().unwrap());
-        let (store, tally) = (SimStore::new(1, Profile::rural()), Arc::<Mutex<Tally>>::default());
+        let (store, tally) = (SimStore::new(1, at_first), Arc::<Mutex<Tally>>::default());
         let sites = Vec::from_iter((0..sheds).map(|_| Site::new(100.0, 15.0, secs(0.25))));
         let scanners = Arc::<OnceLock<_>>::default();
         let start = |number: usize| {
@@ -244,6 +284,7 @@ impl Farm {
         };
         let nodes = Vec::from_iter((0..35 * sheds / 2).map(start));
         join_all(nodes.iter().map(|(_, member, _)| member.joined())).await;
+        store.set_profile(later);
         store.env().sleep(secs(200.0)).await;
         let ids = nodes.iter().map(|(_, member, _)| member.lease().node().as_u64());
         let count =
@@ -278,19 +319,19 @@ impl Farm {
         Spec { stages, plan, ..Sum::of(1, 0.0).spec(Kind::Query) }
     }
 
-    /// Runs the three jobs at once, checks that each has every tile once, and returns their waits.
-    async fn ask(&self, name: &str) -> (Vec<Duration>, Tally) {
+    /// Runs the `jobs` at once, checks that each has every tile once, and returns their waits.
+    async fn ask(&self, name: &str, jobs: &[&[Step]]) -> (Vec<Duration>, Tally) {
         let (env, tiles) = (self.store.env(), (self.scanners.len() * TILES) as u64);
         let claims = || self.nodes.iter().map(|it| it.0.counts().claims).sum::<u64>();
         let (started, usage, claims_before) = (env.now(), self.store.usage(), claims());
         *self.tally.lock() = Tally::default();
-        let ask = async |((jobs, ..), steps): (&(Jobs, _, _), _)| {
+        let ask = async |((jobs, ..), steps): (&(Jobs, _, _), &&[Step])| {
             let results = jobs.submit_unnamed(self.spec(steps)).await.unwrap().wait().await;
             let (_, last) = results.unwrap().pop_last().unwrap();
             assert_eq!(Descriptor::of_all(&last).sum, tiles * (tiles + 1) / 2);
             env.since(started)
         };
-        let waits = join_all(self.nodes.iter().zip(JOBS).map(ask)).await;
+        let waits = join_all(self.nodes.iter().zip(jobs).map(ask)).await;
         let (tally, after) = (std::mem::take(&mut *self.tally.lock()), self.store.usage());
         let (puts, lists) = (after.puts - usage.puts, after.lists - usage.lists);
         println!(
@@ -302,7 +343,7 @@ impl Farm {
         }
         println!(
             "    the asked boards: {:?}",
-            Vec::from_iter(tally.by_board.values().take(JOBS.len()))
+            Vec::from_iter(tally.by_board.values().take(jobs.len()))
         );
         (waits, tally)
     }
@@ -310,17 +351,26 @@ impl Farm {
 
 #[tokio::test(start_paused = true)]
 async fn three_scans_at_once_take_little_of_the_links_even_if_a_shed_is_lost() {
-    let farm = Farm::start().await;
-    let (waits, tally) = farm.ask("three at once").await;
+    let farm = Farm::start(Profile::rural(), Profile::rural()).await;
+    let (waits, tally) = farm.ask("three at once", &JOBS).await;
     let lose = async {
         farm.store.env().sleep(secs(3.0)).await;
         farm.nodes.iter().skip(farm.sheds - 1).step_by(farm.sheds).for_each(|it| it.2.pause());
     };
-    let ((longer_waits, after_loss), ()) = tokio::join!(farm.ask("losing a shed"), lose);
+    let ((longer_waits, after_loss), ()) = tokio::join!(farm.ask("losing a shed", &JOBS), lose);
     assert!(longer_waits.iter().zip(waits).all(|(longer, wait)| *longer < wait + secs(20.0)));
     for Tally { by_kind, by_board } in [tally, after_loss] {
         let endings = by_kind["tasks"].bytes + by_kind["manifests"].bytes;
         assert!(endings < 100_000_000, "{endings} bytes of results");
         assert!(by_board.values().all(|reads| reads.bytes < 5_000_000));
     }
+}
+
+/// The slowest board scans for 4.8 s, and a shed's uploads then need 7.5 s of its link.
+#[tokio::test(start_paused = true)]
+async fn a_large_shuffle_is_not_held_up_by_a_store_that_was_once_nearer() {
+    let busy = Profile { median: secs(0.135), p99: secs(0.54), ..Profile::default() };
+    let farm = Farm::start(Profile::near(), busy).await;
+    let (waits, _) = farm.ask("a large shuffle", &[LARGE_SHUFFLE]).await;
+    assert!(waits[0] < secs(30.0));
 }
