@@ -163,7 +163,8 @@ impl Timings {
             let (median, ninth_decile) = (self.gets.percentile(50)?, self.gets.percentile(90)?);
             Some(ReadTimes { median, ninth_decile, count: self.gets.sorted.len() })
         };
-        self.reported.into_iter().chain(own()).max_by_key(|times| times.count)
+        // A worker's own times may be hours old, so its node's go first among equals.
+        own().into_iter().chain(self.reported).max_by_key(|times| times.count)
     }
 
     /// The median time of a request with this `verb`, if urgent ones are worth copying early.

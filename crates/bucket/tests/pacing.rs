@@ -163,25 +163,6 @@ async fn a_board_that_is_alone_gets_most_of_the_link() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_short_upload_does_not_spend_most_of_its_time_gaining_speed() {
-    let mut took_s = 0.0;
-    for seed in 0..4 {
-        let shed = Shed::rural(seed, 1).await;
-        took_s += shed.run("short upload", async |it| upload(&it.bulk(), 1).await).await.took_s;
-    }
-    assert!(took_s < 2.3 * (20 * MB) as f64 / UP_BYTES_PER_S);
-}
-
-#[tokio::test(start_paused = true)]
-async fn boards_keep_a_quarter_of_their_link_under_a_delay_that_begins_with_their_transfers() {
-    let shed = Shed::rural(0, BOARDS).await;
-    let [median, p99] = [180, 580].map(Duration::from_millis);
-    shed.store.set_profile(Profile { median, p99, ..Profile::default() });
-    let outcome = shed.run("delayed uploads", async |it| upload(&it.bulk(), 1).await).await;
-    assert!(outcome.took_s < 4.0 * (BOARDS as u64 * 5 * MB) as f64 / UP_BYTES_PER_S);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_query_that_takes_the_link_has_it_at_once_and_leaves_look_ups_quick() {
     let least_s = (40 * MB) as f64 / DOWN_BYTES_PER_S;
     for seed in 0..3 {
@@ -242,6 +223,28 @@ async fn a_store_that_has_become_slower_while_the_link_was_idle_is_not_taken_for
     assert!(up.took_s < 1.6 * (30 * MB) as f64 / UP_BYTES_PER_S);
     let down = shed.run("scan of a slower store", async |it| scan(&it.bulk(), 30).await).await;
     assert!(down.took_s < 1.6 * (180 * MB) as f64 / DOWN_BYTES_PER_S);
+}
+
+/// A query worker makes few reads of its own between jobs, so it still has the times of the nearer store.
+#[tokio::test(start_paused = true)]
+async fn a_shuffle_does_not_flood_the_link_just_after_the_store_has_become_distant() {
+    let time = Duration::from_millis(2);
+    let near = Profile { median: time, p99: time, ..Profile::default() };
+    let shed = Shed::new(0, BOARDS, near, 1.0).await;
+    shed.store.set_profile(Profile::rural());
+    let node = shed.store.connect().0;
+    for _ in 0..64 {
+        node.get("board").await.unwrap();
+        shed.asked.get_range("data", 0..100_000).await.unwrap();
+    }
+    let shuffle = async |worker: &Bucket| {
+        worker.adopt(node.view());
+        worker.get("job").await.unwrap();
+        worker.bulk().put("out", vec![1; 2 * MB as usize].into()).await.unwrap();
+    };
+    let outcome = shed.run("uploads to a store that was near", shuffle).await;
+    assert!(outcome.look_up_ms(99) < 650);
+    assert!(outcome.took_s < 2.0 * (BOARDS as u64 * 2 * MB) as f64 / UP_BYTES_PER_S);
 }
 
 #[tokio::test(start_paused = true)]

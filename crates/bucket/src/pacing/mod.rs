@@ -17,7 +17,7 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, select_all};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use self::base_delay::{BaseDelay, Uptime};
@@ -214,6 +214,13 @@ impl Pacer {
         foreign.map(|(delay, _)| delay).or(free).unwrap_or(delays.latest_median)
     }
 
+    fn note_use(&self, window: &mut Window) {
+        // Uploads go at one window for each round trip. By a base delay that is out of date, megabytes would be in the
+        // connections' buffers before the first measurement, and nothing can call those back.
+        let round_trip = self.base_delay().max(self.delays.lock().latest_median);
+        window.note_use(round_trip, self.is_near(), self.env.now());
+    }
+
     /// Waits until some of `wanted_bytes` may be asked for.
     pub(crate) async fn next_piece(
         self: &Arc<Self>,
@@ -226,8 +233,7 @@ impl Pacer {
         let takes_turns = least_window_bytes == 0;
         let _first_of_all =
             OptionFuture::from(takes_turns.then(|| self.download_queue.lock())).await;
-        self.downloads
-            .change(|it| it.window.note_use(self.base_delay(), self.is_near(), self.env.now()));
+        self.downloads.change(|it| self.note_use(&mut it.window));
         let not_before = self.downloads.read(|it| it.not_before);
         if takes_turns && not_before > self.env.now() {
             self.env.sleep_until(not_before).await;
@@ -316,7 +322,7 @@ impl Pacer {
         let mut due = self.upload_queue.lock().await;
         let time_for = |bytes| {
             let mut window = self.upload_window.lock();
-            window.note_use(self.base_delay(), self.is_near(), self.env.now());
+            self.note_use(&mut window);
             window.time_for(bytes)
         };
         let earliest = due.earlier_by(time_for(SMALL_UPLOADS_AHEAD_BYTES));
@@ -333,7 +339,7 @@ impl Pacer {
             self.env.sleep_until(*due).await;
         }
         let mut window = self.upload_window.lock();
-        window.note_use(self.base_delay(), self.is_near(), self.env.now());
+        self.note_use(&mut window);
         let bytes = window.bytes() as f64 * SLICE_TIME.div_duration_f64(window.round_trip());
         let bytes = (bytes as u64).max(SHORTEST_SLICE_BYTES).min(most_bytes);
         // A timer that was late is made up for, but a pause is not.
@@ -351,36 +357,18 @@ impl Pacer {
     where
         F: Future<Output = Option<Duration>>,
     {
+        const AT_MOST_EVERY: Duration = Duration::from_millis(50);
         /// An upload that the window does not hold back is mostly over by then.
         const AT_LATEST_AFTER: Duration = Duration::from_secs(1);
-        /// One answer moves the window only a little, so a board that has the link to itself needs several at once.
-        /// One more is made from each of these sizes of window.
-        const READS_FROM_BYTES: [u64; 4] = [0, 18 << 10, 28 << 10, 42 << 10];
         self.env.timeout(AT_LATEST_AFTER, progress.until_held_back()).await;
         let _alone = self.measuring.lock().await;
-        let readers =
-            READS_FROM_BYTES.map(|bytes| Box::pin(self.measure_above(bytes, &time_a_read)));
-        select_all(readers).await.0
-    }
-
-    /// Times one read after another, whenever the window for uploads has at least `least_window_bytes`.
-    async fn measure_above<Never, F>(
-        &self,
-        least_window_bytes: u64,
-        time_a_read: &impl Fn() -> F,
-    ) -> Never
-    where
-        F: Future<Output = Option<Duration>>,
-    {
-        const AT_MOST_EVERY: Duration = Duration::from_millis(50);
         loop {
             let began = self.env.now();
-            let is_needed = self.upload_window.lock().bytes() >= least_window_bytes;
-            if is_needed && let Some(took) = time_a_read().await {
+            if let Some(took) = time_a_read().await {
                 let is_window_full = self.upload_queue.try_lock().map_or(true, |due| *due > began);
                 let answer = Answer { bytes: u64::MAX, took, is_window_full };
                 let window = &mut self.upload_window.lock();
-                window.note_use(self.base_delay(), self.is_near(), self.env.now());
+                self.note_use(window);
                 self.note_answer(window, answer);
             }
             self.env.sleep_until(began + AT_MOST_EVERY).await;

@@ -30,9 +30,6 @@ const JAM_ANSWERS: u32 = 6;
 const JAM_DELAY: Duration = Duration::from_millis(60);
 /// The window is then halved, and is at most so many times its first size.
 const MOST_SHARES_AFTER_JAM: f64 = 20.0;
-/// The least part of its first size that a window keeps. A shed's boards leave half of their link free at this size, so
-/// a delay that is still there is not of their making.
-const LEAST_SHARE: f64 = 0.5;
 /// More than a node ever asks for at once.
 const MOST_BYTES: f64 = (256 << 20) as f64;
 /// A window that has not been used for this long says nothing of the link any more.
@@ -85,20 +82,14 @@ impl Window {
 
     /// Notes that a transfer is under way. After a pause the window begins anew, since the
     /// other boards of the shed are likely to be starting on the same job.
-    pub(super) fn note_use(&mut self, base: Duration, is_near: bool, now: Moment) {
+    pub(super) fn note_use(&mut self, round_trip: Duration, is_near: bool, now: Moment) {
         let (limit, bytes) = match is_near {
             true => (FORGOTTEN_IF_NEAR_AFTER, MOST_BYTES),
             false => (FORGOTTEN_AFTER, self.first_bytes),
         };
         let limit = limit + self.time_for(self.first_bytes as u64);
         if self.last_used.replace(now).is_none_or(|used| now - used > limit) {
-            *self = Window {
-                bytes,
-                round_trip: base,
-                very_slow_in_a_row: 0,
-                slow_since: None,
-                ..*self
-            };
+            *self = Window { bytes, round_trip, very_slow_in_a_row: 0, slow_since: None, ..*self };
         }
     }
 
@@ -116,7 +107,7 @@ impl Window {
             (self.bytes, self.very_slow_in_a_row) =
                 ((self.bytes / 2.0).min(self.first_bytes * MOST_SHARES_AFTER_JAM), 0);
         }
-        self.bytes = self.bytes.clamp(self.first_bytes * LEAST_SHARE, MOST_BYTES);
+        self.bytes = self.bytes.clamp(self.first_bytes / 4.0, MOST_BYTES);
         self.round_trip = (self.round_trip * 7 + took) / 8;
         self.last_used = Some(now);
         self.slow_since = (took > target).then(|| self.slow_since.unwrap_or(now));
