@@ -27,7 +27,7 @@ use super::task::{
 use super::task_permits::TaskPermit;
 use super::view::View;
 use super::worker::{Worker, back_off};
-use super::{Assignment, Failure, Fault, Results, TaskId, parts, reports};
+use super::{Assignment, Failure, Fault, Results, TaskId, parts};
 use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
@@ -136,11 +136,10 @@ impl Run {
             return Change::HandBack(lost.to_string());
         }
         let (started, for_others) = (env.now(), self.view.plan.time_for_others());
-        // Only the first node to take a task over asks others for parts of it.
+        // A task's own node has it a second time if its card has stalled, and then needs the others' help too.
         let owner = self.view.job.placement.owner(task);
-        let by_others = claimed.attempts.iter().filter(|it| Some(it.node) != owner).count();
         let run = match is_suspect {
-            false if by_others == 1 && owner != Some(self.node()) => {
+            false if claimed.attempts.len() > 1 || owner != Some(self.node()) => {
                 parts::run(&self.view, self.node(), assignment).boxed()
             }
             false => self.view.plan.run(assignment),
@@ -194,10 +193,6 @@ impl Run {
     /// `None` if nobody wants to hear any more of this attempt.
     async fn unless_interrupted(&self, work: impl Future<Output = Change>) -> Option<Change> {
         let look_for_winner = async {
-            // Nobody races a task's own node before that can have reported.
-            if self.view.job.placement.owner(self.task) == Some(self.node()) {
-                self.worker.env().sleep(reports::time_to_report(&self.view, self.task)).await;
-            }
             loop {
                 self.worker.env().sleep(self.worker.env().jitter(LOOK_FOR_WINNER_EVERY)).await;
                 self.view.look(self.task, Interest::Ending).await.ok();

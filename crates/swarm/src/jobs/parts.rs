@@ -6,13 +6,17 @@
 //!
 //! The stand-by has claimed the task and publishes as ever, so the chain alone decides what counts. Requests and
 //! results are hints: a part whose result does not come is run by the stand-by itself.
+//!
+//! A node whose card has stalled fetches its part from the store. Fetching that again would only take from the links,
+//! so a part is left to a node that [reports progress](super::reports), and the stand-by reports while it waits.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use apiary_bucket::{Chain, Claim, Slot};
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::future::{OptionFuture, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::reports::time_to_fetch;
@@ -30,7 +34,7 @@ const LOOK_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from
 const POLL_RESULT_EVERY: Duration = Duration::from_millis(300);
 /// About how long it takes to ask for a part and get it. A task that can be fetched sooner is.
 const TIME_TO_ASK: Duration = Duration::from_secs(2);
-/// The longest that a part is left to the node that was asked, before the stand-by fetches it as well.
+/// The longest that a part is left to a node that shows no progress, before the stand-by fetches it as well.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
 /// Parts take no task permit: two stand-bys that held all of theirs would wait for each other.
 const PARTS_AT_ONCE: usize = 4;
@@ -54,7 +58,7 @@ fn requests_to(view: &View, node: u64) -> Chain<Request> {
     Chain::new(view.bucket.clone(), view.job.key().part_requests(view.job.nonce, node))
 }
 
-/// Does `assignment` at `node`, which is not its own, with the help of those that have its data.
+/// Does `assignment` at `node`, whose card cannot, with the help of those that have its data.
 pub(super) async fn run(view: &View, node: NodeId, assignment: Assignment) -> Result<Bytes, Fault> {
     if time_to_fetch(view, assignment.task, false) > TIME_TO_ASK {
         return match in_parts(view, node, &assignment).await {
@@ -79,6 +83,7 @@ async fn in_parts(view: &View, node: NodeId, whole: &Assignment) -> Option<Resul
     let parts = view.plan.parts(task).await;
     let other = |holder: Option<u64>| holder.filter(|&it| it != node.as_u64());
     parts.iter().find_map(|&holder| other(holder))?;
+    let _in_parts = view.reports.run_in_parts();
     let patience = time_to_fetch(view, task, false).min(LONGEST_PATIENCE);
     // Each part that is fetched here may yet come from its node, so they are fetched one at a time.
     let fetching = &tokio::sync::Mutex::new(());
@@ -87,7 +92,11 @@ async fn in_parts(view: &View, node: NodeId, whole: &Assignment) -> Option<Resul
         let here = || view.plan.run(Assignment::new(view, task, Some(part), whole.inputs.clone()));
         let Some(other) = other(holder) else { return here().await };
         let in_the_end = async {
+            let awaited = view.reports.await_part();
             env.sleep(patience).await;
+            let moving = view.reports.while_working(view, NodeId::from_u64(other));
+            env.timeout(time_to_fetch(view, task, true), moving).await;
+            drop(awaited);
             let _turn = fetching.lock().await;
             here().await
         };
@@ -137,15 +146,20 @@ pub(super) async fn serve<Never>(view: &View, node: NodeId) -> Never {
                 env.sleep(pause.max(view.bucket.slow_poll())).await;
             }
         };
-        let requests = stream::unfold(Slot::FIRST, next);
-        requests.for_each_concurrent(PARTS_AT_ONCE, |request| answer(view, request)).await;
+        // Everyone who asks for a part reads the same result, so it is made once.
+        let mut begun = BTreeSet::new();
+        let answer_if_new = |request: Request| {
+            let is_new = begun.insert((request.task, request.part.number));
+            OptionFuture::from(is_new.then(|| answer(view, request))).map(drop)
+        };
+        stream::unfold(Slot::FIRST, next).for_each_concurrent(PARTS_AT_ONCE, answer_if_new).await;
     }
     std::future::pending().await
 }
 
 /// A fault is not reported, since the stand-by will run the part itself and meet it too, or not.
 async fn answer(view: &View, Request { task, part }: Request) {
-    let (job, env) = (&view.job, view.bucket.env());
+    let (job, env, _reported) = (&view.job, view.bucket.env(), view.reports.take_part_in_hand());
     if task.stage < job.stages()
         && let Some(inputs) = view.inputs(task, Pace::Eager).await
         && let started = env.now()

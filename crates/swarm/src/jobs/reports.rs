@@ -5,6 +5,8 @@
 //! some seconds overwrites a *progress report* for as long as they move. A stand-by reads it when it is about
 //! to step in, and does so only if the report is stale, or if it would itself finish well before.
 //!
+//! A node also reports while it works on [parts](super::parts) for others, and while it waits for parts that are moving.
+//!
 //! Reports are hints. A node that is dead or stuck writes none, and loses its tasks by the usual rule.
 
 use std::collections::BTreeMap;
@@ -57,6 +59,8 @@ struct Report {
     all_left_ms: u64,
     /// Whether they mostly wait for the link, as a stand-by's run probably would too.
     is_transferring: bool,
+    /// False if it has only waited for parts since its last report.
+    has_worked: bool,
 }
 
 /// One node's reports on one job, and what it has read of other nodes'.
@@ -75,6 +79,18 @@ struct InHand {
     begun_bytes: u64,
     running_bytes: u64,
     last_begun: Option<Moment>,
+    /// How many of its tasks are run in parts, and how many of those parts it is leaving to other nodes.
+    tasks_in_parts: usize,
+    awaited_parts: usize,
+}
+
+/// Adds one to a count of [`InHand`], until this is dropped.
+pub(super) struct Counted<'a>(&'a Reports, fn(&mut InHand) -> &mut usize);
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.in_hand.change(|it| *self.1(it) -= 1);
+    }
 }
 
 /// A task that this node has in hand, until this is dropped.
@@ -139,6 +155,34 @@ impl Reports {
         Reported { reports: self, bytes, is_running: false }
     }
 
+    /// Has this node report while it does a part of another's task, whose size it does not know.
+    pub(super) fn take_part_in_hand(&self) -> Counted<'_> {
+        self.count(|it| &mut it.tasks)
+    }
+
+    pub(super) fn run_in_parts(&self) -> Counted<'_> {
+        self.count(|it| &mut it.tasks_in_parts)
+    }
+
+    /// Has the wait for a part count as progress. The caller must bound it.
+    pub(super) fn await_part(&self) -> Counted<'_> {
+        self.count(|it| &mut it.awaited_parts)
+    }
+
+    fn count(&self, count: fn(&mut InHand) -> &mut usize) -> Counted<'_> {
+        self.in_hand.change(|it| *count(it) += 1);
+        Counted(self, count)
+    }
+
+    /// Resolves once `node` no longer reports work of its own. Two nodes could otherwise wait for each other's parts.
+    pub(super) async fn while_working(&self, view: &View, node: NodeId) {
+        while let Some((Report { has_worked: true, .. }, stale_at)) =
+            self.fresh_report(view, node).await
+        {
+            view.bucket.env().sleep_until(stale_at).await;
+        }
+    }
+
     /// Reports for `node` whenever it has had tasks in hand for long enough.
     pub(super) async fn write<Never>(&self, view: &View, node: impl Fn() -> NodeId) -> Never {
         let (env, mut number, mut before) = (view.bucket.env(), 0, Activity::default());
@@ -158,14 +202,22 @@ impl Reports {
                         / env.since(since).as_secs_f64();
                     let speed = *bytes_per_s.insert(latest.midpoint(bytes_per_s.unwrap_or(latest)));
                     (since, pause, number) = (env.now(), REPORT_EVERY, number + 1);
-                    if gain.cpu < LEAST_CPU && gain.read_bytes + gain.transferred_bytes == 0 {
+                    let has_worked =
+                        gain.cpu >= LEAST_CPU || gain.read_bytes + gain.transferred_bytes > 0;
+                    if !has_worked && self.in_hand.read(|it| it.awaited_parts == 0) {
                         continue;
                     }
                     let [running_left_ms, all_left_ms] =
                         self.in_hand.read(|it| it.left_ms(activity.read_bytes, speed, since));
                     let is_transferring =
                         [gain, activity].iter().any(|it| it.transferred_bytes > it.read_bytes / 2);
-                    let report = Report { number, running_left_ms, all_left_ms, is_transferring };
+                    let report = Report {
+                        number,
+                        running_left_ms,
+                        all_left_ms,
+                        is_transferring,
+                        has_worked,
+                    };
                     view.bucket.put_hint(&view.job.report_key(node()), &report).await.ok();
                 }
             };
@@ -226,7 +278,11 @@ impl InHand {
         let unforeseen = (now - self.last_begun.unwrap_or(now)) / UNFORESEEN_PART;
         [unread_bytes, unread_bytes + self.waiting_bytes].map(|bytes| {
             let reading = Duration::try_from_secs_f64(bytes as f64 / bytes_per_s).ok();
-            reading.filter(|_| bytes > 0).unwrap_or(unforeseen).as_millis() as u64
+            // The input of a part is read elsewhere, at a speed that this node does not see.
+            reading
+                .filter(|_| bytes > 0 && self.tasks_in_parts == 0)
+                .unwrap_or(unforeseen)
+                .as_millis() as u64
         })
     }
 }

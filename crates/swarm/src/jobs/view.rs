@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::job::{Job, Verdict};
 use super::manifest::Manifest;
+use super::reports::Reports;
 use super::task::{Cursor, Ending, Interest, State};
 use super::worker::back_off;
 use super::{Failure, Input, Plan, Results, TaskId};
@@ -64,6 +65,7 @@ pub(super) struct View {
     pub(super) job: Job,
     pub(super) plan: Arc<dyn Plan>,
     pub(super) bucket: Bucket,
+    pub(super) reports: Reports,
     known: Watched<Known>,
     /// Of all who wait for the same tasks at the same pace, one polls and the rest queue here.
     pollers: Mutex<BTreeMap<Wait, Arc<tokio::sync::Mutex<()>>>>,
@@ -93,7 +95,8 @@ struct Known {
 
 impl View {
     pub(super) fn new(job: Job, plan: Arc<dyn Plan>, bucket: Bucket) -> View {
-        let view = View { job, plan, bucket, known: Watched::default(), pollers: Mutex::default() };
+        let (reports, known, pollers) = Default::default();
+        let view = View { job, plan, bucket, reports, known, pollers };
         view.known.change(|known| view.deduce(known));
         view
     }

@@ -28,12 +28,11 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::attempt::{Run, Stake};
 use super::holders::Holders;
 use super::placement::{self, NAMED};
-use super::reports::{self, Reports};
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::task_permits::{Need, Request, TaskPermit};
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
-use super::{AttemptState, Kind, Results, TaskId, parts};
+use super::{AttemptState, Kind, Results, TaskId, parts, reports};
 use crate::{NodeId, NodeState};
 
 /// How many tasks of a stage are looked after at once, of this node's own and of those it adopts.
@@ -101,7 +100,6 @@ pub(super) struct Work {
     /// How many of this node's own tasks are ready and waiting for a task permit.
     backlog: Watched<usize>,
     has_taken_over: AtomicBool,
-    reports: Reports,
     dropped: CancellationToken,
     _on_drop: DropGuard,
 }
@@ -110,8 +108,8 @@ impl Work {
     pub(super) fn new(worker: Arc<Worker>, view: Arc<View>) -> Work {
         let (started, dropped) = (worker.env().now(), CancellationToken::new());
         let _on_drop = dropped.clone().drop_guard();
-        let (backlog, has_taken_over, reports) = Default::default();
-        Work { worker, view, started, backlog, has_taken_over, reports, dropped, _on_drop }
+        let (backlog, has_taken_over) = Default::default();
+        Work { worker, view, started, backlog, has_taken_over, dropped, _on_drop }
     }
 
     fn env(&self) -> &Env {
@@ -128,7 +126,7 @@ impl Work {
             biased;
             () = self.worker.until_excused(&self.view) => {}
             _ = stages => {}
-            never = self.reports.write(&self.view, || self.node()) => never,
+            never = self.view.reports.write(&self.view, || self.node()) => never,
             never = parts::serve(&self.view, self.node()) => never,
         }
         std::future::pending().await
@@ -162,7 +160,7 @@ impl Work {
         // The hold on the task's chain is asked for before the wait for a task permit, so that one
         // heartbeat names all of this node's tasks.
         let stake = Stake::new(&self.worker, &self.view, task);
-        let mut reported = self.reports.take_in_hand(&self.view, task);
+        let mut reported = self.view.reports.take_in_hand(&self.view, task);
         self.backlog.change(|backlog| *backlog += 1);
         let task_permit = self.task_permit(task, Need::Due, false).await;
         self.backlog.change(|backlog| *backlog -= 1);
@@ -337,7 +335,8 @@ impl Work {
         let is_running = !state.attempts.is_empty();
         let owner = self.view.job.placement.owner(task).filter(|_| !is_running);
         let others = state.holders().chain(owner).filter(|&node| node != self.node());
-        let verdicts = others.map(|node| self.reports.leave_to(&self.view, task, node, is_running));
+        let verdicts =
+            others.map(|node| self.view.reports.leave_to(&self.view, task, node, is_running));
         join_all(verdicts).await.into_iter().flatten().max()
     }
 
@@ -501,7 +500,7 @@ impl Work {
         }
         self.has_taken_over.store(true, Ordering::Relaxed);
         let stake = Stake::new(&self.worker, &self.view, task);
-        let mut reported = self.reports.take_in_hand(&self.view, task);
+        let mut reported = self.view.reports.take_in_hand(&self.view, task);
         reported.begin(env.now());
         self.attempt(task, seen.attempts.len(), inputs.clone(), task_permit, stake).await;
     }

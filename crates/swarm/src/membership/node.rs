@@ -22,6 +22,10 @@ impl NodeId {
     pub fn as_u64(self) -> u64 {
         self.0
     }
+
+    pub(crate) fn from_u64(number: u64) -> NodeId {
+        NodeId(number)
+    }
 }
 
 impl fmt::Display for NodeId {

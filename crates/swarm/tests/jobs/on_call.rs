@@ -226,7 +226,8 @@ async fn ten_thousand_nodes_stay_within_the_limits_of_a_prefix_through_an_outage
     let (env, started) = (swarm.env(), swarm.env().now());
     let nodes: Vec<_> = (0..10_000).map(|_| swarm.node(swarm.add_node())).collect();
     let rates = Rates::of(&swarm);
-    join_all(nodes.into_iter().map(async |node| node.member.joined().await)).await;
+    join_all(nodes.iter().map(|node| node.member.joined())).await;
+    drop(nodes);
     println!("all have joined in {:.1?}: {:?}", env.since(started), swarm.store.usage());
     rates.over_limits("joining");
     // The most that any table asks for.

@@ -1,9 +1,10 @@
-//! Scans of tiles in sheds behind thin links, of which one is lost.
+//! Scans of tiles in sheds behind thin links, of which one is lost, or where cards stall.
 //!
 //! Each node has one task of eight tiles, and each tile has another holder in another shed.
 //! `APIARY_TEST_SHEDS=40` gives the farm's size.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -36,24 +37,40 @@ struct Board {
     has_parts: bool,
     bulk: Bucket,
     card: Arc<tokio::sync::Mutex<()>>,
+    /// Whether [some](stalls) cards have stalled.
+    do_cards_stall: Arc<AtomicBool>,
 }
 
-struct Scan(Board, Mutex<Activity>);
+/// The flag says whether the board has handed its own task back. The next time it fetches what it needs.
+struct Scan(Board, Mutex<Activity>, AtomicBool);
 
 impl Board {
     fn ids(&self) -> &[u64] {
         self.ids.get().unwrap()
     }
 
-    /// The other holder of a task's `tile`. Nodes are in the sheds by turns.
-    fn holder(&self, task: usize, tile: usize) -> usize {
-        (task + 1 + tile + self.sheds * (task / self.sheds + tile)) % self.ids().len()
+    fn has_stalled(&self) -> bool {
+        self.do_cards_stall.load(Relaxed) && stalls(self.number, self.sheds)
     }
+
+    fn holder(&self, task: usize, tile: usize) -> usize {
+        holder(task, tile, self.sheds, self.ids().len())
+    }
+}
+
+/// The other holder of a task's `tile`. Nodes are in the sheds by turns.
+fn holder(task: usize, tile: usize, sheds: usize, nodes: usize) -> usize {
+    (task + 1 + tile + sheds * (task / sheds + tile)) % nodes
+}
+
+/// Picks one card in four, evenly among the sheds.
+fn stalls(node: usize, sheds: usize) -> bool {
+    (node + node / sheds) % 4 == 3
 }
 
 impl Runner for Board {
     fn open(&self, _: Bytes) -> Result<Arc<dyn Plan>, String> {
-        Ok(Arc::new(Scan(self.clone(), Mutex::default())))
+        Ok(Arc::new(Scan(self.clone(), Mutex::default(), AtomicBool::default())))
     }
 }
 
@@ -69,14 +86,20 @@ fn add<'a>(results: impl IntoIterator<Item = &'a Bytes>) -> u64 {
 #[async_trait]
 impl Plan for Scan {
     async fn run(&self, Assignment { task, part, inputs, .. }: Assignment) -> Result<Bytes, Fault> {
-        let (Scan(board, activity), mut sum) = (self, add(inputs.values().flatten()));
+        let (Scan(board, activity, has_handed_back), mut sum) =
+            (self, add(inputs.values().flatten()));
+        let is_own = part.is_none() && (task.stage, task.index) == (0, board.number);
+        if is_own && board.has_stalled() && !has_handed_back.swap(true, Relaxed) {
+            board.bulk.env().sleep(secs(2.0)).await;
+            return Err(Fault::Transient("the disk has stalled".into()));
+        }
         for tile in (0..TILES).filter(|_| task.stage == 0) {
             let holder = board.holder(task.index, tile);
             if part.is_some_and(|part| part.node != Some(board.ids()[holder])) {
                 continue;
             }
             let read = |_| async move {
-                if [task.index, holder].contains(&board.number) {
+                if [task.index, holder].contains(&board.number) && !board.has_stalled() {
                     let _turn = board.card.lock().await;
                     board.bulk.env().sleep(CARD_TIME_PER_MB).await;
                 } else {
@@ -112,7 +135,12 @@ impl Plan for Scan {
     }
 
     async fn activity(&self) -> Option<Activity> {
-        Some(*self.1.lock())
+        let mut activity = *self.1.lock();
+        // A real node counts bytes as they arrive, and a stalled one has dozens of ranges under way.
+        if self.0.has_stalled() {
+            activity.transferred_bytes = self.0.bulk.bulk_bytes();
+        }
+        Some(activity)
     }
 }
 
@@ -120,6 +148,7 @@ struct Farm {
     store: SimStore,
     sheds: usize,
     nodes: Vec<(Jobs, Member, Link)>,
+    do_cards_stall: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -137,12 +166,15 @@ impl Farm {
         let share = nodes as f64 / sheds as f64 / 17.5;
         let site = |_| Site::new(100.0 * share, 15.0 * share, secs(0.25));
         let (sites, ids) = (Vec::from_iter((0..sheds).map(site)), Arc::<OnceLock<_>>::default());
+        let do_cards_stall = Arc::<AtomicBool>::default();
         let start = |number: usize| {
             let ((bucket, link), shed) = (store.connect(), number % sheds);
             link.join(&sites[shed]);
             let config = MemberConfig { site: format!("shed-{shed}"), heartbeat: None };
             let (bulk, ids, card) = (bucket.bulk(), Arc::clone(&ids), Arc::default());
-            let board = Arc::new(Board { number, sheds, ids, has_parts, bulk, card });
+            let do_cards_stall = Arc::clone(&do_cards_stall);
+            let board =
+                Arc::new(Board { number, sheds, ids, has_parts, bulk, card, do_cards_stall });
             let member = Member::join(bucket, config);
             (
                 Jobs::start(member.clone(), 2, BTreeMap::from([(Kind::Query, board as _)])),
@@ -154,7 +186,7 @@ impl Farm {
         join_all(nodes.iter().map(|(_, member, _)| member.joined())).await;
         store.env().sleep(secs(200.0)).await;
         ids.set(nodes.iter().map(|it| it.1.lease().node().as_u64()).collect()).unwrap();
-        Farm { store, sheds, nodes }
+        Farm { store, sheds, nodes, do_cards_stall }
     }
 
     /// Asks so many scans at once, and checks that each has every tile once.
@@ -212,4 +244,16 @@ async fn a_part_whose_other_holder_is_lost_too_is_fetched() {
     let outcome = farm.scan_losing("losing two sheds", 2, 2).await;
     let on_both_mb = 2 * (farm.nodes.len() / farm.sheds) as u64 * TILE_MB;
     assert!((on_both_mb..=2 * on_both_mb).contains(&outcome.fetched_mb));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tile_whose_two_cards_have_stalled_is_fetched_about_once() {
+    let farm = Farm::start(true).await;
+    farm.do_cards_stall.store(true, Relaxed);
+    let outcome = farm.scan("three, with a quarter of the cards stalled", 3).await;
+    let (nodes, sheds) = (farm.nodes.len(), farm.sheds);
+    let tasks = (0..nodes).filter(|&task| stalls(task, sheds));
+    let holders = tasks.flat_map(|task| (0..TILES).map(move |it| holder(task, it, sheds, nodes)));
+    let on_both_mb = 3 * TILE_MB * holders.filter(|&it| stalls(it, sheds)).count() as u64;
+    assert!((on_both_mb..on_both_mb * 5 / 4).contains(&outcome.fetched_mb));
 }

@@ -188,11 +188,10 @@ async fn a_cold_scan_fetches_little_twice_and_nodes_with_links_of_their_own_take
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a known issue")]
 async fn four_more_links_save_over_a_third_of_a_cold_scan() {
     let even = run("cold", COLD).await;
     let uneven = run("cold, with four more links", Scan { own_links: 4, ..COLD }).await;
-    assert!(uneven.wait < even.wait.mul_f64(0.65), "a known issue");
+    assert!(uneven.wait < even.wait.mul_f64(0.65));
 }
 
 #[tokio::test(start_paused = true)]
