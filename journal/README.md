@@ -32,6 +32,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Bursts: keeping each prefix under S3's limit](bursts.md)
 - [Relieving a slow store, and getting over the loss of half](a-slow-store.md)
 - [Bulk transfers give way](bulk-transfers-give-way.md), [also to writes](writes-beside-scans.md), and [what makes progress is not started again](progress-is-not-raced.md)
+- [Delays that are not a queue, and tiles that were fetched three times](delays-that-are-not-a-queue.md)
 - [Knowing that a node is cut off, without paying for it all month](health.md)
 - [Not trusting the store's answers](trusting-the-store.md), and [rebuilding the floors without trusting a listing](rebuilding-the-floors.md)
 - [Reading bodies from strangers](untrusted-bodies.md)
