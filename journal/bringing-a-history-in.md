@@ -81,8 +81,10 @@ This is `perf` of `d81a1c9` on `apiary-lab ingest --rows 12000000 --density real
 | 9% | allocating and copying |
 | 7%, 5%, 5% | the summaries' own code, the copy's, and encoding with zstd |
 
-The buffer is now read a block at a time, the copy keeps its buffer from column to column, and the Parquet child no longer writes through a search for line ends.
-**Their gain has not been measured,** and the profile bounds it at about a seventh. We expected much of a longer delay before pages go back. It spared 42% of the faults and 4% of the time, so the allocator is as it was.
+Reading the buffer a block at a time, and putting each value in its place, was built in `cb47509` and taken out again. By itself, on 2,500 series, a value took a median of 13.8 ns
+and not 15.2, in 15 alternating runs that ranged from 13 to 23. That is a hundredth of a load, for 60 lines.
+The copy now keeps its buffer from column to column, and the Parquet child no longer writes through a search for line ends. **Their gain has not been measured,** and is a few percent at most.
+We expected much of a longer delay before pages go back. It spared 42% of the faults and 4% of the time, so the allocator is as it was.
 A third of `e253b37`'s cost is still not in sight by such steps.
 
 ## What is left

@@ -27,54 +27,6 @@ pub struct PackedColumn {
     longest_bytes: usize,
 }
 
-/// Some rows to be read, from any number of columns.
-///
-/// Neighbours in a sorted file lie thousands of rows apart as they arrive, so reading them in that order would
-/// miss the processor's cache for each value. They are read a block at a time instead, and put in their places.
-#[derive(Debug)]
-pub struct Picks<'a> {
-    rows: &'a [u32],
-    /// Each row with its place in `rows`, in order of block. Empty if `rows` are in that order.
-    by_block: Vec<(u32, u32)>,
-    /// Each block that has any, and how many.
-    blocks: Vec<(usize, usize)>,
-}
-
-impl<'a> Picks<'a> {
-    /// The values will come in the order of `rows`.
-    pub fn new(rows: &'a [u32]) -> Picks<'a> {
-        let block = |row: u32| row as usize / PackedColumn::BLOCK_ROWS;
-        if rows.is_sorted() {
-            let (mut blocks, mut rest) = (Vec::new(), rows);
-            while let Some(&first) = rest.first() {
-                let count = rest.partition_point(|&row| block(row) == block(first));
-                blocks.push((block(first), count));
-                rest = &rest[count..];
-            }
-            return Picks { rows, by_block: Vec::new(), blocks };
-        }
-        let (least, greatest) =
-            rows.iter().fold((u32::MAX, 0), |(low, high), &row| (low.min(row), high.max(row)));
-        let (first, mut start) = (block(least), 0);
-        let mut next = vec![0; block(greatest) - first + 1];
-        rows.iter().for_each(|&row| next[block(row) - first] += 1);
-        let blocks = (first..).zip(next.iter().copied()).filter(|&(_, count)| count > 0).collect();
-        next.iter_mut().for_each(|count| start += std::mem::replace(count, start));
-        let mut by_block = vec![(0, 0); rows.len()];
-        for (&row, place) in rows.iter().zip(0..) {
-            let next = &mut next[block(row) - first];
-            by_block[*next] = (row, place);
-            *next += 1;
-        }
-        Picks { rows, by_block, blocks }
-    }
-
-    /// Each block that has any of the rows, and how many.
-    pub fn blocks(&self) -> &[(usize, usize)] {
-        &self.blocks
-    }
-}
-
 impl PackedColumn {
     /// Memory is [given back](PackedColumn::free) for this many rows at a time.
     pub const BLOCK_ROWS: usize = 1 << 10;
@@ -133,29 +85,25 @@ impl PackedColumn {
     /// The length of the string in `row`, or 0 if it has none.
     pub fn string_bytes(&self, row: u32) -> usize {
         match self.longest_bytes > 0 && self.validity.is_valid(row as usize) {
-            true => {
-                let block = &self.numbers.blocks[row as usize / PackedColumn::BLOCK_ROWS];
-                self.strings.get(block.get(row, &DataType::Int64) as u32).len()
-            }
+            true => self.strings.get(self.numbers.get(row, &DataType::Int64) as u32).len(),
             false => 0,
         }
     }
 
-    /// The values of some rows.
-    pub fn take(&self, picks: &Picks) -> ArrayRef {
-        let rows = picks.rows;
+    /// The values of some `rows`.
+    pub fn take(&self, rows: &[u32]) -> ArrayRef {
         let nulls = self.validity.as_slice().map(|bits| {
             let is_valid = |row: u32| bits[row as usize / 8] >> (row % 8) & 1 == 1;
             NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), |at| is_valid(rows[at])))
         });
         let nulls = nulls.filter(|it| it.null_count() > 0);
-        let numbers = self.numbers.take(picks, &self.data_type);
+        let numbers = self.numbers.take(rows, &self.data_type);
         match &self.data_type {
             DataType::Utf8 | DataType::Binary => {
                 self.strings_of(&Int64Array::new(numbers.into(), nulls))
             }
             decimal @ DataType::Decimal128(..) => {
-                let halves = numbers.into_iter().zip(self.upper.take(picks, decimal));
+                let halves = numbers.into_iter().zip(self.upper.take(rows, decimal));
                 let values =
                     halves.map(|(low, high)| i128::from(high) << 64 | i128::from(low as u64));
                 Arc::new(
@@ -255,42 +203,24 @@ impl Numbers {
         self.blocks.push(Block { words: words.into(), least, width: width as u8, exponent });
     }
 
-    /// Each type has a loop of its own, so that none asks for the type of each value.
-    fn take(&self, picks: &Picks, data_type: &DataType) -> Vec<i64> {
-        match data_type {
-            DataType::Float64 => self.take_with(picks, |it, row| it.get(row, &DataType::Float64)),
-            DataType::Float32 => self.take_with(picks, |it, row| it.get(row, &DataType::Float32)),
-            _ => self.take_with(picks, |it, row| it.get(row, &DataType::Int64)),
-        }
-    }
-
-    fn take_with(&self, picks: &Picks, get: impl Fn(&Block, u32) -> i64) -> Vec<i64> {
-        let (mut numbers, mut start) = (vec![0; picks.rows.len()], 0);
-        for &(block, count) in &picks.blocks {
-            let (block, own) = (&self.blocks[block], start..start + count);
-            if picks.by_block.is_empty() {
-                let rows = numbers[own.clone()].iter_mut().zip(&picks.rows[own]);
-                rows.for_each(|(number, &row)| *number = get(block, row));
-            } else {
-                for &(row, place) in &picks.by_block[own] {
-                    numbers[place as usize] = get(block, row);
-                }
-            }
-            start += count;
-        }
-        numbers
-    }
-}
-
-impl Block {
     #[inline(always)]
     fn get(&self, row: u32, data_type: &DataType) -> i64 {
-        let bit = row as usize % PackedColumn::BLOCK_ROWS * usize::from(self.width);
-        let words = &self.words[bit / 64..bit / 64 + 2];
+        let block = &self.blocks[row as usize / PackedColumn::BLOCK_ROWS];
+        let bit = row as usize % PackedColumn::BLOCK_ROWS * usize::from(block.width);
+        let words = &block.words[bit / 64..bit / 64 + 2];
         let bits = (u128::from(words[1]) << 64 | u128::from(words[0])) >> (bit % 64);
-        let distance = bits as u64 & !u64::MAX.unbounded_shl(self.width.into());
-        let scaled = self.least.wrapping_add(distance as i64);
-        self.exponent.map_or(scaled, |exponent| unscale(scaled, exponent, data_type))
+        let distance = bits as u64 & !u64::MAX.unbounded_shl(block.width.into());
+        let scaled = block.least.wrapping_add(distance as i64);
+        block.exponent.map_or(scaled, |exponent| unscale(scaled, exponent, data_type))
+    }
+
+    /// Each type has a loop of its own, so that none asks for the type of each value.
+    fn take(&self, rows: &[u32], data_type: &DataType) -> Vec<i64> {
+        match data_type {
+            DataType::Float64 => rows.iter().map(|&it| self.get(it, &DataType::Float64)).collect(),
+            DataType::Float32 => rows.iter().map(|&it| self.get(it, &DataType::Float32)).collect(),
+            _ => rows.iter().map(|&it| self.get(it, &DataType::Int64)).collect(),
+        }
     }
 }
 
@@ -336,10 +266,7 @@ mod tests {
                 packed.push(&column.slice(start, end - start));
             }
             packed.seal();
-            for rows in [&rows, &UInt32Array::from_iter_values((1_000..ROWS).step_by(3))] {
-                let picks = Picks::new(rows.values());
-                assert_eq!(&packed.take(&picks), &take(&column, rows, None).unwrap());
-            }
+            assert_eq!(&packed.take(rows.values()), &take(&column, &rows, None).unwrap());
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use apiary_table::{Definition, Error, PackedColumn, Picks, Result};
+use apiary_table::{Definition, Error, PackedColumn, Result};
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Int64Type};
@@ -159,8 +159,7 @@ impl Buffer {
         (0..this.rows).step_by(TIMES_AT_ONCE).map_while(move |start| {
             let rows = Vec::from_iter(start as u32..this.rows.min(start + TIMES_AT_ONCE) as u32);
             let name = this.definition.schema.field(time?).name();
-            let times = this.columns[time?].as_ref()?.take(&Picks::new(&rows));
-            RecordBatch::try_from_iter([(name, times)]).ok()
+            RecordBatch::try_from_iter([(name, this.columns[time?].as_ref()?.take(&rows))]).ok()
         })
     }
 
@@ -215,8 +214,7 @@ pub(super) struct Sorted {
 }
 
 fn integers(column: &PackedColumn, rows: &[u32]) -> Int64Array {
-    let values =
-        cast(&column.take(&Picks::new(rows)), &DataType::Int64).expect("times are integers");
+    let values = cast(&column.take(rows), &DataType::Int64).expect("times are integers");
     values.as_primitive().clone()
 }
 
@@ -327,11 +325,10 @@ impl Sorted {
         &rows[..fitting.count().max(1)]
     }
 
-    fn batch_of(&self, picks: &Picks) -> arrow::error::Result<RecordBatch> {
+    fn batch_of(&self, rows: &[u32]) -> arrow::error::Result<RecordBatch> {
         let Buffer { definition, columns, series, series_of_row, .. } = &self.buffer;
-        let mut all = Vec::from_iter(columns.iter().map(|it| it.as_ref().map(|it| it.take(picks))));
-        let of_series =
-            series.columns_of(series_of_row.take(picks).as_primitive::<Int64Type>().values())?;
+        let mut all = Vec::from_iter(columns.iter().map(|it| it.as_ref().map(|it| it.take(rows))));
+        let of_series = series.columns_of(integers(series_of_row, rows).values())?;
         series.columns.iter().zip(of_series).for_each(|(&index, it)| all[index] = Some(it));
         RecordBatch::try_new(
             definition.stored_schema().clone(),
@@ -353,10 +350,9 @@ impl Iterator for Sorted {
             }
         }
         let rows = self.fitting(&self.place[self.taken..]);
-        let picks = Picks::new(rows);
-        let batch = self.batch_of(&picks).map_err(Error::internal);
-        for &(block, count) in picks.blocks() {
-            self.unread[block] -= count as u16;
+        let batch = self.batch_of(rows).map_err(Error::internal);
+        for block in rows.iter().map(|&row| row as usize / BLOCK_ROWS) {
+            self.unread[block] -= 1;
             if self.unread[block] == 0 {
                 let columns = self.buffer.columns.iter_mut().flatten();
                 columns.chain([&mut self.buffer.series_of_row]).for_each(|it| it.free(block));
