@@ -110,7 +110,7 @@ We read mimalloc's pages out of the first, second and last node while they ran. 
 
 **So nothing leaks.** Most blocks in use are connections' buffers, requests under way and the entries of live files. What grows is part-empty pages, about half of which belong to the two threads that coordinate.
 On a node of 256 MiB those and the program's 127 MiB leave the worker about 40, so it ends every minute or so.
-The first node passed its limit twice, each time just as its worker ended. We infer that the node's own bursts of 10 to 15 MiB, which no ceiling stops, came while the worker stood at 91%.
+The first node passed its limit at least twice, both times just as its worker ended. We infer that the node's own bursts of 10 to 15 MiB, which no ceiling stops, came while the worker stood at 91%.
 Neither another allocator for the node nor a lower ceiling has been tried against this.
 
 ## What is left
