@@ -158,7 +158,7 @@ pub(super) fn can_be_cut_by_time(
     reach: Reach,
     sizes: &Sizes,
 ) -> bool {
-    scan.is_time_of_every_row(column) && {
+    scan.is_time_of_every_row(column) && scan.overlaps_little(scan.shared_by().is_some()) && {
         let (tiling, rows) = (Tiling::new(scan, true, &[reach], sizes), effort_rows(scan.files()));
         let even_rows = (rows / sizes.tasks_for_rows(rows) as u64).max(sizes.piece_rows);
         let most_rows = (LARGE_ONE_IN * even_rows).max(rows / TASKS_AS_QUICK_AS_A_SHUFFLE);

@@ -49,9 +49,6 @@ use super::{
 /// sorted by an operator that can spill.
 const MAX_OVERLAP_BYTES: u64 = 128 << 20;
 
-/// Tasks that share tiles allow more, if it is no more than one row in so many.
-const OVERLAP_ONE_IN: u64 = 4;
-
 /// A row group of a tidy file may hold several slices of time if it has no more rows than this.
 const SMALL_ROW_GROUP_ROWS: u64 = 64 * 1024;
 
@@ -132,27 +129,26 @@ impl ScanExec {
             Some(SeriesOrder { keys, time, direction, share: Share { index: 0, of: 1 } });
         let selection = Selection { series_order, ..Selection::clone(&self.selection) };
         let scan = ScanExec::choosing_copies(selection, self.files.clone(), partitions);
-        scan.overlaps_little()?.then_some(ScanExec { rows_skipped: self.rows_skipped, ..scan })
-    }
-
-    /// Whether it is worth merging the files that overlap in time, which must be held in memory together.
-    ///
-    /// Fresh files all overlap, since each has a few late rows, and at a few thousand rows a second they pass
-    /// the limit. Only one of the tasks that share the tiles has all their rows, and it can [sort](Self::in_any_order)
-    /// if it must. That costs far less than a shuffle of the whole history.
-    fn overlaps_little(&self) -> Option<bool> {
-        let (table, files) = (self.snapshot()?.definition(), self.entries()?);
-        let rows = most_parquet_at_one_instant(table, &files, |_| 1);
         let is_key = |column: &str| {
-            let mut keys = self.series_order_keys().into_iter().flatten();
-            keys.any(|&key| self.columns().field(key).name() == column)
+            let mut keys = scan.series_order_keys().into_iter().flatten();
+            keys.any(|&key| output_schema.field(key).name() == column)
         };
         let has_tiles = self.selection.is_for_tasks
-            && (self.shared_by().is_some_and(is_key) || self.named_hashes().is_some());
-        Some(
-            rows * estimate::row_bytes(self.columns()) as u64 <= MAX_OVERLAP_BYTES
-                || has_tiles && rows * OVERLAP_ONE_IN <= effort_rows(&self.files),
-        )
+            && (scan.shared_by().is_some_and(is_key) || scan.named_hashes().is_some());
+        let suits = scan.overlaps_little(has_tiles);
+        suits.then_some(ScanExec { rows_skipped: self.rows_skipped, ..scan })
+    }
+
+    /// Whether its files overlap little enough in time to be merged, or to be cut by time.
+    ///
+    /// Fresh files all overlap, since each has a few late rows, and at a few thousand rows a second they pass the
+    /// limit. If it `has_tiles`, only one task holds them whole, and that one can [sort](Self::in_any_order) if it
+    /// must. But the readers of all shares may look through them, which must not outweigh the rest of the scan.
+    pub fn overlaps_little(&self, has_tiles: bool) -> bool {
+        let (Some(snapshot), Some(files)) = (self.snapshot(), self.entries()) else { return false };
+        let rows = most_parquet_at_one_instant(snapshot.definition(), &files, |_| 1);
+        rows * estimate::row_bytes(self.columns()) as u64 <= MAX_OVERLAP_BYTES
+            || has_tiles && rows * super::Share::STORED as u64 <= effort_rows(&self.files)
     }
 
     /// The same rows in no order, which takes no memory for files that overlap. `None` if it has no order, or

@@ -238,9 +238,14 @@ async fn more_kinds_of_scan_shuffle_no_rows() {
     let hours = format!(
         "(SELECT sensor, date_trunc('hour', ts) AS ts, sum(x) AS x FROM {rows} GROUP BY 1, 2)"
     );
+    let thirds = |origin| format!("date_bin('20 minutes', ts, TIMESTAMP '2000-01-01 {origin}:00')");
+    let straddling =
+        format!("SELECT * FROM {}", hours.replace("date_trunc('hour', ts)", &thirds("00:07")));
+    assert!(plans_that_agree(&mut rig, &straddling, &sizes).await[0].contains("Shuffle of"));
     let fields = "(SELECT * FROM t WHERE field IN (2, 3, 4))";
     for (rows, sharing) in [
         (hours.clone(), BY_TILES),
+        (hours.replace("date_trunc('hour', ts)", &thirds("00:40")), BY_TILES),
         (format!("(SELECT x * lag(x) OVER ({w}) AS x FROM {hours})"), BY_TILES),
         (
             format!("(SELECT x * sum(x) OVER ({w} RANGE '2 hours' PRECEDING) AS x FROM {hours})"),

@@ -166,3 +166,17 @@ async fn a_live_table_is_not_shuffled_for_its_fresh_files_or_for_a_short_period(
     let plan = rig.plan(&islands, Sizes { downloaded_rows: 0, ..farm(1) }).await.unwrap();
     assert_eq!(plan.stages().iter().filter(|it| it.scan_tasks > 0).count(), 1, "one pass");
 }
+
+/// The readers of every tile would each look through the whole backlog.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_whose_upkeep_is_hours_behind_is_not_cut_into_tiles() {
+    let rig = history(36, FILE_SECONDS, FILE_SECONDS * 2_500, 6).await;
+    for sql in [
+        "SELECT max(it) FROM (SELECT lag(x) OVER (PARTITION BY sensor ORDER BY ts) AS it FROM t)",
+        "SELECT max(a.x * b.id) FROM t a JOIN t b USING (sensor, ts)",
+    ] {
+        let plan = rig.plan(sql, farm(1)).await.unwrap();
+        let text = plan.explain(&rig.context()).await.unwrap();
+        assert!(!text.contains("Some days of some series"), "{sql}\n{text}");
+    }
+}

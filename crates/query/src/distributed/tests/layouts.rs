@@ -99,7 +99,10 @@ fn stacked_query(rng: &mut ChaCha8Rng) -> String {
                              FROM {rows}) WHERE {kept})"
         )
     };
-    let buckets = ["date_trunc('hour', ts)", "date_bin('20 minutes', ts)", "date_trunc('day', ts)"];
+    // Buckets from the last of these origins straddle midnight.
+    let origin = ["", ", TIMESTAMP '2000-01-01'", ", TIMESTAMP '2000-01-01 00:07:00'"][x % 3];
+    let thirds = format!("date_bin('20 minutes', ts{origin})");
+    let buckets = ["date_trunc('hour', ts)", &thirds, "date_trunc('day', ts)"];
     let sources = buckets.map(|bucket| {
         format!(
             "(SELECT field, sensor, {bucket} AS ts, min(id) AS id, sum(x) AS x FROM {rows} GROUP BY 1, 2, 3)"

@@ -284,6 +284,9 @@ fn rises_with(expr: &Expr, time: usize) -> bool {
         ("date_trunc" | "date_bin" | "time_bucket", [width, it]) => {
             width.is::<Literal>() && rises_with(it, time)
         }
+        ("date_bin", [width, it, origin]) => {
+            width.is::<Literal>() && origin.is::<Literal>() && rises_with(it, time)
+        }
         _ => false,
     }
 }

@@ -69,7 +69,7 @@ fn computed_period<'a>(key: &Expr, time: usize, input: &'a Plan) -> Option<&'a E
 /// The column that `expr` puts in buckets and their width, if one begins at every midnight in UTC.
 pub fn bucket_of(expr: &Expr) -> Option<(usize, i64)> {
     let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
-    let time = call.args().last()?.downcast_ref::<Column>()?.index();
+    let time = call.args().iter().find_map(|it| it.downcast_ref::<Column>())?.index();
     Some((time, width_micros(expr).filter(|_| rises_with(expr, time))?))
 }
 
@@ -78,7 +78,16 @@ fn width_micros(period: &Expr) -> Option<i64> {
     let Some(call) = period.downcast_ref::<ScalarFunctionExpr>() else {
         return period.is::<Column>().then_some(1);
     };
-    call.args().last()?.is::<Column>().then_some(())?;
+    let origin_nanos = match (call.name(), call.args()) {
+        ("date_bin", [_, time, origin]) if time.is::<Column>() => {
+            match origin.downcast_ref::<Literal>()?.value() {
+                ScalarValue::TimestampNanosecond(nanos, _) => (*nanos)?,
+                _ => return None,
+            }
+        }
+        (_, [.., time]) if time.is::<Column>() => 0,
+        _ => return None,
+    };
     let width = call.args()[0].downcast_ref().map(Literal::value);
     let micros = match (call.name(), width) {
         ("date_of", _) => DAY_MICROS,
@@ -96,5 +105,6 @@ fn width_micros(period: &Expr) -> Option<i64> {
         }
         _ => return None,
     };
-    (micros > 0 && DAY_MICROS % micros == 0).then_some(micros)
+    (micros > 0 && DAY_MICROS % micros == 0 && origin_nanos % (micros * 1_000) == 0)
+        .then_some(micros)
 }
