@@ -53,15 +53,8 @@ impl Maker for Rollups {
         files
     }
 
-    /// During an upgrade, an older build may have packed files of this one. Such a pack is made again.
     fn span(&self, snapshot: &Snapshot, member: &Member) -> Option<Range<i64>> {
-        let is_outdated = |key| snapshot.file(key).is_some_and(|it| it.has_outdated_summaries());
-        match member {
-            Member::Pack(pack) if !pack.manifest.knows_values && !pack.files().any(is_outdated) => {
-                None
-            }
-            _ => summarised(snapshot, member).map(|it| it.span),
-        }
+        summarised(snapshot, member).map(|it| it.span)
     }
 
     async fn merge(

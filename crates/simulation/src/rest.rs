@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_table::check::{self, Depth};
+use apiary_upkeep::packs::Index;
 use bytes::Bytes;
 use serde_json::Value;
 
-use crate::packs::PARTS;
+use crate::packs::{Copies, PARTS};
 use crate::record::{Ledger, list, text};
 use crate::rows::{TABLE, table};
 use crate::verdict::{Checked, broken, require};
@@ -86,11 +87,10 @@ fn is_at_rest(world: &World) -> Checked {
 
 /// The stems of the packs that the index names. At rest, they must be whole and of live files only.
 fn packs_in_use(stored: &BTreeMap<String, Bytes>, ledger: &Ledger) -> Checked<BTreeSet<String>> {
-    const CHECKSUM_BYTES: usize = 32;
     let mut stems = BTreeSet::new();
     let Some(index) = stored.get(&format!("packs/{TABLE}/index.1")) else { return Ok(stems) };
-    let json = zstd::decode_all(&index[CHECKSUM_BYTES..]).expect("an index is compressed");
-    let mut packs: Vec<Value> = serde_json::from_slice(&json).expect("an index is a list");
+    let index = Index::<Copies>::decode(index).expect("an index is whole");
+    let mut packs = Vec::from_iter(index.0.iter().map(|pack| serde_json::json!(pack)));
     while let Some(pack) = packs.pop() {
         let stem = text(&pack["stem"]);
         for key in (0..PARTS).map(|part| format!("{stem}.{part}.parquet")) {

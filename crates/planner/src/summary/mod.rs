@@ -68,9 +68,6 @@ pub struct Manifest {
     /// time between that row's and their own rows'. Every other cell has the start of its bucket.
     #[serde(default)]
     pub(crate) begins_with_first_row: bool,
-    /// False if it was made by a build that had neither of the next two, or has passed through one.
-    #[serde(default)]
-    pub knows_values: bool,
     /// By column. Nothing is known of one that is not here, as in what older builds wrote.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) bands: BTreeMap<String, Bands>,
@@ -169,7 +166,6 @@ impl Manifest {
             has_latest_by_band: false,
             dimensions_of_latest: None,
             begins_with_first_row: true,
-            knows_values: true,
             bands: BTreeMap::new(),
             nulls_apart: Vec::new(),
             histograms: BTreeMap::new(),

@@ -1,7 +1,7 @@
 //! The indexes of packs that a node has read, and when it reads them again.
 //!
-//! An old index costs only time, and little of that: it lacks the newest few packs. The index of a long
-//! table takes over a megabyte, and changes a few times a day. So a query seldom waits for a large one.
+//! An old index costs only time, and little of that: it lacks the newest few packs. So a query
+//! seldom waits for a large one, although [only its newest part](super::stored) is read again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,12 +12,11 @@ use apiary_table::{Snapshot, TableName};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use super::{Index, Indexes, Manifest, Pace, folder, index_key};
+use super::stored::Stored;
+use super::{Index, Indexes, Manifest, Pace, folder};
 
 const FRESH_FOR: Duration = Duration::from_secs(10);
-/// A larger index is read again only if its hash has changed.
-const SMALL_BYTES: usize = 32 << 10;
-/// That is done in the background, unless it was last done this long ago.
+/// A large index is read again in the background, unless that was last done this long ago.
 const USABLE_FOR: Duration = Duration::from_secs(60 * 60);
 /// Any name in a query gets an entry, even if it has no table. Beyond this many, one makes way for each that comes.
 const MOST_TABLES: usize = 1024;
@@ -38,10 +37,8 @@ struct Shared<M> {
 
 #[derive(Debug)]
 struct Known<M> {
-    index: Arc<Index<M>>,
+    stored: Stored<M>,
     checked_at: Moment,
-    /// The hash with which the object begins, if it is large.
-    hash: Option<[u8; blake3::OUT_LEN]>,
     /// Whether the table had too few files for a pack, when it was last queried.
     is_needless: bool,
 }
@@ -60,15 +57,17 @@ impl<M: Manifest + 'static> Packs<M> {
 
     async fn refresh_one(&self, table: &TableName) {
         let env = self.shared.bucket.env();
-        let (hash, age) = match self.shared.known.lock().get_mut(table) {
+        let (stored, age) = match self.shared.known.lock().get_mut(table) {
             Some(known) if known.is_needless || env.since(known.checked_at) <= FRESH_FOR => return,
             Some(known) => {
-                (known.hash, env.since(std::mem::replace(&mut known.checked_at, env.now())))
+                (known.stored.clone(), env.since(std::mem::replace(&mut known.checked_at, env.now())))
             }
-            None => (None, Duration::MAX),
+            None => (Stored::default(), Duration::MAX),
         };
-        let read = Arc::clone(&self.shared).read_unless_it_has(table.clone(), hash);
-        match hash.is_some() && age < USABLE_FOR {
+        let may_lag = stored.is_large && age < USABLE_FOR;
+        let (shared, name) = (Arc::clone(&self.shared), table.clone());
+        let read = async move { drop(shared.read(&name, stored).await) };
+        match may_lag {
             true => drop(self.in_background.lock().insert(table.clone(), env.spawn(read))),
             false => read.await,
         }
@@ -81,12 +80,12 @@ impl<M: Manifest + 'static> Packs<M> {
             // One that was needless has not been kept fresh.
             let known = self.shared.known.lock().get_mut(table).and_then(|known| {
                 let was_needless = std::mem::replace(&mut known.is_needless, is_needless);
-                (!was_needless).then(|| Arc::clone(&known.index))
+                (!was_needless).then(|| Arc::clone(&known.stored.index))
             });
             match known {
                 _ if is_needless => None,
                 Some(index) => Some((table.clone(), index)),
-                None => Some((table.clone(), self.shared.read(table).await)),
+                None => Some((table.clone(), self.shared.read(table, Stored::default()).await)),
             }
         });
         join_all(indexes).await.into_iter().flatten().collect()
@@ -97,8 +96,7 @@ impl<M: Manifest + 'static> Packs<M> {
         let Shared { bucket, known } = &*self.shared;
         for (table, known) in known.lock().iter_mut() {
             if key.strip_prefix(&folder(table)).is_some_and(|rest| rest.starts_with('/')) {
-                (known.index, known.checked_at, known.hash) =
-                    (Arc::default(), bucket.env().now(), None);
+                (known.stored, known.checked_at) = (Stored::default(), bucket.env().now());
             }
         }
         if let Err(error) = bucket.delete(&[key.to_owned()]).await {
@@ -108,32 +106,16 @@ impl<M: Manifest + 'static> Packs<M> {
 }
 
 impl<M: Manifest> Shared<M> {
-    async fn read_unless_it_has(
-        self: Arc<Self>,
-        table: TableName,
-        hash: Option<[u8; blake3::OUT_LEN]>,
-    ) {
-        if let Some(hash) = hash
-            && let Ok(Some(start)) =
-                self.bucket.get_range(&index_key(&table), 0..hash.len() as u64).await
-            && *start.bytes == hash
-        {
-            return;
-        }
-        self.read(&table).await;
-    }
-
-    async fn read(&self, table: &TableName) -> Arc<Index<M>> {
-        let Ok((index, bytes)) = Index::read_with_bytes(&self.bucket, table).await else {
+    async fn read(&self, table: &TableName, earlier: Stored<M>) -> Arc<Index<M>> {
+        let Ok(stored) = earlier.read_again(&self.bucket, table).await else {
             return Arc::default();
         };
-        let (index, checked_at) = (Arc::new(index), self.bucket.env().now());
-        let hash = bytes.first_chunk().copied().filter(|_| bytes.len() > SMALL_BYTES);
-        let known = Known { index: Arc::clone(&index), checked_at, hash, is_needless: false };
+        let (index, checked_at) = (Arc::clone(&stored.index), self.bucket.env().now());
+        let known = Known { stored, checked_at, is_needless: false };
         let mut tables = self.known.lock();
         if tables.len() >= MOST_TABLES && !tables.contains_key(table) {
             // A large index goes last, since it costs the most to read again.
-            let first = tables.iter().min_by_key(|(_, it)| (it.hash.is_some(), it.checked_at));
+            let first = tables.iter().min_by_key(|(_, it)| (it.stored.is_large, it.checked_at));
             first.map(|(name, _)| name.clone()).and_then(|name| tables.remove(&name));
         }
         tables.insert(table.clone(), known);

@@ -2,7 +2,6 @@
 //!
 //! A task only uploads parts. They are garbage until the node that posted the job lists them in the index.
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +14,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Index, Manifest, Member, Pack, folder, part_key};
+use super::stored::{Name, Stored};
+use super::{Manifest, Member, Pack, folder, part_key};
 use crate::Merger;
 
 /// Knows what is in summaries, and how to merge them.
@@ -120,24 +120,12 @@ pub(super) struct Backlog {
     packs: Vec<Vec<Name>>,
 }
 
-/// Stands for a member, whose description may take megabytes and is in the index.
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Name {
-    File(String),
-    Stem(String),
-}
-
 impl Backlog {
     pub(super) fn new<'a, M: 'a>(
         table: TableName,
         groups: impl Iterator<Item = &'a [Member<M>]>,
     ) -> Backlog {
-        let name = |member: &Member<M>| match member {
-            Member::File(key) => Name::File(key.clone()),
-            Member::Pack(pack) => Name::Stem(pack.stem.clone()),
-        };
-        Backlog { table, packs: groups.map(|it| it.iter().map(name).collect()).collect() }
+        Backlog { table, packs: groups.map(|it| it.iter().map(Name::of).collect()).collect() }
     }
 }
 
@@ -171,16 +159,15 @@ impl<K: Maker> Job<K> {
         names: &[Name],
     ) -> apiary_table::Result<Option<Vec<Member<K::Manifest>>>> {
         let Workshop { bucket, maker, .. } = &*self.workshop;
-        let index = match names.iter().any(|name| matches!(name, Name::Stem(_))) {
-            true => Index::<K::Manifest>::read(bucket, snapshot.name()).await?,
-            false => Index::default(),
+        let stored = match names.iter().any(|name| matches!(name, Name::Stem(_))) {
+            true => Stored::<K::Manifest>::read(bucket, snapshot.name()).await?,
+            false => Stored::default(),
         };
-        let packs = index.0.iter().flat_map(Pack::with_all_below);
-        let packs = BTreeMap::from_iter(packs.map(|pack| (&pack.stem, pack)));
+        let packs = stored.index.by_stem();
         let member = |name: &Name| {
             let member = match name {
                 Name::File(key) => Member::File(key.clone()),
-                Name::Stem(stem) => Member::Pack(Pack::clone(packs.get(stem)?)),
+                Name::Stem(stem) => Member::Pack(Pack::clone(packs.get(stem.as_str())?)),
             };
             let is_live = member.files().all(|key| snapshot.file(key).is_some());
             (is_live && maker.span(snapshot, &member).is_some()).then_some(member)

@@ -15,25 +15,21 @@
 mod cache;
 mod making;
 mod packer;
+mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
-use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_bucket::{Bucket, is_decimal, is_hex};
+use apiary_bucket::{is_decimal, is_hex};
 use apiary_table::{FileChecksum, Snapshot, TableName};
-use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::cache::Packs;
 pub use self::making::{Maker, PartUploader};
 pub use self::packer::{Pace, Packer};
-
-/// Enough for a table of a quarter of a million files.
-const MOST_INDEX_BYTES: u64 = 64 << 20;
 
 /// Says what the parts of a pack hold.
 pub trait Manifest: Debug + Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync {
@@ -48,11 +44,9 @@ pub struct Pack<M> {
     stem: String,
     /// When it was made, by the store's clock.
     made_ms: i64,
-    /// What [identifies](apiary_table::Checksums::identify) each part. The first release kept none.
-    #[serde(default)]
+    /// What [identifies](apiary_table::Checksums::identify) each part.
     checksums: Vec<Option<u32>>,
     /// The length of the tail of each part, or 0 if the part is read whole.
-    #[serde(default)]
     tail_bytes: Vec<u32>,
     /// What its parts hold.
     pub manifest: M,
@@ -97,7 +91,11 @@ impl<M: Clone> Pack<M> {
         if !stems.contains(self.stem.as_str()) {
             return members;
         }
-        vec![Member::Pack(Pack {
+        vec![Member::Pack(self.with_members(members))]
+    }
+
+    fn with_members(&self, members: Vec<Member<M>>) -> Pack<M> {
+        Pack {
             stem: self.stem.clone(),
             made_ms: self.made_ms,
             checksums: self.checksums.clone(),
@@ -105,7 +103,7 @@ impl<M: Clone> Pack<M> {
             manifest: self.manifest.clone(),
             span: self.span.clone(),
             members,
-        })]
+        }
     }
 }
 
@@ -122,15 +120,6 @@ impl<M> Pack<M> {
             Some(&bytes) if bytes > 0 => FileChecksum::OfTail { checksum, bytes },
             _ => FileChecksum::OfEnd(checksum),
         })
-    }
-
-    /// A pack without them could hold another's bytes, so it is done without, and made again.
-    fn has_checksums(&self) -> bool {
-        let has_checksums = |member: &Member<M>| match member {
-            Member::File(_) => true,
-            Member::Pack(pack) => pack.has_checksums(),
-        };
-        !self.checksums.is_empty() && self.members.iter().all(has_checksums)
     }
 
     /// The keys of all the data files that it stands for.
@@ -174,7 +163,7 @@ fn part_key(stem: &str, part: usize) -> String {
     format!("{stem}.{part}.parquet")
 }
 
-/// The number is that of the format.
+/// Format 1 had an index of another form here. That reads as damaged, so its packs are made again.
 fn index_key(table: &TableName) -> String {
     format!("{}/index.1", folder(table))
 }
@@ -198,43 +187,13 @@ impl<M: Manifest> Index<M> {
         })))
     }
 
-    /// One that is missing or damaged is empty.
-    async fn read(bucket: &Bucket, table: &TableName) -> apiary_bucket::Result<Self> {
-        Ok(Index::read_with_bytes(bucket, table).await?.0)
+    /// Its packs of every height.
+    fn all(&self) -> impl Iterator<Item = &Pack<M>> {
+        self.0.iter().flat_map(Pack::with_all_below)
     }
 
-    /// The index, and the bytes that it was decoded from.
-    async fn read_with_bytes(
-        bucket: &Bucket,
-        table: &TableName,
-    ) -> apiary_bucket::Result<(Self, Bytes)> {
-        // The first reply may have been garbled on its way.
-        for _ in 0..2 {
-            let Some(object) = bucket.get(&index_key(table)).await? else { break };
-            if let Some(index) = Index::decode(&object.bytes) {
-                return Ok((index, object.bytes));
-            }
-        }
-        Ok(Default::default())
-    }
-
-    fn encode(&self) -> Bytes {
-        let json = serde_json::to_vec(self).expect("an index is plain data");
-        let body = zstd::bulk::compress(&json, 3).expect("anything can be compressed");
-        [blake3::hash(&body).as_bytes(), &body[..]].concat().into()
-    }
-
-    /// A wrong name, or one that is there twice, would miscount that file's rows.
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let (hash, body) = bytes.split_first_chunk()?;
-        (blake3::hash(body).as_bytes() == hash).then_some(())?;
-        let (decoder, mut json) = (zstd::Decoder::with_buffer(body).ok()?, Vec::new());
-        decoder.take(MOST_INDEX_BYTES).read_to_end(&mut json).ok()?;
-        let mut index: Self = serde_json::from_slice(&json).ok()?;
-        index.0.retain(Pack::has_checksums);
-        let mut seen = BTreeSet::new();
-        let is_sound = index.0.iter().flat_map(Pack::files).all(|key| seen.insert(key));
-        is_sound.then_some(index)
+    fn by_stem(&self) -> BTreeMap<&str, &Pack<M>> {
+        self.all().map(|pack| (pack.stem.as_str(), pack)).collect()
     }
 }
 

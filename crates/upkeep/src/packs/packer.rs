@@ -15,6 +15,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 
 use super::making::{Backlog, Maker, UpkeepRunner, Workshop};
+use super::stored::Stored;
 use super::{Index, Manifest, Member, Pack, folder, index_key};
 use crate::crew::Crew;
 use crate::{Compactor, Merger, Round, UpkeepTask};
@@ -44,12 +45,19 @@ impl Default for Pace {
 
 /// Merges the summaries of a table's settled files, so that long ranges take few requests.
 #[derive(Debug)]
-pub struct Packer<K> {
+pub struct Packer<K: Maker> {
     workshop: Arc<Workshop<K>>,
     /// `None` if this node works alone, and knows nothing of compaction.
     compaction: Option<(Crew, Merger)>,
     pace: Pace,
     swept: Mutex<BTreeMap<TableName, Moment>>,
+    large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
+}
+
+#[derive(Debug, Clone)]
+struct KeptIndex<M> {
+    stored: Stored<M>,
+    read_whole_at: Moment,
 }
 
 #[async_trait]
@@ -63,8 +71,7 @@ impl<K: Maker> UpkeepTask for Packer<K> {
             Err(apiary_table::Error::NotFound(_)) => None,
             snapshot => Some(snapshot?),
         };
-        let (bucket, before) =
-            (&self.workshop.bucket, Index::read(&self.workshop.bucket, table).await?);
+        let (bucket, before) = (&self.workshop.bucket, self.index(table).await?);
         let swept = self.sweep_if_due(table, &before).await?;
         let (mut after, mut again) = (Index::default(), None);
         if let Some(snapshot) = &snapshot {
@@ -73,13 +80,13 @@ impl<K: Maker> UpkeepTask for Packer<K> {
                 Box::pin(self.extend(snapshot, before.sound(snapshot, &swept.missing))).await;
         }
         match &after {
-            after if *after == before => {}
+            after if *after == *before => {}
             Index(none) if none.is_empty() => bucket.delete(&[index_key(table)]).await?,
             after => bucket.put(&index_key(table), after.encode()).await?,
         }
         let Pace { rest, grace, .. } = self.pace;
         // Even a table without packs is swept now and then, since a part or an index may land late.
-        let is_tidy = !swept.may_have_left_garbage && after == before;
+        let is_tidy = !swept.may_have_left_garbage && after == *before;
         Ok(Round {
             if_changed: again.unwrap_or(2 * rest),
             at_latest: again.or((!is_tidy).then_some(grace)),
@@ -99,7 +106,7 @@ impl<K: Maker> Packer<K> {
     /// Has `maker` make the packs.
     pub fn new(tables: Tables, bucket: Bucket, maker: K, pace: Pace) -> Self {
         let workshop = Arc::new(Workshop { tables, bucket, maker });
-        Packer { workshop, compaction: None, pace, swept: Mutex::default() }
+        Packer { workshop, compaction: None, pace, swept: Mutex::default(), large_indexes: Mutex::default() }
     }
 
     /// What runs this node's share of all jobs of upkeep, whether they make packs or are for `merger`.
@@ -120,10 +127,27 @@ impl<K: Maker> Packer<K> {
         if files.len() < 2 {
             return Ok(0);
         }
-        let index = Index::read(&self.workshop.bucket, snapshot.name()).await?;
+        let index = self.index(snapshot.name()).await?;
         let row = self.lined_up(snapshot, &files, index.sound(snapshot, &BTreeSet::new()));
         let (due, is_waiting) = self.due(snapshot, &row).await;
         Ok(due.len().max(is_waiting.into()))
+    }
+
+    /// The index of `table`. A large one is read whole only now and then, so that damage to it is noticed.
+    async fn index(&self, table: &TableName) -> apiary_bucket::Result<Arc<Index<K::Manifest>>> {
+        let (bucket, env) = (&self.workshop.bucket, self.workshop.bucket.env());
+        let kept_for = self.pace.grace * GRACES_PER_IDLE_SWEEP;
+        self.large_indexes.lock().retain(|_, it| env.since(it.read_whole_at) < kept_for);
+        let kept = self.large_indexes.lock().get(table).cloned();
+        let KeptIndex { stored, read_whole_at } =
+            kept.unwrap_or(KeptIndex { stored: Stored::default(), read_whole_at: env.now() });
+        let stored = stored.read_again(bucket, table).await?;
+        let index = Arc::clone(&stored.index);
+        match stored.is_large {
+            true => self.large_indexes.lock().insert(table.clone(), KeptIndex { stored, read_whole_at }),
+            false => self.large_indexes.lock().remove(table),
+        };
+        Ok(index)
     }
 
     fn age(&self, time_ms: i64) -> Duration {
@@ -233,7 +257,7 @@ impl<K: Maker> Packer<K> {
         let mut listed: BTreeMap<_, _> = listed.map(|it| (it.key, it.last_modified)).collect();
         listed.retain(|key, _| super::is_pack_key(key));
         let mut missing = BTreeSet::new();
-        for pack in index.0.iter().flat_map(Pack::with_all_below) {
+        for pack in index.all() {
             let unlisted = pack.keys().filter(|key| listed.remove(key).is_none());
             missing.extend(unlisted.filter(|_| self.age(pack.made_ms) > self.pace.grace));
         }

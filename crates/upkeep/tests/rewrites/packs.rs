@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
-use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer, Packs, PartUploader};
+use apiary_upkeep::packs::{Index, Maker, Manifest, Member, Pace, Packer, Packs, PartUploader};
 use apiary_upkeep::partials::{Limits, Partials};
 use apiary_upkeep::{Compactor, Upkeep, UpkeepTask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::farm::{Node, SENSOR_DATA, farm, readings, rows, seconds};
@@ -158,19 +159,36 @@ async fn other_peoples_files_among_packs_and_partials_are_left_alone() -> Result
     Ok(())
 }
 
+/// A pack of `members` whose description takes a kilobyte, however it is compressed.
+fn pack(number: u32, name: &str, members: Vec<Value>) -> Value {
+    let noise = (0..32).map(|it| blake3::hash(&(32 * number + it).to_le_bytes()).to_string());
+    json!({
+        "stem": format!("packs/readings/{number:032x}"), "made_ms": number, "checksums": [1], "tail_bytes": [0],
+        "manifest": format!("{name} {}", String::from_iter(noise)),
+        "span": { "start": 0, "end": 1 }, "members": members,
+    })
+}
+
+fn pack_of_a_file(number: u32) -> Value {
+    pack(number, "low", vec![json!({ "file": number.to_string() })])
+}
+
+fn pack_of_packs(number: u32, name: &str, members: Range<u32>) -> Value {
+    pack(number, name, members.map(|it| json!({ "pack": pack_of_a_file(it) })).collect())
+}
+
+async fn publish(node: &Node, packs: Vec<Value>) -> Index<MadeFor> {
+    let index: Index<MadeFor> = serde_json::from_value(packs.into()).unwrap();
+    node.member.bucket().put("packs/readings/index.1", index.encode()).await.unwrap();
+    index
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_large_index_is_read_again_only_if_it_has_changed_and_no_query_waits_for_that() {
     let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
     let snapshot = nodes[0].tables.snapshot(&readings()).await.unwrap();
-    let publish = async |name: &str| {
-        let noise = (0..4_000_u32).map(|it| blake3::hash(&it.to_le_bytes()).to_string());
-        let index = serde_json::json!([{
-            "stem": String::from_iter(noise), "made_ms": 0, "checksums": [1], "manifest": name,
-            "span": { "start": 0, "end": 1 }, "members": [],
-        }]);
-        let body = zstd::bulk::compress(index.to_string().as_bytes(), 1).unwrap();
-        let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
-        nodes[0].member.bucket().put("packs/readings/index.1", bytes.into()).await.unwrap();
+    let replace_all = async |first: u32, name: &str| {
+        publish(&nodes[0], vec![pack_of_packs(first + 200, name, first..first + 200)]).await;
     };
     let (bucket, _link) = store.connect();
     let packs = Packs::<MadeFor>::new(bucket.clone(), Pace { fan_in: 0, ..Pace::default() });
@@ -179,17 +197,74 @@ async fn a_large_index_is_read_again_only_if_it_has_changed_and_no_query_waits_f
         sleep(seconds(idle)).await;
         let (began, bytes) = (bucket.env().now(), bucket.usage().bytes_read);
         packs.refresh([readings()].iter()).await;
-        let name = packs.of(vec![&snapshot]).await[&readings()].0[0].manifest.0.clone();
+        let manifest = packs.of(vec![&snapshot]).await[&readings()].0[0].manifest.0.clone();
+        let name = manifest.split(' ').next().unwrap().to_owned();
         let has_waited = bucket.env().now() > began;
         sleep(seconds(1)).await;
         (name, has_waited, bucket.usage().bytes_read - bytes > 100_000)
     };
-    publish("first").await;
+    replace_all(0, "first").await;
     assert_eq!(ask_after(0).await, ("first".into(), true, true));
     assert_eq!(ask_after(100).await, ("first".into(), false, false));
-    publish("second").await;
+    replace_all(1_000, "second").await;
     assert_eq!(ask_after(100).await, ("first".into(), false, true));
     assert_eq!(ask_after(0).await, ("second".into(), false, false));
-    publish("third").await;
+    replace_all(2_000, "third").await;
     assert_eq!(ask_after(4_000).await, ("third".into(), true, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_reads_only_the_packs_that_it_lacks_of_a_large_index() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let snapshot = nodes[0].tables.snapshot(&readings()).await.unwrap();
+    let (bucket, _link) = store.connect();
+    let packs = Packs::<MadeFor>::new(bucket.clone(), Pace { fan_in: 0, ..Pace::default() });
+    let kilobytes_to_learn = async |published: Vec<Value>| {
+        let published = publish(&nodes[0], published).await;
+        sleep(seconds(4_000)).await;
+        let bytes = bucket.usage().bytes_read;
+        packs.refresh([readings()].iter()).await;
+        assert!(*packs.of(vec![&snapshot]).await[&readings()] == published);
+        (bucket.usage().bytes_read - bytes) >> 10
+    };
+    let old = || pack_of_packs(2_000, "old", 0..2_000);
+    assert!(kilobytes_to_learn(vec![old()]).await > 2_000);
+    assert_eq!(kilobytes_to_learn(vec![old(), pack_of_a_file(3_000)]).await, 4);
+    assert_eq!(kilobytes_to_learn(vec![old(), pack_of_packs(3_020, "new", 3_000..3_020)]).await, 68);
+    // A file of the new pack is replaced, and what is left of that is packed with the old one.
+    let left = (3_001..3_020).map(pack_of_a_file).chain([old()]).map(|it| json!({ "pack": it }));
+    assert_eq!(kilobytes_to_learn(vec![pack(4_000, "all", left.collect())]).await, 4);
+    assert_eq!(kilobytes_to_learn(vec![old()]).await, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_is_damaged_anywhere_or_names_a_file_twice_is_refused() {
+    let (_store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let object = publish(&nodes[0], vec![pack_of_packs(9, "top", 0..4)]).await.encode();
+    assert!(Index::<MadeFor>::decode(&object).is_some());
+    for place in (0..object.len()).step_by(7) {
+        let mut damaged = object.to_vec();
+        damaged[place] ^= 1;
+        assert_eq!(Index::<MadeFor>::decode(&damaged), None);
+        assert_eq!(Index::<MadeFor>::decode(&object[..place]), None);
+    }
+    let twice = vec![pack_of_a_file(1), pack(2, "low", vec![json!({ "file": "1" })])];
+    assert_eq!(Index::<MadeFor>::decode(&publish(&nodes[0], twice).await.encode()), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_packer_reads_a_large_index_whole_only_once_an_hour() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    for id in 0..2 {
+        nodes[0].write(&rows(id..id + 1)).await;
+    }
+    publish(&nodes[0], vec![pack_of_packs(200, "top", 0..200)]).await;
+    let (snapshot, (bucket, _link)) = (nodes[0].snapshot().await, store.connect());
+    let packer = Packer::new(nodes[0].tables.clone(), bucket.clone(), Blanks, Pace::default());
+    for (pause, is_whole) in [(0, true), (10, false), (3_000, false), (1_000, true)] {
+        sleep(seconds(pause)).await;
+        let bytes = bucket.usage().bytes_read;
+        packer.pending(&snapshot).await.unwrap();
+        assert_eq!(bucket.usage().bytes_read - bytes > 100_000, is_whole, "after {pause} s");
+    }
 }

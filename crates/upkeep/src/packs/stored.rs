@@ -1,0 +1,175 @@
+//! The index of packs as an object, of which a node reads only what it lacks.
+//!
+//! The object is a row of *frames*, each compressed and hashed by itself. The first names the packs that
+//! are part of no other. The rest describe every pack, the newest first, and give only the names of its members.
+//! A stem is never used twice, so what a node knows of a pack is true of it in any later index. A node that has
+//! an older index therefore needs only the first few kilobytes, however large the table is.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_table::TableName;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Index, Manifest, Member, Pack, index_key};
+
+/// A smaller index takes one request whole, and is not worth keeping for the sake of the next reading.
+const SMALL_BYTES: u64 = 32 << 10;
+/// What is read at first of a large one. That has the newest pack or two.
+const FIRST_BYTES: u64 = 4 << 10;
+/// Each further attempt reads this many times as much.
+const GROWTH: u64 = 16;
+/// Frames double in size up to this many packs.
+const MOST_PACKS_IN_A_FRAME: usize = 256;
+const MOST_FRAME_BYTES: u64 = 64 << 20;
+const ZSTD_LEVEL: i32 = 6;
+
+/// Stands for a member, whose description may take megabytes.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Name {
+    File(String),
+    Stem(String),
+}
+
+impl Name {
+    pub(super) fn of<M>(member: &Member<M>) -> Name {
+        match member {
+            Member::File(key) => Name::File(key.clone()),
+            Member::Pack(pack) => Name::Stem(pack.stem.clone()),
+        }
+    }
+}
+
+/// A pack without its members, and their names.
+type Record<M> = (Pack<M>, Vec<Name>);
+
+/// An index as it was found in the bucket.
+#[derive(Debug, Clone)]
+pub(super) struct Stored<M> {
+    pub(super) index: Arc<Index<M>>,
+    pub(super) is_large: bool,
+}
+
+impl<M> Default for Stored<M> {
+    fn default() -> Self {
+        Stored { index: Arc::default(), is_large: false }
+    }
+}
+
+impl<M: Manifest> Stored<M> {
+    /// Reads all of the index of `table`. One that is missing or damaged is empty.
+    pub(super) async fn read(bucket: &Bucket, table: &TableName) -> apiary_bucket::Result<Self> {
+        // The first reply may have been garbled on its way.
+        for _ in 0..2 {
+            let Some(object) = bucket.get(&index_key(table)).await? else { break };
+            if let Some(index) = Index::decode(&object.bytes) {
+                let is_large = object.size_bytes > SMALL_BYTES;
+                return Ok(Stored { index: Arc::new(index), is_large });
+            }
+        }
+        Ok(Stored::default())
+    }
+
+    /// The present index of `table`, of which this is an earlier one.
+    pub(super) async fn read_again(
+        &self,
+        bucket: &Bucket,
+        table: &TableName,
+    ) -> apiary_bucket::Result<Self> {
+        let mut next_bytes = self.is_large.then_some(FIRST_BYTES);
+        while let Some(bytes) = next_bytes {
+            // Each attempt begins at the start, since the object may have been replaced meanwhile.
+            let Some(start) = bucket.get_range(&index_key(table), 0..bytes).await? else {
+                return Ok(Stored::default());
+            };
+            let tops = next_frame::<Vec<String>>(&mut &start.bytes[..]);
+            if tops.is_some_and(|it| it.iter().eq(self.index.0.iter().map(|it| &it.stem))) {
+                return Ok(self.clone());
+            }
+            if let Some(index) = self.index.updated_by(&start.bytes) {
+                let is_large = start.size_bytes > SMALL_BYTES;
+                return Ok(Stored { index: Arc::new(index), is_large });
+            }
+            next_bytes = Some(bytes * GROWTH).filter(|&it| it < start.size_bytes);
+        }
+        Stored::read(bucket, table).await
+    }
+}
+
+impl<M: Manifest> Index<M> {
+    /// The object that holds this index.
+    pub fn encode(&self) -> Bytes {
+        let mut object = frame(&Vec::from_iter(self.0.iter().map(|pack| &pack.stem)));
+        let mut packs = Vec::from_iter(self.all());
+        packs.sort_by_key(|pack| Reverse(pack.made_ms));
+        let record = |pack: &&Pack<M>| -> Record<M> {
+            (pack.with_members(Vec::new()), pack.members.iter().map(Name::of).collect())
+        };
+        let (mut rest, mut count) = (&packs[..], 1);
+        while !rest.is_empty() {
+            let packs;
+            (packs, rest) = rest.split_at(count.min(rest.len()));
+            object.extend(frame(&Vec::from_iter(packs.iter().map(record))));
+            count = MOST_PACKS_IN_A_FRAME.min(2 * count);
+        }
+        object.into()
+    }
+
+    /// The index in `object`, unless that is damaged.
+    pub fn decode(object: &[u8]) -> Option<Self> {
+        Index::default().updated_by(object)
+    }
+
+    /// The index whose object begins with `start`, if that describes all the packs which this one lacks.
+    fn updated_by(&self, mut start: &[u8]) -> Option<Self> {
+        let tops: Vec<String> = next_frame(&mut start)?;
+        let records = std::iter::from_fn(|| next_frame::<Vec<Record<M>>>(&mut start)).flatten();
+        let mut records = records.map(|record| (record.0.stem.clone(), record)).collect();
+        let known = self.by_stem();
+        let tops = tops.iter().map(|stem| assemble(stem, &mut records, &known));
+        let index = Index(tops.collect::<Option<_>>()?);
+        // A name that is there twice would miscount that file's rows.
+        let mut seen = BTreeSet::new();
+        let is_sound = index.0.iter().flat_map(Pack::files).all(|key| seen.insert(key));
+        is_sound.then_some(index)
+    }
+}
+
+/// The pack with this `stem`, and all below it.
+fn assemble<M: Manifest>(
+    stem: &str,
+    records: &mut BTreeMap<String, Record<M>>,
+    known: &BTreeMap<&str, &Pack<M>>,
+) -> Option<Pack<M>> {
+    let Some((pack, names)) = records.remove(stem) else { return known.get(stem).copied().cloned() };
+    let members = names.into_iter().map(|name| match name {
+        Name::File(key) => Some(Member::File(key)),
+        Name::Stem(stem) => assemble(&stem, records, known).map(Member::Pack),
+    });
+    Some(Pack { members: members.collect::<Option<_>>()?, ..pack })
+}
+
+/// The length of a body, its hash, and the body itself, which is `contents` as compressed JSON.
+fn frame(contents: &impl Serialize) -> Vec<u8> {
+    let json = serde_json::to_vec(contents).expect("an index is plain data");
+    let body = zstd::bulk::compress(&json, ZSTD_LEVEL).expect("anything can be compressed");
+    [&(body.len() as u32).to_le_bytes()[..], blake3::hash(&body).as_bytes(), &body].concat()
+}
+
+/// Takes a frame off `bytes`, unless it is cut short or damaged.
+fn next_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (hash, rest) = rest.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    (blake3::hash(body).as_bytes() == hash).then_some(())?;
+    let (decoder, mut json) = (zstd::Decoder::with_buffer(body).ok()?, Vec::new());
+    decoder.take(MOST_FRAME_BYTES).read_to_end(&mut json).ok()?;
+    *bytes = rest;
+    serde_json::from_slice(&json).ok()
+}
