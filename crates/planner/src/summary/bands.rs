@@ -103,6 +103,10 @@ impl Bands {
         &self.0
     }
 
+    pub(crate) fn have_nan(&self) -> bool {
+        self.0.iter().any(|Band(_, greatest)| greatest.value().is_nan())
+    }
+
     /// All but the usual one.
     pub(crate) fn outlying(&self) -> &[Band] {
         self.0.get(1..).unwrap_or_default()

@@ -19,7 +19,16 @@ struct FileSet {
     schema: SchemaRef,
     files: Vec<ScanFile>,
     portions: Option<Arc<Portions>>,
-    rows_skipped: u64,
+    hints: Hints,
+}
+
+/// What the planner knows of some summaries, and their scan does not.
+#[derive(Debug, Default)]
+pub(crate) struct Hints {
+    /// How many rows the scan is expected to skip. That guess decides where it runs.
+    pub(crate) rows_skipped: u64,
+    /// A column that has no NaN, so that the bounds of its pages can be believed.
+    pub(crate) without_nan: Option<String>,
 }
 
 /// A plan that reads the columns `schema` of `files`, and is called `name` in `EXPLAIN`.
@@ -29,16 +38,16 @@ pub(crate) fn scan_of(
     files: Vec<ScanFile>,
     portions: Option<Portions>,
 ) -> Result<LogicalPlanBuilder> {
-    scan_skipping(name, schema, files, portions, 0)
+    scan_with_hints(name, schema, files, portions, Hints::default())
 }
 
-/// Like [`scan_of`], for a scan that is expected to skip so many rows. That guess decides where it runs.
-pub(crate) fn scan_skipping(
+/// Like [`scan_of`], with `hints`.
+pub(crate) fn scan_with_hints(
     name: &str,
     schema: Schema,
     files: Vec<ScanFile>,
     portions: Option<Portions>,
-    rows_skipped: u64,
+    hints: Hints,
 ) -> Result<LogicalPlanBuilder> {
     // DataFusion compares scans by name, and works out only one of two subqueries that compare equal.
     // Kept results replace the very conditions that would have told those apart.
@@ -47,7 +56,7 @@ pub(crate) fn scan_skipping(
     let table =
         TableReference::bare(format!("{name} {:.32}", blake3::hash(read.as_bytes()).to_hex()));
     let (schema, portions) = (Arc::new(schema), portions.map(Arc::new));
-    let files = FileSet { name: name.to_owned(), schema, files, portions, rows_skipped };
+    let files = FileSet { name: name.to_owned(), schema, files, portions, hints };
     LogicalPlanBuilder::scan(table, provider_as_source(Arc::new(files)), None)
 }
 
@@ -80,6 +89,9 @@ impl TableProvider for FileSet {
         let (table, files) = ((&*self.name, self.schema()), self.files.clone());
         let partitions = scan::partitions_for(&files, session);
         let scan = ScanExec::as_asked(session, table, projection, filters, files, partitions)?;
-        Ok(Arc::new(scan.in_portions(self.portions.clone()).skipping(self.rows_skipped)))
+        let Hints { rows_skipped, without_nan } = &self.hints;
+        let without_nan = without_nan.iter().filter_map(|it| self.schema.index_of(it).ok());
+        let scan = scan.without_nan_in(without_nan.collect()).skipping(*rows_skipped);
+        Ok(Arc::new(scan.in_portions(self.portions.clone())))
     }
 }

@@ -59,9 +59,10 @@ impl<M: Manifest + 'static> Packs<M> {
         let env = self.shared.bucket.env();
         let (stored, age) = match self.shared.known.lock().get_mut(table) {
             Some(known) if known.is_needless || env.since(known.checked_at) <= FRESH_FOR => return,
-            Some(known) => {
-                (known.stored.clone(), env.since(std::mem::replace(&mut known.checked_at, env.now())))
-            }
+            Some(known) => (
+                known.stored.clone(),
+                env.since(std::mem::replace(&mut known.checked_at, env.now())),
+            ),
             None => (Stored::default(), Duration::MAX),
         };
         let may_lag = stored.is_large && age < USABLE_FOR;

@@ -106,7 +106,13 @@ impl<K: Maker> Packer<K> {
     /// Has `maker` make the packs.
     pub fn new(tables: Tables, bucket: Bucket, maker: K, pace: Pace) -> Self {
         let workshop = Arc::new(Workshop { tables, bucket, maker });
-        Packer { workshop, compaction: None, pace, swept: Mutex::default(), large_indexes: Mutex::default() }
+        Packer {
+            workshop,
+            compaction: None,
+            pace,
+            swept: Mutex::default(),
+            large_indexes: Mutex::default(),
+        }
     }
 
     /// What runs this node's share of all jobs of upkeep, whether they make packs or are for `merger`.
@@ -144,7 +150,9 @@ impl<K: Maker> Packer<K> {
         let stored = stored.read_again(bucket, table).await?;
         let index = Arc::clone(&stored.index);
         match stored.is_large {
-            true => self.large_indexes.lock().insert(table.clone(), KeptIndex { stored, read_whole_at }),
+            true => {
+                self.large_indexes.lock().insert(table.clone(), KeptIndex { stored, read_whole_at })
+            }
             false => self.large_indexes.lock().remove(table),
         };
         Ok(index)

@@ -147,7 +147,9 @@ fn assemble<M: Manifest>(
     records: &mut BTreeMap<String, Record<M>>,
     known: &BTreeMap<&str, &Pack<M>>,
 ) -> Option<Pack<M>> {
-    let Some((pack, names)) = records.remove(stem) else { return known.get(stem).copied().cloned() };
+    let Some((pack, names)) = records.remove(stem) else {
+        return known.get(stem).copied().cloned();
+    };
     let members = names.into_iter().map(|name| match name {
         Name::File(key) => Some(Member::File(key)),
         Name::Stem(stem) => assemble(&stem, records, known).map(Member::Pack),

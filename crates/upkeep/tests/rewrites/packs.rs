@@ -230,7 +230,10 @@ async fn a_node_reads_only_the_packs_that_it_lacks_of_a_large_index() {
     let old = || pack_of_packs(2_000, "old", 0..2_000);
     assert!(kilobytes_to_learn(vec![old()]).await > 2_000);
     assert_eq!(kilobytes_to_learn(vec![old(), pack_of_a_file(3_000)]).await, 4);
-    assert_eq!(kilobytes_to_learn(vec![old(), pack_of_packs(3_020, "new", 3_000..3_020)]).await, 68);
+    assert_eq!(
+        kilobytes_to_learn(vec![old(), pack_of_packs(3_020, "new", 3_000..3_020)]).await,
+        68
+    );
     // A file of the new pack is replaced, and what is left of that is packed with the old one.
     let left = (3_001..3_020).map(pack_of_a_file).chain([old()]).map(|it| json!({ "pack": it }));
     assert_eq!(kilobytes_to_learn(vec![pack(4_000, "all", left.collect())]).await, 4);

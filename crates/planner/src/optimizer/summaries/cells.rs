@@ -12,7 +12,7 @@ use super::cover::Reads;
 use super::lineage::Trace;
 use super::needs::Needs;
 use crate::summary::extreme_time::ExtremeTime;
-use crate::summary::file_set::scan_skipping;
+use crate::summary::file_set::scan_with_hints;
 use crate::summary::state::State;
 
 /// What a summary has in place of the readings that a query looks at.
@@ -124,7 +124,7 @@ impl Cells<'_> {
     fn scan(
         &self,
         kind: &str,
-        Reads { files, portions, skipped }: Reads,
+        Reads { files, portions, hints }: Reads,
         have: impl Fn(&str) -> bool,
         states: Vec<Field>,
     ) -> Result<LogicalPlanBuilder> {
@@ -132,7 +132,7 @@ impl Cells<'_> {
         let columns = columns.filter(|it| self.is_needed(it.name()) && have(it.name()));
         let schema = Schema::new(Vec::from_iter(columns.chain(states)));
         let name = format!("{} ({kind})", self.trace.name());
-        scan_skipping(&name, schema, files, Some(portions), skipped)
+        scan_with_hints(&name, schema, files, Some(portions), hints)
     }
 
     /// `rows` with the scan's columns, some of which have other `values`, and then the states.

@@ -21,6 +21,7 @@ use super::probe::Prober;
 use super::readings::Chooser;
 use super::report::Tally;
 use super::{Planner, Report};
+use crate::summary::file_set::Hints;
 use crate::summary::packs::{Member, Pack};
 use crate::summary::state::State;
 use crate::summary::{Granularity, Owner, Rollup, Summarised};
@@ -47,8 +48,7 @@ pub(super) struct Cover<S = Reads> {
 pub(super) struct Reads {
     pub(super) files: Vec<ScanFile>,
     pub(super) portions: Portions,
-    /// About how many cells are in pages that have none of the series which the query names.
-    pub(super) skipped: u64,
+    pub(super) hints: Hints,
 }
 
 /// A file that the query would read, or a pack that has some. Whether that holds is checked only if it is chosen.
@@ -401,7 +401,13 @@ impl<'a> Coverer<'a> {
         let objects = source.scan(rollup.part, &self.wanted_values);
         let cells: u64 = objects.iter().map(|it| it.rows).sum();
         let skipped = cells.saturating_sub(self.cells_fetched(source, *rollup) as u64);
-        self.reads_of(form).skipped += skipped;
+        let Reads { files, hints, .. } = self.reads_of(form);
+        hints.rows_skipped += skipped;
+        if let Form::Histogram(reading) = form {
+            let has_none = source.manifest.bands.get(reading).is_some_and(|it| !it.have_nan())
+                && (files.is_empty() || hints.without_nan.is_some());
+            hints.without_nan = has_none.then(|| reading.clone());
+        }
         self.tally.skip(skipped);
         match offer.left_by {
             None => self.tally.whole(what, unit.files(), cells),
@@ -448,7 +454,7 @@ impl Reads {
         Reads {
             files: Vec::new(),
             portions: Portions { time: time.clone(), by_key: BTreeMap::new() },
-            skipped: 0,
+            hints: Hints::default(),
         }
     }
 

@@ -5,6 +5,9 @@
 //! all before it in its cell and band. So only records keep their times: highs and lows, going
 //! forwards for first times and backwards for last ones. Any record of merged cells is a record of
 //! the one that it came from, so nothing that a pack needs is lost.
+//!
+//! Questions ask for some series, or for the values beyond a limit. So the entries of a row group are divided into
+//! *zones* by their values, and are in order of series within each. Either question then skips most pages.
 
 use std::sync::Arc;
 
@@ -16,7 +19,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, Int64Type, 
 use datafusion::common::{HashMap, HashSet, Result};
 
 use super::combinations::{Combination, Combinations};
-use super::{PartWriter, ROW_GROUP_ROWS};
+use super::{PAGE_ROWS, PartWriter, ROW_GROUP_ROWS};
 use crate::summary::Granularity;
 use crate::summary::bands::{Bands, Rank};
 use crate::summary::state::State;
@@ -25,6 +28,10 @@ use crate::summary::state::State;
 pub(in crate::summary) const MOST_ENTRIES: usize = 600_000;
 /// A decimal with more digits may not fit in a code.
 const MOST_DIGITS: u8 = 18;
+/// Where the zones of a row group meet, in sixteenths of its pages. Limits are most often near the ends.
+const ZONE_EDGES: [usize; 4] = [1, 5, 11, 15];
+/// A smaller row group takes so few bytes that it is not worth dividing.
+const LEAST_ZONED_PAGES: usize = 8;
 
 /// Whether a column of this type can have a histogram.
 pub(super) fn can_tally(data_type: &DataType) -> bool {
@@ -153,7 +160,7 @@ impl Tally {
         finer.cells.iter().for_each(|it| self.add((all, it.prefix), it.bucket, it.iter()));
     }
 
-    /// Writes it in order of dimensions, time and value. `keys` are its dimensions and the time.
+    /// Writes it in order of dimensions, time and value, but for its zones. `keys` are its dimensions and the time.
     pub(in crate::summary) fn write(
         &self,
         all: &Combinations,
@@ -201,7 +208,10 @@ impl Tally {
                 keep_times_of_records(&mut Vec::from_iter(band.iter_mut().map(|it| &mut it.2)));
             }
             while pending.len() >= ROW_GROUP_ROWS || done == order.len() && !pending.is_empty() {
-                let entries = Vec::from_iter(pending.drain(..pending.len().min(ROW_GROUP_ROWS)));
+                let mut entries = Vec::from_iter(pending.drain(..pending.len().min(ROW_GROUP_ROWS)));
+                if self.dimensions > 0 {
+                    entries = in_zones(entries, |(_, code, _)| *code);
+                }
                 let numbers = UInt32Array::from_iter_values(entries.iter().map(|it| it.0));
                 let columns = of_cells.iter().map(|key| take(key, &numbers, None));
                 let mut columns = columns.collect::<Result<Vec<_>, _>>()?;
@@ -223,6 +233,25 @@ impl Tally {
         }
         Ok(part)
     }
+}
+
+/// The `entries` of a row group, zone by zone, and otherwise in the order that they had.
+fn in_zones<T: Copy>(entries: Vec<T>, code: impl Fn(&T) -> Option<i64>) -> Vec<T> {
+    let pages = entries.len() / PAGE_ROWS;
+    if pages < LEAST_ZONED_PAGES {
+        return entries;
+    }
+    let mut ranked = Vec::from_iter(entries.iter().map(code).zip(0..entries.len()));
+    let mut start = 0;
+    let edges = ZONE_EDGES.map(|edge| (pages * edge / 16).max(1) * PAGE_ROWS);
+    for end in edges.into_iter().chain([entries.len()]) {
+        if end < entries.len() {
+            ranked[start..].select_nth_unstable(end - start);
+        }
+        ranked[start..end].sort_unstable_by_key(|&(_, place)| place);
+        start = end;
+    }
+    ranked.into_iter().map(|(_, place)| entries[place]).collect()
 }
 
 /// `entries` are those of one cell and band, in order of value.

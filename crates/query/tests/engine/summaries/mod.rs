@@ -7,6 +7,7 @@ mod extreme_times;
 mod jobs;
 mod joins;
 mod last_buckets;
+mod limits;
 mod offsets;
 mod one_series;
 mod packs;
