@@ -74,7 +74,9 @@ impl MergePlan {
     pub fn new(snapshot: &Snapshot, members: &[Summarised]) -> MergePlan {
         let definition = snapshot.definition();
         let manifests = || members.iter().map(|member| &*member.manifest);
-        let Manifest { time_column, mut dimensions, .. } = Manifest::clone(&members[0].manifest);
+        let time_column = members[0].manifest.time_column.clone();
+        let orders = manifests().map(|it| &it.dimensions[..]);
+        let mut dimensions = with_series_earliest(orders, &definition.options.series).to_vec();
         dimensions.retain(|name| manifests().all(|it| it.dimensions.contains(name)));
         from_rows::add_series(&mut dimensions, snapshot, members);
         let mut unmeasured: Vec<_> = manifests().flat_map(|it| it.unmeasured.clone()).collect();
@@ -141,6 +143,16 @@ impl MergePlan {
         step.progress.is_done = true;
         Ok(step.objects)
     }
+}
+
+/// The first of some `orders` of dimensions in which one of the `series` comes earliest. A flag is ahead of the series
+/// in a file where it happens to be steady, and a pack in that order would have no rollup by a series without the flag.
+fn with_series_earliest<'a>(
+    orders: impl Iterator<Item = &'a [String]>,
+    series: &[String],
+) -> &'a [String] {
+    let place = |order: &&[String]| order.iter().position(|it| series.contains(it));
+    orders.min_by_key(|it| place(it).unwrap_or(usize::MAX)).expect("a pack has members")
 }
 
 /// How many dimensions the latest rows of a `pack` of `members` are kept for, if not all. A counter that
@@ -357,4 +369,19 @@ fn with_one_time(cells: RecordBatch, column: usize, time: i64) -> Result<RecordB
     let times = columns[column].as_primitive::<Micros>().unary::<_, Micros>(|_| time);
     columns[column] = Arc::new(times.with_data_type(schema.field(column).data_type().clone()));
     Ok(RecordBatch::try_new(schema, columns)?)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_flag_that_leads_in_the_first_member_does_not_lead_in_the_pack() {
+        let names = |text: &str| Vec::from_iter(text.split(' ').map(String::from));
+        let orders =
+            ["status", "status field sensor", "field status sensor", "field sensor"].map(names);
+        let series = names("field sensor");
+        assert_eq!(
+            super::with_series_earliest(orders.iter().map(|it| &it[..]), &series),
+            orders[2]
+        );
+    }
 }
