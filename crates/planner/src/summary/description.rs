@@ -41,7 +41,7 @@ fn stored(rollup: Rollup) -> StoredRollup {
 }
 
 fn restored((granularity, dimensions, has_extreme_times, part): StoredRollup) -> Rollup {
-    Rollup { granularity, dimensions, has_extreme_times, mixes_bands: false, part }
+    Rollup { has_extreme_times, ..Rollup::plain(granularity, dimensions, part) }
 }
 
 impl Manifest {

@@ -135,8 +135,44 @@ pub struct Rollup {
     /// Whether a cell may have values from several bands, and NULLs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) mixes_bands: bool,
+    /// Those of its dimensions that it mixes too, and has as NULL. It has none unless it mixes bands.
+    #[serde(default, skip_serializing_if = "Places::is_empty")]
+    pub(crate) blank: Places,
     #[serde(flatten)]
     pub part: Part,
+}
+
+impl Rollup {
+    /// One that keeps bands apart, and has no times of extremes.
+    fn plain(granularity: Granularity, dimensions: usize, part: Part) -> Rollup {
+        let blank = Places::default();
+        Rollup { granularity, dimensions, has_extreme_times: false, mixes_bands: false, blank, part }
+    }
+}
+
+/// Some of a manifest's first 64 dimensions, as a bit for the place of each.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Places(u64);
+
+impl Places {
+    fn of(dimensions: &[String], is_among_them: impl Fn(&String) -> bool) -> Places {
+        let places = dimensions.iter().zip(0..u64::BITS).filter(|(name, _)| is_among_them(name));
+        Places(places.map(|(_, place)| 1 << place).sum())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0 == 0
+    }
+
+    fn has(self, place: usize) -> bool {
+        place < u64::BITS as usize && self.0 >> place & 1 == 1
+    }
+
+    /// The `dimensions` that are not at these places.
+    pub(crate) fn others(self, dimensions: &[String]) -> impl Iterator<Item = &String> + Clone {
+        let others = dimensions.iter().enumerate().filter(move |&(place, _)| !self.has(place));
+        others.map(|(_, name)| name)
+    }
 }
 
 /// One of the Parquet files that go with a data file or a pack, or all the [`Shard`]s of one summary.
@@ -201,8 +237,11 @@ impl Manifest {
         &self,
         needed: impl IntoIterator<Item = &'a String>,
     ) -> impl Iterator<Item = Rollup> {
-        let width = self.width_for(needed).unwrap_or(usize::MAX);
-        self.rollups.iter().copied().filter(move |rollup| rollup.dimensions >= width)
+        let needed = Vec::from_iter(needed);
+        let width = self.width_for(needed.iter().copied()).unwrap_or(usize::MAX);
+        let Places(places) = Places::of(&self.dimensions, |it| needed.contains(&it));
+        let has_all = move |it: &Rollup| it.dimensions >= width && it.blank.0 & places == 0;
+        self.rollups.iter().copied().filter(has_all)
     }
 
     pub(crate) fn counts_with<'a>(

@@ -390,7 +390,8 @@ impl<'a> Coverer<'a> {
         offer: &Offer,
         rest: &Offer,
     ) {
-        let dimensions = source.manifest.dimensions[..rollup.dimensions].join(", ");
+        let dimensions = rollup.blank.others(&source.manifest.dimensions[..rollup.dimensions]);
+        let dimensions = Vec::from_iter(dimensions.map(String::as_str)).join(", ");
         let values = match form {
             Form::Histogram(reading) => format!(" with the histogram of {reading}"),
             Form::Extreme(it) => format!(" with the times of the extremes of {}", it.reading),

@@ -152,16 +152,7 @@ impl<'a> Histograms<'a> {
             let keys = Vec::from_iter(keys.map(|&it| field(it)));
             let part =
                 tally.write(self.combinations, &keys, (&field(column), bands))?.finish(parts)?;
-            Ok(Histogram {
-                rollup: Rollup {
-                    granularity,
-                    dimensions,
-                    has_extreme_times: false,
-                    mixes_bands: false,
-                    part,
-                },
-                omitted,
-            })
+            Ok(Histogram { rollup: Rollup::plain(granularity, dimensions, part), omitted })
         };
         kept.into_iter().map(write).collect()
     }

@@ -170,13 +170,8 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
     for (&(granularity, dimensions), cells) in shape.rollups.iter().zip(rollups) {
         let has_extreme_times = shape.with_extreme_times.contains(&(granularity, dimensions));
         let part = cells.finish(&mut parts)?;
-        manifest.rollups.push(Rollup {
-            granularity,
-            dimensions,
-            has_extreme_times,
-            mixes_bands: false,
-            part,
-        });
+        let plain = Rollup::plain(granularity, dimensions, part);
+        manifest.rollups.push(Rollup { has_extreme_times, ..plain });
     }
     manifest.latest = latest.map(|it| it.finish(&mut parts)).transpose()?;
 
@@ -188,13 +183,8 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
         manifest.histograms.extend((!of_column.is_empty()).then_some((name, of_column)));
     }
     if let Some((dimensions, counts)) = shape.width_of_counts.zip(counts) {
-        manifest.counts = Some(Rollup {
-            granularity: Granularity::MINUTE,
-            dimensions,
-            has_extreme_times: false,
-            mixes_bands: true,
-            part: counts.finish(&mut parts)?,
-        });
+        let plain = Rollup::plain(Granularity::MINUTE, dimensions, counts.finish(&mut parts)?);
+        manifest.counts = Some(Rollup { mixes_bands: true, ..plain });
     }
     let description = manifest.into_description();
     Ok((!parts.is_empty()).then_some(Summaries { description, parts }))

@@ -3,7 +3,7 @@
 use apiary_exec::scan::{ScanFile, WantedValues};
 use apiary_table::Snapshot;
 
-use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Rollup, Summarised};
+use crate::summary::{Granularity, Histogram, Manifest, Omitted, Part, Places, Rollup, Summarised};
 
 /// Buckets of under an hour are asked for over days, so they are packed only up to this many cells.
 const MOST_FINE_CELLS: u64 = 128 << 10;
@@ -34,8 +34,10 @@ pub(super) enum Kind {
     Rollup {
         has_extreme_times: bool,
     },
-    /// A rollup that [mixes bands](Rollup::mixes_bands).
-    MixedRollup,
+    /// A rollup that [mixes bands](Rollup::mixes_bands), and the values of its `blank` dimensions.
+    MixedRollup {
+        blank: Places,
+    },
     Latest,
     Histogram {
         column: String,
@@ -66,12 +68,15 @@ impl Candidate {
             Candidate::rollup(members, it)
                 .or_else(|| Candidate::rollup_from_rows(members, it, series))
         }));
-        // An hour of many series has every error code, and so several cells where most questions need one.
-        if pack.bands.values().any(|it| !it.outlying().is_empty()) {
-            let prefixes = (1..pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
-            let of_many = prefixes
-                .filter(|it| it.len() < series.len() && it.iter().all(|it| series.contains(it)));
-            all.extend(of_many.filter_map(|it| Candidate::mixed_rollup(members, it)));
+        // An hour has every error code and every value of a flag, and so several cells where most questions need one.
+        let has_codes = pack.bands.values().any(|it| !it.outlying().is_empty());
+        let prefixes = (1..=pack.dimensions.len()).rev().map(|it| &pack.dimensions[..it]);
+        for prefix in prefixes.filter(|it| it.last().is_some_and(|it| series.contains(it))) {
+            let blank = Places::of(prefix, |it| !series.contains(it));
+            if has_codes || !blank.is_empty() {
+                let shapes = [Granularity::HOUR, Granularity::DAY].map(|it| (it, prefix));
+                all.extend(shapes.iter().filter_map(|&it| Candidate::mixed(members, it, blank)));
+            }
         }
         let of_latest = pack.dimensions_of_latest.unwrap_or(pack.dimensions.len());
         all.extend(Candidate::latest(snapshot, members, &pack.dimensions[..of_latest]));
@@ -109,12 +114,16 @@ impl Candidate {
         })
     }
 
-    fn mixed_rollup(members: &[Summarised], dimensions: &[String]) -> Option<Candidate> {
-        let granularity = Granularity::HOUR;
-        let smallest = smallest_rollups(members, dimensions, |it| it.granularity <= granularity)?;
+    fn mixed(
+        members: &[Summarised],
+        (granularity, dimensions): (Granularity, &[String]),
+        blank: Places,
+    ) -> Option<Candidate> {
+        let kept = Vec::from_iter(blank.others(dimensions).cloned());
+        let smallest = smallest_rollups(members, &kept, |it| it.granularity <= granularity)?;
         let sources = sources(members, smallest.iter().map(|it| it.part));
         Some(Candidate {
-            kind: Kind::MixedRollup,
+            kind: Kind::MixedRollup { blank },
             granularity,
             dimensions: dimensions.len(),
             files: Vec::new(),
@@ -171,10 +180,14 @@ impl Candidate {
         let does_for = |it: &Rollup| it.granularity.does_for(it.part.rows, self.granularity, rows);
         match &self.kind {
             Kind::Latest => false,
-            Kind::MixedRollup => pack.rollups.iter().any(|it| {
-                it.dimensions >= self.dimensions
-                    && it.granularity.does_for(2 * it.part.rows, self.granularity, rows)
-            }),
+            Kind::MixedRollup { blank } => {
+                let kept = blank.others(&pack.dimensions[..self.dimensions]);
+                // It is worth having for a smaller saving than a coarser rollup is.
+                pack.rollups_with(kept).any(|it| {
+                    let cells = if it.mixes_bands { it.part.rows } else { 2 * it.part.rows };
+                    it.granularity.does_for(cells, self.granularity, rows)
+                })
+            }
             &Kind::Rollup { has_extreme_times } => pack
                 .rollups
                 .iter()
@@ -189,19 +202,13 @@ impl Candidate {
     /// Lists it in `pack`, as this `part`.
     pub(super) fn add_to(&self, pack: &mut Manifest, part: Part) {
         let Candidate { granularity, dimensions, .. } = *self;
-        let rollup = |has_extreme_times| Rollup {
-            granularity,
-            dimensions,
-            has_extreme_times,
-            mixes_bands: false,
-            part,
-        };
+        let plain = Rollup::plain(granularity, dimensions, part);
         match &self.kind {
             Kind::Latest => pack.latest = Some(part),
-            Kind::MixedRollup => pack.rollups.push(Rollup { mixes_bands: true, ..rollup(false) }),
-            &Kind::Rollup { has_extreme_times } => pack.rollups.push(rollup(has_extreme_times)),
+            &Kind::MixedRollup { blank } => pack.rollups.push(Rollup { mixes_bands: true, blank, ..plain }),
+            &Kind::Rollup { has_extreme_times } => pack.rollups.push(Rollup { has_extreme_times, ..plain }),
             Kind::Histogram { column, omitted } => {
-                let histogram = Histogram { rollup: rollup(false), omitted: omitted.clone() };
+                let histogram = Histogram { rollup: plain, omitted: omitted.clone() };
                 pack.histograms.entry(column.clone()).or_default().push(histogram);
             }
         }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{
     SortColumn, concat_batches, filter_record_batch, lexsort_to_indices, take_record_batch,
 };
@@ -21,7 +21,7 @@ use crate::summary::build::{
     BandOfColumn, Banding, Cells, Combinations, Entry, MOST_ENTRIES, PartWriter, Run, Tally, encode,
 };
 use crate::summary::state::State;
-use crate::summary::{Granularity, Manifest};
+use crate::summary::{Granularity, Manifest, Places};
 
 /// A merge never spills. It holds each value about three times over.
 const BYTES_PER_VALUE: usize = 24;
@@ -70,9 +70,9 @@ impl Candidate {
             &Kind::Rollup { has_extreme_times } => {
                 Box::new(OfRollups::new(table, pack, (granularity, keys), has_extreme_times)?)
             }
-            Kind::MixedRollup => {
+            &Kind::MixedRollup { blank } => {
                 let banded = OfRollups::new(table, pack, (granularity, keys), false)?;
-                Box::new(OfRollups { banding: Banding::default(), ..banded })
+                Box::new(OfRollups { banding: Banding::default(), blank, ..banded })
             }
             Kind::Histogram { column, .. } => {
                 Box::new(OfHistograms::new(table, pack, (granularity, keys), column)?)
@@ -105,6 +105,8 @@ struct OfRollups {
     combinations: Combinations,
     /// A cell's minimum tells which band all its values are in.
     banding: Banding,
+    /// The dimensions whose values are mixed.
+    blank: Places,
     /// Each column of the cell of one row, once that has been needed.
     of_one_row: Vec<Arc<dyn PhysicalExpr>>,
 }
@@ -135,6 +137,7 @@ impl OfRollups {
             combinations: Combinations::new(cells.schema(), &dimensions)?,
             banding: Banding { bands: banding.collect::<Result<_>>()?, nulls_apart },
             cells,
+            blank: Places::default(),
             of_one_row: Vec::new(),
         })
     }
@@ -165,6 +168,11 @@ impl Merger for OfRollups {
     }
 
     fn add(&mut self, batch: RecordBatch) -> Result<usize> {
+        let (schema, mut columns, rows) = batch.into_parts();
+        for (_, column) in columns.iter_mut().enumerate().filter(|it| self.blank.has(it.0)) {
+            *column = new_null_array(column.data_type(), rows);
+        }
+        let batch = RecordBatch::try_new(schema, columns)?;
         let (runs, outliers) = (self.combinations.runs(&batch)?, self.banding.outliers(&batch)?);
         self.cells.add_stored(&batch, (&runs, &outliers), &self.combinations)?;
         Ok(self.cells.count())

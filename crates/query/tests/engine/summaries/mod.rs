@@ -8,6 +8,7 @@ mod jobs;
 mod joins;
 mod last_buckets;
 mod limits;
+mod mixed;
 mod offsets;
 mod one_series;
 mod packs;
