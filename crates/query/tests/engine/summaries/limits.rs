@@ -3,14 +3,14 @@
 use super::{check, compact_into, explain};
 use crate::{Node, store};
 
-/// Adds a day of 1,200 sensors, each of which has 100 values around a level of its own. `rare` is among them.
+/// Adds a day of 1,800 sensors, each of which has 100 values around a level of its own. `rare` is among them.
 async fn add_day(node: &Node, day: i64, rare: &str) {
     let insert = format!(
         "INSERT INTO readings
          SELECT to_timestamp_seconds({day} * 86400 + step * 90), n % 40, 's' || n,
            CASE WHEN n % 100 = 3 AND step = n % 900 THEN {rare}
                 WHEN step % 313 > 0 THEN (n * 7919 % 1200 + floor(abs(sin(n * 960 + step) * 1e6) % 100)) / 1e2 END
-         FROM generate_series(0, 1199) AS sensors(n), generate_series(0, 959) AS steps(step)"
+         FROM generate_series(0, 1799) AS sensors(n), generate_series(0, 959) AS steps(step)"
     );
     node.ask(&insert).await.unwrap();
     compact_into(node, None).await;
@@ -51,5 +51,5 @@ async fn a_limit_skips_most_of_a_histogram_unless_that_has_a_nan() {
         bytes_fetched_for(filter).await;
     }
     let above_all = farm.ask("SELECT count(DISTINCT sensor), median(salt) FROM readings WHERE salt > 100");
-    assert!(above_all.await.unwrap()[0].starts_with("12"));
+    assert!(above_all.await.unwrap()[0].starts_with("18 "));
 }
