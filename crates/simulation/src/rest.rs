@@ -8,7 +8,6 @@ use std::time::Duration;
 use apiary_table::check::{self, Depth};
 use apiary_upkeep::packs::Index;
 use bytes::Bytes;
-use serde_json::Value;
 
 use crate::packs::{Copies, PARTS};
 use crate::record::{Ledger, list, text};

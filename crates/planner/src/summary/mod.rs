@@ -146,7 +146,14 @@ impl Rollup {
     /// One that keeps bands apart, and has no times of extremes.
     fn plain(granularity: Granularity, dimensions: usize, part: Part) -> Rollup {
         let blank = Places::default();
-        Rollup { granularity, dimensions, has_extreme_times: false, mixes_bands: false, blank, part }
+        Rollup {
+            granularity,
+            dimensions,
+            has_extreme_times: false,
+            mixes_bands: false,
+            blank,
+            part,
+        }
     }
 }
 

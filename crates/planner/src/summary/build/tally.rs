@@ -208,7 +208,8 @@ impl Tally {
                 keep_times_of_records(&mut Vec::from_iter(band.iter_mut().map(|it| &mut it.2)));
             }
             while pending.len() >= ROW_GROUP_ROWS || done == order.len() && !pending.is_empty() {
-                let mut entries = Vec::from_iter(pending.drain(..pending.len().min(ROW_GROUP_ROWS)));
+                let mut entries =
+                    Vec::from_iter(pending.drain(..pending.len().min(ROW_GROUP_ROWS)));
                 if self.dimensions > 0 {
                     entries = in_zones(entries, |(_, code, _)| *code);
                 }

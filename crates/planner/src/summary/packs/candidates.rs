@@ -205,8 +205,12 @@ impl Candidate {
         let plain = Rollup::plain(granularity, dimensions, part);
         match &self.kind {
             Kind::Latest => pack.latest = Some(part),
-            &Kind::MixedRollup { blank } => pack.rollups.push(Rollup { mixes_bands: true, blank, ..plain }),
-            &Kind::Rollup { has_extreme_times } => pack.rollups.push(Rollup { has_extreme_times, ..plain }),
+            &Kind::MixedRollup { blank } => {
+                pack.rollups.push(Rollup { mixes_bands: true, blank, ..plain })
+            }
+            &Kind::Rollup { has_extreme_times } => {
+                pack.rollups.push(Rollup { has_extreme_times, ..plain })
+            }
             Kind::Histogram { column, omitted } => {
                 let histogram = Histogram { rollup: plain, omitted: omitted.clone() };
                 pack.histograms.entry(column.clone()).or_default().push(histogram);

@@ -41,7 +41,9 @@ async fn a_limit_skips_most_of_a_histogram_unless_that_has_a_nan() {
         let for_few = bytes_fetched_for(few).await;
         assert!(for_few < for_all / 2, "{few} fetched {for_few} bytes of {for_all}");
     }
-    for others in ["salt >= 6", "salt IS NULL", "salt < 3 OR salt > 9", "sensor = 's3'", "field = 7"] {
+    for others in
+        ["salt >= 6", "salt IS NULL", "salt < 3 OR salt > 9", "sensor = 's3'", "field = 7"]
+    {
         bytes_fetched_for(others).await;
     }
 
@@ -50,6 +52,7 @@ async fn a_limit_skips_most_of_a_histogram_unless_that_has_a_nan() {
     for filter in ["salt > 100", "salt > 12.4", "salt < 0.4"] {
         bytes_fetched_for(filter).await;
     }
-    let above_all = farm.ask("SELECT count(DISTINCT sensor), median(salt) FROM readings WHERE salt > 100");
+    let above_all =
+        farm.ask("SELECT count(DISTINCT sensor), median(salt) FROM readings WHERE salt > 100");
     assert!(above_all.await.unwrap()[0].starts_with("18 "));
 }

@@ -30,7 +30,10 @@ async fn flags_and_error_codes_are_mixed_only_for_questions_that_cannot_tell() {
     let node = flagged_farm().await;
     let by_hour = |asked: &str| format!("SELECT date_trunc('hour', ts), {asked} GROUP BY ALL");
     for (asked, dimensions) in [
-        ("sensor, count(*), avg(moisture), stddev(moisture), min(moisture) FROM readings", "field, sensor"),
+        (
+            "sensor, count(*), avg(moisture), stddev(moisture), min(moisture) FROM readings",
+            "field, sensor",
+        ),
         ("count(DISTINCT sensor), count(moisture), max(ts) FROM readings", "field, sensor"),
         ("sensor, avg(quality), max(quality) FROM readings WHERE field IS NULL", "field, sensor"),
         ("sensor, count(*) FROM readings WHERE quality = 3", "field, quality, sensor"),
