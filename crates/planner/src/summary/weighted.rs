@@ -1,9 +1,10 @@
 //! Percentiles and modes of values that each stand for some number of rows.
 //!
 //! The state of those aggregates is already a list of values and a list of how often each came. So
-//! an entry of a histogram is handed to the ordinary accumulator as a partial state, and the answer
+//! entries of a histogram are handed to the ordinary accumulator as partial states, and the answer
 //! is worked out by the same code as for raw rows, to the last bit.
 
+use std::iter::{once, repeat_n};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, ListArray};
@@ -118,15 +119,22 @@ struct Adapter<A> {
 }
 
 impl<A> Adapter<A> {
-    /// The state of each row by itself. It is empty if the value is NULL or `kept` leaves it out.
-    fn states(&self, arguments: &[ArrayRef], kept: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+    /// A state for each run of rows, which have these `lengths`. It lacks the values that are NULL or not `kept`.
+    fn states(
+        &self,
+        arguments: &[ArrayRef],
+        kept: Option<&BooleanArray>,
+        lengths: impl Iterator<Item = usize>,
+    ) -> Result<Vec<ArrayRef>> {
         let mut counts = arguments[0].logical_nulls();
         if let Some(kept) = kept {
             counts = NullBuffer::union(counts.as_ref(), Some(&kept.values().clone().into()));
             counts = NullBuffer::union(counts.as_ref(), kept.nulls());
         }
         let counts = counts.unwrap_or_else(|| NullBuffer::new_valid(arguments[0].len()));
-        let offsets = OffsetBuffer::from_lengths(counts.iter().map(usize::from));
+        let mut rows = counts.iter();
+        let lengths = lengths.map(|length| rows.by_ref().take(length).filter(|&it| it).count());
+        let offsets = OffsetBuffer::from_lengths(lengths);
         let counts = BooleanArray::from(counts.into_inner());
         let list = |(argument, item): &(usize, FieldRef)| {
             let items = cast(&filter(&arguments[*argument], &counts)?, item.data_type())?;
@@ -138,7 +146,7 @@ impl<A> Adapter<A> {
 
 impl Accumulator for Adapter<Box<dyn Accumulator>> {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        self.inner.merge_batch(&self.states(arguments, None)?)
+        self.inner.merge_batch(&self.states(arguments, None, once(arguments[0].len()))?)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
@@ -166,7 +174,10 @@ impl GroupsAccumulator for Adapter<Box<dyn GroupsAccumulator>> {
         kept: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.inner.merge_batch(&self.states(arguments, kept)?, groups, group_count)
+        // An accumulator takes several times as long over a state as over a value in it.
+        let runs = || groups.chunk_by(|a, b| a == b);
+        let states = self.states(arguments, kept, runs().map(<[usize]>::len))?;
+        self.inner.merge_batch(&states, &Vec::from_iter(runs().map(|run| run[0])), group_count)
     }
 
     fn merge_batch(
@@ -183,7 +194,7 @@ impl GroupsAccumulator for Adapter<Box<dyn GroupsAccumulator>> {
         arguments: &[ArrayRef],
         kept: Option<&BooleanArray>,
     ) -> Result<Vec<ArrayRef>> {
-        self.states(arguments, kept)
+        self.states(arguments, kept, repeat_n(1, arguments[0].len()))
     }
 
     fn state(&mut self, groups: EmitTo) -> Result<Vec<ArrayRef>> {
