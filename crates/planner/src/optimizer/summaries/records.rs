@@ -41,6 +41,8 @@ use crate::summary::state::State;
 
 /// A condition on the series is guessed to leave one in this many.
 const NARROWING: u64 = 8;
+/// Among so many raw rows, the pages of a few named series take fewer bytes and rounds than a search would.
+const MOST_RAW_ROWS_UNSEARCHED: u64 = 32_000_000;
 
 /// One row that is wanted of each group.
 pub(super) struct Pick<'a> {
@@ -88,7 +90,11 @@ fn candidates(
     if summaries.is_empty() || !columns.iter().any(|it| *it.name() == time) {
         return Ok(None);
     }
-    // A histogram is in order of series, whereas each row group of raw rows has all of them.
+    let raw_rows = report.read_rows() - report.cells();
+    if raw_rows <= MOST_RAW_ROWS_UNSEARCHED && trace.names_series(planner.session)? {
+        report.spare(raw_rows - raw_rows / NARROWING);
+    }
+    // A histogram is in order of series, so any condition on those skips some of it.
     let is_of_series =
         |filter: &Expr| filter.column_refs().iter().all(|it| trace.is_series(&it.name));
     if trace.scan_filters()?.iter().any(is_of_series) {

@@ -103,3 +103,25 @@ async fn the_last_row_in_a_valid_range_is_among_the_latest_rows() {
     check(&node, pair).await;
     assert!(!explain(&node, pair).await.contains("latest rows"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_fields_extremes_are_not_searched_for_just_because_sparse_files_lack_their_times() {
+    let node = Node::start(&store());
+    let create = "CREATE TABLE readings (ts TIMESTAMP, field INT, sensor VARCHAR, battery DOUBLE)
+                  WITH (time_column = 'ts', series = 'field,sensor')";
+    node.ask(create).await.unwrap();
+    for (first_day, days, step_s) in [(20_000, 10, 3_600), (20_010, 1, 300)] {
+        let insert = format!(
+            "INSERT INTO readings
+             SELECT to_timestamp_seconds({first_day} * 86400 + step + 1), n % 20, 's' || n, 3.5 + sin(n + step) / 2
+             FROM generate_series(0, 199) AS sensors(n), generate_series(0, {days} * 86400 - 1, {step_s}) AS steps(step)"
+        );
+        node.ask(&insert).await.unwrap();
+        compact_into(&node, None).await;
+    }
+    let sql = "SELECT DISTINCT ON (sensor) sensor, ts, battery FROM readings WHERE field = 7
+               ORDER BY sensor, battery, ts";
+    check(&node, sql).await;
+    let plan = explain(&node, sql).await;
+    assert!(plan.contains("the times of the extremes") && plan.contains("1 file: raw"), "{plan}");
+}
