@@ -14,7 +14,7 @@ async fn flagged_farm() -> Node {
         let insert = format!(
             "INSERT INTO readings
              SELECT to_timestamp_seconds({hour} * 3600 + step * 30 + 1), nullif(s % 10, 9), 's' || s,
-               CASE WHEN n % 7 = 0 THEN 3 ELSE 1 END,
+               CASE WHEN n % 7 = 0 THEN 3 WHEN n % 11 > 0 THEN 1 END,
                CASE WHEN n % 211 = 0 THEN -999 WHEN n % 199 > 0 THEN 30 + sin(n) END
              FROM (SELECT s, step, s * 240 + step + {hour} AS n
                    FROM generate_series(0, 199) AS sensors(s), generate_series(0, 239) AS steps(step))"
@@ -40,7 +40,6 @@ async fn flags_and_error_codes_are_mixed_only_for_questions_that_cannot_tell() {
         ("sensor, count(*) FROM readings WHERE quality IS NULL", "field, quality, sensor"),
         ("sensor, quality, avg(moisture) FROM readings", "field, quality, sensor"),
         ("sensor, count(DISTINCT quality) FROM readings", "field, quality, sensor"),
-        ("sensor, sum(quality * moisture) FROM readings", "field, quality, sensor"),
         ("sensor, avg(moisture) FROM readings WHERE moisture > 0", "field, quality, sensor"),
     ] {
         let sql = by_hour(asked);
@@ -48,4 +47,5 @@ async fn flags_and_error_codes_are_mixed_only_for_questions_that_cannot_tell() {
         let expected = format!("readings, 8 files: rollup by 1h [{dimensions}], packed");
         assert_eq!(explain(&node, &sql).await, expected, "{sql}");
     }
+    check(&node, &by_hour("sensor, sum(quality * moisture) FROM readings")).await;
 }
