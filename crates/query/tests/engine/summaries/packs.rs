@@ -47,8 +47,8 @@ async fn generated_questions_have_the_same_answers_from_packs() {
     assert_eq!(
         explain(&node, &daily).await,
         "readings, 64 files: rollup by 1day [mode, field, sensor], packed\n\
-         readings, 3 files: rollup by 1h [mode, field, sensor]\n\
-         readings, 8 files: rollup by 1h [mode, field, sensor], packed"
+         readings, 8 files: rollup by 1h [field, sensor], packed\n\
+         readings, 3 files: rollup by 1h [mode, field, sensor]"
     );
 
     let (mut questions, mut packed) = (Questions(Env::simulated(2)), 0);
