@@ -179,7 +179,11 @@ fn pack_of_packs(number: u32, name: &str, members: Range<u32>) -> Value {
 
 async fn publish(node: &Node, packs: Vec<Value>) -> Index<MadeFor> {
     let index: Index<MadeFor> = serde_json::from_value(packs.into()).expect("they are packs");
-    node.member.bucket().put("packs/readings/index.1", index.encode()).await.expect("the store is up");
+    node.member
+        .bucket()
+        .put("packs/readings/index.1", index.encode())
+        .await
+        .expect("the store is up");
     index
 }
 
