@@ -10,7 +10,7 @@ use apiary_planner::summary::packs::{Member, MergePlan, Progress};
 use apiary_planner::summary::{Manifest, Summarised};
 use apiary_table::{DataFile, Snapshot, Tables};
 use apiary_upkeep::is_in_a_cell;
-use apiary_upkeep::packs::{self, Maker, Pace, PartUploader};
+use apiary_upkeep::packs::{self, Maker, Pace, PackKind, PartUploader};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -63,12 +63,48 @@ impl Maker for Rollups {
         members: &[Member],
         parts: &mut PartUploader,
     ) -> Result<Manifest> {
+        self.make(snapshot, members, parts, PackKind::Plain).await
+    }
+
+    /// A row that has no time can sort anywhere, so no merge of latest rows could drop it.
+    fn can_accumulate(&self, snapshot: &Snapshot, file: &DataFile) -> bool {
+        Summarised::file(file, snapshot.definition())
+            .is_ok_and(|it| it.is_complete(snapshot, &it.manifest.time_column))
+    }
+
+    fn is_worth_accumulating(&self, snapshot: &Snapshot, members: &[Member]) -> bool {
+        let members: Option<Vec<_>> = members.iter().map(|it| summarised(snapshot, it)).collect();
+        members.is_some_and(|members| MergePlan::is_worth_accumulating(snapshot, &members))
+    }
+
+    async fn accumulate(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member],
+        parts: &mut PartUploader,
+    ) -> Result<Manifest> {
+        let manifest = self.make(snapshot, members, parts, PackKind::Cumulative).await?;
+        match manifest.latest {
+            Some(_) => Ok(manifest),
+            None => Err(Error::unsupported("no series column divides the latest rows into shards")),
+        }
+    }
+}
+
+impl Rollups {
+    async fn make(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member],
+        parts: &mut PartUploader,
+        kind: PackKind,
+    ) -> Result<Manifest> {
         let (mut progress, mut restorations) = (None, 0..members.len());
         let mut first = Attempt::FIRST;
         first.class = Class::Heavy;
         let mut attempt = first;
         loop {
-            match self.step(snapshot, members, progress.clone(), attempt.class).await {
+            match self.step(snapshot, (members, kind), progress.clone(), attempt.class).await {
                 Ok((next, objects)) => {
                     parts.upload(objects).await?;
                     if next.is_done {
@@ -86,14 +122,12 @@ impl Maker for Rollups {
             }
         }
     }
-}
 
-impl Rollups {
     /// The permit is given back after each step, so that no query waits for an upload.
     async fn step(
         &self,
         snapshot: &Snapshot,
-        members: &[Member],
+        (members, kind): (&[Member], PackKind),
         progress: Option<Progress>,
         class: Class,
     ) -> Result<(Progress, Vec<Bytes>)> {
@@ -102,6 +136,7 @@ impl Rollups {
         let step = Merge {
             snapshot: client.copy_of(snapshot).await?,
             members: Json(members.to_vec()),
+            kind,
             progress: Json(progress),
         };
         let (Json(progress), objects) = permit.call(step).await?;
@@ -114,6 +149,7 @@ impl Rollups {
 pub(crate) struct Merge {
     snapshot: Held<Snapshot>,
     members: Json<Vec<Member>>,
+    kind: PackKind,
     /// `None` at first.
     progress: Json<Option<Progress>>,
 }
@@ -125,7 +161,7 @@ impl Call for Merge {
         let (snapshot, permit) = (self.snapshot.get()?, cx.permit()?);
         let members =
             self.members.0.iter().map(|it| summarised(&snapshot, it).expect("it has a span"));
-        let plan = MergePlan::new(&snapshot, &Vec::from_iter(members));
+        let plan = MergePlan::new(&snapshot, &Vec::from_iter(members), self.kind);
         let mut progress = self.progress.0.unwrap_or_else(|| plan.begin(permit.memory_bytes()));
         let session = cx.resources().session(&permit);
         let step = async move {

@@ -19,20 +19,27 @@ const LEAST_SAVING: u64 = 3;
 
 /// The columns that a filter confines to a list of values, as `sensor IN ('a', 'b')` does.
 #[derive(Debug, Default)]
-pub struct WantedValues(Vec<(String, ValueFilter)>);
+pub struct WantedValues(Vec<(String, ValueFilter, Vec<ScalarValue>)>);
 
 impl WantedValues {
     pub fn of(filter: Option<&Arc<dyn PhysicalExpr>>) -> WantedValues {
         let lists = filter.into_iter().flat_map(LiteralGuarantee::analyze);
         let lists = lists.filter(|it| it.guarantee == Guarantee::In);
-        WantedValues(
-            lists.filter_map(|it| Some((it.column.name, filter_of(it.literals)?))).collect(),
-        )
+        let lists = lists.filter_map(|list| {
+            let values = Vec::from_iter(list.literals);
+            Some((list.column.name, filter_of(values.iter().cloned())?, values))
+        });
+        WantedValues(lists.collect())
     }
 
     /// Each column's name, and the values of which a row must have one.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &ValueFilter)> {
-        self.0.iter().map(|(column, values)| (column.as_str(), values))
+        self.0.iter().map(|(column, values, _)| (column.as_str(), values))
+    }
+
+    /// The lists of values that `column` is confined to. A row must have one from each.
+    pub fn lists_for(&self, column: &str) -> impl Iterator<Item = &[ScalarValue]> {
+        self.0.iter().filter(move |it| it.0 == column).map(|(.., values)| &values[..])
     }
 }
 

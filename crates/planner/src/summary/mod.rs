@@ -40,7 +40,7 @@ use self::bands::Bands;
 pub use self::build::Builder;
 use apiary_exec::scan::{ScanFile, WantedValues, skipping};
 
-use self::packs::Pack;
+use self::packs::{Pack, ValueRange};
 
 /// What summaries one data file or pack has.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub struct Manifest {
     /// A rollup by series and minute whose only state is the number of rows. Only a file has one.
     #[serde(skip)]
     pub(crate) counts: Option<Rollup>,
-    pub(crate) latest: Option<Part>,
+    pub latest: Option<Part>,
     /// Whether its latest rows include the last in each of its `bands`.
     #[serde(default)]
     pub(crate) has_latest_by_band: bool,
@@ -88,6 +88,8 @@ struct Shard {
     part: Part,
     /// For each dimension, the values that it has, unless they are too many.
     values: Vec<Option<ValueFilter>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    range: Option<ValueRange>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -305,7 +307,7 @@ impl<'a> Summarised<'a> {
     }
 
     /// Whether the ledger shows that each of its rows has a value in `column`.
-    pub(crate) fn is_complete(&self, snapshot: &Snapshot, column: &str) -> bool {
+    pub fn is_complete(&self, snapshot: &Snapshot, column: &str) -> bool {
         let has_no_null =
             |file: &DataFile| skipping::nulls(snapshot.definition(), file, column) == Some(0);
         match self.owner {
@@ -327,7 +329,7 @@ impl<'a> Summarised<'a> {
             return vec![self.object(part)];
         };
         let may_match = |shard: &&Shard| {
-            wanted.iter().all(|(column, wanted)| {
+            shard.range.as_ref().is_none_or(|it| it.may_have(wanted)) && wanted.iter().all(|(column, wanted)| {
                 let mut dimensions = self.manifest.dimensions.iter().zip(&shard.values);
                 let values = dimensions.find(|it| it.0 == column).and_then(|it| it.1.as_ref());
                 values.is_none_or(|values| values.may_overlap(wanted))

@@ -39,6 +39,35 @@ pub trait Maker: Send + Sync + 'static {
         members: &[Member<Self::Manifest>],
         parts: &mut PartUploader,
     ) -> Result<Self::Manifest, Self::Error>;
+
+    /// Whether a `file` that is not settled may be in a cumulative pack. It must then have a [span](Maker::span).
+    fn can_accumulate(&self, _snapshot: &Snapshot, _file: &DataFile) -> bool {
+        false
+    }
+
+    /// Whether a cumulative pack of `members` would spare queries enough to be worth making.
+    fn is_worth_accumulating(&self, _: &Snapshot, _members: &[Member<Self::Manifest>]) -> bool {
+        false
+    }
+
+    /// Like [`Maker::merge`], for a cumulative pack.
+    async fn accumulate(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<Self::Manifest>],
+        parts: &mut PartUploader,
+    ) -> Result<Self::Manifest, Self::Error> {
+        self.merge(snapshot, members, parts).await
+    }
+}
+
+/// Whether a pack is [cumulative](super::cumulative).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PackKind {
+    /// One of a few neighbours.
+    Plain,
+    /// One of the whole history so far.
+    Cumulative,
 }
 
 /// Uploads the parts of one pack. They are garbage until the index names the pack.
@@ -75,8 +104,9 @@ impl<K: Maker> Workshop<K> {
         &self,
         snapshot: &Snapshot,
         members: &[Member<K::Manifest>],
+        kind: PackKind,
     ) -> Option<Pack<K::Manifest>> {
-        let (table, pack) = (snapshot.name(), self.pack(snapshot, members).await);
+        let (table, pack) = (snapshot.name(), self.pack(snapshot, members, kind).await);
         pack.inspect_err(|error| tracing::warn!(%table, %error, "cannot pack summaries")).ok()
     }
 
@@ -84,6 +114,7 @@ impl<K: Maker> Workshop<K> {
         &self,
         snapshot: &Snapshot,
         members: &[Member<K::Manifest>],
+        kind: PackKind,
     ) -> Result<Pack<K::Manifest>, K::Error> {
         let spans = members.iter().filter_map(|member| self.maker.span(snapshot, member));
         let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
@@ -95,7 +126,10 @@ impl<K: Maker> Workshop<K> {
             env.random_u64()
         );
         let mut parts = PartUploader { bucket: bucket.bulk(), stem, checksums: Vec::new() };
-        let manifest = self.maker.merge(snapshot, members, &mut parts).await?;
+        let manifest = match kind {
+            PackKind::Plain => self.maker.merge(snapshot, members, &mut parts).await?,
+            PackKind::Cumulative => self.maker.accumulate(snapshot, members, &mut parts).await?,
+        };
         let tail_bytes = |checksum: &Option<FileChecksum>| match checksum {
             Some(FileChecksum::OfTail { bytes, .. }) => *bytes,
             _ => 0,
@@ -107,6 +141,7 @@ impl<K: Maker> Workshop<K> {
             tail_bytes: parts.checksums.iter().map(tail_bytes).collect(),
             manifest,
             span: span.expect("a pack has members"),
+            is_cumulative: kind == PackKind::Cumulative,
             members: members.to_vec(),
         })
     }
@@ -183,7 +218,7 @@ impl<K: Maker> Job<K> {
         let members = self.members(&snapshot, names).await.map_err(crate::crew::fault)?;
         let Some(members) = members else { return Ok(None) };
         // Failing the task would fail the job, and lose the packs that its other tasks have made.
-        let pack = self.workshop.pack_or_warn(&snapshot, &members).await;
+        let pack = self.workshop.pack_or_warn(&snapshot, &members, PackKind::Plain).await;
         Ok(pack.map(|pack| Pack { members: Vec::new(), ..pack }))
     }
 }

@@ -13,6 +13,7 @@
 //! [`Maker`], and is described by its [`Manifest`].
 
 mod cache;
+mod cumulative;
 mod making;
 mod packer;
 mod stored;
@@ -28,7 +29,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::cache::Packs;
-pub use self::making::{Maker, PartUploader};
+pub use self::making::{Maker, PackKind, PartUploader};
 pub use self::packer::{Pace, Packer};
 
 /// Says what the parts of a pack hold.
@@ -52,7 +53,10 @@ pub struct Pack<M> {
     pub manifest: M,
     /// All the times of its rows.
     pub span: Range<i64>,
-    /// What it was made of, in order of time.
+    /// Whether it stands for [the whole history so far](cumulative), and is never part of a plain pack.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cumulative: bool,
+    /// What it was made of. Those of a plain pack are in order of time.
     pub members: Vec<Member<M>>,
 }
 
@@ -102,6 +106,7 @@ impl<M: Clone> Pack<M> {
             tail_bytes: self.tail_bytes.clone(),
             manifest: self.manifest.clone(),
             span: self.span.clone(),
+            is_cumulative: self.is_cumulative,
             members,
         }
     }
@@ -209,7 +214,8 @@ mod tests {
 
     fn pack(stem: &str, members: Vec<Member<()>>) -> Pack<()> {
         let (stem, checksums, tail_bytes) = (format!("packs/t/{stem}"), vec![], vec![]);
-        Pack { stem, made_ms: 0, checksums, tail_bytes, manifest: (), span: 0..1, members }
+        let (made_ms, is_cumulative) = (0, false);
+        Pack { stem, made_ms, checksums, tail_bytes, manifest: (), span: 0..1, is_cumulative, members }
     }
 
     #[test]

@@ -14,7 +14,8 @@ use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use super::making::{Backlog, Maker, UpkeepRunner, Workshop};
+use super::cumulative::{self, Tiers};
+use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
 use super::stored::Stored;
 use super::{Index, Manifest, Member, Pack, folder, index_key};
 use crate::crew::Crew;
@@ -25,6 +26,8 @@ const RETRY: Duration = Duration::from_secs(60);
 const GRACES_PER_IDLE_SWEEP: u32 = 12;
 /// A node that works alone writes the index after this many, so that it loses little if it dies.
 const PACKS_PER_ROUND: usize = 8;
+/// After making cumulative packs, a node makes no more for this many times as long as those took.
+const REST_AFTER_ACCUMULATING: u32 = 4;
 
 /// How eagerly packs are made and deleted. No answer depends on it.
 #[derive(Debug, Clone, Copy)]
@@ -51,6 +54,8 @@ pub struct Packer<K: Maker> {
     compaction: Option<(Crew, Merger)>,
     pace: Pace,
     swept: Mutex<BTreeMap<TableName, Moment>>,
+    /// Until when it makes no cumulative pack of a table.
+    resting_until: Mutex<BTreeMap<TableName, Moment>>,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
 }
 
@@ -106,13 +111,8 @@ impl<K: Maker> Packer<K> {
     /// Has `maker` make the packs.
     pub fn new(tables: Tables, bucket: Bucket, maker: K, pace: Pace) -> Self {
         let workshop = Arc::new(Workshop { tables, bucket, maker });
-        Packer {
-            workshop,
-            compaction: None,
-            pace,
-            swept: Mutex::default(),
-            large_indexes: Mutex::default(),
-        }
+        let (swept, resting_until, large_indexes) = Default::default();
+        Packer { workshop, compaction: None, pace, swept, resting_until, large_indexes }
     }
 
     /// What runs this node's share of all jobs of upkeep, whether they make packs or are for `merger`.
@@ -134,8 +134,14 @@ impl<K: Maker> Packer<K> {
             return Ok(0);
         }
         let index = self.index(snapshot.name()).await?;
-        let row = self.lined_up(snapshot, &files, index.sound(snapshot, &BTreeSet::new()));
-        let (due, is_waiting) = self.due(snapshot, &row).await;
+        let (packs, cumulative) = cumulative::set_apart(index.sound(snapshot, &BTreeSet::new()));
+        let row = self.lined_up(snapshot, &files, packs);
+        let (due, mut is_waiting) = self.due(snapshot, &row).await;
+        let maker = &self.workshop.maker;
+        let mut tiers = Tiers::new(maker, snapshot, row, cumulative);
+        while !is_waiting && let Some(members) = tiers.next() {
+            is_waiting = maker.is_worth_accumulating(snapshot, members);
+        }
         Ok(due.len().max(is_waiting.into()))
     }
 
@@ -171,6 +177,7 @@ impl<K: Maker> Packer<K> {
         packs: Vec<Pack<K::Manifest>>,
     ) -> (Index<K::Manifest>, Option<Duration>) {
         let files = self.workshop.maker.settled_files(snapshot);
+        let (packs, cumulative) = cumulative::set_apart(packs);
         let mut row = self.lined_up(snapshot, &files, packs);
         let (due, is_waiting) = self.due(snapshot, &row).await;
         let made = self.make(snapshot, &row, &due).await;
@@ -189,11 +196,46 @@ impl<K: Maker> Packer<K> {
                 row.insert(group.start, Member::Pack(Pack { members, ..pack }));
             }
         }
-        let packs = row.into_iter().filter_map(|member| match member {
+        // More plain packs are about to be made, as in a load, unless this was the last of them.
+        let may_make = self.groups_by_height(&row).iter().all(Vec::is_empty);
+        let mut tiers = Tiers::new(&self.workshop.maker, snapshot, row, cumulative);
+        let wait = self.accumulate(snapshot, &mut tiers, may_make).await;
+        let packs = tiers.into_members().filter_map(|member| match member {
             Member::Pack(pack) => Some(pack),
             Member::File(_) => None,
         });
-        (Index(packs.collect()), again)
+        (Index(packs.collect()), again.or(wait))
+    }
+
+    /// Goes through `tiers` and, if it `may_make` any, makes the packs that are due. Says when to come back for any
+    /// that have had to wait.
+    async fn accumulate(
+        &self,
+        snapshot: &Snapshot,
+        tiers: &mut Tiers<K::Manifest>,
+        may_make: bool,
+    ) -> Option<Duration> {
+        let Workshop { bucket, maker, .. } = &*self.workshop;
+        let (began, table) = (bucket.env().now(), snapshot.name());
+        self.resting_until.lock().retain(|_, until| *until > began);
+        let resting_for = self.resting_until.lock().get(table).map(|&until| until - began);
+        let (mut wait, mut rest) = (None, None);
+        while let Some(members) = tiers.next() {
+            if !may_make || wait.is_some() || !maker.is_worth_accumulating(snapshot, members) {
+                continue;
+            }
+            if resting_for.is_some() {
+                wait = resting_for;
+                continue;
+            }
+            match self.workshop.pack_or_warn(snapshot, members, PackKind::Cumulative).await {
+                Some(pack) => tiers.replace(pack),
+                None => wait = Some(RETRY),
+            }
+            rest = wait.max(Some(bucket.env().since(began) * REST_AFTER_ACCUMULATING));
+        }
+        self.resting_until.lock().extend(rest.map(|it| (table.clone(), bucket.env().now() + it)));
+        wait
     }
 
     /// The stretches of `row` to pack now, and whether others wait for a file that is new or will be replaced.
@@ -237,7 +279,8 @@ impl<K: Maker> Packer<K> {
         let Some(crew) = crew.filter(|crew| crew.is_worth_waking_for(groups.len())) else {
             let mut made = Vec::new();
             for group in groups.iter().take(PACKS_PER_ROUND) {
-                made.push(self.workshop.pack_or_warn(snapshot, &row[group.clone()]).await);
+                let members = &row[group.clone()];
+                made.push(self.workshop.pack_or_warn(snapshot, members, PackKind::Plain).await);
             }
             return made;
         };
@@ -340,7 +383,7 @@ impl<M: Manifest> Pack<M> {
         (0..self.manifest.parts()).map(|index| self.key(index))
     }
 
-    fn packs(&self) -> impl Iterator<Item = &Self> {
+    pub(super) fn packs(&self) -> impl Iterator<Item = &Self> {
         self.members.iter().filter_map(|member| match member {
             Member::Pack(pack) => Some(pack),
             Member::File(_) => None,

@@ -173,10 +173,21 @@ impl<'a> Coverer<'a> {
         });
         let members: Vec<_> = members.collect();
         match Summarised::pack(pack, self.snapshot.definition()) {
-            Some(summarised) if !members.is_empty() => {
+            Some(summarised) if self.may_stand_for(pack, &members) => {
                 vec![Unit::Pack(Box::new(summarised), members)]
             }
             _ => members,
+        }
+    }
+
+    /// Whether `pack` is worth considering for a query that wants these of its `members`. Showing that a cumulative
+    /// pack holds takes the entries of all its files, and a query of recent times has not fetched the old ones.
+    fn may_stand_for(&self, pack: &Pack, members: &[Unit]) -> bool {
+        let files = || members.iter().map(Unit::files).sum::<usize>();
+        match pack.is_cumulative {
+            true if self.snapshot.has_old_files() => 2 * files() > pack.file_count(),
+            true => files() > 1,
+            false => !members.is_empty(),
         }
     }
 

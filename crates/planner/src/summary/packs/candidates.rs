@@ -91,7 +91,7 @@ impl Candidate {
         all
     }
 
-    fn rollup(
+    pub(super) fn rollup(
         members: &[Summarised],
         (granularity, dimensions): (Granularity, &[String]),
     ) -> Option<Candidate> {

@@ -33,7 +33,12 @@ pub(super) fn add_series(
 
 impl Summarised<'_> {
     pub(super) fn is_a_file(&self) -> bool {
-        matches!(self.owner, Owner::File(_))
+        self.file_rows().is_some()
+    }
+
+    /// How many rows it has, if it is a file.
+    pub(super) fn file_rows(&self) -> Option<u64> {
+        if let Owner::File(file) = self.owner { Some(file.rows) } else { None }
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use apiary_dialect::session;
 use apiary_exec::scan::{ScanFile, skipping};
 use apiary_table::Snapshot;
+use apiary_upkeep::packs::PackKind;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{Schema, TimestampMicrosecondType as Micros};
 use bytes::Bytes;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::candidates::{Candidate, Kind};
 use super::from_rows::{self, ROWS_PER_CELL};
 use super::mergers::Merger;
-use super::shards;
+use super::{cumulative, shards};
 use crate::summary::bands::Bands;
 use crate::summary::build::{Outliers, PartWriter};
 use crate::summary::file_set::scan_of;
@@ -50,6 +51,7 @@ pub struct MergePlan {
     /// The time of the cells that are for its whole span.
     first_day: i64,
     candidates: Vec<Candidate>,
+    kind: PackKind,
 }
 
 /// How far the making of a pack has come.
@@ -71,7 +73,7 @@ pub struct Progress {
 
 impl MergePlan {
     /// `members` must agree on their time column.
-    pub fn new(snapshot: &Snapshot, members: &[Summarised]) -> MergePlan {
+    pub fn new(snapshot: &Snapshot, members: &[Summarised], kind: PackKind) -> MergePlan {
         let definition = snapshot.definition();
         let manifests = || members.iter().map(|member| &*member.manifest);
         let time_column = members[0].manifest.time_column.clone();
@@ -109,9 +111,19 @@ impl MergePlan {
         MergePlan {
             table: transform_schema_to_view(definition.stored_schema()),
             first_day: Granularity::DAY.start_of(start),
-            candidates: Candidate::all(members, &manifest, snapshot, expires_next),
+            candidates: match kind {
+                PackKind::Plain => Candidate::all(members, &manifest, snapshot, expires_next),
+                PackKind::Cumulative => Candidate::cumulative(members, &manifest, snapshot),
+            },
             manifest,
+            kind,
         }
+    }
+
+    /// Whether a cumulative pack of `members` can be made, and would spare queries many rows.
+    pub fn is_worth_accumulating(snapshot: &Snapshot, members: &[Summarised]) -> bool {
+        cumulative::would_save_rows(snapshot, members)
+            && !MergePlan::new(snapshot, members, PackKind::Cumulative).candidates.is_empty()
     }
 
     /// The progress before the first step. Each step may take `memory_bytes`.
@@ -196,6 +208,7 @@ impl Step<'_> {
         if self.progress.shards.is_empty() {
             let all = candidate.source_rows();
             let worthwhile = match candidate.saves_requests() {
+                true if self.plan.kind == PackKind::Cumulative => all,
                 true => {
                     let raw: u64 = candidate.files.iter().map(|file| file.rows).sum();
                     all - raw + raw / ROWS_PER_CELL
@@ -227,17 +240,18 @@ impl Step<'_> {
         let keys = candidate.keys(&self.plan.table, &self.plan.manifest)?;
         let dimensions = &keys[..candidate.dimensions];
         let ranges = shards::divide(&self.session, candidate, dimensions, capacity).await?;
-        for range in ranges.iter().skip(self.progress.ranges) {
+        for (filter, range) in ranges.iter().skip(self.progress.ranges) {
             if self.is_full() {
                 return Ok(());
             }
             // The first range shows whether rows are worth summarising. After it there is no way back.
             let is_first = self.progress.shards.is_empty();
-            let when_full = match is_first && !candidate.files.is_empty() {
+            let is_a_trial = !candidate.files.is_empty() && self.plan.kind == PackKind::Plain;
+            let when_full = match is_first && is_a_trial {
                 true => WhenFull::GiveUp,
                 false => WhenFull::BeginAnother,
             };
-            let Some(merged) = self.merge(candidate, range, (capacity, when_full)).await? else {
+            let Some(merged) = self.merge(candidate, filter, (capacity, when_full)).await? else {
                 return Ok(());
             };
             let likely_rows = merged.rows * candidate.source_rows() / merged.rows_read.max(1);
@@ -251,7 +265,8 @@ impl Step<'_> {
                     let is_worthwhile = ranges.len() >= LEAST_FILTERED_SHARDS;
                     values.filter(|it| is_worthwhile && it.values() <= MOST_FILTERED_VALUES)
                 });
-                let shard = Shard { values: values.collect(), part: self.store(writer)? };
+                let (values, range) = (values.collect(), range.clone());
+                let shard = Shard { values, range, part: self.store(writer)? };
                 self.progress.shards.push(shard);
             }
         }

@@ -2,6 +2,7 @@
 //! one may be read, is decided in [`apiary_upkeep::packs`].
 
 mod candidates;
+mod cumulative;
 mod from_rows;
 mod merge;
 mod mergers;
@@ -12,6 +13,7 @@ use apiary_table::Snapshot;
 use apiary_upkeep::packs::{self, Index};
 
 pub use self::merge::{MergePlan, Progress};
+pub(super) use self::shards::ValueRange;
 use super::{Manifest, Summarised};
 
 pub type Pack = packs::Pack<Manifest>;

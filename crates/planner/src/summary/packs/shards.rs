@@ -3,12 +3,16 @@
 //! Each shard is merged by itself, in bounded memory, and is an object of its own. A series is in one shard
 //! for all of the pack's span, so a question about it opens only that.
 
-use arrow::datatypes::{Field, Schema};
+use std::mem::discriminant;
+
+use apiary_exec::scan::WantedValues;
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::{HashMap, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, ident, lit};
 use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
 
 use super::candidates::Candidate;
 use super::from_rows::ROWS_PER_CELL;
@@ -17,14 +21,56 @@ use super::merge::read;
 /// The rows of a dimension that has more values are counted for a sample of those.
 const MOST_COUNTED_VALUES: usize = 16 << 10;
 
-/// A filter for each shard of `candidate`, so that it has about `most_rows` at most. They go by the first of
+/// The values of a text or integer column that a shard is for. The first shard has no `start`, and the last no `end`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(in crate::summary) struct ValueRange {
+    column: String,
+    start: Option<Value>,
+    end: Option<Value>,
+}
+
+#[derive(Debug, Clone, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Value {
+    Integer(i64),
+    Text(String),
+}
+
+impl Value {
+    fn of(value: &ScalarValue) -> Option<Value> {
+        match value.data_type().is_signed_integer() {
+            true => i64::try_from(value.cast_to(&DataType::Int64).ok()?).ok().map(Value::Integer),
+            false => Some(Value::Text(value.try_as_str()??.to_owned())),
+        }
+    }
+}
+
+impl ValueRange {
+    fn new(column: &Field, start: Option<&ScalarValue>, end: Option<&ScalarValue>) -> Option<Self> {
+        let bound = |it: Option<&ScalarValue>| it.map_or(Some(None), |it| Value::of(it).map(Some));
+        Some(ValueRange { column: column.name().clone(), start: bound(start)?, end: bound(end)? })
+    }
+
+    /// False only if no row of the shard can have the `wanted` values.
+    pub(in crate::summary) fn may_have(&self, wanted: &WantedValues) -> bool {
+        let may_have = |value: &ScalarValue| {
+            let Some(value) = Value::of(value) else { return true };
+            let is_alike = |it: &&Value| discriminant(*it) == discriminant(&value);
+            self.start.as_ref().filter(is_alike).is_none_or(|start| *start <= value)
+                && self.end.as_ref().filter(is_alike).is_none_or(|end| value < *end)
+        };
+        wanted.lists_for(&self.column).all(|values| values.iter().any(may_have))
+    }
+}
+
+/// A filter for each shard of `candidate`, and its range, so that it has about `most_rows` at most. They go by the first of
 /// `dimensions` that has values enough for that. There are none if no dimension has.
 pub(super) async fn divide(
     session: &SessionState,
     candidate: &Candidate,
     dimensions: &[Field],
     most_rows: u64,
-) -> Result<Vec<Expr>> {
+) -> Result<Vec<(Expr, Option<ValueRange>)>> {
     for dimension in dimensions {
         let Some(starts) = starts(session, candidate, dimension, most_rows).await? else {
             continue;
@@ -33,10 +79,11 @@ pub(super) async fn divide(
         let shards = starts.iter().enumerate().map(|(number, start)| {
             let end = starts.get(number + 1);
             let is_before_end = end.map_or(lit(true), |end| value().lt(lit(end.clone())));
-            match number {
+            let filter = match number {
                 0 => value().is_null().or(is_before_end),
                 _ => value().gt_eq(lit(start.clone())).and(is_before_end),
-            }
+            };
+            (filter, ValueRange::new(dimension, (number > 0).then_some(start), end))
         });
         return Ok(shards.collect());
     }
