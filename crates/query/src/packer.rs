@@ -66,6 +66,10 @@ impl Maker for Rollups {
         self.make(snapshot, members, parts, PackKind::Plain).await
     }
 
+    fn recent_files(&self) -> usize {
+        self.tables.recent_files()
+    }
+
     /// A row that has no time can sort anywhere, so no merge of latest rows could drop it.
     fn can_accumulate(&self, snapshot: &Snapshot, file: &DataFile) -> bool {
         Summarised::file(file, snapshot.definition())

@@ -45,7 +45,7 @@ impl Call for Plan {
         let keeper = Some(Keeper { partials, keeping: self.keeping, build: self.build });
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
-        let plan = cx.run(Query::plan(planning, self.tree.take()?));
+        let plan = cx.run(Query::plan(planning, self.tree.take()?, Arc::clone(&resources.packs)));
         let mut query = account.time(|profile| &mut profile.plan, plan).await?;
         query.by_shares = by_shares::wherever_it_suits;
         let (columns, is_explain) = (Columns(Arc::clone(&query.schema)), query.is_explain());

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use apiary_dialect::limits::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
 use apiary_dialect::passes;
-use apiary_dialect::time_zone::{TimeZone, with_zones};
+use apiary_dialect::time_zone::{Meaning, TimeZone, with_zones};
 use apiary_exec::error::Result;
 use apiary_exec::runtime::batches::{conform, without_views};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{Class, Permit, Rows, Runner};
 use apiary_exec::scan::ScanExec;
-use apiary_planner::catalog::fetch_manifests_for;
+use apiary_planner::catalog::{FoldedTables, fetch_manifests_for};
 use apiary_planner::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
 use apiary_planner::optimizer::merge_joins::Joins;
 use apiary_planner::optimizer::summaries::Report;
@@ -18,6 +18,7 @@ use apiary_planner::optimizer::{
     Planning, Refined, bulk, explain, fusion, interval_join, low_memory,
 };
 use apiary_planner::sql;
+use apiary_planner::summary::packs::Packs;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::execution::TaskContext;
@@ -45,6 +46,9 @@ const MANY_ROWS: u64 = 1_000_000;
 /// Up to this many rows, a thread can hold all the values of one share, and so needs no second pass for a quantile.
 const MOST_ROWS_TALLIED_BY_SHARES: u64 = 128_000_000;
 
+/// A search for some rows may need the files of one closed pack after another.
+const MOST_PLANS_OVER_STAND_INS: usize = 4;
+
 /// Rewrites a plan to take one share of its series at a time, given whether its aggregates keep every value.
 type ByShares =
     fn(&Arc<dyn ExecutionPlan>, bool) -> datafusion::common::Result<Option<Arc<dyn ExecutionPlan>>>;
@@ -60,6 +64,9 @@ pub(crate) struct Query {
     physical: Mutex<Option<Arc<dyn ExecutionPlan>>>,
     /// What its scans are expected to read.
     expected_rows: u64,
+    is_light: bool,
+    /// Whether it was planned over [stand-ins](FoldedTables), so that no task of a job would come to the same plan.
+    has_stand_ins: bool,
     /// The schema of the answer.
     pub(crate) schema: SchemaRef,
     pub(crate) summaries: Report,
@@ -69,7 +76,7 @@ pub(crate) struct Query {
 
 impl Query {
     /// Plans a query, or the source of an `INSERT` in the columns of its table.
-    pub(crate) async fn plan(mut planning: Planning, tree: Tree) -> Result<Query> {
+    pub(crate) async fn plan(planning: Planning, tree: Tree, packs: Arc<Packs>) -> Result<Query> {
         let (logical, meanings) = passes::plan_with_meanings(&planning.state, tree).await?;
         let logical = match logical {
             LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
@@ -77,6 +84,57 @@ impl Query {
         };
         sql::check_expansion(&logical)?;
         let logical = planning.state.optimize(&logical)?;
+        let folded = match &planning.packs {
+            Some(indexes) => FoldedTables::of(&logical, indexes, &packs).await?,
+            None => None,
+        };
+        match folded {
+            Some(tables) => {
+                Box::pin(Query::of_folded(planning, logical, &meanings, tables, &packs)).await
+            }
+            None => Query::of_optimised(planning, logical, &meanings).await,
+        }
+    }
+
+    /// Plans over stand-ins if that leaves little to read, and otherwise over all the files, which the swarm can share.
+    async fn of_folded(
+        planning: Planning,
+        logical: LogicalPlan,
+        meanings: &[Meaning],
+        mut tables: FoldedTables,
+        packs: &Packs,
+    ) -> Result<Query> {
+        let rewrites = Rewrites::of(planning.state.config_options());
+        for _ in 0..MOST_PLANS_OVER_STAND_INS {
+            if !tables.are_folded() {
+                break;
+            }
+            // Kept partial results name their files.
+            let (packs_now, facts, keeper) = (Some(tables.indexes()), Arc::default(), None);
+            let attempt = Planning { packs: packs_now, facts, keeper, ..planning.clone() };
+            let query =
+                Query::of_optimised(attempt, tables.with_stand_ins(&logical)?, meanings).await;
+            let missed = tables.take_missed();
+            if missed.is_empty() {
+                let query = query?;
+                if query.is_light || query.summaries.beat_a_swarm() {
+                    return Ok(Query { has_stand_ins: true, ..query });
+                }
+            }
+            rewrites.note_use(Vec::new());
+            if missed.is_empty() || !tables.open(&missed, packs).await? {
+                break;
+            }
+        }
+        let planning = Planning { packs: Some(tables.indexes()), ..planning };
+        Query::of_optimised(planning, tables.with_all_files(&logical)?, meanings).await
+    }
+
+    async fn of_optimised(
+        mut planning: Planning,
+        logical: LogicalPlan,
+        meanings: &[Meaning],
+    ) -> Result<Query> {
         fetch_manifests_for(&logical).await?;
         // Refining runs parts of the query, and then writes their values into it.
         planning.fit_batches_to(&logical)?;
@@ -90,8 +148,10 @@ impl Query {
         let zone = TimeZone::of(planning.state.config_options());
         Ok(Query {
             by_shares: |_, _| Ok(None),
-            schema: with_zones(without_views(&physical.schema()), &meanings, &zone),
+            schema: with_zones(without_views(&physical.schema()), meanings, &zone),
             expected_rows: apiary_exec::scan::expected_rows(&physical),
+            is_light: planning.class_of(&physical) == Class::Light,
+            has_stand_ins: false,
             physical: Mutex::new(Some(physical)),
             planning,
             logical,
@@ -226,6 +286,7 @@ impl Query {
         permit: &Permit,
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
         match &self.logical {
+            _ if self.has_stand_ins => Ok(None),
             LogicalPlan::Analyze(_) => Ok(None),
             LogicalPlan::Explain(explain) => {
                 let (state, explained) = (self.planning.state.clone(), Arc::clone(&explain.plan));

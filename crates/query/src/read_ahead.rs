@@ -107,9 +107,10 @@ impl Call for ReadAhead {
         }
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper: None };
+        let packs = Arc::clone(&resources.packs);
         let open_files = async move {
             if let Statement::Query(source) = sql::parse_with(&sql, &views)? {
-                let query = Query::plan(planning, source.tree.take()?).await?;
+                let query = Query::plan(planning, source.tree.take()?, packs).await?;
                 query.until_files_are_open().await;
                 if are_old {
                     query.fetch_ahead().await?;

@@ -64,7 +64,7 @@ pub use name::TableName;
 pub use packed_column::PackedColumn;
 pub use recovery::{backup, check, repair};
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
-pub use snapshot::{Snapshot, SnapshotChanges};
+pub use snapshot::{Fold, Snapshot, SnapshotChanges, StoredFold};
 pub use tables::Tables;
 pub use transaction::{Savepoint, Transaction};
 pub use upgrade::delete_obsolete_objects;

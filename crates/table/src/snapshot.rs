@@ -1,5 +1,6 @@
 //! One version of a table.
 
+mod fold;
 mod reference;
 
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use apiary_bucket::Bucket;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::fold::{Fold, StoredFold};
 use crate::delta::actions::Add;
 use crate::ledger::old_manifests::RECENT_FILES;
 use crate::ledger::{Change, FileList, Files, Manifest, ManifestId, State};
@@ -116,6 +118,23 @@ impl Snapshot {
         async move { state.fetch(&lacking).await }
     }
 
+    /// Fetches the manifests that [`Snapshot::file`] needs for these `keys`.
+    pub async fn fetch_files(&self, keys: &[&str]) -> Result<()> {
+        let paths = keys.iter().filter_map(|key| self.name().own_file_path(key));
+        let manifests = self.state.manifests_around(paths);
+        self.state.fetch(&manifests).await
+    }
+
+    /// A copy. The old manifests that are fetched for it are freed with it.
+    #[must_use]
+    pub fn with_own_old_manifests(&self) -> Snapshot {
+        self.with_files(self.state.files.with_own_unfetched_manifests())
+    }
+
+    fn with_files(&self, files: Files) -> Snapshot {
+        Snapshot { state: Arc::new(self.state.with_files(files)), ..self.clone() }
+    }
+
     fn manifests(&self) -> Vec<&Manifest> {
         self.state.files.manifests().iter().map(|it| &**it).collect()
     }
@@ -149,7 +168,7 @@ impl Snapshot {
     }
 
     pub(crate) fn has_path(&self, path: &str) -> bool {
-        self.state.files.contains_key(path)
+        self.file(&self.name().file_key(path)).is_some()
     }
 
     /// The file at `key`, if it is one of them.

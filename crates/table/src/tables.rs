@@ -141,6 +141,16 @@ impl Tables {
         self.0.common.recent_files.get_or_init(|| files);
     }
 
+    /// The manifests of a table's newest files are always fetched, up to this many files.
+    pub fn recent_files(&self) -> usize {
+        self.0
+            .common
+            .recent_files
+            .get()
+            .copied()
+            .unwrap_or(crate::ledger::old_manifests::RECENT_FILES)
+    }
+
     /// Has [`Tables::likely_snapshot`] tell `prefetcher` of new files, while that exists. Only the first call counts.
     pub fn prefetch_with(&self, prefetcher: Arc<dyn Prefetcher>) {
         self.0.common.prefetcher.get_or_init(|| Arc::downgrade(&prefetcher));
@@ -227,7 +237,12 @@ impl Tables {
         Snapshot::new(self.table(name).ledger.surely_latest().await?)
     }
 
-    /// The same for fewer requests, where no answer rests on it. It may be from before versions that
+    /// [`Tables::snapshot`] without the table's old manifests, for a caller that seldom looks at its files.
+    pub async fn snapshot_for_definition(&self, name: &TableName) -> Result<Snapshot> {
+        Snapshot::new(self.table(name).ledger.partial_latest(Care::Thorough).await?)
+    }
+
+    /// [`Tables::snapshot`] for fewer requests, where no answer rests on it. It may be from before versions that
     /// the store has lost.
     pub async fn snapshot_for_upkeep(&self, name: &TableName) -> Result<Snapshot> {
         self.table(name).snapshot().await
@@ -510,7 +525,7 @@ impl Tables {
         let table = self.table(name);
         let last_seen = table.writer().await?.context().last_seen_table();
         let definition = match last_seen.filter(|it| it.view().is_none()) {
-            None => self.snapshot(name).await?.definition().clone(),
+            None => self.snapshot_for_definition(name).await?.definition().clone(),
             Some(last_seen) => match fill(self.begin(name, last_seen.clone()).await?).await {
                 Ok(append) => {
                     let (decision, ack) = append.decide(key).await?;
@@ -519,14 +534,14 @@ impl Tables {
                         .as_ref()
                         .is_none_or(|table| !table.continues(last_seen.id));
                     if let Err(Error::ColumnsChanged(_)) = ack {
-                        self.snapshot(name).await?.definition().clone()
+                        self.snapshot_for_definition(name).await?.definition().clone()
                     } else if decision.outcome == Outcome::Applied || !was_gone {
                         return Ok((ack?, decision.outcome != Outcome::Applied));
                     } else {
                         decision.table_when_sent.ok_or_else(|| Error::NotFound(name.clone()))?
                     }
                 }
-                Err(unfit) => match self.snapshot(name).await?.definition() {
+                Err(unfit) => match self.snapshot_for_definition(name).await?.definition() {
                     current if *current == last_seen => return Err(unfit),
                     current => current.clone(),
                 },

@@ -36,7 +36,7 @@ impl UpkeepTask for OnCall {
     }
 
     async fn tend(&self, table: &TableName) -> Result<Round> {
-        let rows: u64 = match self.tables.snapshot_for_upkeep(table).await {
+        let rows: u64 = match self.tables.partial_snapshot(table).await {
             Err(Error::NotFound(_)) => 0,
             snapshot => snapshot?.rows(),
         };

@@ -1,5 +1,6 @@
 //! The tables that one statement sees: each at one version, fixed before planning begins.
 
+mod folded;
 pub mod history;
 mod listed;
 mod old_files;
@@ -31,6 +32,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+pub use self::folded::FoldedTables;
 pub use self::listed::Listed;
 pub use self::old_files::fetch_manifests_for;
 use self::system::SystemTable;
@@ -271,6 +273,7 @@ pub struct PinnedTable {
     subset: Option<Vec<Arc<DataFile>>>,
     portions: Option<Arc<Portions>>,
     verdicts: Arc<pruning::Verdicts>,
+    missed: folded::Missed,
 }
 
 impl PinnedTable {
@@ -283,6 +286,7 @@ impl PinnedTable {
             subset: None,
             portions: None,
             verdicts: Arc::default(),
+            missed: Arc::default(),
         }
     }
 
@@ -452,6 +456,7 @@ impl TableProvider for PinnedTable {
                 rows_before - file.rows < limit as u64
             });
         }
+        self.refuse_stand_ins(&files)?;
         let partitions = scan::partitions_for(&files, session);
         let name = self.snapshot.name().as_str();
         let scan = ScanExec::try_new(name, self.schema(), projection, filter, files, partitions)?;

@@ -18,14 +18,7 @@ use super::{PinnedTable, pruning};
 /// Fetches the manifests that the scans of the optimised `plan` cannot pass over, so that no thread is blocked
 /// while they arrive.
 pub async fn fetch_manifests_for(plan: &LogicalPlan) -> Result<()> {
-    let mut scans = Vec::new();
-    plan.apply_with_subqueries(|node| {
-        if let LogicalPlan::TableScan(scan) = node {
-            scans.push(scan.clone());
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    let mut fetches = Vec::new();
+    let (scans, mut fetches) = (scans_of(plan)?, Vec::new());
     for scan in &scans {
         let Some(table) = PinnedTable::of(scan) else { continue };
         let pruner = || table.filter_of(scan).and_then(|it| table.pruner(&it));
@@ -40,6 +33,17 @@ pub async fn fetch_manifests_for(plan: &LogicalPlan) -> Result<()> {
     Ok(())
 }
 
+pub(super) fn scans_of(plan: &LogicalPlan) -> Result<Vec<TableScan>> {
+    let mut scans = Vec::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            scans.push(scan.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(scans)
+}
+
 impl PinnedTable {
     /// Files that have all the rows which `scan` gives, to judge those rows by. They are all of the table's, unless
     /// it has old files.
@@ -51,7 +55,7 @@ impl PinnedTable {
     }
 
     /// Those of the filters of `scan` that can be worked out from a row alone.
-    fn filter_of(&self, scan: &TableScan) -> Option<Arc<dyn PhysicalExpr>> {
+    pub(super) fn filter_of(&self, scan: &TableScan) -> Option<Arc<dyn PhysicalExpr>> {
         let schema = DFSchema::try_from(Arc::clone(&self.schema)).ok()?;
         let filters =
             scan.filters.iter().filter(|it| !it.is_volatile()).cloned().map(unnormalize_col);

@@ -53,7 +53,7 @@ pub(super) fn keep<'a, T: Container>(
     passing(all, verdicts)
 }
 
-fn judge<T: Container>(
+pub(super) fn judge<T: Container>(
     table: &PinnedTable,
     pruner: &PruningPredicate,
     containers: &[&T],

@@ -111,7 +111,7 @@ impl Planning {
         (self.class_of(plan) == Class::Light).then(|| scan::open_ahead(plan, reader))?
     }
 
-    pub(crate) fn class_of(&self, plan: &Arc<dyn ExecutionPlan>) -> Class {
+    pub fn class_of(&self, plan: &Arc<dyn ExecutionPlan>) -> Class {
         let light_rows = LIGHT_ROWS_PER_THREAD * self.state.config().target_partitions() as u64;
         if scan::expected_rows(plan) <= light_rows { Class::Light } else { Class::Heavy }
     }

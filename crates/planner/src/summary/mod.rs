@@ -329,11 +329,12 @@ impl<'a> Summarised<'a> {
             return vec![self.object(part)];
         };
         let may_match = |shard: &&Shard| {
-            shard.range.as_ref().is_none_or(|it| it.may_have(wanted)) && wanted.iter().all(|(column, wanted)| {
-                let mut dimensions = self.manifest.dimensions.iter().zip(&shard.values);
-                let values = dimensions.find(|it| it.0 == column).and_then(|it| it.1.as_ref());
-                values.is_none_or(|values| values.may_overlap(wanted))
-            })
+            shard.range.as_ref().is_none_or(|it| it.may_have(wanted))
+                && wanted.iter().all(|(column, wanted)| {
+                    let mut dimensions = self.manifest.dimensions.iter().zip(&shard.values);
+                    let values = dimensions.find(|it| it.0 == column).and_then(|it| it.1.as_ref());
+                    values.is_none_or(|values| values.may_overlap(wanted))
+                })
         };
         let mut matching = Vec::from_iter(shards.iter().filter(may_match));
         matching.extend(shards.first().filter(|_| matching.is_empty()));

@@ -319,7 +319,8 @@ impl Call for Inspect {
         let ((state, tree), resources) = (self.0.open(&cx).await?, cx.resources());
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs: None, facts: Arc::default(), keeper: None };
-        let query = Arc::new(cx.run(Query::plan(planning, tree)).await?);
+        let query =
+            Arc::new(cx.run(Query::plan(planning, tree, Arc::clone(&resources.packs))).await?);
         let rows = query.start(&resources.runner, cx.take_permit()?).await?;
         Ok((Columns(Arc::clone(&query.schema)), Piece::first(rows, &cx).await?))
     }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_table::TableName;
+use apiary_table::{OnMatch, TableName};
+use arrow::array::{Int64Array, RecordBatch};
+use arrow::compute::cast;
 use futures::future::try_join_all;
 use tokio::sync::mpsc;
 
@@ -112,4 +114,44 @@ async fn a_query_fetches_an_old_manifest_only_if_it_may_have_its_rows() {
     let (other, table) = (Node::start(&store), TableName::parse("t").unwrap());
     let partial = other.tables.partial_snapshot(&table).await.unwrap();
     assert_eq!(partial.files().map(|file| file.rows).sum::<u64>(), days as u64 + 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_with_keys_fetches_an_old_manifest_only_if_it_may_have_its_keys() {
+    let store = store();
+    let start = || {
+        let node = Node::start(&store);
+        node.tables.list_at_most(4);
+        node
+    };
+    let writer = start();
+    writer
+        .ask("CREATE TABLE t (ts TIMESTAMP PRIMARY KEY, n BIGINT) WITH (time_column = 'ts')")
+        .await
+        .unwrap();
+    write_days(&writer, 0..70).await;
+    let oldest = store.contents(MANIFESTS).into_iter().max_by_key(|it| it.1.len()).unwrap().0;
+    writer.link.pause();
+
+    let node = start();
+    node.link.refuse(move |_, key| key == oldest);
+    let write = async |day: i64, n: i64, rule: OnMatch| {
+        let table = node.tables.snapshot_for_definition(&TableName::parse("t").unwrap()).await?;
+        let (schema, micros) = (table.definition().schema.clone(), (18_262 + day) * 86_400_000_000);
+        let column = |value, at| cast(&Int64Array::from(vec![value]), schema.field(at).data_type());
+        let columns = vec![column(micros, 0).unwrap(), column(n, 1).unwrap()];
+        let mut append = node.tables.append(&table).await?;
+        append.on_match(rule);
+        append.push(RecordBatch::try_new(schema.clone(), columns).unwrap()).await?;
+        append.commit(None).await
+    };
+    // The committer matches the keys of a row that replaces another, and the writer those of one that gives way.
+    write(70, 70, OnMatch::Replace).await.unwrap();
+    write(70, 1_070, OnMatch::Replace).await.unwrap();
+    write(70, 0, OnMatch::Ignore).await.unwrap();
+    node.link.heal();
+    write(1, 0, OnMatch::Ignore).await.unwrap();
+    write(2, 1_002, OnMatch::Replace).await.unwrap();
+    let sum = (0..71).sum::<i64>() + 2_000;
+    assert_eq!(node.ask("SELECT count(*), sum(n) FROM t").await.unwrap(), [format!("71 {sum}")]);
 }

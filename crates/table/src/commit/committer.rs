@@ -30,6 +30,7 @@ use crate::idempotency::lookup::Lookup;
 use crate::idempotency::runs::Sealed;
 use crate::ledger::{Care, Change, Damage, Entry, Manifest, Stamp, State};
 use crate::name::Origin;
+use crate::upsert::check::Nearby;
 use crate::{Error, Result, TableName, Version};
 
 /// How long a committer stays after its last version.
@@ -265,19 +266,22 @@ impl Committer<'_> {
     }
 
     /// The manifests by which the waiting requests are decided. Appends and swaps need only those of their own
-    /// files, unless their rows have keys.
+    /// files, and those that have rows at the times of their keys.
     fn manifests_needed(&self) -> Vec<Arc<Manifest>> {
         let (mut paths, all) = (Vec::new(), || self.state.files.manifests().to_vec());
-        for request in self.waiting.iter().flat_map(|found| found.commit_request.requests()) {
+        let requests = || self.waiting.iter().flat_map(|found| found.commit_request.requests());
+        for request in requests() {
             paths.extend(request.files().iter().map(|file| &file.path));
+            paths.extend(request.key_check.iter().flat_map(|check| &check.matched));
             match &request.operation {
-                _ if request.key_check.is_some() => return all(),
                 Operation::Append { .. } | Operation::Condemn(_) | Operation::Nothing => {}
                 Operation::Rewrite { remove, .. } => paths.extend(remove),
                 _ => return all(),
             }
         }
-        self.state.manifests_around(paths.into_iter())
+        let checks = requests().filter_map(|request| request.key_check.as_deref());
+        let near_keys = Nearby::manifests_for(&self.state, checks);
+        [self.state.manifests_around(paths.into_iter()), near_keys].concat()
     }
 
     /// The next version, its inline rows and the commit requests that it decides. `None` if they must all wait.

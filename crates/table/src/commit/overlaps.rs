@@ -171,7 +171,8 @@ async fn resolve(
     let _room = searcher.common.key_ranges().room_to_match(definition).await;
     let this = searcher.clone();
     let (commit_requests, sought) = env.compute(move || prepare(&this, commit_requests)).await?;
-    let files = Vec::from_iter(state.files.values().cloned());
+    let check = KeyCheck::new(key.clone(), sought.ranges.clone());
+    let files = key.fetch_files_near(&check.times, state, definition).await?;
     let (hits, claim) =
         futures::join!(searcher.find(&files, &sought, schema), claim_of(ledger, Party::Upkeep));
 
@@ -190,8 +191,7 @@ async fn resolve(
         return Ok(Attempt { group: None, left_to_writers });
     }
 
-    let mut check =
-        KeyCheck::new(key.clone(), sought.ranges.clone()).after_examining(files.iter(), definition);
+    let mut check = check.after_examining(files.iter(), definition);
     check.matched = pool.matched.iter().map(|&it| hits[it].file.path().to_owned()).collect();
     let (table, rows, kept) = (definition.id, pool.new_rows()?, kept_rows(&pool, &hits));
     let operation = if kept.is_empty() {

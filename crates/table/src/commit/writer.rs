@@ -20,7 +20,7 @@ use super::post_commit_work::{self, Won};
 use super::wake_hints::{self, WakeHints};
 use super::{HOLDING_KIND, committer};
 use crate::collect::pin;
-use crate::ledger::Ledger;
+use crate::ledger::{Care, Ledger};
 use crate::table::Common;
 use crate::{Definition, Error, Result, Version};
 
@@ -241,7 +241,8 @@ impl Context {
         }
         let mut base_version = self.read_base_version().await;
         if !matches!(HeadHint::is_recent(ledger, base_version).await, Ok(true)) {
-            base_version = ledger.latest().await.map_or(base_version, |state| state.next);
+            base_version =
+                ledger.partial_latest(Care::Usual).await.map_or(base_version, |state| state.next);
         }
         self.lease.confirm().await.map(|()| (base_version, pin))
     }

@@ -57,12 +57,27 @@ impl Collector {
     }
 
     pub(super) fn tag(&self, schema: &Schema) -> Option<(String, String)> {
-        let describe = |(&index, (longest, total)): (&usize, &(usize, usize))| {
-            format!("{}={longest}/{}", schema.field(index).name(), total / self.rows)
-        };
-        let long: Vec<_> = self.long_columns().map(describe).collect();
-        (!long.is_empty()).then(|| (TAG.to_owned(), long.join(",")))
+        tag(self.long_columns().map(|(&index, &(longest, total))| {
+            (schema.field(index).name().as_str(), ValueSizes { longest, mean: total / self.rows })
+        }))
     }
+}
+
+fn tag<'a>(columns: impl Iterator<Item = (&'a str, ValueSizes)>) -> Option<(String, String)> {
+    let describe = |(name, ValueSizes { longest, mean })| format!("{name}={longest}/{mean}");
+    let long = Vec::from_iter(columns.map(describe));
+    (!long.is_empty()).then(|| (TAG.to_owned(), long.join(",")))
+}
+
+/// A tag with the largest sizes that any of `files` has.
+pub(super) fn largest_among(files: &[&super::DataFile]) -> Option<(String, String)> {
+    let mut largest = BTreeMap::new();
+    for (name, sizes) in files.iter().flat_map(|file| file.long_values()) {
+        let known: &mut ValueSizes = largest.entry(name).or_insert(sizes);
+        (known.longest, known.mean) =
+            (known.longest.max(sizes.longest), known.mean.max(sizes.mean));
+    }
+    tag(largest.into_iter())
 }
 
 pub(super) fn from_tags(tags: super::FileTags<'_>) -> impl Iterator<Item = (&str, ValueSizes)> {

@@ -14,6 +14,7 @@ mod pages;
 mod row_groups;
 mod row_hash;
 mod sorted_layout;
+mod stand_in;
 pub(crate) mod summaries;
 mod tail;
 mod writer;

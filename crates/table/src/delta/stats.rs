@@ -114,19 +114,31 @@ impl Collector {
     }
 
     pub(crate) fn finish(&self) -> String {
-        let mut json = Json::<Value> { num_records: self.rows, ..Json::default() };
-        for (field, column) in self.schema.fields().iter().zip(&self.columns) {
-            json.null_count.insert(field.name().clone(), column.null_count.into());
-            if let Some((least, greatest)) = &column.range
-                && let Some(least) = least.to_json(field.data_type())
-                && let Some(greatest) = greatest.to_json(field.data_type())
-            {
-                json.min_values.insert(field.name().clone(), least);
-                json.max_values.insert(field.name().clone(), greatest);
-            }
-        }
-        serde_json::to_string(&json).expect("statistics are plain data")
+        let columns = self.columns.iter().map(|column| {
+            let (min, max) = column.range.clone().unzip();
+            ColumnStats { min, max, null_count: Some(column.null_count) }
+        });
+        to_json(self.rows, &self.schema, columns)
     }
+}
+
+/// The statistics of so many `rows`, from those of each of the `columns` of `schema`.
+pub(crate) fn to_json(
+    rows: u64,
+    schema: &Schema,
+    columns: impl Iterator<Item = ColumnStats>,
+) -> String {
+    let mut json = Json::<Value> { num_records: rows, ..Json::default() };
+    for (field, ColumnStats { min, max, null_count }) in schema.fields().iter().zip(columns) {
+        json.null_count.extend(null_count.map(|count| (field.name().clone(), count.into())));
+        if let Some(least) = min.and_then(|it| it.to_json(field.data_type()))
+            && let Some(greatest) = max.and_then(|it| it.to_json(field.data_type()))
+        {
+            json.min_values.insert(field.name().clone(), least);
+            json.max_values.insert(field.name().clone(), greatest);
+        }
+    }
+    serde_json::to_string(&json).expect("statistics are plain data")
 }
 
 /// The number of rows, without the cost of understanding the rest.

@@ -35,6 +35,7 @@ use uuid::Uuid;
 use super::lookup::Lookup;
 use super::{IdempotencyKey, Key, KeyName, UsedKey, digest, notes};
 use crate::commit::commit_request::Request;
+use crate::ledger::Care;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{Ack, Error, ErrorKind, Result, TableName, Tables, Version};
@@ -206,7 +207,7 @@ impl Tables {
         let found = match statement.if_absent {
             IfAbsent::Create => None,
             IfAbsent::Skip | IfAbsent::Refuse => {
-                let state = table.ledger.surely_latest().await?;
+                let state = table.ledger.partial_latest(Care::Thorough).await?;
                 if state.next == Version(0) {
                     notes::leave(&table.ledger.bucket, key.name).await?;
                 }
@@ -323,7 +324,8 @@ impl Table {
     /// Whether the name has a first version. Once it has, it always will.
     pub(crate) async fn has_ledger(&self) -> Result<bool> {
         let is_begun = |next| next > Version(0);
-        Ok(self.ledger.reach().is_some_and(is_begun) || is_begun(self.ledger.latest().await?.next))
+        Ok(self.ledger.reach().is_some_and(is_begun)
+            || is_begun(self.ledger.partial_latest(Care::Usual).await?.next))
     }
 
     /// The binding of `key`, which is `ours` unless another came first.
@@ -352,12 +354,12 @@ impl Table {
     /// How the name of `key` has been used, if it has.
     async fn use_of(&self, key: Key) -> Result<Option<UsedKey>> {
         let mut keys = Lookup::new(self.ledger.bucket.clone(), self.common.key_sizes());
-        let mut state = self.ledger.surely_latest().await?;
+        let mut state = self.ledger.partial_latest(Care::Thorough).await?;
         let used = loop {
             match keys.find(&state, &BTreeSet::from([key.name])).await {
                 // Nothing pins a run of keys, and one that is merged into another is soon deleted.
                 Err(error) if error.is_damage() => {
-                    let newer = self.ledger.surely_latest().await?;
+                    let newer = self.ledger.partial_latest(Care::Thorough).await?;
                     if newer.key_runs == state.key_runs {
                         return Err(error);
                     }

@@ -39,12 +39,12 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
-    pub(super) fn of(file: &DataFile) -> Totals {
+    pub(crate) fn of(file: &DataFile) -> Totals {
         let paths_hash = XxHash64::oneshot(0, file.path().as_bytes());
         Totals { rows: file.rows, bytes: file.size_bytes, paths_hash }
     }
 
-    pub(super) fn plus(self, other: Totals) -> Totals {
+    pub(crate) fn plus(self, other: Totals) -> Totals {
         self.combine(other, u64::wrapping_add)
     }
 
@@ -118,6 +118,29 @@ impl Files {
             self.removed.insert(path.into(), Totals::of(&file));
         }
         Some(file)
+    }
+
+    /// Those whose paths are not before `first`. Their manifests must have been fetched.
+    pub(crate) fn starting_at(&self, first: &str) -> Files {
+        let manifests =
+            &self.manifests[self.manifests.partition_point(|it| it.last_path() < first)..];
+        let mut removed =
+            OrdMap::from_iter(self.removed.clone().into_iter().filter(|it| *it.0 >= *first));
+        let earlier = manifests.iter().take(1).flat_map(|it| it.files());
+        let earlier = earlier.take_while(|file| file.path() < first);
+        removed.extend(earlier.map(|file| (Arc::<str>::from(file.path()), Totals::of(file))));
+        let mut added = self.added.clone();
+        self.added
+            .keys()
+            .take_while(|path| ***path < *first)
+            .for_each(|path| drop(added.remove(path)));
+        Files { manifests: manifests.into(), removed, added }
+    }
+
+    /// The same files. Whatever is fetched for the copy is freed with it.
+    pub(crate) fn with_own_unfetched_manifests(&self) -> Files {
+        let own = |it: &Arc<Manifest>| it.unfetched_copy().map_or_else(|| it.clone(), Arc::new);
+        Files { manifests: self.manifests.iter().map(own).collect(), ..self.clone() }
     }
 
     pub(crate) fn clear(&mut self) {

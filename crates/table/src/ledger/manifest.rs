@@ -23,8 +23,23 @@ use crate::{Bound, ColumnStats, DataFile, Result, TableName};
 pub(crate) struct ManifestId(#[serde(with = "hex")] [u8; 16]);
 
 impl ManifestId {
-    fn of(bytes: &[u8]) -> ManifestId {
+    pub(super) fn of(bytes: &[u8]) -> ManifestId {
         ManifestId(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// The bytes that have this hash, unless they are lost or damaged.
+    pub(super) async fn read(self, bucket: &Bucket, table: &TableName) -> Result<Option<Bytes>> {
+        let key = table.manifest_key(self);
+        // The first reply may have been garbled on its way.
+        for _ in 0..2 {
+            let Some(object) = bucket.get(&key).await? else { return Ok(None) };
+            if ManifestId::of(&object.bytes) == self {
+                return Ok(Some(object.bytes));
+            }
+        }
+        tracing::warn!(key, "deleting a damaged manifest, so that it is written again");
+        bucket.delete(&[key]).await.ok();
+        Ok(None)
     }
 }
 
@@ -117,6 +132,12 @@ impl Manifest {
         Manifest { id, table: table.clone(), extent, entries, files, stats: stats.into(), source }
     }
 
+    /// If it is unfetched, a copy that can be fetched without this one's gaining any entries.
+    pub(super) fn unfetched_copy(&self) -> Option<Manifest> {
+        let bucket = self.bucket().filter(|_| !self.is_fetched())?;
+        Some(Manifest::unfetched(&self.table, self.header(), bucket))
+    }
+
     pub(super) fn header(&self) -> Header {
         let stats = self.stats.get_or_init(|| Stats {
             times: self.entries().time_bounds(),
@@ -141,17 +162,8 @@ impl Manifest {
         table: &TableName,
         id: ManifestId,
     ) -> Result<Option<Manifest>> {
-        let key = table.manifest_key(id);
-        // The first reply may have been garbled on its way.
-        for _ in 0..2 {
-            let Some(object) = bucket.get(&key).await? else { return Ok(None) };
-            if let Some(manifest) = Manifest::decode(table, id, &object.bytes) {
-                return Ok(Some(manifest));
-            }
-        }
-        tracing::warn!(key, "deleting a damaged manifest, so that it is written again");
-        bucket.delete(&[key]).await.ok();
-        Ok(None)
+        let stored = id.read(bucket, table).await?.and_then(|it| postcard::from_bytes(&it).ok());
+        Ok(stored.map(|stored| Manifest::new(table, id, stored)))
     }
 
     pub(crate) fn is_fetched(&self) -> bool {
@@ -217,7 +229,7 @@ impl Manifest {
         self.stats.get().map_or_else(|| self.entries().has_long_values(), |it| it.has_long_values)
     }
 
-    pub(super) fn last_path(&self) -> &str {
+    pub(crate) fn last_path(&self) -> &str {
         &self.extent.last_path
     }
 

@@ -13,10 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{FloorMark, Moment, checksum, is_hex, name_in};
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::header_page::HeaderPage;
 use super::old_manifests::{fetch_all, not_shared};
 use super::{
     Care, FileList, Files, Ledger, MOST_READ_AHEAD, Manifest, ManifestId, Position, State,
@@ -42,7 +44,10 @@ pub(super) struct ManifestList {
     pub(super) position: Position,
     pace: Duration,
     floor: FloorMark,
+    /// Without what is in the page.
     files: FileList,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    header_page: Option<ManifestId>,
     /// The rest of a checkpoint, without the tombstones.
     actions: Vec<Action>,
 }
@@ -96,7 +101,13 @@ impl Ledger {
         known: &State,
     ) -> Result<Option<Arc<State>>> {
         let ManifestList {
-            position: Position { next, stamp }, pace, floor, files, actions, ..
+            position: Position { next, stamp },
+            pace,
+            floor,
+            files,
+            header_page,
+            actions,
+            ..
         } = list;
         // A node that opens the table reads the floor for itself.
         if self.known.lock().is_some() {
@@ -105,6 +116,7 @@ impl Ledger {
         if next <= known.next || next < self.known_floor() {
             return Ok(None);
         }
+        let Some(files) = self.with_header_page(files, header_page).await? else { return Ok(None) };
         let Some(manifests) = self.load_manifests(&files, known.files.manifests()).await? else {
             return Ok(None);
         };
@@ -144,10 +156,17 @@ impl Ledger {
         Ok(manifests.inspect(|manifests| self.last_manifests.lock().clone_from(manifests)))
     }
 
-    /// The files of `state`, as a change from the manifests that are in the bucket, if there are any.
-    pub(crate) async fn in_stored_manifests(&self, state: &State) -> Result<Option<Files>> {
+    /// The files of `state`, as a change from the manifests that are in the bucket, if there are any, and the
+    /// page of headers that is there.
+    pub(crate) async fn in_stored_manifests(
+        &self,
+        state: &State,
+    ) -> Result<Option<(Files, Option<ManifestId>)>> {
         let Some(list) = self.read_list().await? else { return Ok(None) };
-        let manifests = self.load_manifests(&list.files, state.files.manifests()).await?;
+        let Some(files) = self.with_header_page(list.files, list.header_page).await? else {
+            return Ok(None);
+        };
+        let manifests = self.load_manifests(&files, state.files.manifests()).await?;
         let stored = manifests.filter(|it| !it.is_empty()).map(Files::of_manifests);
         let Some(stored) = stored else { return Ok(None) };
         if !fetch_all(&not_shared(&stored, &[&state.files])).await? {
@@ -157,7 +176,7 @@ impl Ledger {
         let (files, mut same) = (state.files.clone(), stored.clone());
         let follow = move || {
             same.follow(&stored, &files);
-            Some(same)
+            Some((same, list.header_page))
         };
         Ok(self.bucket.env().compute(follow).await)
     }
@@ -182,11 +201,15 @@ impl Ledger {
         let mut lines = self.bucket.list(&folder).await?;
         let is_there =
             |&id: &ManifestId| lines.iter().any(|it| it.key == self.table.manifest_key(id));
-        let listed = match self.read_list().await? {
-            Some(list) if is_current(&list) && list.files.manifests.iter().all(is_there) => {
-                list.files.manifests
-            }
-            _ => {
+        let mut listed = None;
+        if let Some(list) = self.read_list().await?.filter(is_current) {
+            let files = self.with_header_page(list.files, list.header_page).await?;
+            listed =
+                files.map(|it| Vec::from_iter(it.manifests.into_iter().chain(list.header_page)));
+        }
+        let listed = match listed.filter(|listed| listed.iter().all(is_there)) {
+            Some(listed) => listed,
+            None => {
                 let mut writer =
                     ListWriter { keeps_removed: false, ..ListWriter::new(MOST_LISTED_FILES) };
                 writer.write(self, head.clone()).await?;
@@ -225,7 +248,7 @@ pub(crate) struct ListWriter {
     /// Whether a manifest may go on describing a few files that have been removed.
     keeps_removed: bool,
     last: Option<Written>,
-    /// The manifests that are taken to be in the bucket.
+    /// The manifests and the page of headers that are taken to be in the bucket.
     stored: BTreeSet<ManifestId>,
     checked_at: Option<Moment>,
 }
@@ -253,8 +276,9 @@ impl ListWriter {
                 // Readers have the manifests of the last list, so those are kept if possible.
                 None => {
                     let stored = ledger.in_stored_manifests(&state).await?;
-                    self.stored = stored.iter().flat_map(Files::manifest_ids).collect();
-                    (held.clone(), stored.unwrap_or_else(|| held.clone()))
+                    self.stored = stored.iter().flat_map(|it| it.0.manifest_ids()).collect();
+                    self.stored.extend(stored.as_ref().and_then(|it| it.1));
+                    (held.clone(), stored.map_or_else(|| held.clone(), |it| it.0))
                 }
             };
         fetch_to_follow(&listed, &before, &held).await?;
@@ -270,27 +294,35 @@ impl ListWriter {
                 listed.update_manifests(&state.table, most / 2);
             }
             let rest = state.with_files(Files::default());
+            let mut files = listed.list_for_others(recent_files);
+            let page = HeaderPage::take_from(&mut files, most).map(|page| page.encode());
             let list = ManifestList {
                 bucket_id,
                 position: state.position(),
                 pace: state.pace,
                 floor,
-                files: listed.list_for_others(recent_files),
+                files,
+                header_page: page.as_ref().map(|(id, _)| *id),
                 actions: rest.changes().map(|change| Action::from(&change)).collect(),
             };
             let json = serde_json::to_vec(&list).expect("a manifest list is plain data");
             let body = zstd::bulk::compress(&json, ZSTD_LEVEL).expect("anything compresses");
-            (state.with_files(listed), checksum::prepend(&key, &body))
+            (state.with_files(listed), page, checksum::prepend(&key, &body))
         };
-        let (listed, bytes) = env.compute(encode).await;
-        self.store_manifests(ledger, &listed).await?;
+        let (listed, page, bytes) = env.compute(encode).await;
+        self.store_manifests(ledger, &listed, page).await?;
         bucket.put(&table.manifest_list_key(), bytes).await?;
         self.last = Some(Written { at: env.now(), held, listed: listed.files });
         Ok(())
     }
 
     /// They go one at a time, so as to leave room on the uplink for commits.
-    async fn store_manifests(&mut self, ledger: &Ledger, state: &State) -> Result<()> {
+    async fn store_manifests(
+        &mut self,
+        ledger: &Ledger,
+        state: &State,
+        header_page: Option<(ManifestId, Bytes)>,
+    ) -> Result<()> {
         let (Ledger { bucket, table, .. }, files) = (ledger, &state.files);
         let now = bucket.env().now();
         if !self.stored.is_empty() && self.checked_at.is_none_or(|at| now - at > CHECK_EVERY) {
@@ -306,7 +338,11 @@ impl ListWriter {
         for manifest in lacking {
             bucket.put(&table.manifest_key(manifest.id), manifest.encode()).await?;
         }
-        self.stored = files.manifest_ids().collect();
+        let page_id = header_page.as_ref().map(|(id, _)| *id);
+        if let Some((id, bytes)) = header_page.filter(|(id, _)| !self.stored.contains(id)) {
+            bucket.put(&table.manifest_key(id), bytes).await?;
+        }
+        self.stored = files.manifest_ids().chain(page_id).collect();
         *ledger.last_manifests.lock() = files.manifests().to_vec();
         Ok(())
     }

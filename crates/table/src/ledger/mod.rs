@@ -13,6 +13,7 @@ mod checkpoints;
 pub(crate) mod dates;
 mod entry;
 mod files;
+mod header_page;
 mod history;
 mod losses;
 mod manifest;
@@ -95,6 +96,7 @@ pub(crate) struct Ledger {
     shared_readings: Mutex<SharedReadings>,
     /// The manifests that were last loaded or written.
     last_manifests: Mutex<Vec<Arc<Manifest>>>,
+    last_header_page: Mutex<Option<(ManifestId, Arc<header_page::HeaderPage>)>>,
     /// The head as [`Ledger::checkpoint_if_passed`] last saw it.
     last_tended: Mutex<Option<Arc<State>>>,
     /// A table with more files than this has [`old_manifests`], and upkeep writes its checkpoints.
@@ -118,6 +120,7 @@ impl Ledger {
             skipping: Default::default(),
             shared_readings: Mutex::default(),
             last_manifests: Mutex::default(),
+            last_header_page: Mutex::default(),
             last_tended: Mutex::default(),
             recent_files: old_manifests::RECENT_FILES,
             is_of_node: false,

@@ -1,7 +1,7 @@
 //! Leaving the old manifests of a large table in the bucket until they are needed.
 //!
-//! Ten years of a dense table have a hundred megabytes of manifests. So the [list](super::manifest_list) has a
-//! *header* for each manifest beyond the newest [`RECENT_FILES`], with its range of paths and of times. That is
+//! Ten years of a dense table have a hundred megabytes of manifests. So there is a
+//! [*header*](super::header_page) for each manifest beyond the newest [`RECENT_FILES`], with its range of paths and of times. That is
 //! enough to apply a version that leaves its files alone, and for a query to pass over it.
 //!
 //! A state may therefore be *partial*. Only [`Ledger::partial_latest`] and [`Ledger::likely_latest`] give such a state,
@@ -39,12 +39,12 @@ pub(super) fn not_shared(files: &Files, others: &[&Files]) -> Vec<Arc<Manifest>>
 
 impl State {
     /// The manifests that are needed to tell whether there are files at `paths`.
-    pub(crate) fn manifests_around<'a>(
+    pub(crate) fn manifests_around(
         &self,
-        paths: impl Iterator<Item = &'a String>,
+        paths: impl Iterator<Item = impl AsRef<str>>,
     ) -> Vec<Arc<Manifest>> {
         let mut around =
-            Vec::from_iter(paths.filter_map(|it| self.files.manifest_around(it)).cloned());
+            Vec::from_iter(paths.filter_map(|it| self.files.manifest_around(it.as_ref())).cloned());
         around.sort_by_key(|manifest| manifest.id);
         around.dedup_by_key(|manifest| manifest.id);
         around

@@ -29,6 +29,7 @@ impl Tables {
             true => self.table(snapshot.name()).ledger.in_stored_manifests(&snapshot.state).await?,
             false => None,
         };
+        let stored = stored.map(|(files, _)| files);
         let files = stored.as_ref().unwrap_or(own);
         let description = Description {
             table: snapshot.name().clone(),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::OnMatch;
 use super::key::RowKey;
 use super::ranges::{KeyRanges, Times};
-use crate::ledger::State;
+use crate::ledger::{Manifest, State};
 use crate::{DataFile, Definition};
 
 /// Every committer must be able to read a commit request quickly, so a very large write describes itself roughly.
@@ -22,7 +22,7 @@ pub(crate) struct KeyCheck {
     /// This must still be the table's key.
     pub(crate) key: RowKey,
     pub(crate) ranges: Arc<KeyRanges>,
-    times: Times,
+    pub(crate) times: Times,
     /// The paths of the examined files, as far as their times overlap the request's.
     pub(crate) examined: BTreeSet<String>,
     /// The paths of those in which a row matched. They must still be live, or the request could leave
@@ -96,19 +96,36 @@ impl KeyCheck {
     }
 }
 
+/// The table of `state`, its key and all the times of `checks`, unless there is nothing to look for.
+fn sought_by<'s, 'c>(
+    state: &'s State,
+    checks: impl Iterator<Item = &'c KeyCheck>,
+) -> Option<(&'s Definition, RowKey, Times)> {
+    let times = Times::union(checks.map(|check| &check.times));
+    let table = state.definition.as_deref().filter(|_| times != Times::default())?;
+    Some((table, table.row_key()?, times))
+}
+
 impl Nearby {
+    /// The manifests that [`Nearby::of`] reads for the same `checks`, which must be fetched first.
+    pub(crate) fn manifests_for<'a>(
+        state: &State,
+        checks: impl Iterator<Item = &'a KeyCheck>,
+    ) -> Vec<Arc<Manifest>> {
+        let Some((table, key, times)) = sought_by(state, checks) else { return Vec::new() };
+        key.manifests_near(&times, &state.files, table)
+    }
+
     /// Those for `checks` in `state`. `known` gives the ranges of a file, if they are at hand.
     pub(crate) fn of<'a>(
         state: &State,
         checks: impl Iterator<Item = &'a KeyCheck>,
         known: impl Fn(&DataFile, &RowKey) -> Option<Arc<KeyRanges>>,
     ) -> Nearby {
-        let times = Times::union(checks.map(|check| &check.times));
-        let table = state.definition.as_ref().filter(|_| times != Times::default());
-        let Some((table, key)) = table.and_then(|table| Some((table, table.row_key()?))) else {
-            return Nearby::default();
-        };
-        let files = state.files.values().map(|file| (file, key.times_of(file, table)));
+        let Some((table, key, times)) = sought_by(state, checks) else { return Nearby::default() };
+        let manifests = key.manifests_near(&times, &state.files, table);
+        let files = state.files.values_among(manifests.iter().map(|it| &**it).collect());
+        let files = files.map(|file| (file, key.times_of(file, table)));
         let files = files.filter(|(_, of_file)| times.overlaps(of_file));
         Nearby {
             files: files.map(|(file, times)| (file.clone(), times, known(file, &key))).collect(),

@@ -13,9 +13,11 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
 use super::OnMatch;
+use super::ranges::Times;
 use crate::data_file::value_hashes;
+use crate::ledger::{Files, Manifest, State};
 use crate::line_names::OlderRows;
-use crate::{Bound, DataFile, Definition, Error, Result};
+use crate::{Bound, ColumnStats, DataFile, Definition, Error, Result};
 
 /// Where the times of lines go in a table that names no time column.
 pub const DEFAULT_TIME_COLUMN: &str = "time";
@@ -153,10 +155,41 @@ impl RowKey {
     pub(crate) fn times_of(&self, file: &DataFile, table: &Definition) -> RangeInclusive<i64> {
         let column = self.time.as_ref().and_then(|name| table.schema.index_of(name).ok());
         let stats = column.map(|column| file.column_stats(&table.schema, column));
-        match stats.map(|it| (&it.min, &it.max)) {
-            Some((Some(Bound::Int(first)), Some(Bound::Int(last)))) => *first..=*last,
-            _ => i64::MIN..=i64::MAX,
-        }
+        bounds_of(stats)
+    }
+
+    /// The manifests of `files` that may have a file with rows at these `times`. A row without a time may be in any.
+    pub(crate) fn manifests_near(
+        &self,
+        times: &Times,
+        files: &Files,
+        table: &Definition,
+    ) -> Vec<Arc<Manifest>> {
+        let column = self.time.as_ref().and_then(|name| table.schema.index_of(name).ok());
+        let column = column.filter(|_| !times.overlaps(&(i64::MIN..=i64::MIN)));
+        let is_near = |manifest: &&Arc<Manifest>| {
+            times.overlaps(&bounds_of(column.map(|it| manifest.column_stats(&table.schema, it))))
+        };
+        files.manifests().iter().filter(is_near).cloned().collect()
+    }
+
+    /// The files of `state` that may have rows at these `times`, and others. Their manifests are fetched.
+    pub(crate) async fn fetch_files_near(
+        &self,
+        times: &Times,
+        state: &State,
+        table: &Definition,
+    ) -> Result<Vec<Arc<DataFile>>> {
+        let near = self.manifests_near(times, &state.files, table);
+        state.fetch(&near).await?;
+        Ok(state.files.values_among(near.iter().map(|it| &**it).collect()).cloned().collect())
+    }
+}
+
+fn bounds_of(times: Option<&ColumnStats>) -> RangeInclusive<i64> {
+    match times.map(|it| (&it.min, &it.max)) {
+        Some((Some(Bound::Int(first)), Some(Bound::Int(last)))) => *first..=*last,
+        _ => i64::MIN..=i64::MAX,
     }
 }
 

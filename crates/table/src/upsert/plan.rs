@@ -10,7 +10,7 @@ use arrow::compute::concat_batches;
 use super::OnMatch;
 use super::check::KeyCheck;
 use super::merge::{Meeting, Merged, collapse, take};
-use super::ranges::KeyRanges;
+use super::ranges::{KeyRanges, Times};
 use super::search::{Hits, Searcher, Sought};
 use super::write::{Proposed, Write};
 use crate::append::{MOST_INLINE_BYTES, check_row_sizes};
@@ -42,7 +42,7 @@ pub(crate) struct Plan {
 struct Planner<'a> {
     write: &'a Write,
     searcher: Searcher,
-    /// The snapshot's files, and then those that earlier rows of this write went to.
+    /// The snapshot's files that may have its keys, and then those that earlier rows of this write went to.
     files: Vec<Arc<DataFile>>,
     own_paths: BTreeSet<String>,
     dropped: BTreeMap<String, (Arc<DataFile>, BooleanBufferBuilder)>,
@@ -78,11 +78,14 @@ impl Write {
                 _ => Ok(self.plan_unexamined(None)),
             };
         };
+        let (state, known) = (snapshot.state(), self.distinct_keys.as_ref());
+        let times = known.filter(|it| it.key == key).map_or_else(Times::all, |it| it.times.clone());
+        let files = key.fetch_files_near(&times, state, definition).await?;
         let _room = self.table.common.key_ranges().room_to_match(definition).await;
         let mut planner = Planner {
             write: self,
             searcher: Searcher::new(&self.table, definition.clone(), key.clone()),
-            files: snapshot.files().cloned().collect(),
+            files,
             own_paths: BTreeSet::new(),
             dropped: BTreeMap::new(),
             matched: BTreeSet::new(),
@@ -97,7 +100,9 @@ impl Write {
         let Planner { ranges, dropped, matched, .. } = planner;
         let env = self.table.ledger.bucket.env();
         let check = env.compute(|| KeyCheck::new(key, ranges)).await;
-        let mut check = check.after_examining(snapshot.files(), definition);
+        // The check may have rounder times, and so overlap files that can have none of the keys.
+        let examined = check.key.fetch_files_near(&check.times, state, definition).await?;
+        let mut check = check.after_examining(examined.iter(), definition);
         check.matched = matched;
         plan.check = Some(check);
         let finish = |(path, (file, mut rows)): (_, (_, BooleanBufferBuilder))| {

@@ -231,6 +231,10 @@ impl RangesBuilder {
 }
 
 impl Times {
+    pub(crate) fn all() -> Times {
+        Times(vec![(i64::MIN, i64::MAX)])
+    }
+
     fn covering(times: impl Iterator<Item = (i64, i64)>) -> Times {
         let mut spans = Vec::from_iter(times.map(|(first, last)| Span { series: 0, first, last }));
         spans.sort_unstable();

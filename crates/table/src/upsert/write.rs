@@ -21,7 +21,7 @@ use super::plan::Plan;
 use crate::commit::commit_request::{Operation, Reason, Request, TimeColumn};
 use crate::commit::{Decision, Writer};
 use crate::idempotency::Key;
-use crate::ledger::Outcome;
+use crate::ledger::{Care, Outcome};
 use crate::rewrite::{Condition, Deletion, Party, Upload, rewriting_bytes};
 use crate::table::Table;
 use crate::{DataFile, Definition, Error, Result, Snapshot};
@@ -158,7 +158,7 @@ impl Write {
         progress: &mut Progress,
         identity: Identity,
     ) -> Result<Option<(Decision, u64)>> {
-        let state = self.table.ledger.surely_latest().await?;
+        let state = self.table.ledger.partial_latest(Care::Thorough).await?;
         let (version, table_when_sent) =
             (state.next.previous().unwrap_or_default(), state.definition.clone());
         let unsent = |outcome| Decision { version, outcome, table_when_sent };

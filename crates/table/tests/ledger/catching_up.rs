@@ -321,3 +321,26 @@ async fn upkeep_writes_the_checkpoints_of_a_large_table_and_a_committer_only_if_
     assert_eq!(checkpoints(), [100, 200, 600]);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_list_names_no_old_manifest_and_a_harmed_page_of_them_costs_only_time() -> Result<()> {
+    let (store, _, witness) = farm("1 day").await;
+    let writer = node_of_a_large_table(&store);
+    write(&writer, 0..4_000).await?;
+    writer.link.pause();
+    let list = store.contents(LIST).remove(LIST).expect("it has been written");
+    let json = zstd::decode_all(&list[apiary_bucket::checksum::BYTES..]).expect("it is sound");
+    let list: serde_json::Value = serde_json::from_slice(&json).expect("it is sound");
+    let named = list["files"]["manifests"].as_array().expect("it names the recent ones");
+    assert!(named.len() <= 2 && list["files"]["headers"].is_null(), "{list}");
+
+    let page = format!("{MANIFESTS}{}", list["header_page"].as_str().expect("it has a page"));
+    for harm in [Some("garbage".into()), None] {
+        store.damage(&page, harm);
+        assert_eq!(Node::start(&store).tables.snapshot(&readings()).await?.files().count(), 4_000);
+    }
+    write(&node_of_a_large_table(&store), 4_000..4_010).await?;
+    witness.link.refuse(|_, key| key.ends_with(".checkpoint.parquet"));
+    assert_eq!(witness.tables.partial_snapshot(&readings()).await?.rows(), 4_010 * 100);
+    Ok(())
+}

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Task};
-use apiary_table::{Snapshot, TableName};
+use apiary_table::{Fold, Result, Snapshot, TableName};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use super::closed::read_fold;
 use super::stored::Stored;
-use super::{Index, Indexes, Manifest, Pace, folder};
+use super::{Index, Indexes, Manifest, Pace, Pack, folder};
 
 const FRESH_FOR: Duration = Duration::from_secs(10);
 /// A large index is read again in the background, unless that was last done this long ago.
@@ -41,6 +42,8 @@ struct Known<M> {
     checked_at: Moment,
     /// Whether the table had too few files for a pack, when it was last queried.
     is_needless: bool,
+    /// Read once a query has needed it.
+    fold: Option<Arc<Fold>>,
 }
 
 impl<M: Manifest + 'static> Packs<M> {
@@ -92,6 +95,31 @@ impl<M: Manifest + 'static> Packs<M> {
         join_all(indexes).await.into_iter().flatten().collect()
     }
 
+    /// A fold for the closed packs of `index` and what it makes of `snapshot`, if the table has one that applies to that.
+    pub async fn fold(
+        &self,
+        snapshot: &Snapshot,
+        index: &Index<M>,
+    ) -> Result<Option<(Arc<Fold>, Snapshot)>> {
+        let (Shared { bucket, known }, table) = (&*self.shared, snapshot.name());
+        let kept = known.lock().get(table).and_then(|known| known.fold.clone());
+        if let Some(fold) = kept.filter(|fold| index.agrees_with(fold))
+            && let Some(folded) = snapshot.folded(&fold).await?
+        {
+            return Ok(Some((fold, folded)));
+        }
+        let Some(fold) = read_fold(bucket, table).await?.map(Arc::new) else { return Ok(None) };
+        if let Some(known) = known.lock().get_mut(table) {
+            known.fold = Some(Arc::clone(&fold));
+        }
+        Ok(snapshot.folded(&fold).await?.map(|folded| (fold, folded)))
+    }
+
+    /// The `closed` pack with all that is below it, unless that is lost or damaged.
+    pub async fn open(&self, closed: &Pack<M>) -> Result<Option<Pack<M>>> {
+        closed.open(&self.shared.bucket).await
+    }
+
     /// Does without the pack whose part `key` could not be read, and has it made again.
     pub async fn discard(&self, key: &str) {
         let Shared { bucket, known } = &*self.shared;
@@ -112,8 +140,9 @@ impl<M: Manifest> Shared<M> {
             return Arc::default();
         };
         let (index, checked_at) = (Arc::clone(&stored.index), self.bucket.env().now());
-        let known = Known { stored, checked_at, is_needless: false };
         let mut tables = self.known.lock();
+        let fold = tables.get(table).and_then(|known| known.fold.clone());
+        let known = Known { stored, checked_at, is_needless: false, fold };
         if tables.len() >= MOST_TABLES && !tables.contains_key(table) {
             // A large index goes last, since it costs the most to read again.
             let first = tables.iter().min_by_key(|(_, it)| (it.stored.is_large, it.checked_at));

@@ -40,6 +40,11 @@ pub trait Maker: Send + Sync + 'static {
         parts: &mut PartUploader,
     ) -> Result<Self::Manifest, Self::Error>;
 
+    /// The packs of a table are [closed](super::closed) only if it has more files than this.
+    fn recent_files(&self) -> usize {
+        usize::MAX
+    }
+
     /// Whether a `file` that is not settled may be in a cumulative pack. It must then have a [span](Maker::span).
     fn can_accumulate(&self, _snapshot: &Snapshot, _file: &DataFile) -> bool {
         false
@@ -142,6 +147,7 @@ impl<K: Maker> Workshop<K> {
             manifest,
             span: span.expect("a pack has members"),
             is_cumulative: kind == PackKind::Cumulative,
+            closed_height: None,
             members: members.to_vec(),
         })
     }

@@ -13,6 +13,7 @@
 //! [`Maker`], and is described by its [`Manifest`].
 
 mod cache;
+mod closed;
 mod cumulative;
 mod making;
 mod packer;
@@ -56,6 +57,9 @@ pub struct Pack<M> {
     /// Whether it stands for [the whole history so far](cumulative), and is never part of a plain pack.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cumulative: bool,
+    /// If it is [closed], the height that it has when it is open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    closed_height: Option<usize>,
     /// What it was made of. Those of a plain pack are in order of time.
     pub members: Vec<Member<M>>,
 }
@@ -107,6 +111,7 @@ impl<M: Clone> Pack<M> {
             manifest: self.manifest.clone(),
             span: self.span.clone(),
             is_cumulative: self.is_cumulative,
+            closed_height: self.closed_height,
             members,
         }
     }
@@ -215,7 +220,17 @@ mod tests {
     fn pack(stem: &str, members: Vec<Member<()>>) -> Pack<()> {
         let (stem, checksums, tail_bytes) = (format!("packs/t/{stem}"), vec![], vec![]);
         let (made_ms, is_cumulative) = (0, false);
-        Pack { stem, made_ms, checksums, tail_bytes, manifest: (), span: 0..1, is_cumulative, members }
+        Pack {
+            stem,
+            made_ms,
+            checksums,
+            tail_bytes,
+            manifest: (),
+            span: 0..1,
+            is_cumulative,
+            closed_height: None,
+            members,
+        }
     }
 
     #[test]

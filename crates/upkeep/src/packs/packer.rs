@@ -14,6 +14,7 @@ use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
+use super::closed::{self, Closer, Views};
 use super::cumulative::{self, Tiers};
 use super::making::{Backlog, Maker, PackKind, UpkeepRunner, Workshop};
 use super::stored::Stored;
@@ -54,6 +55,7 @@ pub struct Packer<K: Maker> {
     compaction: Option<(Crew, Merger)>,
     pace: Pace,
     swept: Mutex<BTreeMap<TableName, Moment>>,
+    closer: Closer,
     /// Until when it makes no cumulative pack of a table.
     resting_until: Mutex<BTreeMap<TableName, Moment>>,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
@@ -81,8 +83,7 @@ impl<K: Maker> UpkeepTask for Packer<K> {
         let (mut after, mut again) = (Index::default(), None);
         if let Some(snapshot) = &snapshot {
             // Thousands of tables may be waiting for their index, and should take little memory meanwhile.
-            (after, again) =
-                Box::pin(self.extend(snapshot, before.sound(snapshot, &swept.missing))).await;
+            (after, again) = Box::pin(self.update(snapshot, &before, &swept)).await?;
         }
         match &after {
             after if *after == *before => {}
@@ -104,6 +105,8 @@ impl<K: Maker> UpkeepTask for Packer<K> {
 struct Swept {
     /// Parts that the index names, and that are gone.
     missing: BTreeSet<String>,
+    /// Whether a closed pack cannot be opened.
+    has_lost_members: bool,
     may_have_left_garbage: bool,
 }
 
@@ -112,7 +115,8 @@ impl<K: Maker> Packer<K> {
     pub fn new(tables: Tables, bucket: Bucket, maker: K, pace: Pace) -> Self {
         let workshop = Arc::new(Workshop { tables, bucket, maker });
         let (swept, resting_until, large_indexes) = Default::default();
-        Packer { workshop, compaction: None, pace, swept, resting_until, large_indexes }
+        let closer = Closer::new(workshop.bucket.clone(), workshop.maker.recent_files());
+        Packer { closer, workshop, compaction: None, pace, swept, resting_until, large_indexes }
     }
 
     /// What runs this node's share of all jobs of upkeep, whether they make packs or are for `merger`.
@@ -129,14 +133,15 @@ impl<K: Maker> Packer<K> {
 
     /// How many packs could be made of `snapshot` now, or 1 if all have to wait. Those may call for others.
     pub async fn pending(&self, snapshot: &Snapshot) -> apiary_table::Result<usize> {
-        let files = self.workshop.maker.settled_files(snapshot);
-        if files.len() < 2 {
+        if self.workshop.maker.settled_files(snapshot).len() < 2 {
             return Ok(0);
         }
         let index = self.index(snapshot.name()).await?;
+        let Some(views) = self.closer.views(snapshot, &index).await? else { return Ok(1) };
+        let (snapshot, files) = (&views.folded, self.workshop.maker.settled_files(&views.folded));
         let (packs, cumulative) = cumulative::set_apart(index.sound(snapshot, &BTreeSet::new()));
         let row = self.lined_up(snapshot, &files, packs);
-        let (due, mut is_waiting) = self.due(snapshot, &row).await;
+        let (due, mut is_waiting) = self.due(&views, &row).await;
         let maker = &self.workshop.maker;
         let mut tiers = Tiers::new(maker, snapshot, row, cumulative);
         while !is_waiting && let Some(members) = tiers.next() {
@@ -170,17 +175,41 @@ impl<K: Maker> Packer<K> {
         )
     }
 
+    /// What becomes of `index` in this round, and when to come back.
+    async fn update(
+        &self,
+        snapshot: &Snapshot,
+        index: &Index<K::Manifest>,
+        swept: &Swept,
+    ) -> apiary_table::Result<(Index<K::Manifest>, Option<Duration>)> {
+        let is_intact = swept.missing.is_empty() && !swept.has_lost_members;
+        let (views, reopened) = match self.closer.views(snapshot, index).await? {
+            Some(views) if is_intact || index.closed().next().is_none() => (views, None),
+            _ => {
+                let (views, index) =
+                    self.closer.start_again(snapshot, index, &swept.missing).await?;
+                (views, Some(index))
+            }
+        };
+        let packs = reopened.as_ref().unwrap_or(index).sound(&views.folded, &swept.missing);
+        let (index, again) = self.extend(&views, packs).await;
+        // A pack that is about to get a higher one above it would be closed at the wrong height.
+        let may_close = again != Some(Duration::ZERO);
+        Ok((self.closer.close(views, index, may_close).await?, again))
+    }
+
     /// Adds some of the packs that are due to `packs`, and says when to come back for the rest.
     async fn extend(
         &self,
-        snapshot: &Snapshot,
+        views: &Views,
         packs: Vec<Pack<K::Manifest>>,
     ) -> (Index<K::Manifest>, Option<Duration>) {
+        let snapshot = &views.folded;
         let files = self.workshop.maker.settled_files(snapshot);
         let (packs, cumulative) = cumulative::set_apart(packs);
         let mut row = self.lined_up(snapshot, &files, packs);
-        let (due, is_waiting) = self.due(snapshot, &row).await;
-        let made = self.make(snapshot, &row, &due).await;
+        let (due, is_waiting) = self.due(views, &row).await;
+        let made = self.make(&views.for_making, &row, &due).await;
         let again = match (made.iter().any(Option::is_some), made.is_empty()) {
             (true, _) => Some(Duration::ZERO),
             (false, false) => Some(RETRY),
@@ -199,7 +228,7 @@ impl<K: Maker> Packer<K> {
         // More plain packs are about to be made, as in a load, unless this was the last of them.
         let may_make = self.groups_by_height(&row).iter().all(Vec::is_empty);
         let mut tiers = Tiers::new(&self.workshop.maker, snapshot, row, cumulative);
-        let wait = self.accumulate(snapshot, &mut tiers, may_make).await;
+        let wait = self.accumulate(&views.for_making, &mut tiers, may_make).await;
         let packs = tiers.into_members().filter_map(|member| match member {
             Member::Pack(pack) => Some(pack),
             Member::File(_) => None,
@@ -241,13 +270,13 @@ impl<K: Maker> Packer<K> {
     /// The stretches of `row` to pack now, and whether others wait for a file that is new or will be replaced.
     async fn due(
         &self,
-        snapshot: &Snapshot,
+        Views { whole, folded: snapshot, .. }: &Views,
         row: &[Member<K::Manifest>],
     ) -> (Vec<Range<usize>>, bool) {
         let by_height = self.groups_by_height(row);
         let is_any_due = by_height.iter().any(|groups| !groups.is_empty());
         let passing = match &self.compaction {
-            Some((_, merger)) if is_any_due => merger.passing_files(snapshot.clone()).await,
+            Some((_, merger)) if is_any_due => merger.passing_files(whole.clone()).await,
             _ => BTreeSet::new(),
         };
         let will_stay = |key: &str| {
@@ -276,7 +305,11 @@ impl<K: Maker> Packer<K> {
         groups: &[Range<usize>],
     ) -> Vec<Option<Pack<K::Manifest>>> {
         let (table, crew) = (snapshot.name(), self.compaction.as_ref().map(|(crew, _)| crew));
-        let Some(crew) = crew.filter(|crew| crew.is_worth_waking_for(groups.len())) else {
+        // The nodes of a job know nothing of stand-ins.
+        let mut members = groups.iter().flat_map(|it| &row[it.clone()]);
+        let has_stand_ins = members.any(|it| it.files().any(DataFile::is_key_of_a_stand_in));
+        let Some(crew) = crew.filter(|it| it.is_worth_waking_for(groups.len()) && !has_stand_ins)
+        else {
             let mut made = Vec::new();
             for group in groups.iter().take(PACKS_PER_ROUND) {
                 let members = &row[group.clone()];
@@ -306,12 +339,15 @@ impl<K: Maker> Packer<K> {
         }
         let listed = bucket.list(&folder(table)).await?.into_iter();
         let mut listed: BTreeMap<_, _> = listed.map(|it| (it.key, it.last_modified)).collect();
-        listed.retain(|key, _| super::is_pack_key(key));
+        listed.retain(|key, _| super::is_pack_key(key) || closed::is_own_key(table, key));
         let mut missing = BTreeSet::new();
-        for pack in index.all() {
-            let unlisted = pack.keys().filter(|key| listed.remove(key).is_none());
-            missing.extend(unlisted.filter(|_| self.age(pack.made_ms) > self.pace.grace));
-        }
+        let mut keep = |key: String, made_ms: i64| {
+            if listed.remove(&key).is_none() && self.age(made_ms) > self.pace.grace {
+                missing.insert(key);
+            }
+        };
+        index.all().for_each(|pack| pack.keys().for_each(|key| keep(key, pack.made_ms)));
+        let has_lost_members = !self.closer.for_each_key(table, index, keep).await?;
         let old = listed
             .extract_if(.., |_, written| self.age(written.timestamp_millis()) > self.pace.grace);
         let garbage: Vec<_> = old.map(|(key, _)| key).collect();
@@ -320,7 +356,7 @@ impl<K: Maker> Packer<K> {
         }
         self.swept.lock().retain(|_, at| env.since(*at) < self.pace.grace);
         self.swept.lock().insert(table.clone(), env.now());
-        Ok(Swept { missing, may_have_left_garbage: !listed.is_empty() })
+        Ok(Swept { missing, has_lost_members, may_have_left_garbage: !listed.is_empty() })
     }
 
     /// `packs`, and the `files` that are in none of them, in order of time. A pack that no longer
@@ -362,8 +398,15 @@ impl<M> Member<M> {
     fn height(&self) -> usize {
         match self {
             Member::File(_) => 0,
-            Member::Pack(pack) => 1 + pack.members.iter().map(Member::height).max().unwrap_or(0),
+            Member::Pack(pack) => pack.height(),
         }
+    }
+}
+
+impl<M> Pack<M> {
+    pub(super) fn height(&self) -> usize {
+        let when_open = || 1 + self.members.iter().map(Member::height).max().unwrap_or(0);
+        self.closed_height.unwrap_or_else(when_open)
     }
 }
 
@@ -379,7 +422,7 @@ impl<M: Manifest> Index<M> {
 
 impl<M: Manifest> Pack<M> {
     /// The keys of its own parts, in order of index.
-    fn keys(&self) -> impl Iterator<Item = String> {
+    pub(super) fn keys(&self) -> impl Iterator<Item = String> {
         (0..self.manifest.parts()).map(|index| self.key(index))
     }
 

@@ -4,6 +4,9 @@
 //! are part of no other. The rest describe every pack, the newest first, and give only the names of its members.
 //! A stem is never used twice, so what a node knows of a pack is true of it in any later index. A node that has
 //! an older index therefore needs only the first few kilobytes, however large the table is.
+//!
+//! Only the members of a pack may be arranged anew, as when it is [closed](super::closed). So the first frame also has a
+//! hash of how all the packs are nested, and a node that comes to another reads on.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +48,9 @@ impl Name {
         }
     }
 }
+
+/// The stems of the packs that are part of no other, and the [nesting](Index::nesting) of all.
+type Head = (Vec<String>, String);
 
 /// A pack without its members, and their names.
 type Record<M> = (Pack<M>, Vec<Name>);
@@ -88,8 +94,8 @@ impl<M: Manifest> Stored<M> {
             let Some(start) = bucket.get_range(&index_key(table), 0..bytes).await? else {
                 return Ok(Stored::default());
             };
-            let tops = next_frame::<Vec<String>>(&mut &start.bytes[..]);
-            if tops.is_some_and(|it| it.iter().eq(self.index.0.iter().map(|it| &it.stem))) {
+            let head = next_frame::<Head>(&mut &start.bytes[..]);
+            if head.is_some_and(|(_, nesting)| nesting == self.index.nesting()) {
                 return Ok(self.clone());
             }
             if let Some(index) = self.index.updated_by(&start.bytes) {
@@ -105,7 +111,8 @@ impl<M: Manifest> Stored<M> {
 impl<M: Manifest> Index<M> {
     /// The object that holds this index.
     pub fn encode(&self) -> Bytes {
-        let mut object = frame(&Vec::from_iter(self.0.iter().map(|pack| &pack.stem)));
+        let mut object =
+            frame(&(Vec::from_iter(self.0.iter().map(|pack| &pack.stem)), self.nesting()));
         let mut packs = Vec::from_iter(self.all());
         packs.sort_by_key(|pack| Reverse(pack.made_ms));
         let record = |pack: &&Pack<M>| -> Record<M> {
@@ -128,7 +135,7 @@ impl<M: Manifest> Index<M> {
 
     /// The index whose object begins with `start`, if that describes all the packs which this one lacks.
     fn updated_by(&self, mut start: &[u8]) -> Option<Self> {
-        let tops: Vec<String> = next_frame(&mut start)?;
+        let (tops, nesting): Head = next_frame(&mut start)?;
         let records = std::iter::from_fn(|| next_frame::<Vec<Record<M>>>(&mut start)).flatten();
         let mut records = records.map(|record| (record.0.stem.clone(), record)).collect();
         let known = self.by_stem();
@@ -137,7 +144,17 @@ impl<M: Manifest> Index<M> {
         // A name that is there twice would miscount that file's rows.
         let mut seen = BTreeSet::new();
         let is_sound = index.0.iter().flat_map(Pack::files).all(|key| seen.insert(key));
-        is_sound.then_some(index)
+        (is_sound && index.nesting() == nesting).then_some(index)
+    }
+
+    /// A hash of which packs there are, and of what each has as its members.
+    fn nesting(&self) -> String {
+        let mut hasher = blake3::Hasher::new();
+        for pack in self.all() {
+            let shape = (pack.members.len(), pack.packs().count(), pack.closed_height);
+            hasher.update(format!("{} {shape:?}\n", pack.stem).as_bytes());
+        }
+        hasher.finalize().to_hex()[..32].to_owned()
     }
 }
 
@@ -158,10 +175,25 @@ fn assemble<M: Manifest>(
 }
 
 /// The length of a body, its hash, and the body itself, which is `contents` as compressed JSON.
-fn frame(contents: &impl Serialize) -> Vec<u8> {
+pub(super) fn frame(contents: &impl Serialize) -> Vec<u8> {
     let json = serde_json::to_vec(contents).expect("an index is plain data");
     let body = zstd::bulk::compress(&json, ZSTD_LEVEL).expect("anything can be compressed");
     [&(body.len() as u32).to_le_bytes()[..], blake3::hash(&body).as_bytes(), &body].concat()
+}
+
+/// The contents of the object at `key`, which is one frame, unless it is missing or damaged.
+pub(super) async fn read_frame<T: DeserializeOwned>(
+    bucket: &Bucket,
+    key: &str,
+) -> apiary_bucket::Result<Option<T>> {
+    // The first reply may have been garbled on its way.
+    for _ in 0..2 {
+        let Some(object) = bucket.get(key).await? else { break };
+        if let Some(contents) = next_frame(&mut &object.bytes[..]) {
+            return Ok(Some(contents));
+        }
+    }
+    Ok(None)
 }
 
 /// Takes a frame off `bytes`, unless it is cut short or damaged.

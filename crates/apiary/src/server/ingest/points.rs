@@ -176,12 +176,12 @@ impl Ingest {
     /// that is not quoted. A table that other lines made is another measurement's.
     async fn table_for(&self, measurement: &TableName) -> Result<Option<Snapshot>, Error> {
         let folded = TableName::parse(&measurement.as_str().to_ascii_lowercase())?;
-        match self.tables.snapshot(measurement).await {
+        match self.tables.snapshot_for_definition(measurement).await {
             Err(TableError::NotFound(_)) if folded != *measurement => {}
             Err(TableError::NotFound(_)) => return Ok(None),
             snapshot => return Ok(Some(snapshot?)),
         }
-        match self.tables.snapshot(&folded).await {
+        match self.tables.snapshot_for_definition(&folded).await {
             Err(TableError::NotFound(_)) => Ok(None),
             snapshot => Ok(Some(snapshot?).filter(|it| !it.definition().has_inferred_series())),
         }

@@ -8,8 +8,10 @@ mod jobs;
 mod joins;
 mod last_buckets;
 mod limits;
+mod many_series;
 mod mixed;
 mod offsets;
+mod old_tables;
 mod one_series;
 mod packs;
 mod partials;
@@ -89,6 +91,11 @@ async fn compact_in_slices(node: &Node, hours: Option<std::ops::Range<i64>>, min
 
 async fn empty_farm() -> Node {
     let node = Node::start(&store());
+    create_farm(&node).await;
+    node
+}
+
+async fn create_farm(node: &Node) {
     let run =
         async |sql: &str| node.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
     run("CREATE TABLE readings (ts TIMESTAMP, field INT, sensor VARCHAR, mode VARCHAR,
@@ -97,7 +104,6 @@ async fn empty_farm() -> Node {
     .await;
     run("CREATE TABLE fields (field INT, crop VARCHAR, area DOUBLE)").await;
     run("INSERT INTO fields VALUES (0, 'kale', 1.5), (1, 'leek', 2), (1, 'kale', 0.25), (7, 'oats', 9)").await;
-    node
 }
 
 /// A table of sparse, dense, overlapping and unsummarised files, in a month in which Europe, America

@@ -19,7 +19,7 @@ async fn farm_of(files: i64) -> Node {
     node
 }
 
-async fn add_files(node: &Node, cells: std::ops::Range<i64>) {
+pub(super) async fn add_files(node: &Node, cells: std::ops::Range<i64>) {
     for cell in cells {
         let start = chrono::DateTime::from_timestamp(1_791_590_400 + cell * 8 * 3_600, 0).unwrap();
         node.ask(&readings(&start.format("%FT%T").to_string(), 1.43, 20_100)).await.unwrap();
