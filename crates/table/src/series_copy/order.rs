@@ -20,14 +20,38 @@ const PAGE_ROWS: usize = 8_192;
 const LEAST_ROWS_PER_SERIES: u64 = 8;
 /// This bounds the memory that making a copy takes.
 const MOST_SERIES: usize = 400_000;
+/// A larger file may have as many runs as take its own size. One of 200,000 series that are read every ten minutes has
+/// a run for every three rows, which is five bytes of it.
+const MOST_RUNS_OF_A_SMALL_FILE: usize = 4 << 20;
+
+/// Some neighbouring rows of one series: the number of the series, and in the low bits how many they are.
+#[derive(Clone, Copy)]
+struct Run(u32);
+
+impl Run {
+    const LENGTH_BITS: u32 = 12;
+    const MOST_ROWS: usize = (1 << Run::LENGTH_BITS) - 1;
+
+    /// The runs that so many `rows` of a `series` take.
+    fn all(series: u32, rows: usize) -> impl Iterator<Item = Run> {
+        assert!(series.leading_zeros() >= Run::LENGTH_BITS, "a copy has few enough series");
+        let lengths =
+            (0..rows).step_by(Run::MOST_ROWS).map(move |it| Run::MOST_ROWS.min(rows - it));
+        lengths.map(move |length| Run(series << Run::LENGTH_BITS | length as u32))
+    }
+
+    fn series_and_rows(self) -> (u32, u32) {
+        (self.0 >> Run::LENGTH_BITS, self.0 & Run::MOST_ROWS as u32)
+    }
+}
 
 pub(super) struct Order {
     /// The series column that has the most values, and how many those are.
     pub(super) column: (String, u32),
     /// How many rows have its commonest value.
     pub(super) most_rows: u32,
-    /// The series and the length of each run of the file.
-    runs: Vec<(u32, u32)>,
+    /// In the file's order.
+    runs: Vec<Run>,
     /// The first row of each series in the copy.
     first_rows: Vec<u32>,
     /// Each with the rows in it at which a series ends.
@@ -60,10 +84,10 @@ impl Order {
                     rows.len() as u32 - 1
                 });
                 rows[series as usize] += range.len() as u32;
-                runs.push((series, range.len() as u32));
+                runs.extend(Run::all(series, range.len()));
             }
-            // The runs take no more memory than the file does, or than the series may.
-            let most_runs = MOST_SERIES.max(contents.file.size_bytes as usize / size_of::<u64>());
+            let most_runs =
+                MOST_RUNS_OF_A_SMALL_FILE.max(contents.file.size_bytes as usize / size_of::<Run>());
             if rows.len() > most_series || runs.len() > most_runs {
                 return Ok(None);
             }
@@ -92,7 +116,8 @@ impl Order {
     /// The rows of the copy that the file's go to, in the file's order.
     pub(super) fn destinations(&self) -> impl Iterator<Item = Range<usize>> {
         let mut next_rows = self.first_rows.clone();
-        self.runs.iter().map(move |&(series, rows)| {
+        self.runs.iter().map(move |run| {
+            let (series, rows) = run.series_and_rows();
             let start = next_rows[series as usize];
             next_rows[series as usize] += rows;
             start as usize..(start + rows) as usize

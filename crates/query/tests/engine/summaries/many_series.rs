@@ -1,7 +1,7 @@
 //! What a question reads of a table with very many series must not grow with its packs, its files or its shards.
 
 use super::packs::pack;
-use super::{check, compact_into, explain};
+use super::{check, compact_in_slices, compact_into, explain};
 use crate::{Node, store};
 
 const LATEST: &str =
@@ -19,6 +19,11 @@ async fn narrow_table(more_columns: &str) -> Node {
 
 /// A file with so many `rows` in one `hour`, of 12,000 series. A few of those fall silent in each hour.
 async fn add_file(node: &Node, hour: i64, rows: i64, is_settled: bool) {
+    add_rows(node, hour, rows).await;
+    compact_into(node, is_settled.then_some(hour..hour + 1)).await;
+}
+
+async fn add_rows(node: &Node, hour: i64, rows: i64) {
     let insert = format!(
         "INSERT INTO readings (ts, device, metric, value)
          SELECT to_timestamp_millis({hour} * 3600000 + n * 20), 'device-' || n % 12000 / 2, n % 2,
@@ -26,7 +31,6 @@ async fn add_file(node: &Node, hour: i64, rows: i64, is_settled: bool) {
          FROM generate_series(0, {rows} - 1) AS numbers(n) WHERE n % 12000 >= {hour} * 10"
     );
     node.ask(&insert).await.unwrap();
-    compact_into(node, is_settled.then_some(hour..hour + 1)).await;
 }
 
 /// How many objects the scan of `summaries` in the plan of `sql` opens.
@@ -97,4 +101,21 @@ async fn one_series_opens_one_shard_though_each_has_thousands() {
         assert_eq!(shards_for(&format!("device = '{device}'")).await, 1, "{device}");
     }
     assert_eq!(shards_for("device IN ('device-0', 'device-999')").await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_with_one_row_of_a_series_in_each_slice_has_a_copy_by_series() {
+    let node = narrow_table("").await;
+    add_rows(&node, 0, 480_000).await;
+    compact_in_slices(&node, Some(0..4), Some(2)).await;
+    let sql = "SELECT ts, value FROM readings WHERE device = 'device-77' AND metric = 1";
+    let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().concat();
+    assert!(plan.contains("series_copies=1"), "{plan}");
+    let (from_copy, from_file) =
+        (format!("{sql} ORDER BY ts"), sql.replace("device =", "device || '' ="));
+    let rows = node.ask(&from_copy).await.unwrap();
+    assert_eq!(
+        (rows.len(), rows),
+        (40, node.ask(&format!("{from_file} ORDER BY ts")).await.unwrap())
+    );
 }
