@@ -24,7 +24,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [A look-up in three short rounds](a-look-up-in-three-short-rounds.md)
 - [The rounds after the ledger](the-rounds-after-the-ledger.md), and [where a write's time goes](where-a-writes-time-goes.md)
 - [The worst light questions](the-worst-light-questions.md)
-- [Ten years of files: old manifests stay in the bucket](old-manifests.md)
+- [Ten years of files: old manifests stay in the bucket](old-manifests.md), and [closed packs stand in for them](closed-packs.md)
 - [Checking every schedule of the commit protocol](model-checking.md)
 - [What "expired" means, and why it can be enforced](what-expired-means.md)
 - [Nodes on call, briefs, and the roster's changes](nodes-on-call.md)
@@ -77,7 +77,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [How rows are laid out in a compacted file](file-layout.md), and [when to merge which files](compaction-levels.md)
 - [A copy of each file by series, or tiles](series-copies.md)
 - [Tidying a billion rows in two minutes](tidying-fast.md), and [bringing a history in](bringing-a-history-in.md)
-- [A million series](many-series.md)
+- [A million series](many-series.md), and [questions about all of them, or about one](cumulative-packs.md)
 - [What a row costs to load and to tidy](what-a-row-costs.md), in CPU and in bytes
 - [Which rows a DELETE takes, and what makes a row old](delete-and-retention.md)
 - [One rule for deleting files](one-rule-for-deleting-files.md)
