@@ -129,7 +129,12 @@ async fn a_write_with_keys_fetches_an_old_manifest_only_if_it_may_have_its_keys(
         .ask("CREATE TABLE t (ts TIMESTAMP PRIMARY KEY, n BIGINT) WITH (time_column = 'ts')")
         .await
         .unwrap();
-    write_days(&writer, 0..70).await;
+    let mut days = 0;
+    while store.contents("hints/t/manifest-list").is_empty() {
+        write_days(&writer, days..days + 1).await;
+        days += 1;
+    }
+    let today = days as i64;
     let oldest = store.contents(MANIFESTS).into_iter().max_by_key(|it| it.1.len()).unwrap().0;
     writer.link.pause();
 
@@ -146,12 +151,15 @@ async fn a_write_with_keys_fetches_an_old_manifest_only_if_it_may_have_its_keys(
         append.commit(None).await
     };
     // The committer matches the keys of a row that replaces another, and the writer those of one that gives way.
-    write(70, 70, OnMatch::Replace).await.unwrap();
-    write(70, 1_070, OnMatch::Replace).await.unwrap();
-    write(70, 0, OnMatch::Ignore).await.unwrap();
+    write(today, today, OnMatch::Replace).await.unwrap();
+    write(today, today + 1_000, OnMatch::Replace).await.unwrap();
+    write(today, 0, OnMatch::Ignore).await.unwrap();
     node.link.heal();
     write(1, 0, OnMatch::Ignore).await.unwrap();
     write(2, 1_002, OnMatch::Replace).await.unwrap();
-    let sum = (0..71).sum::<i64>() + 2_000;
-    assert_eq!(node.ask("SELECT count(*), sum(n) FROM t").await.unwrap(), [format!("71 {sum}")]);
+    let sum = (0..=today).sum::<i64>() + 2_000;
+    assert_eq!(
+        node.ask("SELECT count(*), sum(n) FROM t").await.unwrap(),
+        [format!("{} {sum}", today + 1)]
+    );
 }
