@@ -167,8 +167,9 @@ impl Snapshot {
         self.state.files.totals().bytes
     }
 
+    /// Whether a file that was either taken from this snapshot or written since is one of its own.
     pub(crate) fn has_path(&self, path: &str) -> bool {
-        self.file(&self.name().file_key(path)).is_some()
+        self.state.files.is_known_to_have(path)
     }
 
     /// The file at `key`, if it is one of them.

@@ -101,7 +101,7 @@ impl Files {
     }
 
     /// Like [`Files::contains_key`], but false if only an unfetched manifest could tell.
-    pub(super) fn is_known_to_have(&self, path: &str) -> bool {
+    pub(crate) fn is_known_to_have(&self, path: &str) -> bool {
         self.manifest_around(path).is_none_or(|it| it.is_fetched()) && self.contains_key(path)
     }
 
