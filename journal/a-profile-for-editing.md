@@ -23,3 +23,34 @@ So the profile shortens editing, and does not put off the full run.
 [The suites](checking-format-2.md#full-runs), those on the bucket of `e253b37` among them, found nothing that either step had broken. Clippy found three redundancies.
 
 Words with several meanings were not renamed, since no script can tell them apart: mark, tally, cell, board and home. `workarounds/` is not divided yet.
+
+## The planted bugs after the regrouping
+
+All 36 patches applied, but `damaged-block-taken-for-empty` no longer compiled, because it named a module that had moved. The test that every patch applies cannot see that.
+To spare 36 builds, each patched function was put beside its original in one scratch build, and chosen by a variable of the environment. The code was of 9 January, just before `3b220f57`.
+
+| first seed that was seen to catch it | bugs |
+| --- | --- |
+| 0 to 12 | 29 of them |
+| 20, 50, 60, 63 | `damaged-block-taken-for-empty`, `zombie-skips-the-floors`, `outputs-share-a-folder`, `matched-file-may-be-gone` |
+| 111, 138 | `checksum-not-compared`, `idle-packs-not-swept` |
+| 741 | `writer-skips-the-floor-check` |
+
+So all 36 are caught. Without a planted bug the seeds from 20 up in this table pass, as do the first 13 of the usual mode and the first five of `keys` and `vandal`.
+
+## Cycles between files
+
+Counted by imports, the largest cycle of `planner` went from 37 files to 23, and that of `dialect` from 74 to 43, by moving a few types and constants down.
+The optimiser's driver and the dialect's list of passes are now outside any cycle, as are leases, fences and floors. These remain:
+
+| cycle | why |
+| --- | --- |
+| `Member` and `jobs` | Every member must be able to close a dead node's tasks, so it registers their closer. |
+| `functions`, `time_series` and parts of `workarounds` | The registry of functions shares a file with what the functions use. |
+| `fusion` and `series_order` | Each uses the other's operators. |
+
+## The order of CI
+
+CI took 24 minutes. Python's lints ran before the build, and the simulated suites and the checker's unit tests after it. Clippy and the installing of tools competed with it.
+All these now run beside the build at the lowest priority, since its last minutes keep few cores busy. The suites on real processes start first after it, four at a time as before.
+The gain has not been measured; `cargo xtask test` prints when each phase ends.

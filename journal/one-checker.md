@@ -28,3 +28,26 @@ The proxy in Go became [injections](../docs/internals/lab.md#injections) of the 
 | every other rule and fault | kept. A fault that was in the deck twice or three times is now in it once. |
 | DuckDB 2.0.1 | 1.5.5, as in the rest of the project |
 | `--without known` | gone; it named what 674a16c fails under |
+
+## What was shown
+
+The nodes were of `af3fd112`, and the lab was unoptimised. Other work kept the machine's 32 cores at a load of 150 to 350, so no time below means much.
+
+| what | result |
+| --- | --- |
+| the checker's unit tests; the quick scenarios; CI's run of 60 s | all passed |
+| `--full`, for 240 s on six nodes; and for 150 s on eight, with twelve kinds of fault | Nothing was lost, doubled or answered wrongly. Both broke the rules about time, with 29% of the store's requests taking it over half a second. |
+| `--plant`, on the second record | 40 of 43 were caught. The record had no request in which to plant the other three. They were caught in a record of their own clients alone, on three nodes. |
+| `--directory` with `--upgrade-from` the same build | passed |
+| the 174 scenarios that use the proxy, a port or a mount, less the two of hundreds of nodes | 167 held |
+
+| of the other seven | why |
+| --- | --- |
+| `the_console_applies_once_*` | Playwright had no browser. |
+| `one_workers_broken_disk_*` | P63, which is known to be broken. |
+| `a_slow_node_holds_up_one_scan` | It judges times, and was broken under the old harness too. |
+| `a_crowd_of_heavy_queries_*` | It judges times; a light query took 1.45 s. |
+| `the_least_policy_is_enough`, `a_repair_gives_up_no_object_*` | Their own timers ran out before the fault struck. Both held when played again. |
+| **`many_idle_tables_cost_what_four_do`** | **Not explained.** With 120 tables it counted 1,456 and 1,373 requests in two plays, where 873 and 864 were allowed. Under the old harness it counted 818 of 831. |
+
+The first full run loaded the census's tables beside the other clients, and took over twelve minutes to reach its first fault. Those clients now wait.

@@ -183,7 +183,7 @@ impl HeadHint {
     }
 
     /// Whether the write queue of `node` stands at `slot`. A closed write queue is not listed, and so looks like
-    /// one that has yet to begin; its writer finds out when it [steps in](super::committer::Standing).
+    /// one that has yet to begin; its writer finds out when it [steps in](super::committer::FenceStatus).
     pub(crate) fn has_yet_to_answer(&self, node: NodeId, slot: Slot) -> bool {
         self.write_queues.get(&node).copied().unwrap_or_default() == slot
     }

@@ -3,7 +3,7 @@
 //! The simulation runs the real code along a few random schedules. These models run every schedule,
 //! of a few nodes and a few versions. The order of the requests to the store, with the checks of
 //! the floor, is written out again here. The other decisions are the production rules: [`Draft`], [`State::after`],
-//! [`Standing`](super::committer::Standing), [`HeadHint`](super::HeadHint), and the collector's and the
+//! [`FenceStatus`](super::committer::FenceStatus), [`HeadHint`](super::HeadHint), and the collector's and the
 //! statements' rules.
 //!
 //! - [`ledger`]: write queues, fences and the watermark; floors, stale write versions and skipping ahead.
