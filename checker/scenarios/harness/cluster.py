@@ -87,7 +87,11 @@ class Node:
     def stop(self, number=signal.SIGKILL):
         process, self.process = self.process, None
         if process:
+            workers = processes.children(process.pid, True)
             process.send_signal(number)
+            for worker in workers:  # one that is paused could not see its node die, and would stay for ever
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(worker, signal.SIGCONT)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(60)
             process.kill()
