@@ -50,15 +50,6 @@ Later these were renamed: `is_compact_header` to `forgets_keys_early`, `carry` t
 the committer's `Standing` to `FenceStatus`, `Draft::above` and `knowing` to `with_floor` and `with_key_ranges`, the `Doubt` of an abandoned request to
 `AbandonedRequest`, `Lease::settle` to `retry_until_answered`, and `Fencer::unborn` to `placeholder_beat`.
 
-## Identifiers that should still be renamed
-
-| now | where | suggested |
-| --- | --- | --- |
-| `Found` | `commit/draft.rs` | `QueuedRequest` |
-| `Doubt`, `is_unfounded` | `ledger/catch_up.rs` | `SnapshotCheck`, `passes` |
-| `likely_latest`, `surely_latest` | `ledger/catch_up.rs` | `latest_with_pending_check`, `latest_checked_thoroughly` |
-| `Operation::Condemn`, `State::condemns` | `table` | `RaiseWatermark`, `is_below_watermark` |
-| `Engine::settle` | `query` | `agree_on_answer` |
-| `Stake` | `swarm` | `PendingHold` |
-| `Retry::Outlasted` | `exec` | `VersionNotKept` |
-| `Witness`, `Stage::mends` | `query::distributed` | `ScanAuditor`, `boundary_input` |
+So were `Found` to `QueuedRequest`, the ledger's `Doubt` and `is_unfounded` to `SnapshotCheck` and `passes`, `likely_latest` and `surely_latest` to
+`latest_with_pending_check` and `latest_checked_thoroughly`, `condemns` to `is_below_watermark`, `Engine::settle` to `agree_on_answer`, `Stake` to `PendingHold`,
+the proof's `Witness` to `ScanAuditor`, and `Stage::mends` to `boundary_input`. `Operation::Condemn` and `Retry::Outlasted` are serialised, and keep their names.

@@ -295,7 +295,7 @@ impl Engine {
                 });
                 let answer = run.await?;
                 let watch = watch.filter(|_| !rewrites.is_posted());
-                self.settle(request, rewrites, watch, answer, read_snapshot).await
+                self.agree_on_answer(request, rewrites, watch, answer, read_snapshot).await
             }
             Statement::Write(write) => self.write(request, rewrites, write, permit).await,
         }
@@ -303,7 +303,7 @@ impl Engine {
 
     /// Returns `answer`, unless a different one is recorded for this query id's job. `planned` is what
     /// this attempt has read, unless it has gone to the swarm.
-    async fn settle(
+    async fn agree_on_answer(
         &self,
         request: &Request,
         rewrites: &Rewrites,

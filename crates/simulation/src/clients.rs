@@ -287,7 +287,7 @@ impl Call {
         match tables.likely_snapshot(&table()).await {
             Ok((snapshot, doubt)) => {
                 let pin = tables.pin(&snapshot);
-                if doubt.is_unfounded().await.is_ok_and(|is_sound| is_sound)
+                if doubt.passes().await.is_ok_and(|is_sound| is_sound)
                     && snapshot.fetch_among(|all| all).await.is_ok()
                 {
                     record.lock().ledger.check_snapshot(&snapshot, asked_at.saturating_sub(1))?;

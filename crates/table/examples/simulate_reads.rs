@@ -76,7 +76,7 @@ async fn costs(profile: Profile, writers: u32, idle: Duration) -> Result<Vec<Cos
             let (asked, gets_before) = (env.now(), gets());
             let (_, doubt) = tables.likely_snapshot(table).await?;
             let start = env.since(asked).as_millis() as u64;
-            if !doubt.is_unfounded().await? {
+            if !doubt.passes().await? {
                 tables.snapshot(table).await?;
             }
             costs.push([start, env.since(asked).as_millis() as u64, gets() - gets_before]);

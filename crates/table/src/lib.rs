@@ -54,7 +54,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
 pub use idempotency::{IdempotencyKey, KeySizes};
 pub use ledger::acknowledged::Acknowledged;
-pub use ledger::{AsOf, Commit, Doubt, Manifest, Prefetcher, Version, history};
+pub use ledger::{AsOf, Commit, Manifest, Prefetcher, SnapshotCheck, Version, history};
 pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};
 pub use materialized::expiry::Aggregator;

@@ -20,8 +20,8 @@ use crate::ledger::{Care, Ledger, Outcome, Prefetcher};
 use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
 use crate::{
-    Ack, Alert, Alteration, Append, AsOf, Definition, Doubt, Error, IdempotencyKey, KeySizes,
-    LineNames, Memory, Pin, Result, Snapshot, TableKind, TableName, Version,
+    Ack, Alert, Alteration, Append, AsOf, Definition, Error, IdempotencyKey, KeySizes, LineNames,
+    Memory, Pin, Result, Snapshot, SnapshotCheck, TableKind, TableName, Version,
 };
 
 /// Beyond this many, tables that are only being read are dropped from memory.
@@ -218,7 +218,7 @@ impl Tables {
     /// The same, with only what `keep` takes from each, so that the rest can be freed meanwhile.
     pub async fn list<T>(&self, keep: impl Fn(Snapshot) -> T) -> Result<Vec<T>> {
         let names = Vec::from_iter(self.0.catalog.names().await?.iter().cloned());
-        let read = |name| async move { self.table(&name).ledger.surely_latest().await };
+        let read = |name| async move { self.table(&name).ledger.latest_checked_thoroughly().await };
         let mut states = stream::iter(names).map(read).buffered(CONCURRENT_READS);
         let (mut listed, mut held_bytes, memory) = (Vec::new(), 0, self.memory());
         while let Some(state) = states.next().await {
@@ -234,7 +234,7 @@ impl Tables {
 
     /// The table at a version that has every write acknowledged before the call, on any node.
     pub async fn snapshot(&self, name: &TableName) -> Result<Snapshot> {
-        Snapshot::new(self.table(name).ledger.surely_latest().await?)
+        Snapshot::new(self.table(name).ledger.latest_checked_thoroughly().await?)
     }
 
     /// [`Tables::snapshot`] without the table's old manifests, for a caller that seldom looks at its files.
@@ -282,11 +282,11 @@ impl Tables {
         Snapshot::new(table?.ledger.known_state()?).ok()
     }
 
-    /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
+    /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`SnapshotCheck`] is settled.
     /// It is [partial](Tables::partial_snapshot).
-    pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, Doubt)> {
+    pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, SnapshotCheck)> {
         let prefetcher = self.0.common.prefetcher.get().and_then(Weak::upgrade);
-        let (state, doubt) = self.table(name).ledger.likely_latest(prefetcher).await?;
+        let (state, doubt) = self.table(name).ledger.latest_with_pending_check(prefetcher).await?;
         Ok((Snapshot::new(state)?, doubt))
     }
 
@@ -299,7 +299,7 @@ impl Tables {
     /// The table at an earlier version, which is pinned at once: it may be about to leave the history.
     pub async fn snapshot_as_of(&self, name: &TableName, wanted: AsOf) -> Result<(Snapshot, Pin)> {
         let ledger = &self.table(name).ledger;
-        let head = ledger.surely_latest().await?;
+        let head = ledger.latest_checked_thoroughly().await?;
         let newest = head.next.previous().ok_or_else(|| Error::NotFound(name.clone()))?;
         let version = match wanted {
             AsOf::Version(version) => Some(version).filter(|&version| version <= newest),
@@ -337,7 +337,9 @@ impl Tables {
     ) -> Result<Version> {
         let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
         // With a key, this may be the very request that made the table; only the ledger knows.
-        if key.is_none() && self.table(name).ledger.surely_latest().await?.definition.is_some() {
+        if key.is_none()
+            && self.table(name).ledger.latest_checked_thoroughly().await?.definition.is_some()
+        {
             return Err(Error::AlreadyExists(name.clone()));
         }
         self.enter(name, Duration::ZERO).await?;
@@ -430,7 +432,7 @@ impl Tables {
         name: &TableName,
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
-        let state = self.table(name).ledger.surely_latest().await?;
+        let state = self.table(name).ledger.latest_checked_thoroughly().await?;
         if state.definition.is_none() && (key.is_none() || state.next == Version(0)) {
             return Err(Error::NotFound(name.clone()));
         }

@@ -33,7 +33,7 @@ impl Tables {
     async fn raise_format_of(&self, name: &TableName) -> Result<()> {
         let (table, mut outcome) = (self.table(name), Ok(()));
         for _ in 0..ATTEMPTS {
-            let state = table.ledger.surely_latest().await?;
+            let state = table.ledger.latest_checked_thoroughly().await?;
             if state.format == FORMAT || state.next == Version(0) {
                 return Ok(());
             }

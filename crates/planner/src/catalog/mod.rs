@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_table::{
-    ColumnStats, DataFile, Doubt, Pin, Snapshot, TableName, Tables, Version, format_length_of_time,
+    ColumnStats, DataFile, Pin, Snapshot, SnapshotCheck, TableName, Tables, Version,
+    format_length_of_time,
 };
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, SchemaRef};
@@ -75,13 +76,13 @@ impl ReadSnapshot {
 
 /// What must be settled before anything that came of some snapshots leaves the node.
 #[derive(Debug, Clone, Default)]
-pub struct Doubts(Arc<Mutex<Vec<Doubt>>>);
+pub struct Doubts(Arc<Mutex<Vec<SnapshotCheck>>>);
 
 impl Doubts {
     pub async fn settle(&self) -> Result<()> {
         let doubts = std::mem::take(&mut *self.0.lock());
         for doubt in doubts {
-            if !doubt.is_unfounded().await? {
+            if !doubt.passes().await? {
                 return Err(Error::outlasted(
                     "this node had fallen behind the table's history".into(),
                 ));

@@ -255,7 +255,7 @@ impl<'a> Cutter<'a> {
             true => 1,
             false => self.stages[last].tasks.min(self.sizes.direct_tasks),
         };
-        self.stages.push(Stage { tasks, mends: Some(last), ..self.stage(&mending)? });
+        self.stages.push(Stage { tasks, boundary_input: Some(last), ..self.stage(&mending)? });
         let mended = Mark::Exchange { stage: self.stages.len() - 1, route }.on(mending.plan);
         UnionExec::try_new(vec![rows, mended])
     }
@@ -306,7 +306,7 @@ impl<'a> Cutter<'a> {
             tasks: scan_tasks.max(shuffle_tasks),
             inputs: [stage_inputs(&top.plan), self.subqueries.clone()].concat(),
             relay: None,
-            mends: None,
+            boundary_input: None,
             has_parts: !shuffled && scan_tasks > 1 && scans.are_on_cards(),
             has_joins: stage_operators(&top.plan)
                 .into_iter()

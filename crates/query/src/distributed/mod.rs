@@ -118,7 +118,7 @@ pub struct Stage {
     /// Whether [`Joins::Merged`] would make a difference to its tasks.
     pub has_joins: bool,
     /// The input stage, if any, of which this stage reads only the boundary rows.
-    mends: Option<usize>,
+    boundary_input: Option<usize>,
     /// Whether its tasks can be cut into parts, for the other holders of their tiles.
     has_parts: bool,
     /// The tasks that its own scans call for; none unless it has a scan to share out.
@@ -140,7 +140,7 @@ impl Stage {
 
     /// Whether it reads these `rows` of its input `stage`.
     fn reads(&self, stage: usize, rows: &Rows) -> bool {
-        (rows.kind != Kind::Main) == (self.mends == Some(stage))
+        (rows.kind != Kind::Main) == (self.boundary_input == Some(stage))
     }
 }
 
@@ -225,7 +225,7 @@ impl StagedPlan {
                 complete.extend(&it.inputs);
                 true
             }
-            false => it.is_optional() && it.mends.is_none(),
+            false => it.is_optional() && it.boundary_input.is_none(),
         })
     }
 
@@ -241,7 +241,8 @@ impl StagedPlan {
                 let are_meant = |rows: &Rows| (rows.kind != Kind::Main) == for_boundaries;
                 let to_read = outputs.get(&number).and_then(|it| raw_bytes(it, are_meant));
                 let of_input = |&input: &usize| {
-                    bytes_needed[input][usize::from(for_boundaries || stage.mends == Some(input))]
+                    bytes_needed[input]
+                        [usize::from(for_boundaries || stage.boundary_input == Some(input))]
                 };
                 let to_run =
                     stage.is_optional().then(|| total(&mut stage.inputs.iter().map(of_input)));

@@ -13,7 +13,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use super::homes::{self, Home, Unit};
 use super::in_turn::in_turn;
 use super::mark::Sharing;
-use super::proof::{self, Checksum, Coverage, Witness};
+use super::proof::{self, Checksum, Coverage, ScanAuditor};
 use super::sizes::TaskBudget;
 use super::tiles::{Files, Group, Tiling};
 use super::{Plan, StagedPlan, placement};
@@ -30,7 +30,7 @@ pub(super) struct OwnScans<'a> {
     pub group: Option<Group>,
     /// Each of those scans with only the files that this task may need, and the checksum of all its files.
     narrowed: BTreeMap<usize, (ScanExec, Checksum)>,
-    witnesses: Vec<(usize, Arc<Witness>, Checksum)>,
+    witnesses: Vec<(usize, Arc<ScanAuditor>, Checksum)>,
     ruled_out: Coverage,
 }
 
@@ -158,7 +158,7 @@ impl<'a> OwnScans<'a> {
     ) -> Plan {
         let pieces = pieces.unwrap_or_else(|| scan.files().iter().map(Piece::whole).collect());
         let partitions = scan.properties().partitioning.partition_count();
-        let witness = Witness::new(self.plan.id, pieces.clone(), partitions);
+        let witness = ScanAuditor::new(self.plan.id, pieces.clone(), partitions);
         self.witnesses.push((number, Arc::clone(&witness), share));
         Arc::new(scan.with_pieces(pieces, partitions).audited_by(witness))
     }

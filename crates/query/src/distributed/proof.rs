@@ -90,7 +90,7 @@ impl Coverage {
 
 /// Takes note of what a scan really reads.
 #[derive(Debug)]
-pub(super) struct Witness {
+pub(super) struct ScanAuditor {
     id: u64,
     partitions: usize,
     pieces: Vec<Piece>,
@@ -99,7 +99,7 @@ pub(super) struct Witness {
     finished: Mutex<BTreeMap<usize, Checksum>>,
 }
 
-impl Auditor for Witness {
+impl Auditor for ScanAuditor {
     fn weigh(&self, file: &ScanFile, rows: u64) -> u64 {
         of_rows(self.id, file, rows).0
     }
@@ -109,7 +109,7 @@ impl Auditor for Witness {
     }
 }
 
-impl Witness {
+impl ScanAuditor {
     /// For a scan of `pieces` in so many `partitions`.
     pub(super) fn new(id: u64, pieces: Vec<Piece>, partitions: usize) -> Arc<Self> {
         Arc::new(Self { id, partitions, pieces, finished: Mutex::default() })

@@ -37,18 +37,18 @@ const KEEP_IDLE_TASK_PERMIT_FOR: Duration = Duration::from_secs(1);
 const SLOW: Duration = Duration::from_secs(3);
 
 /// A hold on a task's chain, which may still be on its way to the store.
-pub(super) struct Stake {
+pub(super) struct PendingHold {
     lease: Lease,
     hold: Shared<Task<Result<Arc<Hold>, LeaseLost>>>,
 }
 
-impl Stake {
-    pub(super) fn new(worker: &Worker, view: &View, task: TaskId) -> Stake {
+impl PendingHold {
+    pub(super) fn new(worker: &Worker, view: &View, task: TaskId) -> PendingHold {
         let holding = view.job.holding(task);
         let lease = worker.member.lease();
         let holder = lease.clone();
         let hold = async move { holder.hold(holding, Urgency::Urgent).await.map(Arc::new) };
-        Stake { lease, hold: worker.env().spawn(hold).shared() }
+        PendingHold { lease, hold: worker.env().spawn(hold).shared() }
     }
 
     /// Resolves once the lease names the task, and has not run out by this node's own clock.
@@ -63,7 +63,7 @@ pub(super) struct Run {
     pub(super) view: Arc<View>,
     pub(super) task: TaskId,
     /// Kept to the very end, when every write has been settled.
-    pub(super) stake: Stake,
+    pub(super) stake: PendingHold,
     pub(super) job_dropped: CancellationToken,
 }
 

@@ -25,7 +25,7 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::attempt::{Run, Stake};
+use super::attempt::{PendingHold, Run};
 use super::holders::Holders;
 use super::placement::{self, NAMED};
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
@@ -159,7 +159,7 @@ impl Work {
         let Some(inputs) = self.view.inputs(task, Pace::Eager).await else { return };
         // The hold on the task's chain is asked for before the wait for a task permit, so that one
         // heartbeat names all of this node's tasks.
-        let stake = Stake::new(&self.worker, &self.view, task);
+        let stake = PendingHold::new(&self.worker, &self.view, task);
         let mut reported = self.view.reports.take_in_hand(&self.view, task);
         self.backlog.change(|backlog| *backlog += 1);
         let task_permit = self.task_permit(task, Need::Due, false).await;
@@ -499,7 +499,7 @@ impl Work {
             return;
         }
         self.has_taken_over.store(true, Ordering::Relaxed);
-        let stake = Stake::new(&self.worker, &self.view, task);
+        let stake = PendingHold::new(&self.worker, &self.view, task);
         let mut reported = self.view.reports.take_in_hand(&self.view, task);
         reported.begin(env.now());
         self.attempt(task, seen.attempts.len(), inputs.clone(), task_permit, stake).await;
@@ -527,7 +527,7 @@ impl Work {
         seen: usize,
         inputs: Results,
         task_permit: TaskPermit,
-        stake: Stake,
+        stake: PendingHold,
     ) {
         let (worker, view) = (self.worker.clone(), self.view.clone());
         if view.job.kind == Kind::Query {

@@ -223,7 +223,7 @@ impl Round<'_> {
     /// The data files and summaries that are in neither `state` nor any later one.
     async fn files_given_up_by(&self, state: &State) -> Result<Vec<String>> {
         let mut keys = self.list_files(Version(0), state.watermark).await?;
-        keys.retain(|key| state.condemns(key) && !has_file(state, key));
+        keys.retain(|key| state.is_below_watermark(key) && !has_file(state, key));
         if let Some(live) = keys.iter().find(|key| has_file(&self.head, key))
             && state.next <= self.head.next
         {
@@ -237,7 +237,7 @@ impl Round<'_> {
         let Ledger { bucket, table, .. } = self.ledger;
         let mut garbage =
             self.list(&table.key_runs_prefix(), Version(0), self.head.watermark).await?;
-        garbage.retain(|key| self.head.condemns(key) && !has_run(&self.head, key));
+        garbage.retain(|key| self.head.is_below_watermark(key) && !has_run(&self.head, key));
         if !garbage.is_empty() && !self.lists_every_run().await? {
             // The runs that were merged into a lost one may be all that is left of its keys.
             garbage.clear();

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::commit_request::{CommitRequest, Operation, Request};
-use super::draft::Found;
+use super::draft::QueuedRequest;
 use super::transact::{Redefinition, Transact};
 use super::writer::Context;
 use crate::definition::Conversion;
@@ -30,7 +30,11 @@ const LONGEST_IN_ROUND_TRIPS: u32 = 20;
 const CONCURRENT_FILES: usize = 16;
 
 /// Brings the first change of columns that is `waiting` up to `state`, and moves it as far forward as it may go.
-pub(super) async fn complete(context: &Context, state: &State, waiting: &mut VecDeque<Found>) {
+pub(super) async fn complete(
+    context: &Context,
+    state: &State,
+    waiting: &mut VecDeque<QueuedRequest>,
+) {
     let Some((place, (conversion, copies))) =
         waiting.iter().enumerate().find_map(|(place, it)| Some((place, change_in(it, state)?)))
     else {
@@ -54,7 +58,7 @@ pub(super) async fn complete(context: &Context, state: &State, waiting: &mut Vec
 /// By the path of the original.
 type Copies = BTreeMap<String, Add>;
 
-fn change_in(found: &Found, state: &State) -> Option<(Conversion, Copies)> {
+fn change_in(found: &QueuedRequest, state: &State) -> Option<(Conversion, Copies)> {
     let [Request { operation: Operation::Transact(change), .. }] = found.commit_request.requests()
     else {
         return None;

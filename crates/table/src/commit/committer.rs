@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 use super::commit_request::Operation;
 use super::departure::Departure;
-use super::draft::{Draft, Found};
+use super::draft::{Draft, QueuedRequest};
 use super::loss_check::LossCheck;
 use super::overlaps::{Member, Overlaps};
 use super::post_commit_work::Won;
@@ -59,7 +59,7 @@ struct Committer<'a> {
     loss_check: LossCheck,
     queue_poller: QueuePoller,
     found: mpsc::UnboundedReceiver<Queued>,
-    waiting: VecDeque<Found>,
+    waiting: VecDeque<QueuedRequest>,
     /// How many commit requests at the front of `waiting` could not share the last version.
     left_over: usize,
     departure: Option<Departure>,
@@ -102,7 +102,7 @@ impl FenceStatus {
 /// for.
 pub(crate) async fn run_committer(
     context: &Context,
-    mut own_commit_requests: mpsc::UnboundedReceiver<Found>,
+    mut own_commit_requests: mpsc::UnboundedReceiver<QueuedRequest>,
 ) -> Result<()> {
     let asked_at = context.ledger.bucket.env().now();
     let state = context.ledger.partial_latest(Care::Usual).await?;
@@ -142,7 +142,10 @@ pub(crate) async fn run_committer(
 
 impl Committer<'_> {
     /// Waits until a version is worth writing. False if there is nothing to put in one.
-    async fn gather(&mut self, own_commit_requests: &mut mpsc::UnboundedReceiver<Found>) -> bool {
+    async fn gather(
+        &mut self,
+        own_commit_requests: &mut mpsc::UnboundedReceiver<QueuedRequest>,
+    ) -> bool {
         let bucket = &self.context.ledger.bucket;
         let env = bucket.env();
         // A node that has yet to try for a version gives up soon: the commit request for which it
@@ -221,7 +224,7 @@ impl Committer<'_> {
         entry.changes.extend(file.clone().map(Change::AddFile));
         if let Some(sealing) = self.sealing.take_if(|sealing| sealing.is_finished()) {
             match sealing.await {
-                Ok(sealed) if self.state.condemns(sealed.id()) => {}
+                Ok(sealed) if self.state.is_below_watermark(sealed.id()) => {}
                 Ok(sealed) => {
                     entry.changes.extend(sealed.changes());
                     self.keys.learn(&sealed);
@@ -285,7 +288,7 @@ impl Committer<'_> {
     }
 
     /// The next version, its inline rows and the commit requests that it decides. `None` if they must all wait.
-    async fn draft(&mut self) -> Result<Option<(Entry, Vec<RecordBatch>, Vec<Found>)>> {
+    async fn draft(&mut self) -> Result<Option<(Entry, Vec<RecordBatch>, Vec<QueuedRequest>)>> {
         let Context { ledger, lease, .. } = self.context;
         super::column_change::complete(self.context, &self.state, &mut self.waiting).await;
         let requests = self.waiting.iter().flat_map(|found| found.commit_request.requests());
@@ -316,7 +319,7 @@ impl Committer<'_> {
     }
 
     /// Moves to `draft` the waiting commit requests that are ready and can share a version, and returns them.
-    async fn fill(&mut self, draft: &mut Draft<'_>) -> Vec<Found> {
+    async fn fill(&mut self, draft: &mut Draft<'_>) -> Vec<QueuedRequest> {
         let mut admitted = Vec::new();
         match self.overlaps.finished().await {
             Some(group) if draft.admit_group(&group) => {

@@ -10,7 +10,7 @@ use apiary_bucket::{Bucket, Moment};
 use apiary_swarm::NodeId;
 
 use super::commit_request::CommitRequest;
-use super::draft::Found;
+use super::draft::QueuedRequest;
 use super::polling_rate::list_every;
 use crate::ledger::State;
 
@@ -21,29 +21,29 @@ const LONGEST_DELAY: Duration = Duration::from_secs(4);
 
 /// A committer's own fence, while it is kept back.
 pub(super) struct Departure {
-    pub(super) fence: Found,
+    pub(super) fence: QueuedRequest,
     began: Moment,
     /// When the committer last won a version that suggests that more fences may come.
     last_sign: Moment,
 }
 
-pub(super) fn is_fence(found: &Found) -> bool {
+pub(super) fn is_fence(found: &QueuedRequest) -> bool {
     *found.commit_request == CommitRequest::Fence
 }
 
 impl Departure {
     /// Whether the committer on `node`, which has got as far as `state`, keeps `found` back.
-    pub(super) fn is_for(found: &Found, node: NodeId, state: &State) -> bool {
+    pub(super) fn is_for(found: &QueuedRequest, node: NodeId, state: &State) -> bool {
         let mut writers = state.write_queues.values().filter(|it| it.fenced_in.is_none());
         found.node == node && is_fence(found) && writers.nth(FEW_WRITERS).is_some()
     }
 
-    pub(super) fn new(fence: Found, now: Moment) -> Departure {
+    pub(super) fn new(fence: QueuedRequest, now: Moment) -> Departure {
         Departure { fence, began: now, last_sign: now }
     }
 
     /// Notes a version with these commit requests. An empty one was won so that the search for fences could begin.
-    pub(super) fn note_version(&mut self, commit_requests: &[Found], now: Moment) {
+    pub(super) fn note_version(&mut self, commit_requests: &[QueuedRequest], now: Moment) {
         if commit_requests.is_empty() || commit_requests.iter().any(is_fence) {
             self.last_sign = now;
         }
@@ -58,7 +58,7 @@ impl Departure {
     /// Whether the fence should go into the next version, for which these others are `waiting`.
     pub(super) fn is_due<'a>(
         &self,
-        mut waiting: impl Iterator<Item = &'a Found>,
+        mut waiting: impl Iterator<Item = &'a QueuedRequest>,
         bucket: &Bucket,
     ) -> bool {
         let now = bucket.env().now();

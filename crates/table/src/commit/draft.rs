@@ -21,7 +21,7 @@ use crate::{Definition, FORMAT, Version};
 
 /// A commit request, and where it was found.
 #[derive(Debug, Clone)]
-pub(crate) struct Found {
+pub(crate) struct QueuedRequest {
     pub(crate) node: NodeId,
     pub(crate) slot: Slot,
     pub(crate) commit_request: Arc<CommitRequest>,
@@ -147,7 +147,10 @@ impl<'a> Draft<'a> {
     /// Decides `found` in this version, or drops it if its write queue is closed. Returns false if
     /// it must wait for the next version.
     #[must_use]
-    pub(crate) fn admit(&mut self, &Found { node, slot, ref commit_request }: &Found) -> bool {
+    pub(crate) fn admit(
+        &mut self,
+        &QueuedRequest { node, slot, ref commit_request }: &QueuedRequest,
+    ) -> bool {
         let known = self.state.write_queues.get(&node).map(|write_queue| write_queue.next);
         let next = self.write_queues.get(&node).copied().or(known);
         // The queue poller does not know which write queues were closed for their age, or forgotten since.
@@ -184,7 +187,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Whether a request of `found` would be answered `Overlaps`, or may be because of an earlier one.
-    pub(crate) fn overlaps(&self, found: &Found) -> bool {
+    pub(crate) fn overlaps(&self, found: &QueuedRequest) -> bool {
         let requests = found.commit_request.requests();
         let checks = Vec::from_iter(requests.iter().filter_map(|it| it.key_check.as_ref()));
         let overlaps_earlier = |later: usize| {
@@ -196,8 +199,8 @@ impl<'a> Draft<'a> {
 
     /// Which requests of `found` would be applied but for their keys. `None` unless the commit request is sound, in an
     /// open write queue, and made for the table's present key.
-    pub(crate) fn applicable(&self, found: &Found) -> Option<Vec<bool>> {
-        let Found { node, slot, commit_request } = found;
+    pub(crate) fn applicable(&self, found: &QueuedRequest) -> Option<Vec<bool>> {
+        let QueuedRequest { node, slot, commit_request } = found;
         let has_begun =
             self.state.write_queues.contains_key(node) || self.write_queues.contains_key(node);
         let is_open = !self.state.is_fenced(*node)
@@ -220,7 +223,7 @@ impl<'a> Draft<'a> {
     pub(crate) fn admit_group(&mut self, Group { members, request }: &Group) -> bool {
         assert!(self.commit_results.is_empty(), "a group begins its version");
         let mut names = BTreeSet::new();
-        let is_applicable = |(found, is_member): &(Found, Vec<bool>)| {
+        let is_applicable = |(found, is_member): &(QueuedRequest, Vec<bool>)| {
             let requests = found.commit_request.requests().iter().zip(is_member);
             let mut keys = requests.filter(|it| *it.1).filter_map(|(request, _)| request.key);
             let applicable = self.applicable(found);
@@ -241,7 +244,7 @@ impl<'a> Draft<'a> {
                 self.record_key(request, rows);
             }
         }
-        for (Found { node, slot, commit_request }, is_member) in members {
+        for (QueuedRequest { node, slot, commit_request }, is_member) in members {
             let next = self
                 .write_queues
                 .insert(*node, slot.next())
@@ -319,7 +322,7 @@ impl<'a> Draft<'a> {
         {
             return Outcome::Repeated { version: used.version, rows: used.rows };
         }
-        if request.files().iter().any(|file| self.state.condemns(&file.path)) {
+        if request.files().iter().any(|file| self.state.is_below_watermark(&file.path)) {
             return Outcome::Condemned;
         }
         let unless_conflicted = |holds| if holds { Outcome::Applied } else { Outcome::Conflicted };

@@ -13,7 +13,7 @@ use apiary_bucket::{Claim, Slot};
 use apiary_swarm::NodeId;
 
 use super::commit_request::CommitRequest;
-use super::draft::Found;
+use super::draft::QueuedRequest;
 use super::head_hint::HeadHint;
 use super::polling_rate::PollingRate;
 use super::takeover_timer::{Advice, TakeoverTimer};
@@ -58,7 +58,7 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
                 context.step_in();
             }
         }
-        context.hand_over(Found {
+        context.hand_over(QueuedRequest {
             node,
             slot: *slot,
             commit_request: Arc::new(CommitRequest::Fence),

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use super::commit_request::CommitRequest;
-use super::draft::Found;
+use super::draft::QueuedRequest;
 use super::head_hint::HeadHint;
 use super::polling_rate::{PollingRate, is_near, list_every};
 use super::takeover_timer::{Advice, TakeoverTimer};
@@ -411,11 +411,15 @@ impl Unanswered {
     }
 
     /// The commit requests that a committer on this node can take from memory.
-    pub(crate) fn landed(&self, node: NodeId) -> Vec<Found> {
+    pub(crate) fn landed(&self, node: NodeId) -> Vec<QueuedRequest> {
         let commit_requests = self.commit_requests.lock();
         let landed = commit_requests.iter().filter(|commit_request| commit_request.has_landed);
         landed
-            .map(|own| Found { node, slot: own.slot, commit_request: own.commit_request.clone() })
+            .map(|own| QueuedRequest {
+                node,
+                slot: own.slot,
+                commit_request: own.commit_request.clone(),
+            })
             .collect()
     }
 }

@@ -17,7 +17,7 @@ use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 
 use super::commit_request::{Operation, Reason, Request};
-use super::draft::Found;
+use super::draft::QueuedRequest;
 use super::writer::Context;
 use crate::data_file::{self, FileBuilder, conform};
 use crate::delta::actions::Add;
@@ -43,7 +43,7 @@ const YOUNG_MS: u64 = 12_000;
 type CommitRequestId = (NodeId, Slot);
 
 /// A commit request, and which of its requests are in a group. The others are not applied.
-pub(crate) type Member = (Found, Vec<bool>);
+pub(crate) type Member = (QueuedRequest, Vec<bool>);
 
 /// What some commit requests come to.
 pub(crate) struct Group {
@@ -68,7 +68,7 @@ pub(super) struct Overlaps<'a> {
     failures: BTreeMap<CommitRequestId, u8>,
 }
 
-fn id(found: &Found) -> CommitRequestId {
+fn id(found: &QueuedRequest) -> CommitRequestId {
     (found.node, found.slot)
 }
 
@@ -84,14 +84,14 @@ impl<'a> Overlaps<'a> {
     }
 
     /// Whether `found` could be in a group.
-    pub(super) fn can_take(&self, found: &Found) -> bool {
+    pub(super) fn can_take(&self, found: &QueuedRequest) -> bool {
         let requests = found.commit_request.requests();
         !requests.is_empty()
             && requests.iter().all(|request| proposal(request).is_some())
             && self.failures.get(&id(found)).is_none_or(|&failures| failures < MOST_ATTEMPTS)
     }
 
-    pub(super) fn is_working_on(&self, found: &Found) -> bool {
+    pub(super) fn is_working_on(&self, found: &QueuedRequest) -> bool {
         self.under_way
             .as_ref()
             .is_some_and(|(commit_requests, _)| commit_requests.contains(&id(found)))
@@ -151,14 +151,14 @@ impl<'a> Overlaps<'a> {
         self.context.ledger.bucket.spawn(discard).detach();
     }
 
-    pub(super) fn forget(&mut self, decided: &[Found]) {
+    pub(super) fn forget(&mut self, decided: &[QueuedRequest]) {
         decided.iter().for_each(|found| _ = self.failures.remove(&id(found)));
     }
 }
 
 /// For each request of a commit request, its rows with each key once and its rule, if it may be applied.
 type Proposals = Vec<Option<(RecordBatch, OnMatch)>>;
-type Prepared = (Found, Proposals);
+type Prepared = (QueuedRequest, Proposals);
 
 async fn resolve(
     searcher: &Searcher,

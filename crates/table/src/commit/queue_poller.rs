@@ -8,7 +8,7 @@
 //! - **Listing.** With many write queues, one LIST is cheaper than a GET for each. If the store is near
 //!   there is time to spare, and only busy write queues are probed at all: the rest come in one burst after
 //!   each listing, which makes one version of them.
-//! - **Doubt.** A listing that lacks a commit request which we have already read is stale. For a while
+//! - **SnapshotCheck.** A listing that lacks a commit request which we have already read is stale. For a while
 //!   after that, and whenever there are too few write queues for a LIST to pay, every write queue is probed.
 //! - **[Wake-up hints](super::wake_hints)** wake write queues that nobody is watching.
 
@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::commit_request::CommitRequest;
-use super::draft::Found;
+use super::draft::QueuedRequest;
 use super::polling_rate::{self, BUSY_GAP, FEW_WRITE_QUEUES, REST_AFTER, is_near};
 use super::post_commit_work::KEPT_FOR;
 use super::wake_hints::Listener;
@@ -58,7 +58,7 @@ struct Shared {
 }
 
 /// A commit request on its way to the committer, and its place in the queue.
-pub(crate) type Queued = (Found, OwnedSemaphorePermit);
+pub(crate) type Queued = (QueuedRequest, OwnedSemaphorePermit);
 
 enum Probed {
     Read(Bytes),
@@ -131,7 +131,7 @@ impl QueuePoller {
     }
 
     /// Passes on a commit request that this node has put in a write queue: its own, or a fence.
-    pub(crate) fn hand_over(&self, Found { node, slot, commit_request }: Found) {
+    pub(crate) fn hand_over(&self, QueuedRequest { node, slot, commit_request }: QueuedRequest) {
         self.write_queues.tell(node, |clues, _| {
             if slot >= clues.next {
                 clues.filled_below = clues.filled_below.max(slot.next());
@@ -351,8 +351,10 @@ impl Shared {
             Probed::HandedOver(commit_request) => commit_request,
         };
         let is_fence = *commit_request == CommitRequest::Fence;
-        let queued =
-            (Found { node, slot, commit_request }, room.expect("the semaphore is never closed"));
+        let queued = (
+            QueuedRequest { node, slot, commit_request },
+            room.expect("the semaphore is never closed"),
+        );
         self.found.send(queued).is_ok() && !is_fence
     }
 

@@ -12,7 +12,7 @@ use apiary_bucket::{Moment, Slot, Task};
 use apiary_swarm::NodeId;
 
 use super::commit_request::{Operation, Reason, Request};
-use super::draft::Found;
+use super::draft::QueuedRequest;
 use super::writer::Context;
 use crate::ledger::{Entry, Outcome, State};
 use crate::table::Common;
@@ -56,9 +56,13 @@ impl<'a> RangeFetcher<'a> {
 
     /// What is known of the files near `commit_requests`. Those that [had better wait](Self::holds_back) for more
     /// have their fetches under way.
-    pub(super) fn prepare(&mut self, state: &State, commit_requests: &VecDeque<Found>) -> Nearby {
+    pub(super) fn prepare(
+        &mut self,
+        state: &State,
+        commit_requests: &VecDeque<QueuedRequest>,
+    ) -> Nearby {
         let Context { ledger, common, .. } = self.context;
-        let checks = |found: &Found| {
+        let checks = |found: &QueuedRequest| {
             Vec::from_iter(
                 found.commit_request.requests().iter().filter_map(|it| it.key_check.clone()),
             )
@@ -95,7 +99,7 @@ impl<'a> RangeFetcher<'a> {
         nearby
     }
 
-    pub(super) fn holds_back(&self, found: &Found) -> bool {
+    pub(super) fn holds_back(&self, found: &QueuedRequest) -> bool {
         let (env, since) =
             (self.context.ledger.bucket.env(), self.waiting_since.get(&(found.node, found.slot)));
         since.is_some_and(|&since| env.since(since) < self.longest_wait())
@@ -105,7 +109,7 @@ impl<'a> RangeFetcher<'a> {
     pub(super) async fn unique_key(
         &self,
         state: &State,
-        commit_requests: &VecDeque<Found>,
+        commit_requests: &VecDeque<QueuedRequest>,
     ) -> Option<RowKey> {
         let mut requests = commit_requests.iter().flat_map(|found| found.commit_request.requests());
         let (keyed, check) = requests.find_map(|request| match &request.operation {
@@ -129,7 +133,12 @@ impl<'a> RangeFetcher<'a> {
     }
 
     /// Takes note of the files that `entry` has added for `commit_requests`, where their requests tell their ranges.
-    pub(super) fn learn(&mut self, state: &State, entry: &Entry, commit_requests: &[Found]) {
+    pub(super) fn learn(
+        &mut self,
+        state: &State,
+        entry: &Entry,
+        commit_requests: &[QueuedRequest],
+    ) {
         let Some(key) = state.definition.as_ref().and_then(|table| table.row_key()) else { return };
         for commit_result in &entry.commit_results {
             let commit_request = commit_requests

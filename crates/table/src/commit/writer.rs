@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 
 use super::commit_request::{CommitRequest, Request};
-use super::draft::Found;
+use super::draft::QueuedRequest;
 use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::head_hint::HeadHint;
 use super::polling_rate::PollingRate;
@@ -75,8 +75,8 @@ pub(crate) struct Context {
     /// The table as last seen. It may since have been dropped.
     definition: Mutex<Option<Arc<Definition>>>,
     /// The channel to this node's own committer, which is open only while that is running.
-    to_committer: Mutex<Option<mpsc::UnboundedSender<Found>>>,
-    stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<Found>>,
+    to_committer: Mutex<Option<mpsc::UnboundedSender<QueuedRequest>>>,
+    stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<QueuedRequest>>,
     wins: mpsc::UnboundedSender<Won>,
     ringing: Mutex<BTreeMap<NodeId, Task<()>>>,
     /// The damage that last kept this node from following or extending the ledger, and when that attempt began.
@@ -372,7 +372,7 @@ impl Context {
         if let Some(posted) = self.unanswered.commit_requests.lock().back_mut() {
             posted.has_landed = true;
         }
-        self.hand_over(Found { node, slot, commit_request });
+        self.hand_over(QueuedRequest { node, slot, commit_request });
         self.unanswered.news.notify_one();
         Ok(())
     }
@@ -412,7 +412,7 @@ impl Context {
     }
 
     /// Gives a commit request that is in its slot to the committer on this node, if there is one.
-    pub(crate) fn hand_over(&self, found: Found) {
+    pub(crate) fn hand_over(&self, found: QueuedRequest) {
         if let Some(committer) = &*self.to_committer.lock() {
             committer.send(found).ok();
         }
@@ -426,7 +426,7 @@ impl Context {
 
     async fn commit_when_asked(
         &self,
-        mut stints: mpsc::UnboundedReceiver<mpsc::UnboundedReceiver<Found>>,
+        mut stints: mpsc::UnboundedReceiver<mpsc::UnboundedReceiver<QueuedRequest>>,
     ) {
         while let Some(own_commit_requests) = stints.recv().await {
             let began = self.ledger.bucket.env().now();

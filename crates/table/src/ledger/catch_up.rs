@@ -7,7 +7,7 @@
 //!    The first empty slot is the end. That GET was sent after the question was asked, so the state has every
 //!    write that was acknowledged before it, on any node.
 //! 3. It reads the floor. That must come after the empty slot, which might otherwise have been deleted in
-//!    between, so a query runs meanwhile and holds its rows back until the [`Doubt`] is settled.
+//!    between, so a query runs meanwhile and holds its rows back until the [`SnapshotCheck`] is settled.
 //!
 //! The guesses of how many versions were missed decide only what is asked for, and never where the end is.
 
@@ -49,11 +49,11 @@ const READINGS_PER_ROUND_TRIP: u32 = 8;
 /// passed.
 #[must_use]
 #[derive(Debug, Clone)]
-pub struct Doubt(Option<Shared<BoxFuture<'static, Result<bool>>>>);
+pub struct SnapshotCheck(Option<Shared<BoxFuture<'static, Result<bool>>>>);
 
-impl Doubt {
+impl SnapshotCheck {
     /// Waits for the check, and returns true if the snapshot is valid.
-    pub async fn is_unfounded(self) -> Result<bool> {
+    pub async fn passes(self) -> Result<bool> {
         match self.0 {
             Some(check) => check.await,
             None => Ok(true),
@@ -118,7 +118,7 @@ pub(super) struct SharedReadings {
     began_at: Option<Moment>,
 }
 
-type Likely = (Arc<State>, Doubt);
+type Likely = (Arc<State>, SnapshotCheck);
 
 impl Ledger {
     /// A state with every version that was committed before the call.
@@ -127,7 +127,7 @@ impl Ledger {
     }
 
     /// Like `latest`, with a [thorough](Care::Thorough) look for lost versions.
-    pub(crate) async fn surely_latest(&self) -> Result<Arc<State>> {
+    pub(crate) async fn latest_checked_thoroughly(&self) -> Result<Arc<State>> {
         self.read_to_end(Care::Thorough).await
     }
 
@@ -154,7 +154,7 @@ impl Ledger {
 
     /// [`Ledger::partial_latest`] one round trip sooner, with the floor's check under way. Before the versions
     /// are asked for, `prefetcher` is told of the small files that the state is likely to have gained.
-    pub(crate) async fn likely_latest(
+    pub(crate) async fn latest_with_pending_check(
         self: &Arc<Self>,
         prefetcher: Option<Arc<dyn Prefetcher>>,
     ) -> Result<Likely> {
@@ -220,7 +220,7 @@ impl Ledger {
             });
             check.boxed().shared()
         });
-        Ok((state, Doubt(check)))
+        Ok((state, SnapshotCheck(check)))
     }
 
     /// Reads to the end from `start`, and tells `prefetcher` of the new files that are not among those `seen`.

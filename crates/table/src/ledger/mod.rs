@@ -37,7 +37,7 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::catch_up::Doubt;
+pub use self::catch_up::SnapshotCheck;
 use self::catch_up::{Known, SharedReadings};
 pub(crate) use self::change::Change;
 pub(crate) use self::entry::{CommitResult, Damage, Entry, OperationName, Outcome, Stamp};

@@ -4,7 +4,7 @@
 //! [*header*](super::header_page) for each manifest beyond the newest [`RECENT_FILES`], with its range of paths and of times. That is
 //! enough to apply a version that leaves its files alone, and for a query to pass over it.
 //!
-//! A state may therefore be *partial*. Only [`Ledger::partial_latest`] and [`Ledger::likely_latest`] give such a state,
+//! A state may therefore be *partial*. Only [`Ledger::partial_latest`] and [`Ledger::latest_with_pending_check`] give such a state,
 //! and whoever reads its files must first fetch their manifests. A [`Snapshot`](crate::Snapshot) does that by itself.
 //!
 //! No file has been added or removed within the range of an unfetched manifest. Its entries are thus exactly the

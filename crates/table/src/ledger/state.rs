@@ -116,7 +116,7 @@ impl State {
 
     /// Whether the file or run of keys with this name has a base version below the watermark, and
     /// so may no longer be added to the table.
-    pub(crate) fn condemns(&self, name: &str) -> bool {
+    pub(crate) fn is_below_watermark(&self, name: &str) -> bool {
         leading_version(name).is_some_and(|base_version| base_version < self.watermark)
     }
 
@@ -178,7 +178,7 @@ impl State {
             state.pace = (self.pace * 7 + gap.min(self.pace * 8).min(HOUR)) / 8;
         }
         for change in &entry.changes {
-            if let Some(name) = self.newcomers(change).find(|name| self.condemns(name)) {
+            if let Some(name) = self.newcomers(change).find(|name| self.is_below_watermark(name)) {
                 return Err(damaged(format!("it adds {name}, which is from before the watermark")));
             }
             state.apply(change.clone()).map_err(|error| damaged(error.to_string()))?;

@@ -362,7 +362,7 @@ impl Transaction {
         let mut held = held.clone();
         self.follow_replaced(&mut held, latest).await?;
         held.follow_definition(latest)?;
-        if held.files().any(|file| latest.condemns(&file.path)) {
+        if held.files().any(|file| latest.is_below_watermark(&file.path)) {
             return Err(Error::Condemned(held.name));
         }
         self.relocate(&mut held, latest).await?;
@@ -370,7 +370,7 @@ impl Transaction {
     }
 
     async fn latest(&self, name: &TableName) -> Result<Arc<State>> {
-        self.0.tables.table(name).ledger.surely_latest().await
+        self.0.tables.table(name).ledger.latest_checked_thoroughly().await
     }
 
     fn held(&self, name: &TableName) -> Option<Arc<Held>> {

@@ -114,7 +114,8 @@ impl Conversion<'_> {
     async fn round(&mut self) -> Result<Option<Version>> {
         let Conversion { table, first, .. } = *self;
         let (env, id) = (table.ledger.bucket.env(), first.definition().id);
-        let (began, snapshot) = (env.now(), Snapshot::new(table.ledger.surely_latest().await?)?);
+        let (began, snapshot) =
+            (env.now(), Snapshot::new(table.ledger.latest_checked_thoroughly().await?)?);
         if snapshot.definition().id != id {
             return Err(snapshot.state().why_not(id));
         }

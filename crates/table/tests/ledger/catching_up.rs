@@ -48,7 +48,7 @@ async fn ask(node: &Node) -> Result<(Snapshot, u32, u64)> {
     let (asked, gets) = (bucket.env().now(), bucket.usage().gets);
     let (snapshot, doubt) = node.tables.likely_snapshot(&readings()).await?;
     let rounds = bucket.env().since(asked).div_duration_f64(ROUND_TRIP).round() as u32;
-    assert!(doubt.is_unfounded().await?);
+    assert!(doubt.passes().await?);
     assert!(bucket.env().since(asked) < ROUND_TRIP * rounds + ROUND_TRIP * 3 / 2);
     Ok((snapshot, rounds, bucket.usage().gets - gets))
 }

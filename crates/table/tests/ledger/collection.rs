@@ -511,12 +511,12 @@ async fn a_likely_snapshot_that_was_read_below_the_floor_is_found_out() -> Resul
         reader.link.resume();
     });
     let (stale, doubt) = likely?;
-    assert_eq!((stale.version(), doubt.is_unfounded().await?), (known, false));
+    assert_eq!((stale.version(), doubt.passes().await?), (known, false));
 
     assert_eq!(reader.read().await?, batches(0..4));
     writer.write(4).await?;
     let (fresh, doubt) = reader.tables.likely_snapshot(&table).await?;
-    assert!(doubt.is_unfounded().await?);
+    assert!(doubt.passes().await?);
     assert_eq!(reader.read_snapshot(&fresh).await?, batches(0..5));
     Ok(())
 }

@@ -110,7 +110,7 @@ async fn a_warm_reader_finds_a_short_hole_at_once_and_a_long_one_within_seconds(
         match nodes[1].tables.likely_snapshot(&readings()).await {
             // A reader that has been refused for so long checks before it answers.
             Err(error) if wait == 10 => assert_names::<()>(Err(error), &version(10)),
-            likely => assert!(!likely?.1.is_unfounded().await?),
+            likely => assert!(!likely?.1.passes().await?),
         }
     }
     Ok(())
@@ -539,7 +539,7 @@ async fn a_long_hole_is_found_at_once_and_is_not_filled() -> Result<()> {
     for (profile, end) in holes {
         let (_store, reader) = before_a_hole(profile.clone(), 10..end).await?;
         let (_, doubt) = reader.tables.likely_snapshot(&readings()).await?;
-        assert!(!doubt.is_unfounded().await?, "up to {end}");
+        assert!(!doubt.passes().await?, "up to {end}");
         assert_names(reader.read().await, &version(10));
 
         let (store, writer) = before_a_hole(profile, 10..end).await?;

@@ -14,7 +14,7 @@ use stateright::{Model, Property};
 
 use super::{assert_breaks, assert_sound, node};
 use crate::commit::commit_request::{CommitRequest, Operation, Reason, Request};
-use crate::commit::draft::{Draft, Found};
+use crate::commit::draft::{Draft, QueuedRequest};
 use crate::delta::actions::Add;
 use crate::ledger::{Change, Outcome, Stamp, State};
 use crate::upsert::check::{KeyCheck, Nearby};
@@ -214,7 +214,7 @@ impl Keyed {
                 base_version: state.next,
                 requests: vec![request.clone()],
             };
-            let found = Found {
+            let found = QueuedRequest {
                 node: node(write_queue),
                 slot: Slot::FIRST,
                 commit_request: Arc::new(commit_request),

@@ -29,7 +29,7 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use twox_hash::XxHash64;
 
 use super::commit_request::{CommitRequest, Request};
-use super::draft::{Draft, Found};
+use super::draft::{Draft, QueuedRequest};
 use crate::ledger::{Entry, Stamp, State};
 use crate::{Definition, Result, TableName, Version};
 
@@ -67,7 +67,7 @@ impl Replica {
     }
 
     /// The state after the version that `committer` would make of `commit_requests`.
-    fn commit(&self, committer: NodeId, commit_requests: &[Found]) -> Result<Replica> {
+    fn commit(&self, committer: NodeId, commit_requests: &[QueuedRequest]) -> Result<Replica> {
         let keys = self.state.recent_keys.values().flat_map(|keys| keys.iter());
         let keys = keys.map(|used| (used.key.name, *used)).collect();
         let mut draft = Draft::new(&self.state, Stamp { committer, at_ms: 0 }, keys);
@@ -83,10 +83,14 @@ impl Replica {
     }
 
     /// A commit request for `request`, at the front of the write queue of a `node` that is never fenced.
-    fn commit_request(&self, node: NodeId, request: Request) -> Found {
+    fn commit_request(&self, node: NodeId, request: Request) -> QueuedRequest {
         let commit_request =
             CommitRequest::Requests { base_version: self.state.next, requests: vec![request] };
-        Found { node, slot: self.write_queue(node), commit_request: Arc::new(commit_request) }
+        QueuedRequest {
+            node,
+            slot: self.write_queue(node),
+            commit_request: Arc::new(commit_request),
+        }
     }
 
     fn write_queue(&self, node: NodeId) -> Slot {

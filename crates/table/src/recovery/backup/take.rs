@@ -120,7 +120,7 @@ impl Archive {
         let mut waiting = VecDeque::from_iter(names.iter().map(|name| (name, true)));
         while let Some((name, may_wait)) = waiting.pop_front() {
             let ledger = Ledger::new(copier.careful.clone(), name.clone());
-            let state = ledger.surely_latest().await?;
+            let state = ledger.latest_checked_thoroughly().await?;
             if may_wait && state.definition.as_ref().is_some_and(|it| it.materialized().is_some()) {
                 waiting.push_back((name, false));
                 continue;

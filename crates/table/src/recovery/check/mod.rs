@@ -184,7 +184,7 @@ impl Check {
             let commit_request = CommitRequest::decode(&line.key, &object.bytes);
             for file in commit_request.requests().iter().flat_map(|request| request.files()) {
                 let key = table.file_key(&file.path);
-                if !self.replay.state.condemns(&key) && !bucket.has(&key).await? {
+                if !self.replay.state.is_below_watermark(&key) && !bucket.has(&key).await? {
                     return Ok(Some((line.key, Some(key))));
                 }
             }

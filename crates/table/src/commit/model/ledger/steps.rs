@@ -12,7 +12,7 @@ use crate::collect::is_spent;
 use crate::commit::HeadHint;
 use crate::commit::commit_request::{CommitRequest, Operation, Request};
 use crate::commit::committer::FenceStatus;
-use crate::commit::draft::Found;
+use crate::commit::draft::QueuedRequest;
 use crate::commit::model::Replica;
 use crate::delta::actions::Add;
 use crate::name::Origin;
@@ -405,7 +405,7 @@ impl Ledger {
 /// `Committer::commit`, where the claim wins. Returns the committer's new state.
 fn commit(world: &mut World, node: NodeId, base: &Replica, load: Load) -> Option<Replica> {
     let slots = (base.write_queue(writer_node()).0..).map(Slot);
-    let write_queue = slots.zip(load.write_queue).map(|(slot, content)| Found {
+    let write_queue = slots.zip(load.write_queue).map(|(slot, content)| QueuedRequest {
         node: writer_node(),
         slot,
         commit_request: Arc::new(world.commit_request(slot, content)),
