@@ -46,9 +46,11 @@ pub struct Pack<M> {
     stem: String,
     /// When it was made, by the store's clock.
     made_ms: i64,
-    /// What [identifies](apiary_table::Checksums::identify) each part.
+    /// What [identifies](apiary_table::Checksums::identify) each part. The first release kept none.
+    #[serde(default)]
     checksums: Vec<Option<u32>>,
     /// The length of the tail of each part, or 0 if the part is read whole.
+    #[serde(default)]
     tail_bytes: Vec<u32>,
     /// What its parts hold.
     pub manifest: M,
@@ -173,7 +175,6 @@ fn part_key(stem: &str, part: usize) -> String {
     format!("{stem}.{part}.parquet")
 }
 
-/// Format 1 had an index of another form here. That reads as damaged, so its packs are made again.
 fn index_key(table: &TableName) -> String {
     format!("{}/index.1", folder(table))
 }

@@ -130,7 +130,22 @@ impl<M: Manifest> Index<M> {
 
     /// The index in `object`, unless that is damaged.
     pub fn decode(object: &[u8]) -> Option<Self> {
-        Index::default().updated_by(object)
+        Index::default().updated_by(object).or_else(|| Index::of_format_1(object))
+    }
+
+    /// Format 1 stored the whole index as one frame, without its length. Its first release kept no checksums of packs.
+    /// Such a pack could hold another's bytes, so it is left out, and made again.
+    fn of_format_1(object: &[u8]) -> Option<Self> {
+        let (hash, body) = object.split_first_chunk()?;
+        let mut index: Self = contents_of(hash, body)?;
+        index.0.retain(|pack| pack.with_all_below().into_iter().all(|it| !it.checksums.is_empty()));
+        index.has_each_file_once().then_some(index)
+    }
+
+    /// A name that is there twice would miscount that file's rows.
+    fn has_each_file_once(&self) -> bool {
+        let mut seen = BTreeSet::new();
+        self.0.iter().flat_map(Pack::files).all(|key| seen.insert(key))
     }
 
     /// The index whose object begins with `start`, if that describes all the packs which this one lacks.
@@ -141,10 +156,7 @@ impl<M: Manifest> Index<M> {
         let known = self.by_stem();
         let tops = tops.iter().map(|stem| assemble(stem, &mut records, &known));
         let index = Index(tops.collect::<Option<_>>()?);
-        // A name that is there twice would miscount that file's rows.
-        let mut seen = BTreeSet::new();
-        let is_sound = index.0.iter().flat_map(Pack::files).all(|key| seen.insert(key));
-        (is_sound && index.nesting() == nesting).then_some(index)
+        (index.has_each_file_once() && index.nesting() == nesting).then_some(index)
     }
 
     /// A hash of which packs there are, and of what each has as its members.
@@ -201,9 +213,13 @@ fn next_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (hash, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    *bytes = rest;
+    contents_of(hash, body)
+}
+
+fn contents_of<T: DeserializeOwned>(hash: &[u8; blake3::OUT_LEN], body: &[u8]) -> Option<T> {
     (blake3::hash(body).as_bytes() == hash).then_some(())?;
     let (decoder, mut json) = (zstd::Decoder::with_buffer(body).ok()?, Vec::new());
     decoder.take(MOST_FRAME_BYTES).read_to_end(&mut json).ok()?;
-    *bytes = rest;
     serde_json::from_slice(&json).ok()
 }
