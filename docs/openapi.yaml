@@ -510,9 +510,9 @@ components:
         key_prefix: {type: string, description: "Each batch's Idempotency-Key is this, a hyphen and its number."}
         batch_bytes: {type: integer}
         is_bulk: {type: boolean, description: Whether the file is cut between its row groups.}
-        batches: {type: integer, description: How many are known to be committed.}
+        batches: {type: integer, description: How many are known to be committed under those keys.}
         rows: {type: integer}
-        sent_bytes: {type: integer, description: How much of the file those batches took.}
+        sent_bytes: {type: integer, description: How much of the file those rows took.}
         sent_hash: {type: string, description: A hash of that much.}
         version: {type: integer, description: A version that has those rows.}
         is_complete: {type: boolean}

@@ -17,11 +17,11 @@ pub(crate) struct LoadRecord {
     /// Whether it is cut between its row groups, to be sent in bulk.
     #[serde(default)]
     pub(crate) is_bulk: bool,
-    /// How many batches are known to be committed.
+    /// How many batches are known to be committed under those keys.
     pub(crate) batches: u64,
-    /// The rows in those.
+    /// The rows in those, and in the shorter file from which this one went on.
     pub(crate) rows: u64,
-    /// How much of the file those batches took, which is where the next one begins.
+    /// How much of the file those rows took, which is where the next one begins.
     #[serde(default)]
     pub(crate) sent_bytes: u64,
     /// A hash of that much, by which a file that has grown or been mended is seen to begin with it.
@@ -35,6 +35,11 @@ pub(crate) struct LoadRecord {
 }
 
 impl LoadRecord {
+    /// Whether any of the file is known to be committed.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.batches > 0 || self.rows > 0
+    }
+
     /// Counts the next batch, whose `rows` were committed in `version`.
     pub(crate) fn add(&mut self, rows: u64, version: u64) {
         self.batches += 1;

@@ -424,6 +424,21 @@ async fn large_parquet_files_go_through_all_nodes_and_each_row_counts_once() {
 }
 
 #[tokio::test]
+async fn a_file_that_was_loaded_in_bulk_is_refused_once_it_has_grown() {
+    let (rig, load) = (rig(1).await, ["load", "t.parquet"]);
+    let path = rig.dir().join("t.parquet");
+    write_noisy_parquet(&path, (0..40_000).map(Some));
+    run(&rig, &load).await.unwrap();
+    assert!(run(&rig, &load).await.unwrap().contains("Skipped 1 file"));
+    write_noisy_parquet(&path, (0..42_000).map(Some));
+    for _ in 0..2 {
+        let error = run(&rig, &load).await.unwrap_err();
+        assert!(error.contains("has been edited since 40,000 rows"), "{error}");
+    }
+    assert_eq!(tally(&rig.client()).await, tally_of(40_000));
+}
+
+#[tokio::test]
 async fn a_large_parquet_file_with_a_bad_row_stops_there_and_can_be_mended() {
     let (rig, load) = (rig(2).await, ["load", "t.parquet", "--batch-size", "4MiB"]);
     let path = rig.dir().join("t.parquet");

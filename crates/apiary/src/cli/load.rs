@@ -246,7 +246,7 @@ impl Load<'_> {
         }
 
         if let Some(hash) = hash.filter(|_| record.is_bulk) {
-            return self.begin_bulk((source, hash), record).await;
+            return self.begin_bulk((source, hash), record, places).await;
         }
 
         self.finish_all_but(0).await?;
@@ -274,6 +274,7 @@ impl Load<'_> {
         &mut self,
         (source, hash): (&Source, &str),
         record: LoadRecord,
+        places: Vec<String>,
     ) -> Result<()> {
         self.finish_all_but(self.client.node_count()).await?;
         let (path, table) = (source.input.path.clone(), source.table.clone());
@@ -282,7 +283,8 @@ impl Load<'_> {
         let send = async move {
             let open = move || BulkFile::open(path, &own_hash, record.batch_bytes);
             let file = Arc::new(tokio::task::spawn_blocking(open).await??);
-            bulk.send((file, table.as_str()), record, |ack| totals.lock().count(ack)).await
+            bulk.send((file, table.as_str()), (record, &places), |ack| totals.lock().count(ack))
+                .await
         };
         let task = self.client.env().spawn(async move { send.await.context(name) });
         self.under_way.push_back((hash.to_owned(), task));

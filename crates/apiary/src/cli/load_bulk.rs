@@ -143,10 +143,11 @@ impl BulkSender {
     }
 
     /// Sends the batches of `file` that `record` does not count, and shows each acknowledgement to `count`.
+    /// Progress is noted under each of `places`.
     pub(super) async fn send(
         &self,
         (file, table): (Arc<BulkFile>, &str),
-        mut record: LoadRecord,
+        (mut record, places): (LoadRecord, &[String]),
         count: impl Fn(&Ack),
     ) -> Result<()> {
         let (all, prefix) = (file.batches.len(), record.key_prefix.clone());
@@ -159,7 +160,7 @@ impl BulkSender {
                 count(&ack);
                 record.add(ack.rows, ack.version);
                 record.is_complete = record.batches == all as u64;
-                load_history::note(&self.client, (table, &file.hash), &record).await?;
+                load_history::note(&self.client, (table, places), &record).await?;
             }
         }
         Ok(())

@@ -1,15 +1,18 @@
 //! What a table remembers of earlier loads, and so how much of a file is still to be sent.
 //!
 //! Each file has a [`LoadRecord`] under the hash of its contents. The record is also kept under the hash of the
-//! file's *opening*, which is its header and first row. A file that has grown or been mended finds it there.
+//! file's *opening*, which is its header and first row, and under that of its opening and its name. A file that has
+//! grown or been mended finds it there: by the first if it has been renamed, and by the second if another file opens alike.
 //! A table has one more record, whose version is the last at which a load found the table empty.
 
 use std::collections::BTreeSet;
 use std::iter::Fuse;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::AsArray;
 use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader::StreamReader;
+use arrow::util::display::array_value_to_string;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use reqwest::Method;
@@ -58,42 +61,95 @@ impl History {
         let opened = file.clone();
         let opening =
             tokio::task::spawn_blocking(move || opening_hash(&opened.0, &opened.1)).await?;
-        let mut places = Vec::from_iter([hash.to_owned()].into_iter().chain(opening.clone()));
+        let named = opening.as_deref().map(|opening| hash_with_name(opening, &fresh.file));
+        let places = Vec::from_iter(
+            [hash.to_owned()].into_iter().chain(opening.clone()).chain(named.clone()),
+        );
         if again {
             return self.note(&places, &fresh).await.map(|()| (fresh, places));
         }
-        let is_repeat = !self.seen.insert(hash.to_owned());
-        let earlier = match &opening {
-            Some(opening) => Some(self.claim(opening, &fresh).await?),
-            None => None,
-        };
-        let earlier = earlier.filter(|it| !self.is_gone(it)).unwrap_or_else(|| fresh.clone());
-        let continued = continuing(&earlier, file, &fresh).await?;
-        let mut record = self.claim(hash, continued.as_ref().unwrap_or(&fresh)).await?;
-        if !is_repeat && record.key_prefix != fresh.key_prefix {
-            // If the contents had another place under this id, the files have changed, and the keys will show it.
-            let has_moved = record.is_complete && (has_one_id(&record, &fresh) || record.rows == 0);
-            if has_moved || self.is_gone(&record) {
-                record = fresh.clone();
+        let (alike, namesake) = tokio::try_join!(
+            self.earlier(opening.as_deref(), &fresh),
+            self.earlier(named.as_deref(), &fresh),
+        )?;
+        let mut continued = continuing(&namesake, file.clone(), &fresh).await?;
+        let differs = continued.is_none() && namesake.has_begun();
+        let progress = |it: &LoadRecord| (it.sent_bytes, !it.is_complete);
+        if !differs && progress(&alike) > progress(&namesake) {
+            continued = continuing(&alike, file, &fresh).await?.or(continued);
+        }
+        let is_under_this_id = namesake.key_prefix == fresh.key_prefix;
+        let must_be_known = differs && (is_under_this_id || !self.has_primary_key().await?);
+        let start = match continued {
+            Some(continued) => continued,
+            // A refused file keeps the record that it claims, so that must name keys which no other file uses.
+            None if must_be_known => {
+                LoadRecord { key_prefix: self.client.fresh_id(), ..fresh.clone() }
             }
+            None => fresh.clone(),
+        };
+        let record = self.record_of_contents(hash, start, &fresh).await?;
+        if must_be_known && !record.is_complete && !is_one_load(&record, &namesake) {
+            ensure!(
+                !is_under_this_id,
+                "this --id was already used for other contents of it, so nothing was sent. If it has \
+                 only grown, load it without --id"
+            );
+            bail!(
+                "it has been edited since {} of it went into {}, so nothing was sent. Delete those and give \
+                 --again, or give the table a primary key",
+                super::count(namesake.rows, "row"),
+                self.table
+            );
         }
-        // Under the earlier load's id, the keys show what has changed.
-        let differs = continued.is_none() && earlier.rows > 0;
-        if differs && earlier.key_prefix == fresh.key_prefix {
-            places.truncate(1);
-            return Ok((record, places));
+        if record.rows > 0 && record.batches == 0 {
+            // The file may grow again before its next batch is noted, and must then find that batch's key.
+            self.note(&places, &record).await?;
+        } else if record.rows > namesake.rows {
+            // The copy of a loaded file sends nothing, but may grow later.
+            self.note(named.as_slice(), &record).await?;
         }
-        ensure!(
-            !differs
-                || earlier.file != fresh.file
-                || record.batches > 0
-                || self.has_primary_key().await?,
-            "it has been edited since {} of it went into {}, so nothing was sent. Delete those and give \
-             --again, or give the table a primary key",
-            super::count(earlier.rows, "row"),
-            self.table
-        );
         Ok((record, places))
+    }
+
+    /// The record under `place` if the table still has its rows, or else `fresh`.
+    async fn earlier(&self, place: Option<&str>, fresh: &LoadRecord) -> Result<LoadRecord> {
+        let Some(place) = place else { return Ok(fresh.clone()) };
+        let record = self.claim(place, fresh).await?;
+        Ok(if self.is_gone(&record) { fresh.clone() } else { record })
+    }
+
+    /// The record of the contents that have `hash`, which is `start` unless an earlier one still counts.
+    async fn record_of_contents(
+        &mut self,
+        hash: &str,
+        start: LoadRecord,
+        fresh: &LoadRecord,
+    ) -> Result<LoadRecord> {
+        let is_repeat = !self.seen.insert(hash.to_owned());
+        let record = self.claim(hash, &start).await?;
+        if !record.is_complete && record.sent_bytes < start.sent_bytes {
+            // These contents were refused or broke off, and the table has more of them than their record says.
+            // New keys are made from that record, so that two loads at once agree on them.
+            let key_prefix = if start.batches > 0 || start.key_prefix != fresh.key_prefix {
+                start.key_prefix
+            } else if record.has_begun() {
+                format!("{}-from{}", record.key_prefix, start.sent_bytes)
+            } else {
+                // Its first batch may have been committed, which that batch's key will show.
+                record.key_prefix
+            };
+            return Ok(LoadRecord { key_prefix, ..start });
+        }
+        if is_repeat || record.key_prefix == fresh.key_prefix {
+            return Ok(record);
+        }
+        if self.is_gone(&record) {
+            return Ok(start);
+        }
+        // If the contents had another place under this id, the files have changed, and the keys will show it.
+        let has_moved = record.is_complete && (has_one_id(&record, fresh) || record.rows == 0);
+        Ok(if has_moved { fresh.clone() } else { record })
     }
 
     /// The record under `hash`, which is `first` unless there was one.
@@ -117,8 +173,7 @@ impl History {
 
     /// Replaces the record under each of `places`.
     pub(super) async fn note(&self, places: &[String], record: &LoadRecord) -> Result<()> {
-        let notes = places.iter().map(|hash| note(&self.client, (&self.table, hash), record));
-        try_join_all(notes).await.map(drop)
+        note(&self.client, (&self.table, places), record).await
     }
 }
 
@@ -127,13 +182,38 @@ fn has_one_id(one: &LoadRecord, other: &LoadRecord) -> bool {
     one == other
 }
 
+/// Whether two records are notes of one load of the same contents. Batch 0 of a load in bulk names its contents.
+fn is_one_load(one: &LoadRecord, other: &LoadRecord) -> bool {
+    one.key_prefix == other.key_prefix
+        && if one.is_bulk {
+            other.is_bulk
+        } else {
+            one.has_begun() && one.sent_hash == other.sent_hash
+        }
+}
+
+fn hash_with_name(opening: &str, name: &str) -> String {
+    let mut hasher = blake3::Hasher::new_derive_key("the opening and the name of a file");
+    hasher.update(opening.as_bytes()).update(name.as_bytes()).finalize().to_string()
+}
+
 /// `None` if the file has no row, or cannot be read, which its load will report.
 fn opening_hash(file: &Input, table: &SchemaRef) -> Option<String> {
     let mut parts = split::parts(file, table, 1, &ProgressBar::hidden()).ok()?;
     // The first part of a CSV is then its header, which the second repeats.
-    let opening = parts.nth(usize::from(file.format == Format::Csv))?.ok()?.body;
+    let opening = parts.nth(usize::from(file.format == Format::Csv))?.ok()?;
     let mut hasher = blake3::Hasher::new_derive_key("the opening of a file");
-    Some(hasher.update(opening.trim_ascii_end()).finalize().to_string())
+    if opening.format == Format::Arrow {
+        // Even the smallest part of a columnar file has many rows.
+        let rows = StreamReader::try_new(&opening.body[..], None).ok()?.next()?.ok()?;
+        for (field, column) in rows.schema().fields().iter().zip(rows.columns()) {
+            let value = array_value_to_string(column, 0).unwrap_or_default();
+            hasher.update(format!("{:?}", (field.name(), value)).as_bytes());
+        }
+    } else {
+        hasher.update(opening.body.trim_ascii_end());
+    }
+    Some(hasher.finalize().to_string())
 }
 
 /// The record that goes on from `earlier`, if `file` begins with what that has sent.
@@ -150,8 +230,10 @@ async fn continuing(
         return Ok(None);
     }
     // A load that was cut short may have committed one more batch than it noted, which only its key can show.
-    let key_prefix = if earlier.is_complete { fresh } else { earlier }.key_prefix.clone();
-    let record = LoadRecord { key_prefix, is_complete: false, ..earlier.clone() };
+    // A new id counts its batches from 0, so that no other file can take this one's place under it unnoticed.
+    let LoadRecord { key_prefix, batches, .. } =
+        if earlier.is_complete { fresh } else { earlier }.clone();
+    let record = LoadRecord { key_prefix, batches, is_complete: false, ..earlier.clone() };
     let check = move || {
         let unsent = Unsent::after(&record, &file, &table, &ProgressBar::hidden());
         unsent.is_ok_and(|it| it.is_some()).then_some(record)
@@ -204,8 +286,13 @@ impl Unsent {
     }
 }
 
-/// Replaces the record of a `file`, which is named by its table and its hash.
-pub(super) async fn note(client: &Client, file: (&str, &str), record: &LoadRecord) -> Result<()> {
-    let noted = client.record_load(Method::PUT, file, record).await;
+/// Replaces the record of a file of `table` under each of `places`.
+pub(super) async fn note(
+    client: &Client,
+    (table, places): (&str, &[String]),
+    record: &LoadRecord,
+) -> Result<()> {
+    let notes = places.iter().map(|hash| client.record_load(Method::PUT, (table, hash), record));
+    let noted = try_join_all(notes).await;
     noted.map(drop).context("cannot record the load's progress")
 }

@@ -18,6 +18,7 @@ import time
 import unittest
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from email.message import Message
 from pathlib import Path
 from unittest import mock
 
@@ -62,7 +63,7 @@ def arrow_stream(table):
 
 
 @contextlib.contextmanager
-def gateway(answer, refuses=lambda headers: False):
+def gateway(answer, refuses=lambda headers: False, takes_put=False):
     """The address of a server that has a node answer each POST, and sends whatever bytes `answer` makes of the body."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -72,7 +73,10 @@ def gateway(answer, refuses=lambda headers: False):
                 self.wfile.write(b"HTTP/1.0 403 Forbidden\r\n\r\n")
                 return
             headers = {name: value for name, value in self.headers.items() if name.lower() != "accept-encoding"}
-            self.wfile.write(answer(call(URLS[0] + self.path, body, headers=headers)[1]))
+            self.wfile.write(answer(call(URLS[0] + self.path, body, headers=headers, method=self.command)[1]))
+
+        if takes_put:
+            do_PUT = do_POST
 
         def do_GET(self):
             self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n{}")
@@ -325,6 +329,81 @@ class Commands(WithFiles):
         self.assertEqual(column("SELECT x FROM edited_by_key ORDER BY k"), [1, 25])
         self.succeed("load", "edited.csv", "--again")
         self.assertEqual(column("SELECT x FROM edited ORDER BY x"), [1, 1, 2, 25])
+
+    def log(self, name: str, *numbers: int) -> str:
+        """Writes a CSV file of these values of x, and returns its name."""
+        (self.folder / name).write_text("".join(f"{line}\n" for line in ("x", *numbers)))
+        return name
+
+    def test_a_file_that_grows_again_under_one_id_is_refused_and_then_loaded_without_it(self) -> None:
+        sql("CREATE TABLE regrown (x INT)")
+        self.succeed("load", self.log("regrown.csv", 1))
+        for _ in range(2):
+            self.succeed("load", self.log("regrown.csv", 1, 2), "--id", "regrown")
+        for _ in range(2):
+            self.fail_with("already used", "load", self.log("regrown.csv", 1, 2, 3), "--id", "regrown")
+        self.assertEqual(column("SELECT x FROM regrown ORDER BY x"), [1, 2])
+        self.succeed("load", "regrown.csv")
+        self.assertEqual(column("SELECT x FROM regrown ORDER BY x"), [1, 2, 3])
+
+    def test_an_id_that_continued_a_file_is_refused_for_another_in_its_place(self) -> None:
+        sql("CREATE TABLE swapped (x INT)")
+        self.succeed("load", "-t", "swapped", self.log("a.csv", 1))
+        load = ["load", "-t", "swapped", "--id", "swapped"]
+        self.succeed(*load, self.log("a.csv", 1, 2), self.log("b.csv", 7))
+        self.fail_with("already used", *load, self.log("a.csv", 7), self.log("b.csv", 1, 2))
+        self.assertEqual(column("SELECT x FROM swapped ORDER BY x"), [1, 2, 7])
+
+    def test_a_file_goes_on_from_a_shorter_one_after_the_table_was_emptied_too(self) -> None:
+        sql("CREATE TABLE refilled (x INT)")
+        for _ in range(2):
+            sql("DELETE FROM refilled")
+            self.succeed("load", "-t", "refilled", self.log("a.csv", 1), self.log("b.csv", 1, 2))
+            self.assertEqual(column("SELECT x FROM refilled ORDER BY x"), [1, 2])
+
+    def test_files_with_one_first_row_are_each_followed(self) -> None:
+        sql("CREATE TABLE alike (x INT)")
+        load = ["load", "-t", "alike"]
+        self.succeed(*load, self.log("a.csv", 0, 1), self.log("copy.csv", 0, 1), self.log("b.csv", 0, 9))
+        self.succeed(*load, self.log("a.csv", 0, 1, 2), self.log("b.csv", 0, 9, 10))
+        self.assertEqual(column("SELECT x FROM alike ORDER BY x"), [0, 0, 1, 2, 9, 10])
+        for name in ("a.csv", "copy.csv"):
+            self.fail_with("has been edited", *load, self.log(name, 0, 5, 2))
+
+    def test_a_file_goes_on_from_the_longest_of_its_copies_whatever_their_names(self) -> None:
+        sql("CREATE TABLE renamed (x INT)")
+        for rows, name in enumerate(("a.csv", "b.csv", "a.csv", "b.csv"), 1):
+            self.succeed("load", "-t", "renamed", self.log(name, *range(rows)))
+            self.assertEqual(column("SELECT x FROM renamed ORDER BY x"), list(range(rows)))
+        self.fail_with("has been edited", "load", "-t", "renamed", self.log("b.csv", 0, 1, 5, 3))
+
+    def test_a_small_parquet_file_that_has_grown_is_refused(self) -> None:
+        sql("CREATE TABLE small (x BIGINT)")
+        pq.write_table(pa.table({"x": [1, 2]}), self.folder / "small.parquet")
+        self.succeed("load", "small.parquet")
+        pq.write_table(pa.table({"x": [1, 2, 3]}), self.folder / "small.parquet")
+        self.fail_with("has been edited", "load", "small.parquet")
+        self.assertEqual(column("SELECT x FROM small ORDER BY x"), [1, 2])
+
+    def test_new_rows_that_were_committed_but_not_noted_are_not_added_again(self) -> None:
+        has_written = threading.Event()
+
+        def refuses(headers: Message) -> bool:
+            is_too_late = has_written.is_set()
+            if re.search(r"-0-\d+$", headers.get("Idempotency-Key", "")):
+                has_written.set()
+            return is_too_late
+
+        sql("CREATE TABLE unnoted (x INT)")
+        self.succeed("load", self.log("unnoted.csv", 1))
+        with gateway(lambda body: b"HTTP/1.0 200 OK\r\n\r\n" + body, refuses, takes_put=True) as failing:
+            self.assertNotEqual(self.apiary("load", self.log("unnoted.csv", 1, 2), url=failing).returncode, 0)
+        self.assertEqual(column("SELECT x FROM unnoted ORDER BY x"), [1, 2])
+        self.fail_with("already used", "load", self.log("unnoted.csv", 1, 2, 3))
+        # The file is loaded as it was, and then as it is.
+        self.succeed("load", self.log("unnoted.csv", 1, 2))
+        self.succeed("load", self.log("unnoted.csv", 1, 2, 3))
+        self.assertEqual(column("SELECT x FROM unnoted ORDER BY x"), [1, 2, 3])
 
     def test_no_export_is_made_under_the_name_of_a_format_that_it_does_not_have(self):
         script = self.archive("misnamed")
