@@ -33,6 +33,11 @@ _GAP = 3.0
 _EXTRA_GAP = 12.0
 _TASKS = "jobs/*/*/tasks/*/*"
 _CLOCK_JUMPS = [-50 * 365 * 86_400, -86_400, -90, 90, 86_400, 10 * 365 * 86_400]
+_MORE_CLOCK_JUMPS = [-14 * 60, 0, 14 * 60]  # In a full run. The store accepts a signature that is up to 15 minutes off.
+# How often a full run deals these in a round. Each has many variants, of which one dealing tries only one.
+_COPIES = {
+    "selective": 3, "table-damaged": 3, "aim-commit": 2, "web-page": 2, "redirect": 2, "gateway-date": 2, "slow-deleter": 2
+}  # fmt: skip
 
 Action = Callable[[Random, list[Node]], dict[str, Any] | None]  # It may give details for the record.
 Kinds = dict[str, tuple[str, Action]]
@@ -50,6 +55,9 @@ class Nemesis:
         self._names = (f"fault-{n}" for n in range(10**9))
         self._end = 0.0
         self._links = settings.links
+        self._copies = _COPIES if settings.full else {}
+        self._stalls = [PAUSE] if settings.full else [10, 10, PAUSE]  # The census judges only the long ones.
+        self._clock_jumps = _CLOCK_JUMPS + (_MORE_CLOCK_JUMPS if settings.full else [])
         # kind: (whom it strikes, what it does)
         self._kinds: dict[str, tuple[str, Action]] = {
             "pause": ("worker", self._pause),
@@ -64,7 +72,7 @@ class Nemesis:
             "cut-replies": ("worker", partial(self._cut, way="replies")),
             "cut-both": ("carrier", partial(self._cut, way="both")),
             "site-cut": ("site", partial(self._cut, way="both")),
-            "site-killed": ("site", self._kill),
+            "site-killed": ("site", self._restart_with_any_disks if settings.full else self._kill),
             "disk-stalled": ("worker", self._stall_disk),
             "disk-unwritable": ("any", self._block_disk),
             "disk-corrupt": ("any", self._corrupt_disk),
@@ -107,7 +115,7 @@ class Nemesis:
             for kind, alone in self._deal():
                 if self._lab.now() >= self._end:
                     break
-                while alone and not all(fault.done() for fault in started[-len(self._kinds) :]):
+                while alone and not all(fault.done() for fault in started[-len(self._deck()) :]):
                     time.sleep(0.2)
                 started.append(pool.submit(self._inject, kind, Random(self._random.random())))
                 time.sleep(self._random.uniform(0.5, 1.5) * _GAP)
@@ -194,9 +202,12 @@ class Nemesis:
         yield
         self._lab.order("release", name=name)
 
+    def _deck(self) -> list[str]:
+        return [kind for kind in self._kinds for _ in range(self._copies.get(kind, 1))]
+
     def _deal(self) -> Iterator[tuple[str, bool]]:
         for number in itertools.count() if self._kinds else ():
-            kinds = list(self._kinds)
+            kinds = self._deck()
             self._random.shuffle(kinds)
             kinds.sort(key=lambda kind: kind != "pause")  # The longest goes first, to fit a short run.
             yield from ((kind, number % 3 == 2) for kind in kinds)
@@ -284,7 +295,8 @@ class Nemesis:
         self._each(signal, nodes)
         time.sleep(random.uniform(1, 8))
         if meanwhile:
-            meanwhile(self._lab.disk(nodes[0]))
+            for node in nodes:
+                meanwhile(self._lab.disk(node))
         self._each("restart", nodes)
         for node in nodes:
             self._lab.restarted.put(node)
@@ -330,7 +342,7 @@ class Nemesis:
 
     def _stall_disk(self, random: Random, nodes: list[Node]) -> dict[str, Any]:
         self._lab.stall_disk(nodes[0], True)
-        time.sleep(seconds := random.choice([10, 10, PAUSE]))
+        time.sleep(seconds := random.choice(self._stalls))
         self._lab.stall_disk(nodes[0], False)
         return {"stalled_for": seconds}
 
@@ -357,6 +369,24 @@ class Nemesis:
         """Only a node whose memory is empty reads its disk, while the tables are small."""
         self._kill(random, nodes, meanwhile=lambda disk: disks.corrupt(disk, random))
 
+    def _restart_with_any_disks(self, random: Random, nodes: list[Node]) -> dict[str, Any]:
+        """Each node's disk has a fate of its own."""
+        fates = {self._lab.disk(node): random.choice(["same", "old", "old", "empty", "corrupt"]) for node in nodes}
+        old = {disk: disks.snapshot(disk) for disk, fate in fates.items() if fate == "old"}
+
+        def harm(disk: Path) -> None:
+            match fates[disk]:
+                case "old":
+                    disks.replace(disk, old[disk])
+                case "empty":
+                    disks.empty(disk)
+                case "corrupt":
+                    disks.nick(disk, random)
+
+        time.sleep(random.uniform(3, 8))
+        self._kill(random, nodes, meanwhile=harm)
+        return {"disks": list(fates.values())}
+
     def _restart_and_stall_disk(self, random: Random, nodes: list[Node]) -> None:
         self._kill(random, nodes)
         self._stall_disk(random, nodes)
@@ -364,7 +394,7 @@ class Nemesis:
     def _jump_clock(self, random: Random, _: list[Node]) -> None:
         for node in self._lab.nodes:
             if node.index in self._lab.with_clocks and random.random() < 0.7:
-                moment = datetime.now(timezone.utc) + timedelta(seconds=random.choice(_CLOCK_JUMPS))
+                moment = datetime.now(timezone.utc) + timedelta(seconds=random.choice(self._clock_jumps))
                 self._lab.order("set_clock", node=node.index, time=moment.isoformat())
 
     def _profile(self, random: Random, _: list[Node], name: str) -> None:

@@ -125,6 +125,8 @@ def check_bucket(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
     nemesis.note_crashes(lab.nodes)
     commands = stage.trial("final check", "the run's bucket", damaged=nemesis.damaged).commands
     if nemesis.damaged:
+        if stage.settings.full:  # Damaged hints fail no check, and a repair could hide what else is wrong.
+            commands.append(lab.command("check before the repair", "check"))
         commands.append(lab.command("repair", "repair", "--yes", "--json"))
     commands.append(lab.command("check", "check"))
 
