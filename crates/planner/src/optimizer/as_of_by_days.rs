@@ -26,8 +26,7 @@ use datafusion::logical_expr::{
 };
 
 use super::as_of::{is_narrowed, nearest};
-use super::repeatable::is_repeatable;
-use super::window_totals::table_columns;
+use super::column_origins::table_columns;
 
 /// Every task downloads a row for each series and day, and holds them all.
 const MOST_ENDS: u64 = 500_000;
@@ -142,6 +141,5 @@ fn is_on_tiles(rows: &LogicalPlan, columns: &[Column]) -> Result<bool> {
         .and_then(|(series, days)| series.checked_mul(days));
     Ok(estimate::stored_by(snapshot).as_ref() == Some(series)
         && !Expr::from(columns[0].clone()).get_type(rows.schema())?.is_floating()
-        && ends.is_some_and(|it| it <= MOST_ENDS)
-        && is_repeatable(rows)?)
+        && ends.is_some_and(|it| it <= MOST_ENDS))
 }

@@ -4,6 +4,7 @@ mod as_of;
 pub mod as_of_by_days;
 pub mod batch_size;
 pub mod bulk;
+mod column_origins;
 pub mod explain;
 pub mod facts;
 mod first_of_key;

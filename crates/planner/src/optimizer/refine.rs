@@ -26,14 +26,13 @@ impl Planning {
         if let Some(plan) = rewrites.apply_async(Rewrite::AsOfBounds, narrow).await? {
             refined.plan = plan;
         }
-        let as_joins = || super::window_totals::rewrite(&self.state, &refined.plan);
-        if let Some(plan) = rewrites.apply(Rewrite::WindowTotals, as_joins)? {
-            refined.plan = plan;
-        }
+        self.join_window_totals(&mut refined)?;
         if let Some(plan) = rewrites.apply(Rewrite::Restatement, || restated(&refined.plan))? {
             refined.plan = plan;
         }
         self.pre_evaluate(&mut refined, Phase::BeforeSummaries).await?;
+        // Rows that were chosen by a scalar subquery can be read twice now that it is a constant.
+        self.join_window_totals(&mut refined)?;
         let summarise = summaries::rewrite(self, packs, &refined.plan, &mut refined.summaries);
         if let Some(plan) = rewrites.apply_async(Rewrite::Summaries, summarise).await? {
             refined.plan = plan;
@@ -49,6 +48,15 @@ impl Planning {
             refined.plan = plan;
         }
         Ok(refined)
+    }
+
+    fn join_window_totals(&self, refined: &mut Refined) -> Result<()> {
+        let rewrites = Rewrites::of(self.state.config_options());
+        let as_joins = || super::window_totals::rewrite(&self.state, &refined.plan);
+        if let Some(plan) = rewrites.apply(Rewrite::WindowTotals, as_joins)? {
+            refined.plan = plan;
+        }
+        Ok(())
     }
 
     async fn pre_evaluate(&self, refined: &mut Refined, phase: Phase) -> Result<()> {

@@ -30,8 +30,9 @@ use datafusion::logical_expr::{
     WindowFrameUnits, ident, lit, when,
 };
 
+use super::column_origins::table_columns;
 use super::series_order::bucket_of;
-use super::window_totals::{MOST_TOTALS, bucket_micros, table_columns};
+use super::window_totals::{MOST_TOTALS, bucket_micros};
 
 const DAY_MICROS: u64 = 86_400_000_000;
 const LEAST_DAYS: u64 = 2;

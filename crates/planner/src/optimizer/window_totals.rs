@@ -21,16 +21,17 @@ use apiary_dialect::session::optimize_again;
 use apiary_dialect::time_series;
 use apiary_exec::scan::estimate;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, JoinType, NullEquality, Result};
+use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Window, WindowFunctionDefinition,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Window,
+    WindowFunctionDefinition,
 };
 
+use super::column_origins::{Origin, origins, table_columns};
 use super::fusion::grain::usual_micros;
 use super::series_order::bucket_of;
-use crate::catalog::PinnedTable;
 
 /// A table with fewer rows is sorted in less time than it takes to plan again.
 const LEAST_ROWS: u64 = 20_000;
@@ -41,14 +42,14 @@ const SHORTEST_BUCKET_MICROS: u64 = 60_000_000;
 /// Every task downloads a total for each series and bucket.
 pub(super) const MOST_TOTALS: u64 = 1_000_000;
 
-/// Says whether a window with these calls is better as a join, given whether an operator above it may keep only
+/// Says whether a window over these rows with these calls is better as a join, given whether an operator above it may keep only
 /// some of its rows.
-type Suits<'a> = &'a dyn Fn(&Window, &[WindowFunction], bool) -> Result<bool>;
+type Suits<'a> = &'a dyn Fn(&LogicalPlan, &[WindowFunction], bool) -> Result<bool>;
 
 /// `plan`, which is optimised, with every such window replaced, if it has any.
 pub(super) fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    rewrite_if(state, plan, &|window, calls, is_narrowed| {
-        let (keys, input) = (&calls[0].params.partition_by, &window.input);
+    rewrite_if(state, plan, &|input, calls, is_narrowed| {
+        let keys = &calls[0].params.partition_by;
         let is_bucket = |key: &Expr| bucket_micros(state, key, input).is_some();
         let series = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<Vec<_>>>();
         let Some(series) = series.or_else(|| keys.iter().all(is_bucket).then(Vec::new)) else {
@@ -62,8 +63,8 @@ pub(super) fn rewrite(state: &SessionState, plan: &LogicalPlan) -> Result<Option
 
 /// `plan`, which is refined, with a join for each such window that is left and whose partitions lie on several tiles.
 pub fn rewrite_for_tasks(state: &SessionState, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    rewrite_if(state, plan, &|window, calls, _| {
-        let (keys, input) = (&calls[0].params.partition_by, &*window.input);
+    rewrite_if(state, plan, &|input, calls, _| {
+        let keys = &calls[0].params.partition_by;
         let columns = keys.iter().map(|key| match Vec::from_iter(key.column_refs())[..] {
             [column] => Some(column.clone()),
             _ => None,
@@ -112,12 +113,13 @@ fn with_joins(
     is_narrowed: bool,
 ) -> Result<Transformed<LogicalPlan>> {
     let narrows = matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_));
-    let inputs = plan.map_children(|input| with_joins(input, suits, is_narrowed || narrows))?;
-    inputs.transform_data(|plan| match &plan {
-        LogicalPlan::Window(window) => {
-            Ok(as_join(window, suits, is_narrowed)?.map_or(Transformed::no(plan), Transformed::yes))
-        }
-        _ => Ok(Transformed::no(plan)),
+    let joined = match &plan {
+        LogicalPlan::Window(window) => as_join(window, suits, is_narrowed)?,
+        _ => None,
+    };
+    // The upper of two windows goes first, while it can still see the rows below the other.
+    joined.map_or(Transformed::no(plan), Transformed::yes).transform_data(|plan| {
+        plan.map_children(|input| with_joins(input, suits, is_narrowed || narrows))
     })
 }
 
@@ -135,7 +137,8 @@ fn as_join(window: &Window, suits: Suits, is_narrowed: bool) -> Result<Option<Lo
     };
     let Some(totals) = calls.iter().map(total).collect::<Option<Vec<_>>>() else { return Ok(None) };
 
-    if !suits(window, &calls, is_narrowed)? {
+    let counted = below_unused_windows(&window.input, &window.window_expr);
+    if !suits(counted, &calls, is_narrowed)? {
         return Ok(None);
     }
 
@@ -149,7 +152,7 @@ fn as_join(window: &Window, suits: Suits, is_narrowed: bool) -> Result<Option<Lo
     let named = |(expr, column): (Expr, &Column)| expr.alias(column.name());
     let groups = keys.iter().cloned().zip(&key_names).map(named);
     let totals = totals.into_iter().zip(&total_names).map(named);
-    let totals = LogicalPlanBuilder::from(input.clone()).aggregate(groups, totals)?;
+    let totals = LogicalPlanBuilder::from(counted.clone()).aggregate(groups, totals)?;
     let joined = match keys.is_empty() {
         true => totals.cross_join(input)?,
         false => {
@@ -197,51 +200,40 @@ fn as_aggregate(call: &WindowFunction) -> Option<Expr> {
     (is_whole && is_steady).then_some(Expr::AggregateFunction(call))
 }
 
-/// Whether `plan` reads a large table, gives the same rows each time, and has series columns for
-/// `keys`, of which there are few enough values for a hash join.
-fn reads_series(plan: &LogicalPlan, keys: Vec<Column>) -> Result<bool> {
-    let Some((table, keys)) = table_columns(plan, keys)? else { return Ok(false) };
-    let definition = table.snapshot.definition();
-    let is_series = |key: &String| {
-        let field = definition.schema.field_with_name(key);
-        definition.options.series.contains(key)
-            && field.is_ok_and(|it| !it.data_type().is_floating())
-    };
-    Ok(table.rows() >= LEAST_ROWS && keys.iter().all(is_series))
-}
-
-/// The table that `plan` reads and its names for `keys`, if they are columns of it and `plan` gives the same rows each time.
-pub(super) fn table_columns(
-    plan: &LogicalPlan,
-    keys: Vec<Column>,
-) -> Result<Option<(&PinnedTable, Vec<String>)>> {
-    let may_vary = |it: &Expr| {
-        let is_subquery =
-            matches!(it, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_));
-        Ok(is_subquery || it.is_volatile_node())
-    };
-    for expr in plan.expressions() {
-        if expr.exists(may_vary)? {
-            return Ok(None);
+/// `input` without the windows at its top, as far as `exprs` need none of their results. A window keeps every row,
+/// so the totals are the same, and they can then be had from summaries.
+fn below_unused_windows<'a>(input: &'a LogicalPlan, exprs: &[Expr]) -> &'a LogicalPlan {
+    let used = Vec::from_iter(exprs.iter().flat_map(Expr::column_refs));
+    let (mut rows, mut lowest) = (input, input);
+    loop {
+        match rows {
+            LogicalPlan::Window(Window { input, .. })
+                if used.iter().all(|it| input.schema().has_column(it)) =>
+            {
+                (rows, lowest) = (input, input);
+            }
+            LogicalPlan::Projection(Projection { input, expr, .. })
+                if used.iter().all(|&it| expr.iter().any(|kept| kept.try_as_col() == Some(it))) =>
+            {
+                rows = input;
+            }
+            _ => return lowest,
         }
     }
-    let positions = keys.iter().map(|key| plan.schema().maybe_index_of_column(key));
-    let (input, sources): (_, Option<Vec<Column>>) = match plan {
-        LogicalPlan::Filter(filter) => (&filter.input, Some(keys)),
-        LogicalPlan::SubqueryAlias(alias) => {
-            let source = |position| alias.input.schema().qualified_field(position).into();
-            (&alias.input, positions.map(|it| it.map(source)).collect())
+}
+
+/// Whether `plan` reads a large table, gives the same rows each time, and has few enough values of `keys` for a hash
+/// join: each is a series column, or a column of a small table.
+fn reads_series(plan: &LogicalPlan, keys: Vec<Column>) -> Result<bool> {
+    for key in &keys {
+        if plan.schema().field_from_column(key)?.data_type().is_floating() {
+            return Ok(false);
         }
-        LogicalPlan::Projection(projection) => {
-            let source =
-                |position: usize| projection.expr[position].clone().unalias().try_as_col().cloned();
-            (&projection.input, positions.map(|it| it.and_then(source)).collect())
-        }
-        LogicalPlan::TableScan(scan) if scan.fetch.is_none() => {
-            let names = keys.into_iter().map(|key| key.name).collect();
-            return Ok(PinnedTable::of(scan).map(|table| (table, names)));
-        }
-        _ => return Ok(None),
+    }
+    let Some((table, origins)) = origins(plan, keys)? else { return Ok(false) };
+    let has_few_values = |origin: &Origin| match origin {
+        Origin::Table(name) => table.snapshot.definition().options.series.contains(name),
+        Origin::SmallTable => true,
     };
-    sources.map_or(Ok(None), |keys| table_columns(input, keys))
+    Ok(table.rows() >= LEAST_ROWS && origins.iter().all(has_few_values))
 }

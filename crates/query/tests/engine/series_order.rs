@@ -381,6 +381,43 @@ async fn an_aggregate_of_a_whole_series_is_a_join() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregate_of_a_whole_series_is_a_join_above_small_tables_and_other_windows() {
+    let node = farm().await;
+    // One field is there twice, so that a join doubles its rows.
+    node.ask("INSERT INTO fields VALUES (2, 'kale'), (NULL, 'kale'), (1, NULL)").await.unwrap();
+    for table in ["readings", "unordered"] {
+        node.ask(&format!("DELETE FROM {table} WHERE sensor = 's2' AND n = 1")).await.unwrap();
+    }
+    let kale = "SELECT field FROM fields WHERE crop = 'kale'";
+    let by_sensor = "x - avg(x) OVER (PARTITION BY sensor)";
+    let lag = "lag(x) OVER (PARTITION BY sensor ORDER BY ts, id)";
+    for (calls, rows) in [
+        (by_sensor, &*format!("# WHERE field IN ({kale})")),
+        (by_sensor, &format!("# WHERE field NOT IN ({kale})")),
+        (by_sensor, &format!("# WHERE field NOT IN ({kale} AND field >= 0)")),
+        (by_sensor, &format!("# r WHERE NOT EXISTS ({kale} AND field = r.field)")),
+        (by_sensor, "# JOIN fields USING (field) WHERE crop = 'rye'"),
+        (by_sensor, "# WHERE ts < (SELECT min(ts) FROM # WHERE id > 0) + INTERVAL '1 day'"),
+        ("sum(x) OVER (PARTITION BY field, sensor)", "fields JOIN # USING (field)"),
+        ("count(x) OVER (PARTITION BY crop)", "# LEFT JOIN fields USING (field)"),
+        ("count(*) OVER (PARTITION BY f.field)", "fields f RIGHT JOIN # r ON f.field = r.field"),
+        ("sum(n) OVER ()", "# r JOIN fields f ON r.field < f.field AND crop = 'leek'"),
+        ("sum(n) OVER (PARTITION BY ts::date)", "# JOIN fields USING (field)"),
+        (&format!("{by_sensor}, sum(n) OVER (PARTITION BY field), count(n) OVER ()"), "#"),
+        (&format!("{by_sensor}, {lag}"), "#"),
+    ] {
+        let sql = format!("SELECT id, {calls} FROM {rows} ORDER BY 1, 2");
+        check(&node, &sql).await;
+        let plan = node.ask(&format!("EXPLAIN {}", sql.replace('#', "readings"))).await.unwrap();
+        let is_of_totals = |it: &str| it.contains("Window") && it.contains("UNBOUNDED FOLLOWING");
+        assert!(!plan.concat().lines().any(is_of_totals), "{sql}\n{plan:?}");
+    }
+    // The totals of what another window has found cannot be taken from below it.
+    let of_a_lag = format!("SELECT id, {by_sensor} FROM (SELECT id, sensor, {lag} AS x FROM #) t");
+    check(&node, &format!("{of_a_lag} ORDER BY id")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rows_without_a_time_are_sorted_after_all_and_then_evaluated_alike() {
     let node = farm().await;
     for table in ["readings", "unordered"] {

@@ -32,7 +32,7 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, lit}
 use futures::future::try_join_all;
 
 pub(crate) use self::known::{are_known_rows, bounds_of};
-pub(crate) use self::parts::Phase;
+pub(crate) use self::parts::{Phase, is_large_table};
 use apiary_dialect::session;
 
 use self::parts::unless_a_loop;

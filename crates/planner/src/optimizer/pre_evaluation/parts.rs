@@ -157,7 +157,7 @@ fn is_short(plan: &LogicalPlan) -> bool {
     scans_in(plan).into_iter().filter_map(PinnedTable::of).any(|it| it.rows() <= SHORT_LIST_ROWS)
 }
 
-fn is_large_table(scan: &TableScan) -> bool {
+pub(crate) fn is_large_table(scan: &TableScan) -> bool {
     PinnedTable::of(scan).is_some_and(|it| it.rows() > LARGE_ROWS) || file_set::is_read_by(scan)
 }
 

@@ -228,6 +228,41 @@ async fn totals_are_sent_to_the_tiles_that_need_them() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn totals_are_sent_to_the_tiles_of_rows_that_a_small_table_chooses() {
+    let mut rig = rig().await;
+    let small = readings(9, 0..1, 40).project(&[1, 3]).unwrap();
+    rig.options.clear();
+    rig.add("small", small.schema(), [small]).await;
+    let sizes = [Sizes { downloaded_rows: 0, broadcast_bytes: 1 << 15, ..sizes(0) }];
+    let chosen = "t WHERE sensor IN (SELECT sensor FROM small WHERE id < 30)";
+    let joined = "small JOIN t USING (sensor)";
+    for (over, rows) in [
+        ("sensor", chosen),
+        ("sensor ORDER BY ts", chosen),
+        ("sensor ORDER BY ts", joined),
+        ("field, date_trunc('hour', ts)", joined),
+    ] {
+        let sql = format!(
+            "SELECT count(*), sum(id % 101 * it) FROM (SELECT t.id, sum(x) OVER (PARTITION BY {over}) AS it FROM {rows})"
+        );
+        for is_refined in [false, true] {
+            rig.is_refined = is_refined;
+            let text = &plans_that_agree(&mut rig, &sql, &sizes).await[0];
+            assert_eq!(text.matches("series_copies=3").count(), 2, "{sql}\n{text}");
+            assert!(
+                !text.contains("mode=Partitioned") && !text.contains(BY_SERIES),
+                "{sql}\n{text}"
+            );
+        }
+    }
+    let sql = format!(
+        "SELECT count(*), sum(a.id % 101 * b.id) FROM t a ASOF JOIN (SELECT * FROM {chosen} AND id % 2 = 0) b
+         ON a.sensor = b.sensor AND a.ts > b.ts"
+    );
+    plans_that_agree(&mut rig, &sql, &sizes).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn more_kinds_of_scan_shuffle_no_rows() {
     let mut rig = rig().await;
     let small = readings(9, 0..1, 100).project(&[1, 4]).unwrap();

@@ -1,0 +1,115 @@
+//! Following columns down to the one large table that a plan reads, for rewrites that read its rows twice.
+//!
+//! ```sql
+//! SELECT sensor, crop, moisture FROM readings JOIN fields USING (field) WHERE soil = 'clay'
+//! ```
+//!
+//! Here `sensor` is a column of `readings`, and `crop` is one of a small table. The way may lead through filters,
+//! projections and joins to small tables, all of which give the same rows each time.
+
+use datafusion::common::{Column, JoinType, Result};
+use datafusion::logical_expr::{Join, LogicalPlan};
+
+use super::pre_evaluation::{are_known_rows, is_large_table};
+use super::repeatable::{any_node, has_subquery, is_repeatable};
+use crate::catalog::PinnedTable;
+
+/// Where the values of a column come from.
+pub(super) enum Origin {
+    /// The large table's column of this name.
+    Table(String),
+    SmallTable,
+}
+
+/// The table that `plan` reads and its names for `keys`, if they are columns of it and `plan` gives the same rows each time.
+pub(super) fn table_columns(
+    plan: &LogicalPlan,
+    keys: Vec<Column>,
+) -> Result<Option<(&PinnedTable, Vec<String>)>> {
+    let Some((table, origins)) = origins(plan, keys)? else { return Ok(None) };
+    let names = origins.into_iter().map(|origin| match origin {
+        Origin::Table(name) => Some(name),
+        Origin::SmallTable => None,
+    });
+    Ok(names.collect::<Option<_>>().map(|names| (table, names)))
+}
+
+/// The table that `plan` reads and the origin of each of `keys`, if none is computed from that table's columns and
+/// `plan` gives the same rows each time.
+pub(super) fn origins(
+    plan: &LogicalPlan,
+    keys: Vec<Column>,
+) -> Result<Option<(&PinnedTable, Vec<Origin>)>> {
+    if !is_repeatable(plan)? || has_subquery(plan)? {
+        return Ok(None);
+    }
+    // A key becomes `None` once it is known to be of a small table.
+    let (mut plan, mut keys) = (plan, Vec::from_iter(keys.into_iter().map(Some)));
+    loop {
+        let input = match plan {
+            LogicalPlan::TableScan(scan) => {
+                let origin = |key: Option<Column>| {
+                    key.map_or(Origin::SmallTable, |it| Origin::Table(it.name))
+                };
+                let origins = keys.into_iter().map(origin).collect();
+                return Ok(PinnedTable::of(scan).map(|table| (table, origins)));
+            }
+            LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Projection(_) => {
+                plan.inputs()[0]
+            }
+            LogicalPlan::Join(join) if let Some(large) = large_side(join)? => large,
+            _ => return Ok(None),
+        };
+        for key in &mut keys {
+            let Some(column) = key.take() else { continue };
+            *key = column_below(plan, input, column);
+            if key.is_none() && !matches!(plan, LogicalPlan::Join(_)) {
+                return Ok(None);
+            }
+        }
+        plan = input;
+    }
+}
+
+/// The column of `input` whose values this `column` of `plan` has.
+fn column_below(plan: &LogicalPlan, input: &LogicalPlan, column: Column) -> Option<Column> {
+    let position = plan.schema().maybe_index_of_column(&column)?;
+    match plan {
+        LogicalPlan::SubqueryAlias(_) => Some(input.schema().qualified_field(position).into()),
+        LogicalPlan::Projection(projection) => {
+            projection.expr[position].clone().unalias().try_as_col().cloned()
+        }
+        _ if input.schema().has_column(&column) => Some(column),
+        LogicalPlan::Join(Join { join_type: JoinType::Inner, on, .. }) => {
+            let mut pairs = on.iter().flat_map(|(left, right)| [(left, right), (right, left)]);
+            let (_, equal) = pairs.find(|(key, _)| key.try_as_col() == Some(&column))?;
+            equal.try_as_col().cloned()
+        }
+        _ => None,
+    }
+}
+
+/// The input of `join` that reads the larger table, if the other reads only small ones and the join makes up no rows
+/// of NULLs for it.
+fn large_side(join: &Join) -> Result<Option<&LogicalPlan>> {
+    use JoinType::{Inner, Left, LeftAnti, LeftSemi, Right, RightAnti, RightSemi};
+    let (large, small) = match (most_rows(&join.left) >= most_rows(&join.right), join.join_type) {
+        (true, Inner | Left | LeftSemi | LeftAnti) => (&*join.left, &join.right),
+        (false, Inner | Right | RightSemi | RightAnti) => (&*join.right, &join.left),
+        _ => return Ok(None),
+    };
+    let may_be_large = |node: &LogicalPlan| match node {
+        LogicalPlan::TableScan(scan) if PinnedTable::of(scan).is_some() => is_large_table(scan),
+        LogicalPlan::TableScan(scan) => !are_known_rows(scan),
+        _ => false,
+    };
+    Ok((!any_node(small, may_be_large)?).then_some(large))
+}
+
+/// The rows of the largest stored table that `plan` reads.
+fn most_rows(plan: &LogicalPlan) -> u64 {
+    match plan {
+        LogicalPlan::TableScan(scan) => PinnedTable::of(scan).map_or(0, PinnedTable::rows),
+        _ => plan.inputs().into_iter().map(most_rows).max().unwrap_or(0),
+    }
+}
