@@ -50,6 +50,7 @@ def full(disk: Path) -> Iterator[None]:
 @contextmanager
 def unwritable(disk: Path) -> Iterator[None]:
     """A file is where the directory was."""
+    disk.mkdir(exist_ok=True)  # The fault `cache-deleted` may have removed it.
     aside = disk.rename(disk.with_name("cache-aside"))
     with suppress(OSError):  # The node may have made the directory again already.
         disk.touch()

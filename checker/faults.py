@@ -399,9 +399,9 @@ class Nemesis:
 
     def _profile(self, random: Random, _: list[Node], name: str) -> None:
         with self._profile_lock:
-            self._lab.order("profile", name=name)
+            self._lab.set_profile(name)
             time.sleep(random.uniform(15, 25) if name == "hostile" else random.uniform(5, 10))
-            self._lab.order("profile", name=self._links)
+            self._lab.set_profile(self._links)
 
     def _throttle(self, random: Random, _: list[Node]) -> None:
         self._lab.order("throttle", requests_per_second=random.choice([2, 10]) * len(self._lab.nodes))

@@ -217,9 +217,8 @@ class HarshFaults:
         return self._on_store(random.choice([5, 15, 40]), action, secs=secs, status=status)
 
     def _restart_store(self, random: Random, _: list[Node]) -> None:
-        self.lab.order("kill_store")
-        self.wait(random.uniform(0, 8))
-        self.lab.order("start_store")
+        with self.lab.store_killed():
+            self.wait(random.uniform(0, 8))
 
     def _blackout(self, _: Random, __: list[Node]) -> None:
         """Every node that no other fault holds dies at the same moment."""

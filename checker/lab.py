@@ -7,6 +7,7 @@ import json
 import os
 import subprocess
 import tempfile
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -73,6 +74,7 @@ class Lab(Swarm):
         self._disks: dict[int, Path] = {}
         self._links: dict[int, Path] = {}
         self._injections = itertools.count()
+        self._store_in_use = threading.Lock()  # Held by whatever reaches the store directly and needs it to answer.
         self.with_clocks: set[int] = set()
         self.bucket: str = about["bucket"]
         self.environment = os.environ | about["env"] | {"APIARY_BUCKET": self.bucket}  # Not through the proxy.
@@ -95,7 +97,21 @@ class Lab(Swarm):
 
     def token_command(self, *words: str) -> str:
         command = [str(self.program), "token", *words]
-        return subprocess.run(command, env=self.environment, capture_output=True, text=True, check=True).stdout.strip()
+        with self._store_in_use:
+            done = subprocess.run(command, env=self.environment, capture_output=True, text=True, check=True)
+        return done.stdout.strip()
+
+    def set_profile(self, name: str) -> None:
+        """For a profile with stale listings, the rig first lists the whole store."""
+        with self._store_in_use:
+            self.order("profile", name=name)
+
+    @contextmanager
+    def store_killed(self) -> Iterator[None]:
+        with self._store_in_use:
+            self.order("kill_store")
+            yield
+            self.order("start_store")
 
     def order(self, do: str, **details: Any) -> Any:
         return order(self.control, do, **details)

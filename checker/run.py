@@ -88,7 +88,7 @@ def random_faults(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
 
     def faults() -> None:
         with census.at_work() if census else nullcontext(), harsh.upgrading() if lab.programs.older else nullcontext():
-            lab.order("profile", name=settings.links)
+            lab.set_profile(settings.links)
             nemesis.run()
 
     workload = _load_across_formats(stage, lab, nemesis, faults) if lab.programs.format_1 else load(stage, faults)
