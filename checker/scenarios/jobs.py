@@ -403,7 +403,7 @@ def one_small_worker_does_not_fail_a_query_that_the_others_can_run(s, t):
     sql = f"SELECT sum(cardinality(xs)) AS n FROM (SELECT array_agg(x) AS xs FROM {t} GROUP BY x % 6)"
     right = [{"n": 6_000_000}]
     assert ask(s, sql)[:2] == ask(s, sql, node=1)[:2] == (200, right)
-    start_again(s, 2, memory="64MiB")
+    start_again(s, 2, memory="64MiB", shell="export APIARY_UNDERSIZED=1")
     time.sleep(2)
     outcomes = (insist(s, sql, f"lists{k}", [1])[:2] for k in range(6))  # the small node is not dealt such a task every time
     return (200, right), next((outcome for outcome in outcomes if outcome != (200, right)), (200, right))
