@@ -54,11 +54,18 @@ pub struct Packer<K: Maker> {
     /// `None` if this node works alone, and knows nothing of compaction.
     compaction: Option<(Crew, Merger)>,
     pace: Pace,
-    swept: Mutex<BTreeMap<TableName, Moment>>,
+    swept: Mutex<BTreeMap<TableName, LastSweep>>,
     closer: Closer,
     /// Until when it makes no cumulative pack of a table.
     resting_until: Mutex<BTreeMap<TableName, Moment>>,
     large_indexes: Mutex<BTreeMap<TableName, KeptIndex<K::Manifest>>>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct LastSweep {
+    at: Moment,
+    /// Whether the table had no part of a pack then, and has had no pack made or tried since.
+    is_still_bare: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -84,6 +91,11 @@ impl<K: Maker> UpkeepTask for Packer<K> {
         if let Some(snapshot) = &snapshot {
             // Thousands of tables may be waiting for their index, and should take little memory meanwhile.
             (after, again) = Box::pin(self.update(snapshot, &before, &swept)).await?;
+        }
+        if (!before.0.is_empty() || !after.0.is_empty() || again == Some(RETRY))
+            && let Some(last) = self.swept.lock().get_mut(table)
+        {
+            last.is_still_bare = false;
         }
         match &after {
             after if *after == *before => {}
@@ -334,12 +346,14 @@ impl<K: Maker> Packer<K> {
         index: &Index<K::Manifest>,
     ) -> apiary_table::Result<Swept> {
         let (bucket, env) = (&self.workshop.bucket, self.workshop.bucket.env());
-        if self.swept.lock().get(table).is_some_and(|&at| env.since(at) < self.pace.grace) {
-            return Ok(Swept { may_have_left_garbage: true, ..Swept::default() });
+        let last = self.swept.lock().get(table).copied();
+        if let Some(last) = last.filter(|last| env.since(last.at) < self.pace.grace) {
+            return Ok(Swept { may_have_left_garbage: !last.is_still_bare, ..Swept::default() });
         }
         let listed = bucket.list(&folder(table)).await?.into_iter();
         let mut listed: BTreeMap<_, _> = listed.map(|it| (it.key, it.last_modified)).collect();
         listed.retain(|key, _| super::is_pack_key(key) || closed::is_own_key(table, key));
+        let is_still_bare = listed.is_empty();
         let mut missing = BTreeSet::new();
         let mut keep = |key: String, made_ms: i64| {
             if listed.remove(&key).is_none() && self.age(made_ms) > self.pace.grace {
@@ -354,8 +368,8 @@ impl<K: Maker> Packer<K> {
         if !garbage.is_empty() {
             bucket.delete(&garbage).await?;
         }
-        self.swept.lock().retain(|_, at| env.since(*at) < self.pace.grace);
-        self.swept.lock().insert(table.clone(), env.now());
+        self.swept.lock().retain(|_, last| env.since(last.at) < self.pace.grace);
+        self.swept.lock().insert(table.clone(), LastSweep { at: env.now(), is_still_bare });
         Ok(Swept { missing, has_lost_members, may_have_left_garbage: !listed.is_empty() })
     }
 

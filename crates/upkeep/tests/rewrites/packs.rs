@@ -83,6 +83,22 @@ async fn a_part_that_lands_late_is_collected_from_an_idle_table_that_has_no_pack
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_calls_for_a_later_sweep_only_if_its_table_has_packs() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let (node, pace) = (&nodes[0], Pace::default());
+    let packer = Packer::new(node.tables.clone(), node.member.bucket().clone(), Blanks, pace);
+    for (ids, packs, next_round) in [(0..1, 0, None), (1..8, 1, Some(pace.grace))] {
+        for id in ids {
+            node.write(&rows(id..id + 1)).await;
+        }
+        sleep(seconds(20)).await;
+        packer.tend(&readings()).await.unwrap();
+        let round = packer.tend(&readings()).await.unwrap();
+        assert_eq!((parts(&store).len(), round.at_latest), (packs, next_round));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pack_that_no_longer_suits_its_table_is_made_again() {
     let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
     let _upkeep = begin_packing(&nodes[0]);
