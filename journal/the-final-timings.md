@@ -78,3 +78,27 @@ Nothing failed. Time ran out during the check of the third standard run of `dc93
 
 [On the quiet machine](../docs/benchmarks.md#one-query-at-a-time), `0411698` did 3.88 times ClickHouse's and 6.29 times DuckDB's. A busy one had given 3.8 and 6.3, so the load was not why ClickHouse is [several times slower here than on tidy rows](operators-on-runs.md).
 Its codecs, the NULLs and the smaller table remain as suspects. A run without the codecs was planned, and time ran out before it.
+
+## The farm's slice: `d81a1c9` and `54eedb80`
+
+    apiary-lab farm --dense 3h --thinned-to 1h --files 1000 --loaders 6 --acts probes,corpus --only farm- --asked-every 30s --check-for 10s --limit 12s --round N
+
+All 966 answers were right.
+
+| median of each run | `d81a1c9` | `54eedb80` |
+| --- | --- | --- |
+| `look-up-idle` | 0.57, 0.72, 0.59 | 0.56, 0.43, 0.44 |
+| `look-up-in-use` | 0.43, 0.46, 0.44 | 0.36, 0.35, 0.41 |
+| `sensor-five-minutes` | 0.73, 0.87, 0.67 | 0.53, 0.54, 0.50 |
+| `sensor-day-by-five-minutes` | 0.66, 0.97, 0.58 | 0.47, 0.59, 0.40 |
+| `sensors-unaligned-day` | 0.79, 0.79, 0.58 | 0.66, 0.56, 0.47 |
+| `sensor-season-by-hour` | 1.39, 1.57, 1.68 | 0.55, 0.52, 0.53 |
+| `fields-season-empty-disk` | 1.73, 1.96, 1.55 | **1.87, 1.93, 1.93** |
+| `lowest-battery` | 2.69, 1.89, 1.99 | 2.55, 1.20, 1.06 |
+| look-up | 0.72, 0.89, 0.58 | 0.46, 0.51, 0.41 |
+| routine | 0.65, 0.95, 0.90 | 0.61, 0.69, 0.73 |
+| value | 1.14, 0.92, 0.86 | 0.98, 0.72, 0.76 |
+| dashboard | 1.36, 1.50, 1.34 | 1.12, **1.69**, 0.86 |
+| write | 1.25, 1.15, 1.40 | 1.16, 1.11, 1.01 |
+
+From an empty disk the season took 12.7 to 14.4 MB, against 6.4 to 8.4, and dashboards took 34 to 65% more bytes.
