@@ -74,7 +74,8 @@ class Lab(Swarm):
         self._disks: dict[int, Path] = {}
         self._links: dict[int, Path] = {}
         self._injections = itertools.count()
-        self._store_in_use = threading.Lock()  # Held by whatever reaches the store directly and needs it to answer.
+        self._store_kills, self._store_is_up = 0, threading.Event()
+        self._store_is_up.set()
         self.with_clocks: set[int] = set()
         self.bucket: str = about["bucket"]
         self.environment = os.environ | about["env"] | {"APIARY_BUCKET": self.bucket}  # Not through the proxy.
@@ -97,21 +98,30 @@ class Lab(Swarm):
 
     def token_command(self, *words: str) -> str:
         command = [str(self.program), "token", *words]
-        with self._store_in_use:
-            done = subprocess.run(command, env=self.environment, capture_output=True, text=True, check=True)
-        return done.stdout.strip()
+        return subprocess.run(command, env=self.environment, capture_output=True, text=True, check=True).stdout.strip()
 
     def set_profile(self, name: str) -> None:
-        """For a profile with stale listings, the rig first lists the whole store."""
-        with self._store_in_use:
+        """For a profile with stale listings the rig first lists the store, so it tries again if that was killed meanwhile."""
+        kills = self._store_kills
+        self._store_is_up.wait()
+        try:
             self.order("profile", name=name)
+        except LabError:
+            if kills == self._store_kills:
+                raise
+            self.set_profile(name)
 
     @contextmanager
     def store_killed(self) -> Iterator[None]:
-        with self._store_in_use:
+        """The kill waits for nothing, since all the time that this fault takes excuses late queries."""
+        self._store_is_up.clear()
+        self._store_kills += 1
+        try:
             self.order("kill_store")
             yield
             self.order("start_store")
+        finally:
+            self._store_is_up.set()
 
     def order(self, do: str, **details: Any) -> Any:
         return order(self.control, do, **details)

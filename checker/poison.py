@@ -45,10 +45,10 @@ class Poison:
             while self._sort not in ("bad-luck", BY_CHANCE) or len(self._deaths) < self._unlucky:
                 read = self._lab.order("caught", name=_TRAP)
                 if read and read["received_us"] / 1e6 > self._struck.get(read["node"], 0) + _IN_FLIGHT:
-                    self._kill(read["node"])
+                    self._kill(read["node"], read["received_us"] / 1e6)
             self._lab.order("release", name=_TRAP)
 
-    def _kill(self, node: int) -> None:
+    def _kill(self, node: int, read_at: float) -> None:
         lab, now = self._lab, self._lab.now()
         reply = lab.order("kill_worker" if self._sort == "crash" else "kill", node=node)
         self._struck[node] = lab.now()
@@ -56,5 +56,5 @@ class Poison:
             self._nemesis.faults.append(Fault("poison-child", now, now))
         else:
             lab.harmed.add(node)
-            self._deaths.append(Fault("poison", now, math.inf, [node]))
+            self._deaths.append(Fault("poison", now, math.inf, [node], details={"read_at": read_at}))
             self._nemesis.faults.append(self._deaths[-1])
