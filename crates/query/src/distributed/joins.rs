@@ -7,6 +7,7 @@ use apiary_dialect::workarounds::ForgetExec;
 use apiary_exec::scan::{ScanExec, effort_rows};
 use apiary_planner::optimizer::as_of_by_days::are_ends_of_days;
 use apiary_planner::optimizer::fusion::grain::usual_micros;
+use apiary_planner::optimizer::low_memory::are_brackets;
 use apiary_planner::optimizer::series_order::copied_column;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -63,6 +64,7 @@ impl ChooseBroadcasts {
 
     /// Whether one side has a row of totals for each series or bucket of time by which it is joined to the other.
     /// Estimates take groups for a tenth of their rows, so every reading would be shuffled to meet its own average.
+    /// The brackets of quantiles count too, since their number is limited.
     fn are_few_totals(
         &self,
         (totals, groups): (&Plan, &[Expr]),
@@ -80,7 +82,7 @@ impl ChooseBroadcasts {
             let copies = groups.checked_mul(self.0.tasks_for_rows(rows) as u64)?;
             Some(groups <= (self.0.broadcast_bytes / BROADCAST_ROW_BYTES) as u64 && copies <= rows)
         };
-        is_grouped_by(totals, groups) && are_few() == Some(true)
+        are_brackets(&totals.schema()) || is_grouped_by(totals, groups) && are_few() == Some(true)
     }
 }
 

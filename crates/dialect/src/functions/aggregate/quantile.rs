@@ -159,9 +159,13 @@ impl Tally {
         }
     }
 
+    /// Of values that have been clamped to a bracket only two repeat, but those are nearly all of the rows.
     #[cold]
     fn list_unless_repeated(&mut self) {
-        if self.listed.is_empty() && self.counted.values().filter(|&&it| it > 1).count() <= 4 {
+        if self.listed.is_empty()
+            && self.counted.values().filter(|&&it| it > 1).count() <= 4
+            && self.counted.values().sum::<u64>() < 2 * TRIAL_VALUES as u64
+        {
             let single = self.counted.extract_if(|_, count| *count == 1);
             self.listed.extend(single.map(|(bits, _)| f64::from_bits(bits)));
             self.counted.shrink_to_fit();
@@ -502,7 +506,17 @@ mod tests {
     use arrow::compute::concat_batches;
     use datafusion::prelude::SessionContext;
 
+    use super::Tally;
     use crate::session;
+
+    #[test]
+    fn the_ends_of_a_bracket_are_counted_however_many_values_lie_between_them() {
+        let values = (0..1_000_000).map(|row| f64::from(row).sin().clamp(0.1, 0.11));
+        let (values, mut tally) = (Vec::from_iter(values), Tally::default());
+        values.chunks(8_192).for_each(|values| tally.add_all(values));
+        let between = values.iter().filter(|&&it| 0.1 < it && it < 0.11).count();
+        assert_eq!(tally.into_pairs().count(), between + 2);
+    }
 
     /// The fractions are those for which DataFusion's steps of a millionth are exact.
     #[tokio::test]

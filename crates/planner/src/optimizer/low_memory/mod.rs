@@ -11,6 +11,7 @@
 
 mod bracket;
 mod distinct;
+mod histogram;
 mod quantile;
 
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use parquet::basic::Encoding;
 use super::repeatable::{has_subquery, is_repeatable};
 use crate::catalog::PinnedTable;
 
-pub(super) use self::quantile::are_brackets;
+pub use self::quantile::are_brackets;
 
 type Rule<'a> = &'a dyn Fn(&Aggregate) -> Result<Option<LogicalPlan>>;
 
@@ -162,6 +163,13 @@ fn can_read_again(aggregate: &Aggregate) -> Result<bool> {
     Ok(own.all(|it| it.exists(is_odd).is_ok_and(|found| !found))
         && is_repeatable(&aggregate.input)?
         && !has_subquery(&aggregate.input)?)
+}
+
+/// Whether a join on the keys of `aggregate` matches what it groups together. The two need not agree on NaN, or
+/// on the sign of zero.
+pub(super) fn can_join_on_keys(aggregate: &Aggregate) -> bool {
+    let keys = aggregate.schema.fields()[..aggregate.group_expr.len()].iter();
+    keys.map(|key| key.data_type()).all(|it| !it.is_floating() && !it.is_nested() && !it.is_null())
 }
 
 fn key_name(number: usize) -> String {

@@ -16,7 +16,7 @@ const COPY_TAG: &str = "apiary.seriesCopy";
 
 /// A table of so many `files` with copies, each of so many `seconds` and `rows`, of which one sensor has a tenth.
 /// After them come some `fresh` ones of two million rows that have no copy, and overlap.
-async fn history(files: i64, seconds: i64, rows: i64, fresh: i64) -> Rig {
+pub(super) async fn history(files: i64, seconds: i64, rows: i64, fresh: i64) -> Rig {
     let mut rig = rig().await;
     rig.edit_files("t", |all| {
         let model =
@@ -46,7 +46,7 @@ async fn history(files: i64, seconds: i64, rows: i64, fresh: i64) -> Rig {
     rig
 }
 
-fn farm(slowness: u8) -> Sizes {
+pub(super) fn farm(slowness: u8) -> Sizes {
     let home = |number| Home { site: number as u32 % 40, slowness, ..Home::numbered(number) };
     let homes = Homes { present: (0..NODES as u64).map(home).collect(), away: Vec::new() };
     Sizes::of(&Spread { nodes: NODES, threads: 4, force: false }).among(homes)

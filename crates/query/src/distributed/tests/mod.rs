@@ -4,6 +4,7 @@ mod full_size;
 mod islands;
 mod layouts;
 mod proof;
+mod quantiles;
 mod rig;
 mod series;
 mod shapes;

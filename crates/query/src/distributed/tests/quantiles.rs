@@ -1,0 +1,80 @@
+//! What tasks upload for quantiles of values that never repeat.
+
+use std::sync::Arc;
+
+use apiary_planner::optimizer::low_memory::LARGE_GROUP_ROWS;
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
+
+use super::full_size::{farm, history};
+use super::rig::{Rig, forced, rows};
+use crate::distributed::proof::hash;
+use crate::distributed::sizes::Sizes;
+
+const FILE_ROWS: i64 = 1_000_000;
+const SENSORS: i64 = 80;
+
+async fn add_sensors(rig: &mut Rig) {
+    let models = StringArray::from_iter_values((0..2_500).map(|it| ["old", "new"][it % 2]));
+    let sensors = Arc::new(Int64Array::from_iter_values(0..2_500)) as ArrayRef;
+    let batch =
+        RecordBatch::try_from_iter([("sensor", sensors), ("model", Arc::new(models))]).unwrap();
+    rig.options.clear();
+    rig.add("sensors", batch.schema(), [batch]).await;
+}
+
+fn in_two_passes(sizes: Sizes) -> Sizes {
+    Sizes { low_memory_group_rows: Some(LARGE_GROUP_ROWS), ..sizes }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn quartiles_upload_a_byte_for_every_fifty_rows() {
+    let file = |number: i64| {
+        let noise = |of: i64| hash(number as u64, &of.to_le_bytes()) as f64 / u64::MAX as f64;
+        let sensor = |row| row * SENSORS / FILE_ROWS;
+        let volts = (0..FILE_ROWS).map(|row| 3.1 + 1.1 * noise(sensor(row)) + 0.03 * noise(row));
+        let sensors =
+            Arc::new(Int64Array::from_iter_values((0..FILE_ROWS).map(sensor))) as ArrayRef;
+        RecordBatch::try_from_iter([
+            ("sensor", sensors),
+            ("x", Arc::new(Float64Array::from_iter_values(volts))),
+        ])
+        .unwrap()
+    };
+    let mut rig = Rig::new();
+    rig.add("t", file(0).schema(), (0..6).map(file)).await;
+    add_sensors(&mut rig).await;
+    let sql = "SELECT model, percentile_cont(ARRAY[0.25, 0.5, 0.75]) WITHIN GROUP (ORDER BY x)
+               FROM t JOIN sensors USING (sensor) GROUP BY 1 ORDER BY 1";
+    let plain = rig.session().sql(sql).await.unwrap().collect().await.unwrap();
+    let sizes = in_two_passes(Sizes { broadcast_bytes: 16 << 20, ..forced() });
+    assert_eq!(rig.ask(sql, sizes).await.unwrap(), rows(&plain));
+    let bytes: usize = rig.store.contents("out").values().map(|it| it.len()).sum();
+    assert!(50 * bytes < 6 * FILE_ROWS as usize, "{bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_row_of_the_farm_is_shuffled_to_meet_its_brackets() {
+    for files in [144, 4_320] {
+        let mut rig = history(files, 1_200, 3_000_000, 3).await;
+        add_sensors(&mut rig).await;
+        rig.is_refined = true;
+        let deciles = "0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 0.95, 0.99";
+        for fractions in ["0.5", "0.25, 0.5, 0.75", deciles] {
+            for (keys, rows) in [
+                ("model", "t JOIN sensors USING (sensor)"),
+                ("model, ts::date", "t JOIN sensors USING (sensor)"),
+                ("field", "t"),
+                ("sensor", "t"),
+            ] {
+                let sql = format!(
+                    "SELECT {keys}, percentile_cont(ARRAY[{fractions}]) WITHIN GROUP (ORDER BY x * 0.5)
+                     FROM {rows} WHERE ts >= '1970-01-01 00:10' GROUP BY {keys}"
+                );
+                let plan = rig.plan(&sql, in_two_passes(farm(1))).await.unwrap();
+                let text = plan.explain(&rig.context()).await.unwrap();
+                let are_broadcast = text.contains("mode=CollectLeft, join_type=Right");
+                assert!(are_broadcast && !text.contains("mode=Partitioned"), "{sql}\n{text}");
+            }
+        }
+    }
+}
