@@ -200,7 +200,7 @@ fn variance(name: &str, [count, least, greatest, m2]: [Expr; 4]) -> Result<Expr>
 
 /// If `argument` is a column where some condition holds and otherwise NULL, those two. A filter
 /// does not keep an argument from being evaluated, so it must be something that cannot fail.
-fn as_filtered(argument: &Expr, input: &DFSchema) -> Option<(Expr, Expr)> {
+pub(super) fn as_filtered(argument: &Expr, input: &DFSchema) -> Option<(Expr, Expr)> {
     let is_safe = |value: &Expr| {
         let value = readings::without_added_zero(value);
         readings::widened(value, input).unwrap_or(value).try_as_col().is_some()

@@ -16,6 +16,7 @@ mod ends;
 pub mod equality;
 mod existence;
 mod extremes;
+mod filtered;
 mod last_buckets;
 mod latest;
 mod lineage;
@@ -32,7 +33,7 @@ mod series_times;
 mod split;
 mod windows;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
@@ -47,6 +48,7 @@ pub use self::extremes::SearchAbove;
 use self::lineage::{TABLE, Trace};
 use self::narrowing::MOST_SEARCHES;
 use self::needs::Needs;
+use self::report::{AMPLE_SAVING, SAVING};
 pub use self::report::{RawScan, Report};
 use crate::optimizer::Planning;
 use crate::optimizer::planning::TIME_LIMIT;
@@ -61,6 +63,8 @@ struct Planner<'a> {
     /// The searches that have been run, and those that would help.
     found: &'a [(Search, Found)],
     wanted: RefCell<Vec<Search>>,
+    /// Whether the plan at hand is one that [`filtered`] has made, and must not be given again.
+    is_filtering: Cell<bool>,
 }
 
 struct Draft {
@@ -117,7 +121,13 @@ impl Draft {
 
 impl<'a> Planner<'a> {
     fn new(session: &'a SessionState, packs: &'a Indexes, found: &'a [(Search, Found)]) -> Self {
-        Planner { session, packs, found, wanted: RefCell::default() }
+        Planner {
+            session,
+            packs,
+            found,
+            wanted: RefCell::default(),
+            is_filtering: Cell::new(false),
+        }
     }
 
     fn draft(self, plan: LogicalPlan) -> Result<Draft> {
@@ -172,11 +182,15 @@ impl<'a> Planner<'a> {
         {
             (rewritten, covered) = (Some(inlined), read);
         }
-        if !covered.beat_a_swarm()
-            && let Some((parts, read)) = split::rewrite(self, aggregate, (&trace, &needs))?
-            && (rewritten.is_none() || 2 * read.read_rows() < covered.read_rows())
+        for (in_parts, enough) in
+            [split::rewrite, filtered::rewrite].into_iter().zip([SAVING, AMPLE_SAVING])
         {
-            (rewritten, covered) = (Some(parts), read);
+            if covered.saving() < enough
+                && let Some((parts, read)) = in_parts(self, aggregate, (&trace, &needs))?
+                && (rewritten.is_none() || 2 * read.read_rows() < covered.read_rows())
+            {
+                (rewritten, covered) = (Some(parts), read);
+            }
         }
         report.add(covered);
         Ok(rewritten)

@@ -94,7 +94,7 @@ pub(super) fn rewrite(
     let first = plans.remove(0);
     let joined = parts.iter().skip(1).zip(plans).try_fold(first, |all, (&part, plan)| {
         let keys = (0..groups.len()).map(|at| (ident(name(0, at)), ident(name(part, at))));
-        join(all, plan, keys.collect())
+        join(JoinType::Inner, all, plan, keys.collect())
     })?;
     let columns = schema.iter().enumerate().map(|(at, (qualifier, field))| {
         let part = at.checked_sub(groups.len()).map_or(0, part_of);
@@ -104,8 +104,13 @@ pub(super) fn rewrite(
     Ok(Some((LogicalPlan::Projection(projection), report)))
 }
 
-fn join(left: LogicalPlan, right: LogicalPlan, keys: Vec<(Expr, Expr)>) -> Result<LogicalPlan> {
-    let (kind, nulls) = (JoinType::Inner, NullEquality::NullEqualsNull);
+/// A join in which NULL keys match, as they do in a grouping.
+pub(super) fn join(
+    kind: JoinType,
+    left: LogicalPlan,
+    right: LogicalPlan,
+    keys: Vec<(Expr, Expr)>,
+) -> Result<LogicalPlan> {
     Join::try_new(
         Arc::new(left),
         Arc::new(right),
@@ -113,7 +118,7 @@ fn join(left: LogicalPlan, right: LogicalPlan, keys: Vec<(Expr, Expr)>) -> Resul
         None,
         kind,
         JoinConstraint::On,
-        nulls,
+        NullEquality::NullEqualsNull,
         false,
     )
     .map(LogicalPlan::Join)
@@ -121,9 +126,12 @@ fn join(left: LogicalPlan, right: LogicalPlan, keys: Vec<(Expr, Expr)>) -> Resul
 
 const LEVELS: usize = 3;
 
-/// What tells `function`, which is over the table, from those that need another summary, from coarse to fine:
-/// what it picks a row by, the readings whose values it looks at, and its filter and arguments.
-fn distinctions(function: &AggregateFunction, trace: &Trace, needs: &Needs) -> [Vec<Expr>; LEVELS] {
+/// The readings whose values `function`, which is over the table, looks at. Those whose states it merges do not count.
+pub(super) fn readings_looked_at(
+    function: &AggregateFunction,
+    trace: &Trace,
+    needs: &Needs,
+) -> Vec<Expr> {
     let (name, params) = (function.func.name(), &function.params);
     let has_states = matches!(name, "count" | "sum" | "avg" | "min" | "max") || is_variance(name);
     let is_merged = |argument: &Expr| {
@@ -136,10 +144,17 @@ fn distinctions(function: &AggregateFunction, trace: &Trace, needs: &Needs) -> [
         readings::reading(column, &needs.schema).is_some()
             && table_column(column).is_some_and(|it| !trace.is_series(it))
     });
+    readings.collect()
+}
+
+/// What tells `function`, which is over the table, from those that need another summary, from coarse to fine:
+/// what it picks a row by, the readings whose values it looks at, and its filter and arguments.
+fn distinctions(function: &AggregateFunction, trace: &Trace, needs: &Needs) -> [Vec<Expr>; LEVELS] {
+    let (params, filter) = (&function.params, function.params.filter.as_deref());
     let order = params.order_by.first().map(|key| key.expr.clone());
     [
         Vec::from_iter(order),
-        readings.collect(),
+        readings_looked_at(function, trace, needs),
         filter.into_iter().chain(params.args.first()).cloned().collect(),
     ]
 }

@@ -320,6 +320,85 @@ async fn a_counter_among_the_series_of_a_column_does_not_cost_the_others_their_h
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_filter_that_leaves_a_counter_out_reads_histograms_and_keeps_the_counters_groups() {
+    let node = empty_farm().await;
+    let insert = |start: i64, step: i64, rows: i64| {
+        format!(
+            "INSERT INTO readings (ts, field, sensor, moisture)
+             SELECT to_timestamp({start} + n * {step}), nullif(n % 4, 2), nullif('s' || (n % 20), 's5'),
+               CASE WHEN n % 4 = 3 THEN n WHEN n % 401 = 0 THEN CAST('NaN' AS DOUBLE)
+                    WHEN n % 13 > 0 AND n % 20 <> 9 THEN n % 7 + n % 20 END
+             FROM generate_series(0, {rows} - 1) AS series(n)"
+        )
+    };
+    for start in (0..4).map(|file| START + file * 8 * 3_600) {
+        node.ask(&insert(start, 1, 24_000)).await.unwrap();
+        compact_into(&node, Some(start / 3_600..start / 3_600 + 8)).await;
+    }
+    node.ask(&insert(START, 500, 300)).await.unwrap();
+    node.ask(
+        "INSERT INTO readings (field, sensor, moisture) VALUES (3, 'new', 1), (1, 'newer', 2)",
+    )
+    .await
+    .unwrap();
+    let deletion = "DELETE FROM readings WHERE moisture = 4 AND ts < '2026-10-10T03:00:00'";
+    for change in ["SELECT 1", deletion] {
+        node.ask(change).await.unwrap();
+        for (calls, has_histograms) in [
+            (
+                "percentile_cont(0.95) WITHIN GROUP (ORDER BY moisture) FILTER (WHERE field = 1)",
+                true,
+            ),
+            (
+                "percentile_disc(ARRAY[0.1, 1]) WITHIN GROUP (ORDER BY moisture) FILTER (WHERE field <> 3)",
+                true,
+            ),
+            ("median(CASE WHEN field = 1 THEN moisture END)", true),
+            ("count(*) FILTER (WHERE field IS NULL AND moisture > 8.5)", true),
+            (
+                "median(moisture) FILTER (WHERE field = 0), count(DISTINCT moisture) FILTER (WHERE field = 1)",
+                true,
+            ),
+            (
+                "median(moisture) FILTER (WHERE field = 1), max(moisture) FILTER (WHERE field = 3), count(*)",
+                true,
+            ),
+            ("median(moisture) FILTER (WHERE field IN (1, 3))", false),
+            ("median(moisture) FILTER (WHERE field = 1 OR moisture > 100)", false),
+            ("median(CASE WHEN field = 1 THEN moisture ELSE 0 END)", false),
+        ] {
+            for sql in [
+                format!("SELECT {calls} FROM readings"),
+                format!("SELECT sensor, {calls} FROM readings GROUP BY 1"),
+                format!(
+                    "SELECT field, ts::date, {calls} FROM readings WHERE ts > '2026-10-10T00:20:01' GROUP BY 1, 2"
+                ),
+                format!(
+                    "SELECT crop, {calls} FROM readings LEFT JOIN fields USING (field) GROUP BY 1"
+                ),
+            ] {
+                let plan =
+                    check_request(&node, Request { sql: sql.clone(), ..Request::default() }).await;
+                assert_eq!(plan.contains("histogram"), has_histograms, "{sql}\n{plan}");
+            }
+            check(
+                &node,
+                &format!("SELECT sensor, {calls} FROM readings WHERE sensor = 'none' GROUP BY 1"),
+            )
+            .await;
+            check(
+                &node,
+                &format!("SELECT sensor, {calls} FROM readings WHERE field = 3 GROUP BY 1"),
+            )
+            .await;
+            check(&node, &format!("SELECT sensor, {calls} FROM readings GROUP BY ROLLUP (sensor)"))
+                .await;
+            check(&node, &format!("SELECT crop, {calls} FROM (SELECT field AS id, crop FROM fields) LEFT JOIN readings ON id = field GROUP BY 1")).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_summary_that_only_a_search_finds_lost_is_written_again() {
     let node = empty_farm().await;
     node.ask(&repeating(START, 1.2, 60_000)).await.unwrap();
