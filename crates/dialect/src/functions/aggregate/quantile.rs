@@ -193,9 +193,13 @@ impl Tally {
         }
     }
 
-    /// The bits of each value and its count. A value may come more than once.
+    /// The bits of each value and its count. A value may come more than once. Those that were counted are
+    /// sorted if that takes little memory, since tasks then upload only the differences between them.
     fn into_pairs(self) -> impl Iterator<Item = (u64, u64)> {
-        self.listed.into_iter().map(|it| (it.to_bits(), 1)).chain(self.counted)
+        let mut counted = self.counted.into_iter();
+        let mut sorted = Vec::from_iter(counted.by_ref().take(LARGE_TALLY));
+        sorted.sort_unstable_by_key(|(bits, _)| *bits);
+        self.listed.into_iter().map(|it| (it.to_bits(), 1)).chain(sorted).chain(counted)
     }
 
     /// Values that have been clamped to a bracket are nearly all one of its two ends, and those of a

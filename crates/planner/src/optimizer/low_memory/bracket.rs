@@ -46,11 +46,14 @@ impl Brackets {
     ) -> Brackets {
         let useful_blocks =
             LEAST_BLOCKS as u64 * expected_rows.div_ceil(ROWS_PER_LEAST_BLOCKS).next_power_of_two();
-        let most_blocks = if is_only_group { BLOCKS_OF_THE_ONLY_GROUP } else { BLOCKS_OF_A_GROUP };
+        // Each fraction has a bracket of its own, so narrower bins pay.
+        let times = fractions.len().next_power_of_two().min(4);
+        let most_blocks =
+            if is_only_group { BLOCKS_OF_THE_ONLY_GROUP } else { times * BLOCKS_OF_A_GROUP };
         Brackets {
             fraction_bits: fractions.iter().map(|it| it.to_bits()).collect(),
             least_rows: least_rows.max(1),
-            spare_blocks: useful_blocks.min(most_blocks as u64) as usize,
+            spare_blocks: (times as u64 * useful_blocks).min(most_blocks as u64) as usize,
             signature: Signature::exact(vec![DataType::Float64], Volatility::Immutable),
         }
     }

@@ -9,7 +9,8 @@
 //! would outweigh the rows of a small bucket.
 //!
 //! A site's uplink bounds every shuffle, and zstd makes little of times and readings. So where it pays they are
-//! [packed](pack_values) as in a copy by series, and the batch has zeros in their place.
+//! [packed](pack_values) as in a copy by series, and the batch has zeros in their place. So are lists of doubles,
+//! which are the states of quantiles.
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,7 +18,9 @@ use std::sync::Arc;
 
 use apiary_exec::runtime::batches::{compact, without_slack};
 use apiary_table::series_copy::{pack_values, unpack_values};
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, make_array,
+};
 use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, SchemaRef, TimestampMicrosecondType};
 use arrow::ipc::MetadataVersion;
@@ -123,7 +126,8 @@ impl Format {
         let (schema, mut columns, rows) = batch.into_parts();
         for (number, values) in packed {
             let column = columns.get_mut(number).ok_or_else(damaged)?;
-            *column = unpack_values(&values, column).ok_or_else(damaged)?;
+            let items = list_of_doubles(column).map_or(&*column, ListArray::values);
+            *column = with_items(column, unpack_values(&values, items).ok_or_else(damaged)?)?;
         }
         let rows = RecordBatchOptions::new().with_row_count(Some(rows));
         Ok(RecordBatch::try_new_with_options(schema, columns, &rows)?)
@@ -134,12 +138,24 @@ fn damaged() -> DataFusionError {
     internal_datafusion_err!("a frame is damaged")
 }
 
+/// `column`, if it has lists of doubles and is no slice of more.
+fn list_of_doubles(column: &ArrayRef) -> Option<&ListArray> {
+    let lists = column.as_list_opt::<i32>().filter(|it| it.value_type() == DataType::Float64)?;
+    let (first, end) = (lists.offsets()[0], lists.offsets()[lists.len()]);
+    (first == 0 && end as usize == lists.values().len()).then_some(lists)
+}
+
+/// `column` with other `items`, if it is a [`list_of_doubles`]; or else just those.
+fn with_items(column: &ArrayRef, items: ArrayRef) -> Result<ArrayRef> {
+    let Some(lists) = list_of_doubles(column) else { return Ok(items) };
+    let (field, offsets, _, nulls) = lists.clone().into_parts();
+    Ok(Arc::new(ListArray::try_new(field, offsets, items, nulls)?))
+}
+
 /// Packs those of `columns` that then take under half their size, and puts zeros in place of their values.
+/// Lists need save only a quarter, since their values are often unrounded.
 fn pack(columns: &mut [ArrayRef]) -> Result<Packed> {
     let (rows, mut packed) = (columns.first().map_or(0, |it| it.len()), Packed::new());
-    if rows < LEAST_PACKED_ROWS {
-        return Ok(packed);
-    }
     let times = columns.iter().find_map(|it| it.as_primitive_opt::<TimestampMicrosecondType>());
     let falls = |&row: &usize| times.is_some_and(|it| it.value(row) < it.value(row - 1));
     let mut ends = Vec::from_iter((1..rows).filter(falls));
@@ -149,11 +165,22 @@ fn pack(columns: &mut [ArrayRef]) -> Result<Packed> {
     ends.push(rows);
     for (number, column) in columns.iter_mut().enumerate() {
         use DataType::{Float64, Int64, Timestamp};
-        if matches!(column.data_type(), Int64 | Float64 | Timestamp(..))
-            && let Some(values) = pack_values(column, &ends).filter(|it| it.len() < 4 * rows)
+        let (items, ends, most_item_bytes) = match list_of_doubles(column) {
+            Some(lists) => {
+                let filled = lists.offsets().array_windows().filter(|[start, end]| start < end);
+                (lists.values(), &Vec::from_iter(filled.map(|[_, end]| *end as usize)), 6)
+            }
+            None => (&*column, &ends, 4),
+        };
+        if matches!(items.data_type(), Int64 | Float64 | Timestamp(..))
+            && items.len()
+                >= LEAST_PACKED_ROWS.max(ends.len().saturating_sub(1) * LEAST_SERIES_ROWS)
+            && let Some(values) = pack_values(items, ends)
+            && values.len() < most_item_bytes * items.len()
         {
-            let zeros = vec![Buffer::from_vec(vec![0_i64; rows])];
-            *column = make_array(column.to_data().into_builder().buffers(zeros).build()?);
+            let zeros = vec![Buffer::from_vec(vec![0_i64; items.len()])];
+            let zeros = make_array(items.to_data().into_builder().buffers(zeros).build()?);
+            *column = with_items(column, zeros)?;
             packed.push((number, values.into()));
         }
     }
@@ -199,8 +226,30 @@ pub(super) fn is_intact(frame: &[u8], key: &str, offset: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use arrow::array::{Float64Array, Int64Array, StringViewArray, TimestampMicrosecondArray};
+    use arrow::datatypes::Float64Type;
 
     use super::*;
+
+    #[test]
+    fn sorted_lists_of_close_doubles_take_half_their_size_and_every_bit_comes_back() {
+        let volts = |count: u64| {
+            let noise = |row: u64| hash(count, &row.to_le_bytes()) as f64 / u64::MAX as f64;
+            let mut volts = Vec::from_iter((0..count).map(|row| 3.7 + noise(row) / 5e3));
+            volts.sort_by(f64::total_cmp);
+            Some(Vec::from_iter(volts.into_iter().map(Some)))
+        };
+        let odd = Some(vec![Some(-0.0), None, Some(f64::NAN), Some(f64::NEG_INFINITY)]);
+        let lists = [None, volts(3_000), Some(Vec::new()), odd, volts(2_000), None];
+        let lists = Arc::new(ListArray::from_iter_primitive::<Float64Type, _, _>(lists));
+        let batch = RecordBatch::try_from_iter([("values", lists as ArrayRef)]).unwrap();
+        let format = Format::new(batch.schema()).unwrap();
+        for (first, end) in (0..=6).flat_map(|end| (0..=end).map(move |first| (first, end))) {
+            let slice = batch.slice(first, end - first);
+            assert_eq!(format.decode(&format.encode(&slice).unwrap()).unwrap(), slice);
+        }
+        let bytes = format.encode(&batch).unwrap().len();
+        assert!(bytes < 4 * 5_000, "{bytes}");
+    }
 
     #[test]
     fn readings_take_about_two_bytes_a_row_and_every_bit_comes_back() {
