@@ -308,7 +308,9 @@ pub(super) async fn plan_for_tasks(
     let planning = Planning { state, ..planning };
     let mut query = planning.refine(planning.state.optimize(&query)?).await?.plan;
     if let Some(rows) = sizes.low_memory_group_rows {
-        query = low_memory::rewrite(&planning.state, &query, rows)?.unwrap_or(query);
+        let scanned = apiary_exec::scan::expected_rows(&planning.physical(&query).await?);
+        query =
+            low_memory::rewrite_for_tasks(&planning.state, &query, rows, scanned)?.unwrap_or(query);
     }
     let query = two_passes::where_they_pay(&planning, query, sizes).await?;
     planning.physical(&mark_drawn_values(query)?).await

@@ -34,6 +34,8 @@ pub(super) struct Brackets {
     fraction_bits: Arc<[u64]>,
     least_rows: u64,
     spare_blocks: usize,
+    /// For how many of the fractions the values within the bracket will be uploaded.
+    wanted_ranks: usize,
     signature: Signature,
 }
 
@@ -54,8 +56,14 @@ impl Brackets {
             fraction_bits: fractions.iter().map(|it| it.to_bits()).collect(),
             least_rows: least_rows.max(1),
             spare_blocks: (times as u64 * useful_blocks).min(most_blocks as u64) as usize,
+            wanted_ranks: fractions.len(),
             signature: Signature::exact(vec![DataType::Float64], Volatility::Immutable),
         }
+    }
+
+    /// With the smallest histograms, which are enough where one bracket is found within another.
+    pub(super) fn coarse(self) -> Brackets {
+        Brackets { wanted_ranks: 0, ..self }
     }
 
     pub(super) fn of(self, values: Expr, filter: Option<Box<Expr>>) -> Expr {
@@ -68,7 +76,7 @@ impl Brackets {
         Finder {
             fraction_bits: Arc::clone(&self.fraction_bits),
             least_rows: self.least_rows,
-            histogram: Histogram::new(self.spare_blocks, self.fraction_bits.len()),
+            histogram: Histogram::new(self.spare_blocks, self.wanted_ranks),
         }
     }
 }

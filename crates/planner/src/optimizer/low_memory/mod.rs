@@ -45,7 +45,17 @@ pub fn rewrite(
     plan: &LogicalPlan,
     large_group_rows: u64,
 ) -> Result<Option<LogicalPlan>> {
-    let quantiles = |aggregate: &_| quantile::rewrite(aggregate, large_group_rows, u64::MAX);
+    rewrite_for_tasks(state, plan, large_group_rows, 0)
+}
+
+/// Like [`rewrite`], for tasks that scan so many `spread_rows` between them and upload what they keep.
+pub fn rewrite_for_tasks(
+    state: &SessionState,
+    plan: &LogicalPlan,
+    large_group_rows: u64,
+    spread_rows: u64,
+) -> Result<Option<LogicalPlan>> {
+    let quantiles = |it: &_| quantile::rewrite(it, large_group_rows, u64::MAX, spread_rows);
     rewrite_by(&[&distinct::rewrite, &quantiles], state, plan)
 }
 
@@ -58,7 +68,7 @@ pub async fn with_quantiles_in_two_passes(
 ) -> Result<Option<LogicalPlan>> {
     for (file, column) in samples(plan, quantile::is_of_a_column)?.into_iter().flatten() {
         if repeats(&*Reader::of(&state.task_ctx())?, &file, &column).await != Some(true) {
-            let rule = |it: &_| quantile::rewrite(it, LARGE_GROUP_ROWS, expected_rows);
+            let rule = |it: &_| quantile::rewrite(it, LARGE_GROUP_ROWS, expected_rows, 0);
             return rewrite_by(&[&rule], state, plan);
         }
     }

@@ -37,10 +37,19 @@ fn session(rows: i64, memory_bytes: usize) -> SessionContext {
 }
 
 async fn answer(session: &SessionContext, sql: &str, frugally: bool) -> Result<String> {
+    answer_for(session, sql, frugally.then_some(0)).await
+}
+
+/// With `spread_rows`, the answer comes from the low-memory plan for tasks that scan so many.
+async fn answer_for(
+    session: &SessionContext,
+    sql: &str,
+    spread_rows: Option<u64>,
+) -> Result<String> {
     let state = session.state();
     let mut plan = state.optimize(&state.create_logical_plan(sql).await?)?;
-    if frugally {
-        plan = rewrite(&state, &plan, 100)?.expect("it has a low-memory form");
+    if let Some(rows) = spread_rows {
+        plan = rewrite_for_tasks(&state, &plan, 100, rows)?.expect("it has a low-memory form");
     }
     let plan = state.query_planner().create_physical_plan(&plan, &state).await?;
     Ok(pretty_format_batches(&collect(plan, state.task_ctx()).await?)?.to_string())
@@ -65,8 +74,11 @@ async fn low_memory_plans_give_the_same_answers() {
             format!("SELECT k, {results} FROM t GROUP BY k ORDER BY k"),
             format!("SELECT k, n % 3, {results} FROM t GROUP BY 1, 2 ORDER BY 1, 2"),
         ] {
-            let (low_memory, usual) = (answer(&session, &sql, true), answer(&session, &sql, false));
-            assert_eq!(low_memory.await.unwrap(), usual.await.unwrap(), "{sql}");
+            let usual = answer(&session, &sql, false).await.unwrap();
+            for spread_rows in [0, 1 << 40] {
+                let low_memory = answer_for(&session, &sql, Some(spread_rows)).await.unwrap();
+                assert_eq!(low_memory, usual, "{sql} for {spread_rows} rows");
+            }
         }
     }
 }

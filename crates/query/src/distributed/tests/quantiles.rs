@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray}
 
 use super::full_size::{farm, history};
 use super::rig::{Rig, forced, rows};
+use crate::distributed::StagedPlan;
 use crate::distributed::proof::hash;
 use crate::distributed::sizes::Sizes;
 
@@ -22,12 +23,12 @@ async fn add_sensors(rig: &mut Rig) {
     rig.add("sensors", batch.schema(), [batch]).await;
 }
 
-fn in_two_passes(sizes: Sizes) -> Sizes {
-    Sizes { low_memory_group_rows: Some(LARGE_GROUP_ROWS), ..sizes }
+fn passes_of(plan: &StagedPlan) -> usize {
+    plan.stages().iter().filter(|it| it.scan_tasks > 0).count()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn quartiles_upload_a_byte_for_every_fifty_rows() {
+async fn quartiles_upload_little_in_two_passes_and_less_in_three() {
     let file = |number: i64| {
         let noise = |of: i64| hash(number as u64, &of.to_le_bytes()) as f64 / u64::MAX as f64;
         let sensor = |row| row * SENSORS / FILE_ROWS;
@@ -46,15 +47,21 @@ async fn quartiles_upload_a_byte_for_every_fifty_rows() {
     let sql = "SELECT model, percentile_cont(ARRAY[0.25, 0.5, 0.75]) WITHIN GROUP (ORDER BY x)
                FROM t JOIN sensors USING (sensor) GROUP BY 1 ORDER BY 1";
     let plain = rig.session().sql(sql).await.unwrap().collect().await.unwrap();
-    let sizes = in_two_passes(Sizes { broadcast_bytes: 16 << 20, ..forced() });
-    assert_eq!(rig.ask(sql, sizes).await.unwrap(), rows(&plain));
-    let bytes: usize = rig.store.contents("out").values().map(|it| it.len()).sum();
-    assert!(50 * bytes < 6 * FILE_ROWS as usize, "{bytes} bytes");
+    let uploaded = || rig.store.contents("out").values().map(|it| it.len()).sum::<usize>();
+    for (group_rows, passes, rows_per_byte) in [(LARGE_GROUP_ROWS, 2, 50), (100, 3, 120)] {
+        let sizes = Sizes { low_memory_group_rows: Some(group_rows), ..forced() };
+        let (plan, before) = (rig.plan(sql, sizes).await.unwrap(), uploaded());
+        assert_eq!(passes_of(&plan), passes);
+        let outputs = rig.run(&plan).await.unwrap();
+        assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), rows(&plain));
+        let bytes = uploaded() - before;
+        assert!(rows_per_byte * bytes < 6 * FILE_ROWS as usize, "{bytes} bytes");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_row_of_the_farm_is_shuffled_to_meet_its_brackets() {
-    for files in [144, 4_320] {
+    for (files, passes) in [(144, 2), (4_320, 3)] {
         let mut rig = history(files, 1_200, 3_000_000, 3).await;
         add_sensors(&mut rig).await;
         rig.is_refined = true;
@@ -70,7 +77,9 @@ async fn no_row_of_the_farm_is_shuffled_to_meet_its_brackets() {
                     "SELECT {keys}, percentile_cont(ARRAY[{fractions}]) WITHIN GROUP (ORDER BY x * 0.5)
                      FROM {rows} WHERE ts >= '1970-01-01 00:10' GROUP BY {keys}"
                 );
-                let plan = rig.plan(&sql, in_two_passes(farm(1))).await.unwrap();
+                let sizes = Sizes { low_memory_group_rows: Some(LARGE_GROUP_ROWS), ..farm(1) };
+                let plan = rig.plan(&sql, sizes).await.unwrap();
+                assert_eq!(passes_of(&plan), passes, "{sql}");
                 let text = plan.explain(&rig.context()).await.unwrap();
                 let are_broadcast = text.contains("mode=CollectLeft, join_type=Right");
                 assert!(are_broadcast && !text.contains("mode=Partitioned"), "{sql}\n{text}");
