@@ -78,6 +78,12 @@ struct Wait {
     pace: Pace,
 }
 
+impl Wait {
+    fn new(stage: usize, range: &Range<usize>, pace: Pace) -> Wait {
+        Wait { first: TaskId { stage, index: range.start }, tasks: range.len(), pace }
+    }
+}
+
 #[derive(Default)]
 struct Known {
     cursors: BTreeMap<TaskId, Cursor>,
@@ -333,8 +339,7 @@ impl View {
         let stage = input.stage();
         let range = input.range(reader, self.await_width(stage, pace).await);
         let poll = async {
-            let wait =
-                Wait { first: TaskId { stage, index: range.start }, tasks: range.len(), pace };
+            let wait = Wait::new(stage, &range, pace);
             let poller = self.pollers.lock().entry(wait).or_default().clone();
             let _only_poller = poller.lock().await;
             let manifest = self.manifest(stage).filter(|_| input == Input::Whole(stage));
@@ -355,6 +360,13 @@ impl View {
         }
     }
 
+    /// Whether this node polls for the same tasks more eagerly than at `pace`, as when it has a task of the next
+    /// stage and stands by for another.
+    fn is_outpaced(&self, stage: usize, range: &Range<usize>, pace: Pace) -> bool {
+        let eager = self.pollers.lock().get(&Wait::new(stage, range, Pace::Eager)).cloned();
+        pace == Pace::Lazy && eager.is_some_and(|poller| poller.try_lock().is_err())
+    }
+
     /// The manifest of `stage`, if its width is known and calls for one.
     fn manifest(&self, stage: usize) -> Option<Manifest<'_>> {
         Manifest::of(&self.job, stage, self.width(stage).filter(|_| self.is_read_whole(stage))?)
@@ -366,7 +378,8 @@ impl View {
         let started = env.now();
         while !self.has_client() {
             let sent = env.now();
-            if self.read_manifest(stage, manifest).await {
+            let is_needless = self.is_outpaced(stage, &(0..manifest.tasks().count()), pace);
+            if !is_needless && self.read_manifest(stage, manifest).await {
                 return;
             }
             // A stand-by needs some result, to tell whether the task that it watches is slow.
@@ -451,10 +464,19 @@ impl View {
             let states = join_all(missing.iter().map(|&task| self.look(task, Interest::Ending)));
             let is_done =
                 |state: &Result<State>| state.as_ref().is_ok_and(|s| s.output().is_some());
-            if states.await.iter().all(is_done) && !missing.is_empty() {
+            let unfinished = states.await.iter().position(|state| !is_done(state));
+            if unfinished.is_none() && !missing.is_empty() {
                 batch = SWEEP;
             } else {
                 batch = SAMPLE;
+                // A stand-by that knows how long tasks take has no use for more results until it can have all.
+                if let Some(unfinished) = unfinished
+                    && pace == Pace::Lazy
+                    && !self.has_client()
+                    && self.usual_time(stage).is_some()
+                {
+                    (batch, next) = (1, missing[unfinished].index);
+                }
                 let pause = pace.pause(env.since(started), self.waiters(stage) * SAMPLE);
                 env.sleep_until(sent + pause.max(self.bucket.slow_poll())).await;
             }
