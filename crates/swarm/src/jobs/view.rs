@@ -464,19 +464,10 @@ impl View {
             let states = join_all(missing.iter().map(|&task| self.look(task, Interest::Ending)));
             let is_done =
                 |state: &Result<State>| state.as_ref().is_ok_and(|s| s.output().is_some());
-            let unfinished = states.await.iter().position(|state| !is_done(state));
-            if unfinished.is_none() && !missing.is_empty() {
+            if states.await.iter().all(is_done) && !missing.is_empty() {
                 batch = SWEEP;
             } else {
                 batch = SAMPLE;
-                // A stand-by that knows how long tasks take has no use for more results until it can have all.
-                if let Some(unfinished) = unfinished
-                    && pace == Pace::Lazy
-                    && !self.has_client()
-                    && self.usual_time(stage).is_some()
-                {
-                    (batch, next) = (1, missing[unfinished].index);
-                }
                 let pause = pace.pause(env.since(started), self.waiters(stage) * SAMPLE);
                 env.sleep_until(sent + pause.max(self.bucket.slow_poll())).await;
             }
