@@ -25,7 +25,7 @@ pub(super) struct Recorder {
     rates: JoinHandle<Rates>,
 }
 
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 pub(in crate::bench) struct Traffic {
     pub(super) seconds: f64,
     nodes: usize,
@@ -45,7 +45,7 @@ pub(in crate::bench) struct Price {
     pub(super) bytes_read: f64,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Debug, Default, Serialize)]
 struct Rates {
     /// All the requests of each second.
     by_second: Vec<u32>,
@@ -59,7 +59,7 @@ struct Rates {
     kind_reads: Busiest,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Debug, Default, Serialize)]
 struct Busiest {
     name: String,
     requests: u32,
@@ -106,7 +106,7 @@ impl Rates {
 }
 
 /// `key` with a star for each part that has a digit in it.
-fn kind_of(key: &str) -> String {
+pub(in crate::bench) fn kind_of(key: &str) -> String {
     let starred = |part| if str::contains(part, char::is_numeric) { "*" } else { part };
     key.split('/').map(starred).collect::<Vec<_>>().join("/")
 }

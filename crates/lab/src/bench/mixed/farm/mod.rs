@@ -4,7 +4,8 @@
 //! - `load` fills a bucket through the binary's own writers, and `padding` brings it to the farm's
 //!   number of files. Nothing here reads or writes Apiary's own formats.
 //! - `sheds` starts the nodes and puts questions to them. `probes`, `deck` and `scans` choose the questions.
-//! - `cost` works out each question's rounds of requests and bytes from the proxy's record.
+//! - `cost` works out each question's rounds of requests and bytes from the proxy's record, and `steady`
+//!   those of the time between questions.
 //! - `oracle` checks the answers, and `report` sums up and says which dimensions were true.
 //! - [`whole`] is the whole farm, on separate machines.
 
@@ -17,6 +18,7 @@ mod probes;
 mod report;
 mod scans;
 mod sheds;
+mod steady;
 pub mod whole;
 
 use std::path::PathBuf;
@@ -91,6 +93,12 @@ pub struct Args {
     /// A query that takes longer is cancelled, and counts as an endless wait. A scan has four times as long
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     limit: Duration,
+    /// How long `steady` waits before it counts. A node that has just started looks at everything more often
+    #[arg(long, default_value = "8m", value_parser = humantime::parse_duration)]
+    settle_for: Duration,
+    /// How long `steady` counts
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    count_for: Duration,
     #[command(flatten)]
     ingest: Ingest,
 
@@ -140,6 +148,8 @@ pub struct Args {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum Act {
+    /// No questions: counts what the nodes ask of the store by themselves
+    Steady,
     /// Eight named questions, with a shed's link to themselves
     Probes,
     /// The corpus, each question on a board that is drawn at random
@@ -175,9 +185,11 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
 
     note(started, "ingest begins, and the boards are left idle");
     let quiet = probes::lead_in(&sheds).await?;
+    let mut steady = None;
     for act in &args.acts {
         note(started, act.to_possible_value().context("every act has a name")?.get_name());
         match act {
+            Act::Steady => steady = Some(steady::wait(&sheds).await),
             Act::Probes => probes::ask(&sheds).await?,
             Act::Corpus => deck::ask(&sheds, &deck).await?,
             Act::Scan => {
@@ -199,7 +211,7 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
             }
         }
     }
-    let record = sheds.stop(writers, quiet).await?;
+    let record = sheds.stop(writers, quiet, steady).await?;
 
     // The figures come first, so that a run that is cut short in the check was not in vain.
     let figures = Figures::of(args, &loaded, &deck, &record)?;

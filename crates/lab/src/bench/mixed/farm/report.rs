@@ -13,8 +13,9 @@ use super::deck::Deck;
 use super::load::Loaded;
 use super::probes::{self, COLD_SCAN};
 use super::sheds::{Asking, CARD_BYTES_PER_S, Purpose, Record, TRUE_BOARDS_PER_SHED};
-use super::{Act, Args};
+use super::{Act, Args, steady};
 use crate::bench::farm::{Millis, SHEDS};
+use crate::bench::fleet::traffic::Traffic;
 use crate::bench::questions::Class;
 use crate::bench::waits::Waits;
 use crate::bench::writers::Write;
@@ -44,6 +45,8 @@ pub struct Figures {
     pub failures: BTreeMap<String, usize>,
     left_out: Vec<&'static str>,
     bill: Bill,
+    /// What each group of nodes asked in [`Act::Steady`].
+    steady: BTreeMap<String, Traffic>,
 }
 
 #[derive(Debug, Serialize)]
@@ -135,6 +138,11 @@ impl Figures {
             failures,
             left_out: deck.left_out.clone(),
             bill: Bill::of(args, record),
+            steady: record
+                .steady
+                .iter()
+                .flat_map(|it| steady::traffic(args, &record.trips, it))
+                .collect(),
         })
     }
 }
@@ -435,6 +443,9 @@ impl fmt::Display for Figures {
             )?;
         }
 
+        for (group, traffic) in &self.steady {
+            writeln!(out, "\nwhile nobody asks, the {group}\n{traffic}")?;
+        }
         writeln!(out, "\n{}\n\ndimensions of the farm", self.bill)?;
         for Dimension { name, is_true, here } in &self.dimensions {
             writeln!(out, "  {:8} {name}: {here}", if *is_true { "true" } else { "NOT true" })?;

@@ -88,6 +88,8 @@ pub(super) struct Record {
     pub(super) counts: Counts,
     /// The time before the acts, in which most boards did nothing.
     pub(super) quiet: Range<Duration>,
+    /// The time that [`Act::Steady`] counted.
+    pub(super) steady: Option<Range<Duration>>,
     pub(super) took: Duration,
     pub(super) cpu_s: f64,
     pub(super) peak_rss_bytes: u64,
@@ -121,7 +123,9 @@ impl Args {
     fn config_at(&self, site: &str) -> Result<NodeConfig> {
         let mut config = self.node_config(self.memory, self.cache_size)?.site(site);
         // A Postgres client cannot turn kept partials off for its scans alone.
-        if self.postgres && self.acts.iter().any(|act| !matches!(act, Act::Probes | Act::Corpus)) {
+        if self.postgres
+            && self.acts.iter().any(|act| !matches!(act, Act::Steady | Act::Probes | Act::Corpus))
+        {
             config = config.env("APIARY_KEEP_PARTIALS", "never");
         }
         Ok(NodeConfig { caged: true, postgres: self.postgres, ..config })
@@ -278,7 +282,12 @@ impl<'a> Sheds<'a> {
     }
 
     /// Stops ingest, counts the rows, and ends the nodes.
-    pub(super) async fn stop(self, writers: Writers, quiet: Range<Duration>) -> Result<Record> {
+    pub(super) async fn stop(
+        self,
+        writers: Writers,
+        quiet: Range<Duration>,
+        steady: Option<Range<Duration>>,
+    ) -> Result<Record> {
         let (proxy, nodes) = (self.rig.proxy(), self.rig.nodes());
         let (took, counts) = (self.clock() - self.began, proxy.counts().since(&self.counts_before));
         let (cpu_s, peak_rss_bytes) = usage(&self.rig);
@@ -308,6 +317,7 @@ impl<'a> Sheds<'a> {
             trips,
             counts,
             quiet,
+            steady,
             took,
             cpu_s: cpu_s - self.cpu_before_s,
             peak_rss_bytes,
