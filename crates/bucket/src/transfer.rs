@@ -25,6 +25,8 @@ const BYTES_PER_EARLY_HEDGE: usize = 64 << 10;
 const PIECES_AHEAD: usize = 64;
 /// Nothing is ever written here. Reading it measures the delay during a bulk transfer.
 const EMPTY_KEY: &str = "hints/_swarm/empty";
+/// On a rural link about one request in a hundred takes longer than this, where one in ten is ordinarily copied.
+const UNHURRIED_COPY_AFTER: Duration = Duration::from_millis(500);
 /// A rural link carries this many bytes in a second, and about a tenth of that without a queue.
 const LINK_BYTES_PER_SECOND: usize = 12 << 20;
 
@@ -300,6 +302,10 @@ impl Bucket {
     {
         let (shared, is_bulk) = (self.shared.clone(), self.flow().is_some());
         let is_urgent = matches!(self.traffic, Traffic::Urgent | Traffic::Ahead);
+        let patience = match self.traffic {
+            Traffic::Unhurried => UNHURRIED_COPY_AFTER,
+            _ => Duration::ZERO,
+        };
         let send = async move {
             // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
             let timing =
@@ -315,7 +321,8 @@ impl Bucket {
                 usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
                 attempt(shared.clone())
             };
-            let (env, least_wait) = (shared.clock.env(), || shared.least_wait_for_a_copy());
+            let (env, least_wait) =
+                (shared.clock.env(), || shared.least_wait_for_a_copy().max(patience));
             let answer =
                 hedge::persist(env, schedule, least_wait, progress.as_ref(), counted_attempt).await;
             if let Some(timing) = timing {

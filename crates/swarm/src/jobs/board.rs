@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Chain, Claim, Env, Moment, Result, Slot, Watched};
+use apiary_bucket::{Bucket, Chain, Claim, Env, Moment, Result, Slot, Watched};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -87,8 +87,8 @@ pub(super) enum Edit {
 }
 
 /// A damaged entry is read as an empty board, on which those who wait post their jobs again.
-pub(super) fn chain(member: &Member) -> Chain<Arc<Postings>> {
-    Chain::new(member.bucket().clone(), crate::keys::BOARD).substituting(Arc::default)
+pub(super) fn chain(bucket: &Bucket) -> Chain<Arc<Postings>> {
+    Chain::new(bucket.clone(), crate::keys::BOARD).substituting(Arc::default)
 }
 
 pub(super) struct Board {
@@ -129,7 +129,7 @@ struct Sighting {
 impl Board {
     pub(super) fn new(member: Member) -> Board {
         Board {
-            chain: chain(&member),
+            chain: chain(member.bucket()),
             member,
             known: Watched::default(),
             pending: Default::default(),
@@ -240,10 +240,11 @@ impl Board {
         let env = self.env();
         // Nodes that start together, as after a power cut, would otherwise poll at the same instants for ever.
         let (place, started) = (env.random_fraction(), env.now());
-        let mut share = place;
+        let (mut share, unhurried) = (place, chain(&self.member.bucket().unhurried()));
         loop {
             let sent = env.now();
-            if let Err(error) = self.refresh().await {
+            let chain = if self.is_one_of_many_asleep() { &unhurried } else { &self.chain };
+            if let Err(error) = self.refresh_by(chain).await {
                 tracing::debug!(%error, "cannot read the board");
                 back_off(env).await;
             }
@@ -266,8 +267,18 @@ impl Board {
         }
     }
 
+    /// The polls of such nodes are most of a large swarm's idle bill. See `journal/an-idle-boards-bill.md`.
+    fn is_one_of_many_asleep(&self) -> bool {
+        self.postings().is_empty() && self.own_interval() == polling::SLOWEST && self.is_hinted()
+    }
+
     /// Reads on to the head.
     pub(super) async fn refresh(&self) -> Result<()> {
+        self.refresh_by(&self.chain).await
+    }
+
+    /// Reads on to the head, and asks through `first_look` whether there is anything new.
+    async fn refresh_by(&self, first_look: &Chain<Arc<Postings>>) -> Result<()> {
         let asked_at = self.env().now();
         let floor = self.member.floors().recent().await?.board;
         let first_unread = || self.known.read(|known| known.next).max(floor);
@@ -278,7 +289,7 @@ impl Board {
         if self.is_nearly_current() && !is_busy {
             // Work can start on this entry while we make sure that it is the last.
             let next = first_unread();
-            match self.chain.read(next).await? {
+            match first_look.read(next).await? {
                 Some(postings) => self.learn(next, postings),
                 None => {
                     self.confirm(asked_at);

@@ -34,8 +34,10 @@ pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey
     let (boards, mut folders) = futures::try_join!(bucket.list(BOARD), still_folders(bucket, old))?;
     let postings = read_board(member).await?.postings;
     // A stale listing hides a job's last writes, so one that has only just ended can look long over.
-    let earlier =
-        board(member).read(newest_old_slot(BOARD, &boards, old)).await?.unwrap_or_default();
+    let earlier = board(member.bucket())
+        .read(newest_old_slot(BOARD, &boards, old))
+        .await?
+        .unwrap_or_default();
     folders.retain(|job, _| !postings.contains_key(job) && !earlier.contains_key(job));
     if folders.values().flatten().any(|key| JobKey::is_output(key)) {
         let being_read = member.pins_of_nodes().await?;
@@ -111,7 +113,7 @@ struct PastJob {
 impl PastJobs {
     /// The pins of those that are off the `board`. Each entry and each job is read only once.
     async fn pins(&mut self, member: &Member, now: &Board) -> Result<Vec<String>> {
-        let chain = &board(member);
+        let chain = &board(member.bucket());
         let unread = (self.first_unread.max(now.floor).0..now.head.0).map(Slot);
         let read = |slot| async move { chain.read(slot).await.map(|entry| (slot, entry)) };
         let mut entries = stream::iter(unread).map(read).buffered(CONCURRENT_BOARDS).boxed();
@@ -149,7 +151,7 @@ struct Board {
 async fn read_board(member: &Member) -> Result<Board> {
     loop {
         let floor = member.floors().recent().await?.board;
-        let head = board(member).head(floor).await?;
+        let head = board(member.bucket()).head(floor).await?;
         if member.floors().read().await?.board == floor {
             let (head, postings) = head.unwrap_or((floor, Arc::default()));
             return Ok(Board { floor, head, postings });

@@ -366,6 +366,46 @@ async fn three_scans_at_once_take_little_of_the_links_even_if_a_shed_is_lost() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_board_that_waits_for_a_manifest_does_not_poll_for_it_again_as_a_stand_by() {
+    let farm = Farm::start(Profile::rural(), Profile::rural()).await;
+    let (_, Tally { by_kind, .. }) = farm.ask("two scans in a row", &JOBS[2..]).await;
+    let gets = by_kind["manifests"].gets / farm.nodes.len();
+    assert!(gets < 44, "{gets} GETs a board");
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_boards_seldom_copy_a_poll_and_still_hear_of_a_job_in_time() {
+    let farm = Farm::start(Profile::rural(), Profile::rural()).await;
+    let (env, boards) = (farm.store.env(), farm.nodes.len());
+    let polls = Arc::<Mutex<usize>>::default();
+    for (_, _, link) in &farm.nodes {
+        let polls = polls.clone();
+        link.stall_before(move |_, key| {
+            *polls.lock() += usize::from(key.starts_with("board/"));
+            false
+        });
+    }
+    env.sleep(secs(250.0)).await;
+    let gets_per_poll = *polls.lock() as f64 / (100 * boards) as f64;
+
+    let mut waits = Vec::new();
+    for _ in 0..5 {
+        let started = env.now();
+        let have_read_the_job = async {
+            while farm.tally.lock().by_kind.get("job").map_or(0, |it| it.gets) < boards - 1 {
+                env.sleep(secs(0.01)).await;
+            }
+            env.since(started)
+        };
+        let have_read_the_job = env.timeout(secs(4.0), have_read_the_job);
+        waits.push(tokio::join!(biased; farm.ask("after a lull", &JOBS[..1]), have_read_the_job).1);
+        env.sleep(secs(60.0)).await;
+    }
+    println!("{gets_per_poll:.3} GETs a poll; all have read a job after {waits:.2?}");
+    assert!(gets_per_poll < 1.03 && waits.iter().all(Option::is_some));
+}
+
 /// The slowest board scans for 4.8 s, and a shed's uploads then need 7.5 s of its link.
 #[tokio::test(start_paused = true)]
 async fn a_large_shuffle_is_not_held_up_by_a_store_that_was_once_nearer() {
