@@ -28,7 +28,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Checking every schedule of the commit protocol](model-checking.md)
 - [What "expired" means, and why it can be enforced](what-expired-means.md)
 - [Nodes on call, briefs, and the roster's changes](nodes-on-call.md)
-- [The bill](the-bill.md), and [a thousand nodes on separate machines](a-thousand-nodes.md)
+- [The bill](the-bill.md), [an idle board's part of it](an-idle-boards-bill.md), and [a thousand nodes on separate machines](a-thousand-nodes.md)
 - [Bursts: keeping each prefix under S3's limit](bursts.md)
 - [Relieving a slow store, and getting over the loss of half](a-slow-store.md)
 - [Bulk transfers give way](bulk-transfers-give-way.md), [also to writes](writes-beside-scans.md), and [what makes progress is not started again](progress-is-not-raced.md)

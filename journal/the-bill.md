@@ -82,4 +82,4 @@ These are single runs of 60 writers in the simulation, with 1,500 writes, and co
 
 Writes miss their p99 on the farm, so we took only what left that as it was. Beside scans, in `thin_links.rs`, it is 2.8 s before and after.
 **That saves about $50 with 300 writers and $7 with 40, so both aims are still missed by far.** The largest item is the boards that do not write: $574 to $1,128 with 40 gateways, of which polling the board is $290.
-Why they cost $0.87 to $1.71 each on the whole farm, and $0.60 here at first, has not been traced. We suspect the looks with which they stock their cards, which begin again at 30 s after a restart.
+Why they cost $0.87 to $1.71 each on the whole farm, and $0.60 here at first, is taken up in [a later entry](an-idle-boards-bill.md).
