@@ -41,7 +41,7 @@ The second is a twentieth of those jobs' 235,000 GETs. Neither changes what a lo
 Tasks' chains take 93,200 of those GETs. Counted by caller, about 27,000 are from nodes that stand by for a relay, and wait for its 18 inputs.
 
 - Reading one unfinished task at each poll, in place of two, gave 92,000. We take it that one is more often done than two, and that sets off a read of all the rest.
-- Keeping to one unfinished task until it is done gave 94,600. Each stand-by must read all 18 in the end, so it is probably their number that would have to fall.
+- Keeping to one unfinished task until it is done (`cdc1ae0`) gave 94,600. Each stand-by must read all 18 in the end, so it is probably their number that would have to fall.
 
 ## What is left
 
