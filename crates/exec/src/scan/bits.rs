@@ -7,6 +7,9 @@ use arrow::util::bit_chunk_iterator::BitChunks;
 
 const WORD: usize = u64::BITS as usize;
 
+/// If a word has no more unset bits than this, it is quicker to copy the values between them than to pick each.
+const MOST_GAPS: u32 = 5;
+
 /// A bit for each of `values`, which says whether it passes `test`.
 #[inline]
 pub(super) fn test_each<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
@@ -60,18 +63,29 @@ pub(super) fn overwrite(values: &mut [u64], others: &[u64], bits: &BooleanBuffer
 /// Those of `values` whose `bits` are set, of which there are `count`.
 pub(super) fn select<T: Copy>(values: &[T], bits: &BooleanBuffer, count: usize) -> Vec<T> {
     let mut selected = Vec::with_capacity(count);
-    for (mut word, values) in bits.bit_chunks().iter_padded().zip(values.chunks(WORD)) {
-        // A reading changes slowly, so most words of a condition on it are full or empty.
-        if word == u64::MAX {
-            selected.extend_from_slice(values);
+    // All values from here to the word at hand are selected, and have yet to be copied.
+    let mut start = 0;
+    for (first, mut word) in (0..values.len()).step_by(WORD).zip(bits.bit_chunks().iter_padded()) {
+        // A reading changes slowly, so most words of a condition on it are empty, or full but for NULLs.
+        if word == u64::MAX || word.count_zeros() <= MOST_GAPS && first + WORD <= values.len() {
+            for_each_unset_in(word, |bit| {
+                selected.extend_from_slice(&values[start..first + bit]);
+                start = first + bit + 1;
+            });
             continue;
         }
+        if start < first {
+            selected.extend_from_slice(&values[start..first]);
+        }
+        start = values.len().min(first + WORD);
+        let values = &values[first..];
         selected.extend((0..word.count_ones()).map(|_| {
             let value = values[word.trailing_zeros() as usize];
             word &= word - 1;
             value
         }));
     }
+    selected.extend_from_slice(&values[start..]);
     selected
 }
 
@@ -83,11 +97,16 @@ pub(super) fn for_each_unset(
 ) {
     let words = BitChunks::new(bits.values(), bits.offset() + rows.start, rows.len());
     let last = words.remainder_bits() | u64::MAX << words.remainder_len();
-    for (index, mut word) in words.iter().chain([last]).enumerate() {
-        while word != u64::MAX {
-            visit(index * WORD + word.trailing_ones() as usize);
-            word |= word + 1;
-        }
+    for (index, word) in words.iter().chain([last]).enumerate() {
+        for_each_unset_in(word, |bit| visit(index * WORD + bit));
+    }
+}
+
+#[inline]
+fn for_each_unset_in(mut word: u64, mut visit: impl FnMut(usize)) {
+    while word != u64::MAX {
+        visit(word.trailing_ones() as usize);
+        word |= word + 1;
     }
 }
 
@@ -103,6 +122,18 @@ mod tests {
             let bits = test_each(&values, passes).slice(3, count as usize);
             let expected = Vec::from_iter((3..count + 3).filter(|&it| passes(it)));
             assert_eq!(select(&values[3..], &bits, expected.len()), expected);
+        }
+    }
+
+    #[test]
+    fn values_are_selected_around_few_gaps_and_many() {
+        for (count, period) in (0..330).flat_map(|count| [1, 9, 13, 64, 150].map(|it| (count, it)))
+        {
+            let passes = |value: &u32| !value.is_multiple_of(period) && !(140..170).contains(value);
+            let values = Vec::from_iter(1..=count);
+            let expected = Vec::from_iter((1..=count).filter(passes));
+            let bits = values.iter().map(passes).collect();
+            assert_eq!(select(&values, &bits, expected.len()), expected);
         }
     }
 }
