@@ -266,14 +266,10 @@ impl Matcher {
             if let (Times::Whole(right), Times::Whole(left)) = (&right.times, &left.times)
                 && let Some(buckets) = buckets.get(&base)
             {
-                let (right, rows) = (&right[candidates], counts.iter_mut().zip(&left[first..]));
+                let (right, left) = (&right[candidates], &left[first..]);
                 match self.is_strict {
-                    true => rows.for_each(|(count, &time)| {
-                        *count = buckets.count_preceding(right, time, |a, b| a < b) as u32
-                    }),
-                    false => rows.for_each(|(count, &time)| {
-                        *count = buckets.count_preceding(right, time, |a, b| a <= b) as u32
-                    }),
+                    true => buckets.count_preceding(right, left, counts, |a, b| a < b),
+                    false => buckets.count_preceding(right, left, counts, |a, b| a <= b),
                 }
             } else {
                 let mut preceding = 0;

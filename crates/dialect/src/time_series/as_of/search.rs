@@ -1,8 +1,5 @@
 //! Searches among rows in order.
 
-/// So many times of a bucket are compared with no branch between them.
-const NEIGHBOURS: usize = 3;
-
 /// Cuts the span of some rising times into equal buckets, about one for each, and knows where each begins.
 ///
 /// A search that starts from the last one's result has to wait for that, and mispredicts a branch for every
@@ -46,24 +43,31 @@ impl Buckets {
             .min(self.starts.len() as u64 - 2) as usize
     }
 
-    /// How many of its `times` precede `time`. `precedes` is `<` or `<=`.
-    #[inline]
+    /// Sets each of `counts` to how many of its `times` precede that one of `sought`. `precedes` is `<` or `<=`.
     pub(super) fn count_preceding(
         &self,
         times: &[i64],
-        time: i64,
+        sought: &[i64],
+        counts: &mut [u32],
         precedes: impl Fn(i64, i64) -> bool,
-    ) -> usize {
-        let bucket = self.bucket_of(time);
-        let (start, end) = (self.starts[bucket] as usize, self.starts[bucket + 1] as usize);
-        // The times of later buckets do no harm, since none of them precedes it.
-        start
-            + match times[start..].first_chunk::<NEIGHBOURS>() {
-                Some(near) if end - start <= NEIGHBOURS => {
-                    near.iter().map(|&it| usize::from(precedes(it, time))).sum()
+    ) {
+        // Both the bucket and its times may miss the cache. With a loop for each, more misses overlap.
+        for (count, &time) in counts.iter_mut().zip(sought) {
+            *count = self.starts[self.bucket_of(time)];
+        }
+        for (count, &time) in counts.iter_mut().zip(sought) {
+            let (start, precedes) = (*count as usize, |other| precedes(other, time));
+            // The times of later buckets do no harm, since none of them precedes it.
+            *count += match times[start..] {
+                [first, second, third, ..] if !precedes(third) => {
+                    u32::from(precedes(first)) + u32::from(precedes(second))
                 }
-                _ => times[start..end].partition_point(|&it| precedes(it, time)),
-            }
+                _ => {
+                    let end = self.starts[self.bucket_of(time) + 1] as usize;
+                    times[start..end].partition_point(|&it| precedes(it)) as u32
+                }
+            };
+        }
     }
 }
 
@@ -104,10 +108,12 @@ mod tests {
             vec![i64::MIN, i64::MAX],
         ] {
             let buckets = super::Buckets::of(&right);
-            for time in (-20..3_020).chain([i64::MIN, i64::MAX]) {
-                for precedes in [|a, b| a < b, |a, b| a <= b] {
-                    let expected = right.partition_point(|&it| precedes(it, time));
-                    assert_eq!(buckets.count_preceding(&right, time, precedes), expected);
+            let sought = Vec::from_iter((-20..3_020).chain([i64::MIN, i64::MAX]));
+            for precedes in [|a, b| a < b, |a, b| a <= b] {
+                let mut counts = vec![0; sought.len()];
+                buckets.count_preceding(&right, &sought, &mut counts, precedes);
+                for (count, &time) in counts.into_iter().zip(&sought) {
+                    assert_eq!(count as usize, right.partition_point(|&it| precedes(it, time)));
                 }
             }
         }
