@@ -86,6 +86,9 @@ impl Frame {
         frames.resize(before + of.len(), all.clone());
         let frames = &mut frames[before..];
         self.end.place::<true>(frames.iter_mut().map(|it| &mut it.end), rows, &all, of.clone());
+        if self.start == Bound::Unbounded {
+            return;
+        }
         self.start.place::<false>(frames.iter_mut().map(|it| &mut it.start), rows, &all, of);
         frames.iter_mut().for_each(|frame| frame.start = frame.start.min(frame.end));
     }
