@@ -66,12 +66,18 @@ impl Run<'_> {
     /// The values that count of the argument with this index, which is a `DOUBLE`.
     pub(super) fn doubles(&self, argument: usize) -> Cow<'_, [f64]> {
         let all = self.arguments[argument].as_primitive::<Float64Type>().values();
-        if self.kept.is_none() {
-            return Cow::Borrowed(&all[self.rows.clone()]);
-        }
-        let mut values = Vec::with_capacity(self.rows.len());
-        self.for_each_slice(|rows| values.extend_from_slice(&all[rows]));
-        Cow::Owned(values)
+        let mut values = Cow::Borrowed(&[][..]);
+        self.for_each_slice(|rows| match &mut values {
+            Cow::Borrowed([]) => values = Cow::Borrowed(&all[rows]),
+            Cow::Borrowed(first) => {
+                let mut both = Vec::with_capacity(self.rows.len());
+                both.extend_from_slice(first);
+                both.extend_from_slice(&all[rows]);
+                values = Cow::Owned(both);
+            }
+            Cow::Owned(earlier) => earlier.extend_from_slice(&all[rows]),
+        });
+        values
     }
 }
 
@@ -128,6 +134,11 @@ pub(super) trait Accumulators {
 
     fn over_frames(&self, _result: &DataType) -> Option<Box<dyn FrameAggregate>> {
         None
+    }
+
+    /// A state for each of `runs`, which [`Accumulators::grouped`] can merge.
+    fn states_of(&self, _runs: Vec<Run>) -> Result<Option<Vec<ArrayRef>>> {
+        Ok(None)
     }
 }
 
@@ -198,6 +209,14 @@ impl<F: Fold> Accumulators for Folding<F> {
     fn over_frames(&self, result: &DataType) -> Option<Box<dyn FrameAggregate>> {
         Some(Box::new(Folded::new(self.answer(result))))
     }
+
+    fn states_of(&self, runs: Vec<Run>) -> Result<Option<Vec<ArrayRef>>> {
+        let mut states = vec![F::default(); runs.len()];
+        for (state, run) in states.iter_mut().zip(runs) {
+            state.add_run(F::reader(run.arguments)?, run);
+        }
+        Ok(Some(to_columns(&states)))
+    }
 }
 
 /// The rows that have no NULL argument and that `filter` keeps. `None` if that is all.
@@ -217,10 +236,22 @@ pub(super) fn long_runs<'a>(
     groups: &[usize],
     kept: Option<&'a NullBuffer>,
 ) -> Option<Vec<(Run<'a>, usize)>> {
-    let runs = Runs::of_groups(groups).filter(|it| it.len() * LEAST_RUN_ROWS <= groups.len())?;
-    let run =
-        |rows: Range<usize>| (Run { arguments, rows: rows.clone(), kept }, groups[rows.start]);
-    Some(runs.ranges().map(run).collect())
+    let runs = if_long(arguments, &Runs::of_groups(groups)?, kept)?;
+    let with_group = |run: Run<'a>| {
+        let group = groups[run.rows.start];
+        (run, group)
+    };
+    Some(runs.into_iter().map(with_group).collect())
+}
+
+/// Each of `runs` of the rows of `arguments`. `None` if they are short.
+pub(super) fn if_long<'a>(
+    arguments: &'a [ArrayRef],
+    runs: &Runs,
+    kept: Option<&'a NullBuffer>,
+) -> Option<Vec<Run<'a>>> {
+    let are_long = runs.len() * LEAST_RUN_ROWS <= runs.rows();
+    are_long.then(|| runs.ranges().map(|rows| Run { arguments, rows, kept }).collect())
 }
 
 /// Visits each row that has no NULL argument and that `filter` keeps, with its index.

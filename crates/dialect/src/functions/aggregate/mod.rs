@@ -24,6 +24,8 @@ mod texts;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use apiary_exec::scan::{Runs, Vector};
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::datatypes::{DataType, FieldRef, IntervalUnit};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::types::NativeType;
@@ -79,6 +81,23 @@ pub(crate) fn has_small_state(function: &AggregateUDF) -> bool {
     let amendment = function.inner().downcast_ref::<Amended>().map(|it| it.amendment);
     matches!(amendment, Some(Amendment::Fold | Amendment::Extreme(_)))
         || matches!(function.name(), "count" | "first_value" | "last_value")
+}
+
+/// The state of `function` for each of `runs`, if it is a variance, a correlation or the like, and the runs
+/// are long. Its accumulator would need the group of every row, only to find the runs again.
+pub fn moments_of_runs(
+    function: &AggregateUDF,
+    arguments: &[&Vector],
+    filter: Option<&Vector>,
+    runs: &Runs,
+) -> Result<Option<Vec<ArrayRef>>> {
+    let amendment = function.inner().downcast_ref::<Amended>().map(|it| it.amendment);
+    let (Some(Amendment::Fold), [first, ..]) = (amendment, arguments) else { return Ok(None) };
+    let Some(moments) = moments::named(function.name(), first.data_type()) else { return Ok(None) };
+    let arguments = arguments.iter().map(|it| it.to_array()).collect::<Result<Vec<_>>>()?;
+    let filter = filter.map(|it| BooleanArray::from(it.truths()));
+    let kept = fold::kept_rows(&arguments, filter.as_ref());
+    fold::if_long(&arguments, runs, kept.as_ref()).map_or(Ok(None), |runs| moments.states_of(runs))
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

@@ -389,7 +389,8 @@ async fn moments_by_run_are_those_of_datafusion() {
     let (ours, theirs) = (farm(2).await, SessionContext::new());
     theirs.register_table("r", ours.table_provider("in_memory").await.unwrap()).unwrap();
     let calls = "stddev(moisture), var_pop(moisture) FILTER (WHERE flag), corr(moisture, x), \
-                 covar_samp(x, moisture), regr_slope(moisture, x), regr_intercept(x, moisture)";
+                 covar_samp(x, moisture), regr_slope(moisture, x), regr_intercept(x, moisture), \
+                 var_pop(counter), stddev(counter) FILTER (WHERE field = 1)";
     let rows = "(SELECT *, counter::DOUBLE / 1e9 + moisture AS x FROM r)";
     for rest in ["", "GROUP BY sensor ORDER BY sensor"] {
         let query = format!("SELECT {calls} FROM {rows} {rest}");

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use apiary_dialect::functions::aggregate::moments_of_runs;
 use apiary_exec::scan::{Runs, Vector};
 use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, Float64Array, Int64Array,
@@ -53,6 +54,11 @@ impl Reduction {
             let arguments = arguments.iter().map(|it| it.to_array()).collect::<Result<Vec<_>>>()?;
             let filter = filter.map(|it| BooleanArray::from(it.truths()));
             let states = Moments::of_runs(&arguments, filter.as_ref(), runs.ranges());
+            return Ok(Some(Reduction::States(states)));
+        }
+        if !function.is_distinct()
+            && let Some(states) = moments_of_runs(function.fun(), arguments, filter, runs)?
+        {
             return Ok(Some(Reduction::States(states)));
         }
         let ([argument], false) = (arguments, function.is_distinct()) else { return Ok(None) };
