@@ -127,8 +127,7 @@ pub(super) fn pack(
 /// The `count` keys that were packed with this `marker`.
 pub(super) fn unpack_keys(mut input: &[u8], count: usize, marker: u32) -> Option<Vec<u32>> {
     let header: Header = take(&mut input)?;
-    let mut keys = Vec::with_capacity(count);
-    unpack_bits(&mut input, count, |_, block| keys.extend_from_slice(block))?;
+    let mut keys = unpack_bits(&mut input, count)?;
     header.restore(&mut keys, marker, |number| number as u32)?;
     Some(keys)
 }
@@ -136,14 +135,13 @@ pub(super) fn unpack_keys(mut input: &[u8], count: usize, marker: u32) -> Option
 /// The `count` values that were packed without a marker.
 pub(super) fn unpack(mut input: &[u8], count: usize) -> Option<Vec<i64>> {
     let header: Header = take(&mut input)?;
-    let mut values = Vec::with_capacity(count);
-    unpack_bits(&mut input, count, |_, lows| values.extend(lows.iter().map(|&it| i64::from(it))))?;
-    if header.is_wide {
-        unpack_bits(&mut input, count, |first, highs| {
-            let values = values[first..].iter_mut().zip(highs);
-            values.for_each(|(value, &high)| *value |= i64::from(high) << 32);
-        })?;
-    }
+    let low = unpack_bits(&mut input, count)?;
+    let mut values: Vec<i64> = if header.is_wide {
+        let high = unpack_bits(&mut input, count)?;
+        low.iter().zip(&high).map(|(&low, &high)| i64::from(low) | i64::from(high) << 32).collect()
+    } else {
+        low.iter().map(|&low| low.into()).collect()
+    };
     header.restore(&mut values, 0, |number| number)?;
     Some(values)
 }
@@ -257,21 +255,15 @@ fn pack_bits(distances: &[i64], shift: u32, out: &mut Vec<u8>) {
     }
 }
 
-/// Visits `count` distances a block at a time, with the index of the block's first. One buffer serves all
-/// blocks, and so stays in the processor's nearest cache.
-fn unpack_bits(
-    input: &mut &[u8],
-    count: usize,
-    mut visit: impl FnMut(usize, &[u32]),
-) -> Option<()> {
-    let (packer, mut block) = (BitPacker4x::new(), [0; BLOCK]);
-    for first in (0..count).step_by(BLOCK) {
+fn unpack_bits(input: &mut &[u8], count: usize) -> Option<Vec<u32>> {
+    let (packer, mut values) = (BitPacker4x::new(), vec![0; count.next_multiple_of(BLOCK)]);
+    for block in values.chunks_exact_mut(BLOCK) {
         let width = *input.split_off_first().filter(|&&width| width <= 32)?;
         let packed = input.split_off(..BitPacker4x::compressed_block_size(width))?;
-        packer.decompress(packed, &mut block, width);
-        visit(first, &block[..BLOCK.min(count - first)]);
+        packer.decompress(packed, block, width);
     }
-    Some(())
+    values.truncate(count);
+    Some(values)
 }
 
 pub(super) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
