@@ -11,6 +11,7 @@ mod counts;
 mod histograms;
 mod latest;
 mod measure;
+mod occupancy;
 mod range_detection;
 mod rollups;
 mod shape;

@@ -16,6 +16,7 @@ use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::{HashSet, Result};
 
 use super::Source;
+use super::occupancy::Occupancy;
 use super::range_detection::{Banding, RangeDetection};
 use crate::summary::{Granularity, extreme_time};
 
@@ -96,6 +97,7 @@ impl Shape {
         // How many stretches of rows have one series and one bucket.
         let mut series_buckets = [(Granularity(300), 0), (Granularity::HOUR, 0)];
         let mut beats = Vec::from(Granularity::ALL);
+        let mut occupancy = Occupancy::default();
         for batch in source.reader().build()? {
             let batch = batch?;
             also(&batch)?;
@@ -105,6 +107,7 @@ impl Shape {
                 span =
                     Some(span.map_or((first, last), |span| (span.0.min(first), span.1.max(last))));
             }
+            occupancy.add(times);
             while let Some(beat) = beats.last()
                 && times.iter().flatten().any(|time| time % beat.micros() != 0)
             {
@@ -129,6 +132,10 @@ impl Shape {
         let buckets = |granularity: Granularity| {
             (last.div_euclid(granularity.micros()) - first.div_euclid(granularity.micros()) + 1)
                 as u64
+        };
+        let most_cells = |granularity: Granularity, combinations: u64| {
+            let in_span = combinations.saturating_mul(buckets(granularity));
+            in_span.min(occupancy.most_cells(granularity, combinations))
         };
         // A counter that seldom ticks is steady, but tells nearly every series from the rest. Ahead of
         // the series it would make the coarser rollups almost as large as the finest, and none would
@@ -155,7 +162,7 @@ impl Shape {
                 let finer = series_buckets.iter().filter(|(finer, _)| *finer <= granularity);
                 finer.map(|(_, count)| count + changes).min().unwrap_or(u64::MAX)
             };
-            let chosen = choose(rows, &combinations, buckets, stretches);
+            let chosen = choose(rows, &combinations, most_cells, stretches);
             let has_times = |&&(granularity, _, cells): &&(Granularity, usize, u64)| {
                 let rows_per_cell = match granularity {
                     Granularity::DAY => ROWS_PER_DAY_WITH_TIMES,
@@ -298,20 +305,19 @@ fn count_combinations(source: &Source, sets: &[&[usize]], most: u64) -> Result<V
     Ok(seen.iter().map(|seen| seen.len() as u64).collect())
 }
 
-/// The rollups worth having, finest first, with their dimensions and cells. Cells are reckoned as if every combination had rows in
-/// every bucket, which can only overstate them. A rollup can also have no more cells than the
+/// The rollups worth having, finest first, with their dimensions and cells. Those are taken to be the `most_cells` that so many
+/// combinations can have, which can only overstate them. A rollup can also have no more cells than the
 /// file has `stretches` of rows with one bucket and one combination. Late rows come in few of those.
 fn choose(
     rows: u64,
     combinations: &[u64],
-    buckets: impl Fn(Granularity) -> u64,
+    most_cells: impl Fn(Granularity, u64) -> u64,
     stretches: impl Fn(Granularity) -> u64,
 ) -> Vec<(Granularity, usize, u64)> {
     let mut chosen: Vec<(Granularity, usize, u64)> = Vec::new();
     for (dimensions, &combinations) in combinations.iter().enumerate().rev() {
         for granularity in Granularity::ALL {
-            let cells =
-                combinations.saturating_mul(buckets(granularity)).min(stretches(granularity));
+            let cells = most_cells(granularity, combinations).min(stretches(granularity));
             let rows_per_cell = match combinations * u64::from(Granularity::DAY.0 / granularity.0) {
                 _ if granularity >= Granularity::HOUR => ROWS_PER_COARSE_CELL,
                 ..=FEW_CELLS_A_DAY => ROWS_PER_CELL_IF_FEW,
@@ -336,7 +342,7 @@ mod tests {
         let chosen = choose(
             rows,
             combinations,
-            |granularity| seconds.div_ceil(granularity.0.into()),
+            |granularity, combinations| combinations * seconds.div_ceil(granularity.0.into()),
             |_| rows,
         );
         let names: Vec<_> = chosen
@@ -362,9 +368,9 @@ mod tests {
 
     #[test]
     fn late_rows_get_hours_if_they_come_an_hour_of_a_sensor_at_a_time() {
-        let buckets = |granularity: Granularity| 60 * 86_400 / u64::from(granularity.0);
+        let cells = |it: Granularity, combinations| combinations * 60 * 86_400 / u64::from(it.0);
         let has_hours = |stretches| {
-            choose(1_000_000, &[1, 2_500], buckets, |it| {
+            choose(1_000_000, &[1, 2_500], cells, |it| {
                 if it >= Granularity::HOUR { stretches } else { u64::MAX }
             })
             .iter()

@@ -4,6 +4,7 @@ mod dense;
 mod ends;
 mod exactness;
 mod extreme_times;
+mod gaps;
 mod jobs;
 mod joins;
 mod last_buckets;
