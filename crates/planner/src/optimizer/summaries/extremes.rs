@@ -39,6 +39,7 @@ use datafusion::logical_expr::{
 };
 use futures::future::try_join_all;
 
+use super::join_back::JoinBack;
 use super::lineage::{Above, Trace, mentions, table_column, with_input};
 use super::narrowing::{self, MOST_SEARCHES, Searched};
 use super::needs::Needs;
@@ -112,16 +113,27 @@ pub(super) async fn rewrite(planning: &Planning, packs: &Indexes, plan: &Logical
 /// `plan` over [`records`], if its top operator picks one row of each group by a reading.
 pub(super) fn among_records(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
     let Some(picker) = Picker::of(plan)? else { return Ok(None) };
-    if picker.wanted.iter().all(|it| it.only_key) {
-        return Ok(None);
+    let Some((mut trace, needs)) = planner.trace(picker.input())? else { return Ok(None) };
+    let join = JoinBack::on_the_way(&trace, picker.input())?;
+    match &join {
+        // The rows of a cell need not agree on the reading, since they are ranked by it.
+        Some(join) => trace.join_terms[join.term] = lit(true),
+        None if picker.wanted.iter().all(|it| it.only_key) => return Ok(None),
+        None => {}
     }
-    let Some((trace, needs)) = planner.trace(picker.input())? else { return Ok(None) };
-    let picks = picker.wanted.iter().map(|it| it.as_pick(&trace, picker.input(), needs.clone()));
+    let (rows, implied) = ((&trace, picker.input()), join.as_ref().map(|it| &it.order));
+    let picks = picker.wanted.iter().map(|it| it.as_pick(rows, implied, needs.clone()));
     let Some(picks) = picks.collect::<Result<Option<Vec<_>>>>()? else { return Ok(None) };
-    match records::rows(planner, &trace, picks)? {
-        Some(rows) if rows.1.beat_a_swarm() => picker.over(&trace, rows),
-        _ => Ok(None),
+    let rows = records::rows(planner, &trace, picks)?;
+    let Some((rows, report)) = rows.filter(|(_, it)| it.beat_a_swarm()) else { return Ok(None) };
+    if let Some(JoinBack { extremes, .. }) = join {
+        let extremes = Planner::new(planner.session, planner.packs, &[]).draft(extremes.clone())?;
+        let limit = planner.session.config().get_extension::<SearchAbove>().unwrap_or_default();
+        if report.read_rows().saturating_sub(extremes.report.read_rows()) > limit.0 {
+            return Ok(None);
+        }
     }
+    picker.over(&trace, (rows, report))
 }
 
 impl<'a> Picker<'a> {
@@ -324,23 +336,34 @@ impl Wanted {
         Ok(None)
     }
 
-    /// `None` unless it is one row, and is ordered first by a column of the table that is not its time.
+    /// `None` unless it is one row, and is ordered first by a column of the table that is not its time. A
+    /// [join](JoinBack) below may have `implied` that key.
     fn as_pick<'n>(
         &self,
-        trace: &Trace,
-        input: &LogicalPlan,
+        (trace, input): (&Trace, &LogicalPlan),
+        implied: Option<&SortExpr>,
         mut needs: Needs<'n>,
     ) -> Result<Option<records::Pick<'n>>> {
         let resolve = |expr| trace.resolve(expr, input.schema());
-        let Some((first, others)) = self.order.split_first() else { return Ok(None) };
-        let key = resolve(&first.expr)?;
-        let reading = table_column(without_added_zero(&key)).filter(|it| *it != needs.time);
+        // The rows of a cell that pass such a join are equal in its reading.
+        let is_implied = |key: &Expr| implied.is_some_and(|it| it.expr == *without_added_zero(key));
+        let mut order = Vec::from_iter(implied.cloned());
+        for key in &self.order {
+            order.extend(
+                Some(key.with_expr(resolve(&key.expr)?)).filter(|it| !is_implied(&it.expr)),
+            );
+        }
+        let Some((first, others)) = order.split_first() else { return Ok(None) };
+        let reading = table_column(without_added_zero(&first.expr)).filter(|it| *it != needs.time);
         let Some(reading) = reading.filter(|_| self.rows == 1 && !self.keeps_ties) else {
             return Ok(None);
         };
         needs.ranked(reading, first.asc, first.nulls_first);
         for group in &self.groups {
-            needs.steady(&resolve(group)?)?;
+            let group = resolve(group)?;
+            if !is_implied(&group) {
+                needs.steady(&group)?;
+            }
         }
         let filter = self.filter.as_ref().map(resolve).transpose()?;
         for condition in filter.iter().flat_map(split_conjunction) {
@@ -351,9 +374,9 @@ impl Wanted {
         }
         let mut is_first = None;
         for SortExpr { expr, asc, .. } in others {
-            match resolve(expr)? {
-                key if needs.is_time(&key) => is_first = is_first.or(Some(*asc)),
-                key => needs.steady(&key)?,
+            match needs.is_time(expr) {
+                true => is_first = is_first.or(Some(*asc)),
+                false => needs.steady(expr)?,
             }
         }
         Ok(Some(records::Pick { needs, is_first: is_first.unwrap_or(true) }))

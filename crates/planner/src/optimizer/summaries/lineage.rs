@@ -159,6 +159,17 @@ impl Trace {
         Ok(Some(Trace { columns, is_joined: true, is_padded, ..self }))
     }
 
+    /// Each operator from the traced `plan` down to the scan, with the number of its input that leads there.
+    pub(super) fn steps<'p>(
+        &self,
+        plan: &'p LogicalPlan,
+    ) -> impl Iterator<Item = (&'p LogicalPlan, usize)> {
+        self.path
+            .iter()
+            .rev()
+            .scan(plan, |node, &input| Some((std::mem::replace(node, node.inputs()[input]), input)))
+    }
+
     pub(super) fn name(&self) -> &TableName {
         self.table.snapshot.name()
     }

@@ -17,6 +17,7 @@ pub mod equality;
 mod existence;
 mod extremes;
 mod filtered;
+mod join_back;
 mod last_buckets;
 mod latest;
 mod lineage;

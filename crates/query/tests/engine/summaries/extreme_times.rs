@@ -78,6 +78,72 @@ async fn the_row_with_an_extreme_comes_from_cells_only_where_that_is_exact() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_of_the_rows_that_join_their_groups_extreme_comes_from_cells_only_where_that_is_exact()
+{
+    let node = farm().await;
+    for statement in [
+        "CREATE TABLE fields (field INT, crop VARCHAR)",
+        "INSERT INTO fields VALUES (0, 'kale'), (0, 'leek'), (1, 'leek'), (NULL, 'kale')",
+        // Late rows that tie with an extreme, beat it, or have no time or no field.
+        "INSERT INTO readings VALUES ('1969-12-28', 0, 's0', -999, -1.625, 0), (NULL, 1, 's1', -999, -7, 0),
+           ('1970-01-02', NULL, 's9', 9, 'NaN', NULL), ('1970-01-03', 2, 's8', NULL, NULL, NULL)",
+    ] {
+        node.ask(statement).await.unwrap();
+    }
+    let uses_times = async |sql: &str| {
+        check(&node, sql).await;
+        explain(&node, sql).await.contains("the times of the extremes")
+    };
+    let range = "ts >= '1969-12-30T05:06:07' AND ts < '1970-01-05T01:02:03'";
+    for reading in ["battery", "frost", "ticks"] {
+        for (extreme, key, filter) in [
+            ("min", "field", range),
+            ("max", "field", "true"),
+            ("min", "sensor", "true"),
+            ("max", "sensor", range),
+        ] {
+            let sql = format!(
+                "SELECT r.{key}, {reading}, min(ts) FROM readings r JOIN
+                   (SELECT {key}, {extreme}({reading}) AS it FROM readings WHERE {filter} GROUP BY 1) m
+                 ON r.{key} = m.{key} AND {reading} = it WHERE {filter} GROUP BY 1, 2"
+            );
+            assert!(uses_times(&sql).await, "{sql}");
+        }
+    }
+    let (both, kale) =
+        ("r.field = m.field AND frost = low", "SELECT field FROM fields WHERE crop = 'kale'");
+    for (asked, theirs, on, ours, expected) in [
+        ("min(ts), min(frost)", "true", both, "true", true),
+        ("first_value(sensor ORDER BY ts, sensor)", "true", both, "true", true),
+        ("min(ts)", "true", both, "sensor <> 's1' AND ts > '1970-01-01'", true),
+        ("min(ts)", &format!("field IN ({kale})"), both, "true", true),
+        ("min(ts)", "true", &format!("{both} JOIN fields f ON f.field = r.field"), "true", true),
+        ("min(ts)", "frost > -1", both, "true", false),
+        ("min(ts)", "sensor <> 's1'", both, "true", false),
+        ("min(ts)", "ts < '1969-12-29T00:01:00'", both, "true", false),
+        ("min(ts)", &format!("ticks % 900 IN ({kale})"), both, "true", false),
+        ("min(ts)", "true", "r.field = 1 - m.field AND frost = low", "true", false),
+        ("min(ts)", "true", "frost = low", "true", false),
+        ("min(ts), count(*)", "true", both, "true", false),
+        ("max(ts)", "true", both, "true", false),
+    ] {
+        let sql = format!(
+            "SELECT r.field, low, {asked} FROM readings r JOIN
+               (SELECT field, min(frost) AS low FROM readings WHERE {theirs} GROUP BY 1) m
+             ON {on} WHERE {ours} GROUP BY 1, 2"
+        );
+        assert_eq!(uses_times(&sql).await, expected, "{sql}");
+    }
+    let daily = "SELECT ts::date, min(ts) FROM readings
+                 WHERE (ts::date, ticks) IN (SELECT ts::date, max(ticks) FROM readings GROUP BY 1) GROUP BY 1";
+    assert!(uses_times(daily).await);
+    node.ask("DELETE FROM readings WHERE ts::date = '1970-01-02' AND ticks % 1000 > 990")
+        .await
+        .unwrap();
+    check(&node, daily).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_last_row_in_a_valid_range_is_among_the_latest_rows() {
     let node = farm().await;
     for (filter, expected) in [
