@@ -53,11 +53,9 @@ pub fn row_bytes(schema: &Schema) -> usize {
     widths.map(|width| width.unwrap_or(BYTES_PER_STRING)).sum::<usize>().max(1)
 }
 
-/// About how many values the series column `name` has, going by the largest file, if that has a copy.
-pub fn series_values(snapshot: &Snapshot, name: &str) -> Option<u64> {
-    // The entries of old files would have to be fetched.
-    (!snapshot.has_old_files()).then_some(())?;
-    let (table, file) = (snapshot.definition(), snapshot.files().max_by_key(|file| file.rows)?);
+/// About how many values the series column `name` has, going by the largest of `files`, if that has a copy.
+pub fn series_values(snapshot: &Snapshot, files: &[&DataFile], name: &str) -> Option<u64> {
+    let (table, file) = (snapshot.definition(), files.iter().max_by_key(|file| file.rows)?);
     table.options.series.iter().find(|it| *it == name)?;
     // A copy is in order of the series column that has the most values.
     let most = u64::from(SeriesCopy::of(file)?.values);
@@ -74,13 +72,8 @@ pub fn stored_by(snapshot: &Snapshot) -> Option<String> {
     Some(SeriesCopy::of(snapshot.recent_files().max_by_key(|file| file.rows)?)?.column)
 }
 
-/// About how many buckets of `micros` the table's rows fill, if `name` is its time column.
-pub fn buckets(snapshot: &Snapshot, name: &str, micros: u64) -> Option<u64> {
-    (!snapshot.has_old_files()).then_some(())?;
-    buckets_in(snapshot, snapshot.files().map(|it| &**it).collect(), name, micros)
-}
-
-fn buckets_in(
+/// About how many buckets of `micros` the rows of `files` fill, if `name` is the time column.
+pub fn buckets(
     snapshot: &Snapshot,
     mut files: Vec<&DataFile>,
     name: &str,
@@ -109,12 +102,13 @@ impl ScanExec {
     pub fn rows_of_named_series(&self) -> u64 {
         let (named, rows) = (copy::NamedSeries::of(&self.selection), effort_rows(&self.files));
         let rows_by = |field: &FieldRef| {
-            let (name, snapshot) = (field.name(), self.snapshot()?);
+            let name = field.name();
+            let hashes = named.hashes(name).filter(|_| self.snapshot().is_some())?;
             // Of any other text, all that is known is that it has fewer values.
             let is_counted = field.data_type().is_integer() || self.shared_by() == Some(name);
-            let values = series_values(snapshot, name).filter(|_| is_counted);
+            let values = self.series_values(name).filter(|_| is_counted);
             let values = values.unwrap_or(UNCOUNTED_SERIES_VALUES).max(1);
-            Some(rows / values * (named.hashes(name)?.len() as u64).min(values))
+            Some(rows / values * (hashes.len() as u64).min(values))
         };
         self.selection.table_schema.fields().iter().filter_map(rows_by).min().unwrap_or(rows)
     }
@@ -125,10 +119,23 @@ impl ScanExec {
         let Some(micros) = bucket_micros else {
             let named =
                 copy::NamedSeries::of(&self.selection).hashes(name).map(|it| it.len() as u64);
-            return named.or_else(|| series_values(snapshot, name));
+            return named.or_else(|| self.series_values(name));
         };
-        let files = self.files.iter().filter_map(|file| Some(&**snapshot.file(&file.key)?));
-        buckets_in(snapshot, files.collect(), name, micros)
+        buckets(snapshot, self.own_entries(snapshot), name, micros)
+    }
+
+    fn series_values(&self, name: &str) -> Option<u64> {
+        let snapshot = self.snapshot()?;
+        // The entries of other old files would have to be fetched.
+        let files = match snapshot.has_old_files() {
+            true => self.own_entries(snapshot),
+            false => snapshot.files().map(|file| &**file).collect(),
+        };
+        series_values(snapshot, &files, name)
+    }
+
+    fn own_entries<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile> {
+        self.files.iter().filter_map(|file| Some(&**snapshot.file(&file.key)?)).collect()
     }
 }
 

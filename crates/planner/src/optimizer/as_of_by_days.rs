@@ -15,7 +15,6 @@
 use apiary_dialect::session::optimize_again;
 use apiary_dialect::time_series::AsOfJoin;
 use apiary_dialect::time_series::as_of::Sides;
-use apiary_exec::scan::estimate;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
@@ -134,12 +133,13 @@ fn within_and_beyond(right: &LogicalPlan) -> Result<(LogicalPlan, Option<Logical
 /// Whether `columns` of `rows` are what a table's copies are ordered by and its time, and it has not too many of
 /// those series and days.
 fn is_on_tiles(rows: &LogicalPlan, columns: &[Column]) -> Result<bool> {
-    let Some((table, names)) = table_columns(rows, columns.to_vec())? else { return Ok(false) };
-    let ([series, time], snapshot) = (&names[..], &table.snapshot) else { return Ok(false) };
-    let ends = estimate::series_values(snapshot, series)
-        .zip(estimate::buckets(snapshot, time, DAY_MICROS))
+    let Some((source, names)) = table_columns(rows, columns.to_vec())? else { return Ok(false) };
+    let [series, time] = &names[..] else { return Ok(false) };
+    let ends = source
+        .series_values(series)
+        .zip(source.buckets(time, DAY_MICROS))
         .and_then(|(series, days)| series.checked_mul(days));
-    Ok(estimate::stored_by(snapshot).as_ref() == Some(series)
+    Ok(source.stored_by().as_ref() == Some(series)
         && !Expr::from(columns[0].clone()).get_type(rows.schema())?.is_floating()
         && ends.is_some_and(|it| it <= MOST_ENDS))
 }

@@ -7,8 +7,9 @@
 //! Here `sensor` is a column of `readings`, and `crop` is one of a small table. The way may lead through filters,
 //! projections and joins to small tables, all of which give the same rows each time.
 
+use apiary_exec::scan::estimate;
 use datafusion::common::{Column, JoinType, Result};
-use datafusion::logical_expr::{Join, LogicalPlan};
+use datafusion::logical_expr::{Join, LogicalPlan, TableScan};
 
 use super::pre_evaluation::{are_known_rows, is_large_table};
 use super::repeatable::{any_node, has_subquery, is_repeatable};
@@ -21,17 +22,40 @@ pub(super) enum Origin {
     SmallTable,
 }
 
+/// The scan of the large table.
+pub(super) struct Source<'a> {
+    pub(super) table: &'a PinnedTable,
+    scan: &'a TableScan,
+}
+
+impl Source<'_> {
+    /// About how many values the series column `name` has.
+    pub(super) fn series_values(&self, name: &str) -> Option<u64> {
+        estimate::series_values(&self.table.snapshot, &self.table.files_around(self.scan), name)
+    }
+
+    /// About how many buckets of `micros` the time column `name` fills.
+    pub(super) fn buckets(&self, name: &str, micros: u64) -> Option<u64> {
+        estimate::buckets(&self.table.snapshot, self.table.files_around(self.scan), name, micros)
+    }
+
+    /// The series column by which the copies are in order.
+    pub(super) fn stored_by(&self) -> Option<String> {
+        estimate::stored_by(&self.table.snapshot)
+    }
+}
+
 /// The table that `plan` reads and its names for `keys`, if they are columns of it and `plan` gives the same rows each time.
 pub(super) fn table_columns(
     plan: &LogicalPlan,
     keys: Vec<Column>,
-) -> Result<Option<(&PinnedTable, Vec<String>)>> {
-    let Some((table, origins)) = origins(plan, keys)? else { return Ok(None) };
+) -> Result<Option<(Source<'_>, Vec<String>)>> {
+    let Some((source, origins)) = origins(plan, keys)? else { return Ok(None) };
     let names = origins.into_iter().map(|origin| match origin {
         Origin::Table(name) => Some(name),
         Origin::SmallTable => None,
     });
-    Ok(names.collect::<Option<_>>().map(|names| (table, names)))
+    Ok(names.collect::<Option<_>>().map(|names| (source, names)))
 }
 
 /// The table that `plan` reads and the origin of each of `keys`, if none is computed from that table's columns and
@@ -39,7 +63,7 @@ pub(super) fn table_columns(
 pub(super) fn origins(
     plan: &LogicalPlan,
     keys: Vec<Column>,
-) -> Result<Option<(&PinnedTable, Vec<Origin>)>> {
+) -> Result<Option<(Source<'_>, Vec<Origin>)>> {
     if !is_repeatable(plan)? || has_subquery(plan)? {
         return Ok(None);
     }
@@ -52,7 +76,7 @@ pub(super) fn origins(
                     key.map_or(Origin::SmallTable, |it| Origin::Table(it.name))
                 };
                 let origins = keys.into_iter().map(origin).collect();
-                return Ok(PinnedTable::of(scan).map(|table| (table, origins)));
+                return Ok(PinnedTable::of(scan).map(|table| (Source { table, scan }, origins)));
             }
             LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Projection(_) => {
                 plan.inputs()[0]

@@ -19,7 +19,6 @@
 //! the same way within each of those.
 
 use apiary_dialect::session::optimize_again;
-use apiary_exec::scan::estimate;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
@@ -208,11 +207,10 @@ fn is_worth_carrying(
     let Some(keys) = keys.filter(|_| !series.is_empty() && buckets.iter().all(spans_days)) else {
         return Ok(false);
     };
-    let Some((table, names)) = table_columns(input, keys)? else { return Ok(false) };
-    let ((time, series), snapshot) =
-        (names.split_last().expect("there is the time"), &table.snapshot);
-    let days = estimate::buckets(snapshot, time, DAY_MICROS).filter(|&days| days >= LEAST_DAYS);
-    let totals = series.iter().map(|it| estimate::series_values(snapshot, it)).chain([days]);
+    let Some((source, names)) = table_columns(input, keys)? else { return Ok(false) };
+    let (time, series) = names.split_last().expect("there is the time");
+    let days = source.buckets(time, DAY_MICROS).filter(|&days| days >= LEAST_DAYS);
+    let totals = series.iter().map(|it| source.series_values(it)).chain([days]);
     Ok(totals
         .into_iter()
         .try_fold(1, |all: u64, it| all.checked_mul(it?))

@@ -19,7 +19,6 @@
 
 use apiary_dialect::session::optimize_again;
 use apiary_dialect::time_series;
-use apiary_exec::scan::estimate;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, Result};
 use datafusion::execution::SessionState;
@@ -29,7 +28,7 @@ use datafusion::logical_expr::{
     WindowFunctionDefinition,
 };
 
-use super::column_origins::{Origin, origins, table_columns};
+use super::column_origins::{Origin, Source, origins, table_columns};
 use super::fusion::grain::usual_micros;
 use super::series_order::bucket_of;
 
@@ -70,19 +69,19 @@ pub fn rewrite_for_tasks(state: &SessionState, plan: &LogicalPlan) -> Result<Opt
             _ => None,
         });
         let Some(columns) = columns.collect::<Option<_>>() else { return Ok(false) };
-        let Some((table, names)) = table_columns(input, columns)? else { return Ok(false) };
-        let (snapshot, keys) = (&table.snapshot, keys.iter().zip(&names));
+        let Some((source, names)) = table_columns(input, columns)? else { return Ok(false) };
+        let keys = keys.iter().zip(&names);
         let values = keys.clone().map(|(key, name)| match key.try_as_col() {
             Some(_) if key.get_type(input.schema()).ok()?.is_floating() => None,
-            Some(_) => estimate::series_values(snapshot, name),
-            None => estimate::buckets(snapshot, name, bucket_micros(state, key, input)?),
+            Some(_) => source.series_values(name),
+            None => source.buckets(name, bucket_micros(state, key, input)?),
         });
         let totals = values.into_iter().try_fold(1, |all: u64, it| all.checked_mul(it?));
         let is_in_a_day = |(key, _): (&Expr, _)| {
             let key = state.create_physical_expr(key.clone(), input.schema());
             key.is_ok_and(|it| bucket_of(&it).is_some())
         };
-        let is_in_a_share = estimate::stored_by(snapshot).is_some_and(|it| names.contains(&it));
+        let is_in_a_share = source.stored_by().is_some_and(|it| names.contains(&it));
         let is_in_a_tile = is_in_a_share && keys.into_iter().any(is_in_a_day);
         Ok(!is_in_a_tile && totals.is_some_and(|it| it <= MOST_TOTALS))
     })
@@ -230,7 +229,7 @@ fn reads_series(plan: &LogicalPlan, keys: Vec<Column>) -> Result<bool> {
             return Ok(false);
         }
     }
-    let Some((table, origins)) = origins(plan, keys)? else { return Ok(false) };
+    let Some((Source { table, .. }, origins)) = origins(plan, keys)? else { return Ok(false) };
     let has_few_values = |origin: &Origin| match origin {
         Origin::Table(name) => table.snapshot.definition().options.series.contains(name),
         Origin::SmallTable => true,

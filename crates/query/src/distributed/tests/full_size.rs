@@ -4,7 +4,7 @@ use apiary_exec::scan::SLOWNESS_WITHOUT_A_DISK;
 use chrono::DateTime;
 use serde_json::Value;
 
-use super::copies::rig;
+use super::copies::{files, rig};
 use super::rig::Rig;
 use crate::distributed::sizes::{MAX_DIRECT_TASKS, Sizes};
 use crate::distributed::{Home, Homes, Spread};
@@ -123,6 +123,34 @@ async fn scans_of_the_farm_run_on_the_cards_and_no_task_reads_hundreds_of_others
         for stage in stages.iter().filter(|stage| stage.relay.is_none()) {
             assert!(stage.scan_tasks == 0 || stage.has_parts, "{sql}");
             assert!(stage.inputs.iter().all(|&it| stages[it].tasks <= MAX_DIRECT_TASKS), "{sql}");
+        }
+    }
+}
+
+/// The manifests of the older files of such a table are fetched only when they are needed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn totals_are_sent_to_the_tiles_in_the_second_year_too() {
+    let mut rig = history(2 * FILES, FILE_SECONDS, FILE_SECONDS * 2_500, 1).await;
+    let small = files()[1][0].slice(0, 4).project(&[0]).unwrap();
+    rig.options.clear();
+    rig.add("small", small.schema(), [small]).await;
+    let season = "t WHERE ts BETWEEN '1970-02-01' AND '1970-04-01'";
+    let chosen = format!("{season} AND field IN (SELECT field FROM small)");
+    let (whole, running) = ("OVER (PARTITION BY sensor)", "OVER (PARTITION BY sensor ORDER BY ts)");
+    for rows in [
+        format!("x - avg(x) {whole} AS it FROM {chosen}"),
+        format!("sum(x) {running} AS it FROM {chosen}"),
+        format!("lag(x) {running} - avg(x) {whole} AS it FROM {season}"),
+        format!("sum(x) {running} / sum(x) {whole} AS it FROM {season}"),
+        format!("avg(x) {whole} - avg(x) OVER (PARTITION BY field) AS it FROM {season}"),
+    ] {
+        let sql = format!("SELECT max(it) FROM (SELECT {rows})");
+        let plan = rig.plan(&sql, farm(1)).await.unwrap();
+        let text = plan.explain(&rig.context()).await.unwrap();
+        assert!(plan.stages().iter().all(|it| it.scan_tasks == 0 || it.has_parts), "{sql}\n{text}");
+        for moves_rows in ["Some series to each task", "mode=Partitioned", "PartitionWindowAggExec"]
+        {
+            assert!(!text.contains(moves_rows), "{sql}\n{text}");
         }
     }
 }
