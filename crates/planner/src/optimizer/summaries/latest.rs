@@ -11,8 +11,8 @@ use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result, Scala
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, Join, LogicalPlan, LogicalPlanBuilder, Operator, Sort, SortExpr,
-    ident,
+    Aggregate, BinaryExpr, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Sort,
+    SortExpr, ident,
 };
 
 use super::aggregates::{self, ignores_repeats};
@@ -343,6 +343,7 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
         LogicalPlan::Aggregate(aggregate) => of_aggregate(planner, plan, aggregate),
         LogicalPlan::Sort(sort) => of_top_rows(planner, plan, sort),
         LogicalPlan::Join(join) => of_join_with_max(planner, plan, join),
+        LogicalPlan::Filter(filter) => of_subquery_for_max(planner, plan, filter),
         _ => Ok(None),
     }
 }
@@ -389,6 +390,33 @@ fn of_top_rows(planner: &Planner, plan: &LogicalPlan, sort: &Sort) -> Rewritten 
     {
         (case.ends.rows, case.may_search, case.picks_one) = (rows, true, true);
         return case.close(planner, plan, 0);
+    }
+    Ok(None)
+}
+
+/// `WHERE ts = (SELECT max(ts) ...)` of the same table. As a rule such a subquery has been
+/// [run ahead](crate::optimizer::pre_evaluation), but that gives up if the store is slow or upkeep is far behind.
+fn of_subquery_for_max(planner: &Planner, plan: &LogicalPlan, filter: &Filter) -> Rewritten {
+    for condition in split_conjunction(&filter.predicate) {
+        if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition
+            && let (time, Expr::ScalarSubquery(last)) | (Expr::ScalarSubquery(last), time) =
+                (&**left, &**right)
+            && last.outer_ref_columns.is_empty()
+            && let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) =
+                &*last.subquery
+            && let ([], [call]) = (&group_expr[..], &aggr_expr[..])
+            && let Expr::AggregateFunction(AggregateFunction { func, params }) =
+                call.clone().unalias_nested().data
+            && let ("max", [argument], None) = (func.name(), &params.args[..], &params.filter)
+            && let Some(mut theirs) = Case::open(planner, input)?
+            && theirs.wants_time("max", argument, input.schema())?
+            && let Some(ours) = Case::open(planner, plan)?
+            && ours.is_time(time, plan.schema())?
+            && ours.is_within(&theirs, &[])
+            && let Some((trace, _)) = planner.trace(&filter.input)?
+        {
+            return Case { trace, ..theirs }.close(planner, plan, 0);
+        }
     }
     Ok(None)
 }

@@ -144,3 +144,33 @@ async fn the_latest_rows_answer_lateral_subqueries_and_the_rows_that_none_follow
         assert_eq!(explain(&node, &sql).await.matches(": latest rows").count(), 2);
     }
 }
+
+/// The table is too small for its subqueries to be run ahead.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_rows_at_the_last_time_are_latest_rows_though_the_subquery_is_left_in_the_plan() {
+    let node = empty_farm().await;
+    let insert = "INSERT INTO readings (ts, field, sensor, ticks)";
+    let rows = "SELECT to_timestamp(1790000000 + n / 8), n % 2, nullif('s' || (n % 4), 's3'), n
+                FROM generate_series(0, 59999) AS series(n)";
+    node.ask(&format!("{insert} {rows}")).await.unwrap();
+    compact_into(&node, None).await;
+    let others = "('2026-10-01', 0, 's0', -1), ('2026-01-01', 1, 's1', -2), (NULL, 1, 's1', -3)";
+    node.ask(&format!("{insert} VALUES {others}")).await.unwrap();
+    for (ours, theirs, latest_scans) in [
+        ("true", "true", 2),
+        ("sensor = 's1' AND ts <= '2027-01-01'", "sensor = 's1' AND ts <= '2027-01-01'", 2),
+        ("field = 1 AND ticks % 8 > 1", "field = 1", 2),
+        ("sensor IS NULL", "sensor IS NULL", 2),
+        ("sensor = 's11'", "sensor = 's11'", 2),
+        ("true", "sensor = 's2'", 1),
+        ("ticks % 1000 = 7", "ticks % 1000 = 7", 0),
+        ("ts < to_timestamp(1790000100)", "ts < to_timestamp(1790000100)", 0),
+    ] {
+        let sql = format!(
+            "SELECT * FROM readings WHERE {ours} AND ts = (SELECT max(ts) FROM readings WHERE {theirs})"
+        );
+        check(&node, &sql).await;
+        let plan = explain(&node, &sql).await;
+        assert_eq!(plan.matches(": latest rows").count(), latest_scans, "{sql}\n{plan}");
+    }
+}
