@@ -19,6 +19,7 @@
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
+mod heap;
 mod small;
 mod spare;
 
@@ -34,31 +35,15 @@ use std::time::Duration;
 
 use apiary_query::worker::Culprit;
 use apiary_table::Resident;
-use mimalloc::MiMalloc;
+use rustix::process::{Pid, Signal, kill_process};
 
+use self::heap::Heap;
+pub(crate) use self::heap::return_memory_promptly;
 use self::spare::Spare;
 use crate::last_words;
 
 /// The exit status of a process that wanted more memory than it was allowed.
 pub(crate) const EXIT_OVER_LIMIT: i32 = 77;
-
-/// mimalloc's `mi_option_purge_delay`, which its bindings leave out.
-const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
-const PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 10;
-
-/// Has freed memory go back to the system almost at once. By default it stays for a second, in
-/// which a busy node frees more than its whole `--memory`. Call this before starting threads.
-pub(crate) fn return_memory_promptly() {
-    // SAFETY: it only sets a number.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        // zstd uses the C library's heap, which makes another arena whenever more threads run than ever before, up to
-        // eight for each core. Each keeps over half a megabyte that no trim returns.
-        libc::mallopt(libc::M_ARENA_MAX, 2)
-    };
-    // SAFETY: the option exists, and no other thread is reading it yet.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) }
-}
 
 /// Never written in a node, so that checking it costs next to nothing.
 static LIMITED: AtomicBool = AtomicBool::new(false);
@@ -74,24 +59,22 @@ pub(crate) fn limit_growth(bytes: usize) {
 /// is allocating.
 pub(crate) fn trim() {
     SPARE.clear();
-    collect();
-}
-
-fn collect() {
-    // SAFETY: it may be called from any thread at any time.
-    unsafe { libmimalloc_sys::mi_collect(true) }
+    heap::collect();
 }
 
 /// Has the calling thread, which has run out of work, hand back the pages that it keeps for itself. A busy thread
 /// would soon need them again, so it does so only once between two sweeps unless it has allocated much.
 /// Only threads that last may call this.
 pub(crate) fn collect_thread() {
+    if !heap::is_mimalloc() {
+        return;
+    }
     small::start_afresh();
     let (looks, sweeps) = (LOOKS_SINCE_COLLECTION.get(), SWEEPS.load(Relaxed));
     if looks >= LOOKS_PER_COLLECTION || looks > 0 && SWEEPS_AT_COLLECTION.get() != sweeps {
         LOOKS_SINCE_COLLECTION.set(0);
         SWEEPS_AT_COLLECTION.set(sweeps);
-        collect();
+        heap::collect();
     }
 }
 
@@ -101,11 +84,7 @@ fn sweep_for_ever() {
         std::thread::sleep(SWEEP_INTERVAL);
         SWEEPS.fetch_add(1, Relaxed);
         trim();
-        // SAFETY: it may be called from any thread at any time.
-        #[cfg(target_env = "gnu")]
-        unsafe {
-            libc::malloc_trim(0)
-        };
+        heap::trim_c_library();
     }
 }
 
@@ -137,6 +116,10 @@ const SLACK_PERCENT: usize = 12;
 const GIVE_BACK_PERCENT: usize = 50;
 /// A worker ends rather than take the node past this. The rest is for what other threads take meanwhile.
 const CEILING_PERCENT: usize = 91;
+/// The node ends its worker rather than pass this. The rest is for pages of the program that only one of them has.
+const NODE_CEILING_PERCENT: usize = 94;
+/// A worker has this much heap after a few small statements, so ending one with less would gain nothing.
+const FRESH_WORKER_BYTES: usize = 16 << 20;
 /// Before it does, it waits so often and so long for queries that have been stopped to free their memory.
 const WAITS_AT_CEILING: u32 = 20;
 const WAIT_AT_CEILING: Duration = Duration::from_millis(10);
@@ -152,6 +135,8 @@ static WATCH: OnceLock<Watch> = OnceLock::new();
 static SPARE: Spare = Spare::new();
 /// The id of the node's other process.
 static OTHER_PROCESS: AtomicU32 = AtomicU32::new(0);
+/// The id of the worker that the node has ended to make room, or 0.
+static ENDED_WORKER: AtomicU32 = AtomicU32::new(0);
 static SWEEPS: AtomicU32 = AtomicU32::new(0);
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 /// The large blocks that are in use. They count here at once, but as resident only once they are written.
@@ -163,6 +148,14 @@ thread_local! {
     static LOOKS_SINCE_COLLECTION: Cell<u32> = const { Cell::new(0) };
 }
 
+static NODE_HAS_SPARE: AtomicBool = AtomicBool::new(false);
+static NODE_ENDS_WORKER: AtomicBool = AtomicBool::new(false);
+
+/// A switch for comparing options side by side.
+fn trial(name: &str) -> Option<i32> {
+    std::env::var(format!("TRIAL_{name}")).ok()?.parse().ok()
+}
+
 /// Which of a node's two processes this is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -172,6 +165,11 @@ pub(crate) enum Role {
 
 /// Has the allocator help to keep the node within `limit_bytes`, where the system tells its size.
 pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
+    if trial("C") >= Some(if role == Role::Node { 1 } else { 2 }) {
+        heap::prefer_compact();
+    }
+    NODE_HAS_SPARE.store(trial("SPARE").is_some(), Relaxed);
+    NODE_ENDS_WORKER.store(trial("END").is_some(), Relaxed);
     std::thread::Builder::new().name("sweep".into()).spawn(sweep_for_ever).ok();
     if let Ok(statm) = File::open("/proc/self/statm") {
         // The first call may read a file, which must not happen inside the allocator.
@@ -183,6 +181,13 @@ pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
 /// From now on the process `id` counts towards that limit too, in place of any that did before.
 pub(crate) fn share_with_process(id: u32) {
     OTHER_PROCESS.store(id, Relaxed);
+}
+
+/// Stops counting a worker that has ended, and says whether the node ended it to make room.
+/// Call this before waiting for the process, after which its id may become another's.
+pub(crate) fn forget_worker() -> bool {
+    let worker = OTHER_PROCESS.swap(0, Relaxed);
+    worker != 0 && ENDED_WORKER.swap(0, Relaxed) == worker
 }
 
 /// Nothing here may allocate.
@@ -228,12 +233,41 @@ impl Watch {
         self.percent((node.heap_bytes - own.heap_bytes + node.file_bytes).saturating_add(own_bytes))
     }
 
+    /// The node's own work cannot be refused, and a worker that does not allocate would never notice it.
+    /// So the node ends a worker that holds the room, and waits a moment for its memory.
+    fn make_room_for_node(&self, old_bytes: usize, new_bytes: usize) {
+        let is_in_the_way = || {
+            self.percent_with(old_bytes, new_bytes) > NODE_CEILING_PERCENT
+                && NODE_ENDS_WORKER.load(Relaxed)
+                && resident_of_other_process().is_some_and(|it| it.heap_bytes > FRESH_WORKER_BYTES)
+        };
+        if !is_in_the_way() {
+            return;
+        }
+        let worker = OTHER_PROCESS.load(Relaxed);
+        trim();
+        heap::trim_c_library();
+        for _ in 0..WAITS_AT_CEILING {
+            if !is_in_the_way() || OTHER_PROCESS.load(Relaxed) != worker {
+                return;
+            }
+            if let Some(pid) = Pid::from_raw(worker.cast_signed()) {
+                ENDED_WORKER.store(worker, Relaxed);
+                kill_process(pid, Signal::KILL).ok();
+            }
+            std::thread::sleep(WAIT_AT_CEILING);
+        }
+    }
+
     /// In a worker, returns only if the node has room for a block of `new_bytes` in place of one of `old_bytes`.
     #[cold]
     fn look(&self, old_bytes: usize, new_bytes: usize) {
         LOOKS_SINCE_COLLECTION.set(LOOKS_SINCE_COLLECTION.get().saturating_add(1));
         let fits = || self.percent_with(old_bytes, new_bytes) <= CEILING_PERCENT;
-        if fits() || self.role == Role::Node {
+        if self.role == Role::Node {
+            return self.make_room_for_node(old_bytes, new_bytes);
+        }
+        if fits() {
             return;
         }
         for _ in (0..WAITS_AT_CEILING).filter(|_| self.percent(new_bytes) < CEILING_PERCENT) {
@@ -297,7 +331,9 @@ fn goes_back_at_once(bytes: usize) -> bool {
 #[inline]
 fn spare_bytes_for(bytes: usize) -> Option<usize> {
     spare::SIZES.contains(&bytes).then_some(())?;
-    let watch = WATCH.get().filter(|it| it.role == Role::Worker)?;
+    let watch = WATCH.get().filter(|it| {
+        heap::is_mimalloc() && (it.role == Role::Worker || NODE_HAS_SPARE.load(Relaxed))
+    })?;
     let part =
         if IS_TIGHT.load(Relaxed) { LIMIT_PER_SPARE_BYTE_IF_TIGHT } else { LIMIT_PER_SPARE_BYTE };
     Some(MOST_SPARE_BYTES.min(watch.limit_bytes / part)).filter(|&most| bytes <= most / 2)
@@ -318,12 +354,12 @@ fn take_spare(layout: Layout) -> Option<*mut u8> {
 /// To be installed with `#[global_allocator]`.
 pub struct Allocator;
 
-// SAFETY: every block comes from mimalloc and goes back to it with its own layout. Nothing here unwinds.
+// SAFETY: every block comes from the heap and goes back to it with its own layout. Nothing here unwinds.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         take_spare(layout)
-            .unwrap_or_else(|| take(0, layout.size(), || unsafe { MiMalloc.alloc(layout) }))
+            .unwrap_or_else(|| take(0, layout.size(), || unsafe { Heap.alloc(layout) }))
     }
 
     #[inline]
@@ -332,7 +368,7 @@ unsafe impl GlobalAlloc for Allocator {
             unsafe { block.write_bytes(0, layout.size()) };
             return block;
         }
-        take(0, layout.size(), || unsafe { MiMalloc.alloc_zeroed(layout) })
+        take(0, layout.size(), || unsafe { Heap.alloc_zeroed(layout) })
     }
 
     #[inline]
@@ -350,13 +386,13 @@ unsafe impl GlobalAlloc for Allocator {
         if goes_back_at_once(layout.size()) {
             unsafe { give_back(pointer, layout.size()) };
         }
-        unsafe { MiMalloc.dealloc(pointer, layout) }
+        unsafe { Heap.dealloc(pointer, layout) }
     }
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        // mimalloc would keep the pages of the old block, if it has to move.
-        let moves = || new_size > unsafe { libmimalloc_sys::mi_usable_size(pointer.cast()) };
+        // The heap would keep the pages of the old block, if it has to move.
+        let moves = || unsafe { heap::may_move(pointer, layout.size(), new_size) };
         let may_be_spare = |bytes| spare_bytes_for(bytes).is_some();
         if may_be_spare(layout.size()) && (moves() || new_size < layout.size() / 2)
             || may_be_spare(new_size) && moves()
@@ -372,24 +408,15 @@ unsafe impl GlobalAlloc for Allocator {
         }
         take(layout.size(), new_size, || unsafe {
             if !(goes_back_at_once(layout.size()) && moves()) {
-                return MiMalloc.realloc(pointer, layout, new_size);
+                return Heap.realloc(pointer, layout, new_size);
             }
-            let block = MiMalloc.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            let block = Heap.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
             if !block.is_null() {
                 block.copy_from_nonoverlapping(pointer, layout.size());
                 give_back(pointer, layout.size());
-                MiMalloc.dealloc(pointer, layout);
+                Heap.dealloc(pointer, layout);
             }
             block
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn the_option_that_we_set_is_still_the_delay_of_one_second() {
-        // SAFETY: nothing in this test program sets an option.
-        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY_OPTION) }, 1000);
     }
 }

@@ -30,6 +30,8 @@ pub const SUBCOMMAND: &str = "query-worker";
 /// Enough for a whole piece of an answer, where the system allows it.
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
 
+const NODE_NEEDED_ROOM: &str = "the node needed its memory to stay within --memory";
+
 /// What the worker is told of its node. The store's settings are in the environment.
 #[derive(Debug, clap::Args)]
 pub struct Settings {
@@ -67,6 +69,7 @@ impl Launcher {
         let mut state = self.state.lock();
         state.is_stopped = true;
         if let Some(mut child) = state.child.take() {
+            allocator::forget_worker();
             child.kill().and_then(|()| child.wait()).ok();
         }
     }
@@ -107,7 +110,8 @@ impl worker::Launcher for Launcher {
             output.read_to_end(&mut words).ok();
             let (child, why_killed) = {
                 let mut state = state.lock();
-                (state.child.take(), state.why_killed.take())
+                let for_room = allocator::forget_worker().then(|| NODE_NEEDED_ROOM.to_owned());
+                (state.child.take(), state.why_killed.take().or(for_room))
             };
             if let Some(Ok(status)) = child.map(|mut child| child.wait()) {
                 died.send(explain(status, &words, why_killed)).ok();
