@@ -14,10 +14,12 @@ use std::time::Duration;
 use apiary_bucket::Env;
 use apiary_lab::rig::Cgroup;
 use apiary_lab::{Client, ClientError, NodeConfig, Rig, RigConfig};
+use apiary_table::Resident;
 use bytes::Bytes;
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use reqwest::Method;
+use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -108,6 +110,22 @@ impl Board {
         };
         let work = async { (work.await, is_done.set(true)).0 };
         tokio::join!(work, small_writes).0
+    }
+
+    /// A node that has run for long has most of its program resident. Reading the code brings it in at once.
+    fn bring_in_the_whole_program(&self) {
+        let process = format!("/proc/{}", self.rig.node(0).query_worker().expect("it runs"));
+        let memory = std::fs::File::open(format!("{process}/mem")).expect("it is our child");
+        let mappings = std::fs::read_to_string(format!("{process}/maps")).expect("it runs");
+        let is_program = |line: &&str| line.contains(" r-") && line.ends_with("/apiary");
+        for mapping in mappings.lines().filter(is_program) {
+            let mut bounds =
+                mapping.split(['-', ' ']).map_while(|it| u64::from_str_radix(it, 16).ok());
+            let (start, end) = (bounds.next().expect("a start"), bounds.next().expect("an end"));
+            for page in (start..end).step_by(4096) {
+                memory.read_exact_at(&mut [0], page).expect("it is mapped");
+            }
+        }
     }
 
     fn assert_within_limit(&self) {
@@ -301,23 +319,12 @@ async fn any_row_of_the_first_release_is_read_by_the_smallest_node() {
     assert!(is_read, "B50: a row of the first release is too long for a small node to read");
 }
 
-/// A node that has run for long has most of its program resident. Reading the code brings it in at once.
 #[tokio::test]
 async fn a_sort_spills_on_the_smallest_node_however_much_of_the_program_has_run() {
     let board = Board::start(256, &["--no-upkeep"]).await;
     let numbered =
         "SELECT row_number() OVER (ORDER BY md5(value::VARCHAR)) AS n FROM range(3000000)";
-    let process = format!("/proc/{}", board.rig.node(0).query_worker().expect("it runs"));
-    let memory = std::fs::File::open(format!("{process}/mem")).expect("it is our child");
-    let mappings = std::fs::read_to_string(format!("{process}/maps")).expect("it runs");
-    let is_program = |line: &&str| line.contains(" r-") && line.ends_with("/apiary");
-    for mapping in mappings.lines().filter(is_program) {
-        let mut bounds = mapping.split(['-', ' ']).map_while(|it| u64::from_str_radix(it, 16).ok());
-        let (start, end) = (bounds.next().expect("a start"), bounds.next().expect("an end"));
-        for page in (start..end).step_by(4096) {
-            memory.read_exact_at(&mut [0], page).expect("it is mapped");
-        }
-    }
+    board.bring_in_the_whole_program();
     board.ask("CREATE TABLE t (s VARCHAR, x DOUBLE)").await;
     for _ in 0..4 {
         board.ask("INSERT INTO t SELECT 's' || value % 977, value * 7919 % 100003 FROM range(1000000)").await;
@@ -538,6 +545,31 @@ async fn append_csv(client: &Client, table: &str, body: &Bytes) {
         assert!(reply.headers().contains_key("Retry-After"));
         sleep(POLL).await;
     }
+}
+
+/// A worker that stands still cannot notice that the node is filling up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_write_takes_its_room_from_a_worker_that_allocates_no_more() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    board.bring_in_the_whole_program();
+    let node = board.rig.node(0);
+    let worker = node.query_worker().expect("it runs");
+    let body = Bytes::from(format!("n\n{}", "1000000000000000000\n".repeat(3_000_000)));
+    let write = async {
+        while Resident::of(worker).heap_bytes < 24 << 20 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(node.signal_query_worker(Signal::STOP));
+        append_csv(&board.client, "small", &body).await;
+    };
+    let sorted = "SELECT row_number() OVER (ORDER BY md5(value::VARCHAR)) AS n FROM range(3000000)";
+    let sort = format!("SELECT max(n) FROM ({sorted})");
+    let (written, answer) = tokio::join!(timeout(PATIENCE, write), board.ask(&sort));
+    written.expect("the sort fills the worker");
+    board.assert_within_limit();
+    assert!(node.log_tail(100).contains("the node needed its memory"));
+    assert_eq!(answer, ["3000000"]);
+    assert_eq!(board.ask("SELECT count(*) FROM small").await, ["3000000"]);
 }
 
 fn readings_csv(rows: u64) -> Bytes {

@@ -63,6 +63,19 @@ fn is_mimallocs(block: *mut u8) -> bool {
     is_mimalloc() || unsafe { libmimalloc_sys::mi_is_in_heap_region(block.cast()) }
 }
 
+/// Neither heap needs to be told a block's layout.
+///
+/// # Safety
+/// The block is the heap's, and the caller gives it up.
+#[inline]
+pub(super) unsafe fn free(block: *mut u8) {
+    if is_mimallocs(block) {
+        unsafe { libmimalloc_sys::mi_free(block.cast()) }
+    } else {
+        unsafe { libc::free(block.cast()) }
+    }
+}
+
 /// The heap that is in use.
 pub(super) struct Heap;
 
@@ -81,12 +94,8 @@ unsafe impl GlobalAlloc for Heap {
     }
 
     #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if is_mimallocs(block) {
-            unsafe { MiMalloc.dealloc(block, layout) }
-        } else {
-            unsafe { System.dealloc(block, layout) }
-        }
+    unsafe fn dealloc(&self, block: *mut u8, _: Layout) {
+        unsafe { free(block) }
     }
 
     #[inline]

@@ -28,9 +28,9 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU32, AtomicUsize};
+use std::sync::{OnceLock, RwLock};
 use std::time::Duration;
 
 use apiary_query::worker::Culprit;
@@ -66,9 +66,6 @@ pub(crate) fn trim() {
 /// would soon need them again, so it does so only once between two sweeps unless it has allocated much.
 /// Only threads that last may call this.
 pub(crate) fn collect_thread() {
-    if !heap::is_mimalloc() {
-        return;
-    }
     small::start_afresh();
     let (looks, sweeps) = (LOOKS_SINCE_COLLECTION.get(), SWEEPS.load(Relaxed));
     if looks >= LOOKS_PER_COLLECTION || looks > 0 && SWEEPS_AT_COLLECTION.get() != sweeps {
@@ -137,6 +134,8 @@ static SPARE: Spare = Spare::new();
 static OTHER_PROCESS: AtomicU32 = AtomicU32::new(0);
 /// The id of the worker that the node has ended to make room, or 0.
 static ENDED_WORKER: AtomicU32 = AtomicU32::new(0);
+/// The ids of the node's short-lived children. The allocator never waits for this lock.
+static CHILDREN: RwLock<Vec<u32>> = RwLock::new(Vec::new());
 static SWEEPS: AtomicU32 = AtomicU32::new(0);
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 /// The large blocks that are in use. They count here at once, but as resident only once they are written.
@@ -168,6 +167,13 @@ pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
     if trial("C") >= Some(if role == Role::Node { 1 } else { 2 }) {
         heap::prefer_compact();
     }
+    if let Some(kib) = trial("MMAP") {
+        // SAFETY: it only sets numbers.
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, kib << 10);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, kib << 11);
+        }
+    }
     NODE_HAS_SPARE.store(trial("SPARE").is_some(), Relaxed);
     NODE_ENDS_WORKER.store(trial("END").is_some(), Relaxed);
     std::thread::Builder::new().name("sweep".into()).spawn(sweep_for_ever).ok();
@@ -190,6 +196,26 @@ pub(crate) fn forget_worker() -> bool {
     worker != 0 && ENDED_WORKER.swap(0, Relaxed) == worker
 }
 
+/// A short-lived child of the node, which counts towards the limit until this is dropped.
+pub(crate) struct CountedChild(u32);
+
+impl CountedChild {
+    /// Also makes room for the `coming_bytes` that the process `id` is about to take.
+    pub(crate) fn new(id: u32, coming_bytes: usize) -> CountedChild {
+        CHILDREN.write().expect("no holder panics").push(id);
+        if let Some(watch) = WATCH.get() {
+            watch.look(0, coming_bytes);
+        }
+        CountedChild(id)
+    }
+}
+
+impl Drop for CountedChild {
+    fn drop(&mut self) {
+        CHILDREN.write().expect("no holder panics").retain(|&id| id != self.0);
+    }
+}
+
 /// Nothing here may allocate.
 struct Watch {
     statm: File,
@@ -203,12 +229,20 @@ fn read_resident(statm: &File) -> Option<Resident> {
     Resident::parse(str::from_utf8(&text[..length]).ok()?)
 }
 
-fn resident_of_other_process() -> Option<Resident> {
+fn resident_of(process: u32) -> Option<Resident> {
     let mut path = std::io::Cursor::new([0; 32]);
-    write!(path, "/proc/{}/statm", OTHER_PROCESS.load(Relaxed)).ok()?;
+    write!(path, "/proc/{process}/statm").ok()?;
     read_resident(
         &File::open(str::from_utf8(&path.get_ref()[..path.position() as usize]).ok()?).ok()?,
     )
+}
+
+/// That of all the node's processes that this one knows of, apart from itself.
+fn resident_of_others() -> Resident {
+    let children = CHILDREN.try_read();
+    let children = children.iter().flat_map(|ids| ids.iter().copied());
+    let others = children.chain([OTHER_PROCESS.load(Relaxed)]);
+    others.filter_map(resident_of).fold(Resident::default(), Resident::with)
 }
 
 impl Watch {
@@ -220,7 +254,7 @@ impl Watch {
     /// Also settles whether memory is tight.
     fn percent_with(&self, old_bytes: usize, new_bytes: usize) -> usize {
         let own = read_resident(&self.statm).unwrap_or_default();
-        let node = own.with(resident_of_other_process().unwrap_or_default());
+        let node = own.with(resident_of_others());
         // The old block is held while it is copied, and the rest of the new one is written afterwards.
         let written_bytes = old_bytes.max(new_bytes - old_bytes);
         let large_bytes = LARGE_BLOCKS_BYTES.load(Relaxed);
@@ -236,15 +270,15 @@ impl Watch {
     /// The node's own work cannot be refused, and a worker that does not allocate would never notice it.
     /// So the node ends a worker that holds the room, and waits a moment for its memory.
     fn make_room_for_node(&self, old_bytes: usize, new_bytes: usize) {
+        let worker = OTHER_PROCESS.load(Relaxed);
         let is_in_the_way = || {
             self.percent_with(old_bytes, new_bytes) > NODE_CEILING_PERCENT
                 && NODE_ENDS_WORKER.load(Relaxed)
-                && resident_of_other_process().is_some_and(|it| it.heap_bytes > FRESH_WORKER_BYTES)
+                && resident_of(worker).is_some_and(|it| it.heap_bytes > FRESH_WORKER_BYTES)
         };
         if !is_in_the_way() {
             return;
         }
-        let worker = OTHER_PROCESS.load(Relaxed);
         trim();
         heap::trim_c_library();
         for _ in 0..WAITS_AT_CEILING {

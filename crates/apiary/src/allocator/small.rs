@@ -8,7 +8,7 @@ use std::alloc::Layout;
 use std::cell::Cell;
 use std::ptr::null_mut;
 
-/// mimalloc rounds every size up to whole words, so a block serves any size of as many words.
+/// Either heap rounds every size up to whole words, so a block serves any size of as many words.
 const WORD: usize = size_of::<usize>();
 const MOST_WORDS: usize = 256;
 
@@ -46,8 +46,8 @@ impl Lists {
     fn clear(&self) {
         for words in (1..=MOST_WORDS).take_while(|_| self.bytes.get() > 0) {
             while let Some(block) = self.pop(words, 1) {
-                // SAFETY: the block is mimalloc's, and the list had the only pointer to it.
-                unsafe { libmimalloc_sys::mi_free(block.cast()) }
+                // SAFETY: the block is the heap's, and the list had the only pointer to it.
+                unsafe { super::heap::free(block) }
             }
         }
     }
@@ -62,7 +62,7 @@ pub(super) fn start_afresh() {
     });
 }
 
-/// A block of mimalloc's that fits `layout`.
+/// A block of the heap's that fits `layout`.
 #[inline]
 pub(super) fn take(layout: Layout) -> Option<*mut u8> {
     LISTS.with(|lists| lists.pop(layout.size().div_ceil(WORD), layout.align()))
@@ -71,7 +71,7 @@ pub(super) fn take(layout: Layout) -> Option<*mut u8> {
 /// Keeps `block` if it is small, and says whether it did.
 ///
 /// # Safety
-/// The block is mimalloc's, was allocated with so many `bytes`, and is given up by the caller if it is kept.
+/// The block is the heap's, was allocated with so many `bytes`, and is given up by the caller if it is kept.
 #[inline]
 pub(super) unsafe fn put(block: *mut u8, bytes: usize) -> bool {
     LISTS.with(|lists| {

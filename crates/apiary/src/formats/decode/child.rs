@@ -25,7 +25,7 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 
 use super::ipc::Source;
 use super::{BATCH_BYTES, BATCH_ROWS, Error, Flaw, Limits, page_checksums};
-use crate::allocator;
+use crate::allocator::{self, CountedChild};
 
 /// The hidden subcommand that runs [`main`].
 pub const SUBCOMMAND: &str = "read-parquet";
@@ -33,11 +33,15 @@ pub const SUBCOMMAND: &str = "read-parquet";
 /// Many times what the slowest board needs for the largest honest file.
 const MAX_CPU_SECONDS: u64 = 300;
 
+/// The heap of a copy of the program that has only just started.
+const STARTING_BYTES: usize = 5 << 20;
+
 /// The node's end of the child. Dropping it ends the child.
 pub(super) struct Child {
     process: std::process::Child,
     output: ChildStdout,
     limits: Limits,
+    _counted: CountedChild,
 }
 
 impl Child {
@@ -53,11 +57,12 @@ impl Child {
                     .spawn()
             })
             .map_err(Error::NoReader)?;
+        let counted = CountedChild::new(process.id(), STARTING_BYTES + file.len());
         // The child reads the whole file before it writes, so this cannot wait for ever. If the
         // child dies first, reading from it will tell why.
         let _ = process.stdin.take().expect("stdin is piped").write_all(&file);
         let output = process.stdout.take().expect("stdout is piped");
-        Ok(Child { process, output, limits })
+        Ok(Child { process, output, limits, _counted: counted })
     }
 
     /// Why the child's output ended early.
