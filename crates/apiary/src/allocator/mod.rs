@@ -1,7 +1,8 @@
-//! The program's allocator: mimalloc, with an eye on the size of the process.
+//! The program's allocator, which keeps an eye on the size of the process.
 //!
 //! mimalloc is quick under many threads, hands freed pages back to the system, and asks for the
 //! page size when it runs, so one binary serves boards with 4 KiB pages and with 16 KiB pages.
+//! Only the first process of a small node uses another [`heap`].
 //!
 //! In a node, each thread looks at the size of the process for every mebibyte that it allocates.
 //!
@@ -12,6 +13,7 @@
 //! - A query worker keeps the last few blocks that it has freed as [`spare`] ones, and may give back the pages of the rest.
 //!   A thread also keeps a few [`small`] ones until it runs out of work.
 //! - A query worker [ends](crate::last_words) rather than take the node past its limit.
+//! - The node ends a worker that holds the room which its own work needs.
 //!
 //! No allocation is ever refused, and none unwinds: the standard library does not survive that.
 //!
@@ -75,7 +77,7 @@ pub(crate) fn collect_thread() {
     }
 }
 
-/// Hands back the pages of threads that have ended, and what zstd has freed in the C library's own heap.
+/// Hands back the pages of threads that have ended, and what is free in the C library's heap.
 fn sweep_for_ever() {
     loop {
         std::thread::sleep(SWEEP_INTERVAL);
@@ -98,6 +100,8 @@ fn account(freed_bytes: usize, taken_bytes: usize) {
     }
 }
 
+/// Below this limit, the node's own process trades some processor time for a more compact [`heap`].
+const COMPACT_BELOW_BYTES: usize = 512 << 20;
 /// A block of this size is large: it has pages of its own, whatever their size.
 const LARGE_BYTES: usize = 64 << 10;
 /// A block of this size always goes back at once. What replaces it was allowed on that assumption.
@@ -117,7 +121,7 @@ const CEILING_PERCENT: usize = 91;
 const NODE_CEILING_PERCENT: usize = 94;
 /// A worker has this much heap after a few small statements, so ending one with less would gain nothing.
 const FRESH_WORKER_BYTES: usize = 16 << 20;
-/// Before it does, it waits so often and so long for queries that have been stopped to free their memory.
+/// At its ceiling a process waits so often and so long for stopped queries, or an ended worker, to free their memory.
 const WAITS_AT_CEILING: u32 = 20;
 const WAIT_AT_CEILING: Duration = Duration::from_millis(10);
 /// Spare blocks take at most this fraction of the limit, and this much.
@@ -147,14 +151,6 @@ thread_local! {
     static LOOKS_SINCE_COLLECTION: Cell<u32> = const { Cell::new(0) };
 }
 
-static NODE_HAS_SPARE: AtomicBool = AtomicBool::new(false);
-static NODE_ENDS_WORKER: AtomicBool = AtomicBool::new(false);
-
-/// A switch for comparing options side by side.
-fn trial(name: &str) -> Option<i32> {
-    std::env::var(format!("TRIAL_{name}")).ok()?.parse().ok()
-}
-
 /// Which of a node's two processes this is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -164,18 +160,9 @@ pub(crate) enum Role {
 
 /// Has the allocator help to keep the node within `limit_bytes`, where the system tells its size.
 pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
-    if trial("C") >= Some(if role == Role::Node { 1 } else { 2 }) {
+    if role == Role::Node && limit_bytes < COMPACT_BELOW_BYTES {
         heap::prefer_compact();
     }
-    if let Some(kib) = trial("MMAP") {
-        // SAFETY: it only sets numbers.
-        unsafe {
-            libc::mallopt(libc::M_MMAP_THRESHOLD, kib << 10);
-            libc::mallopt(libc::M_TRIM_THRESHOLD, kib << 11);
-        }
-    }
-    NODE_HAS_SPARE.store(trial("SPARE").is_some(), Relaxed);
-    NODE_ENDS_WORKER.store(trial("END").is_some(), Relaxed);
     std::thread::Builder::new().name("sweep".into()).spawn(sweep_for_ever).ok();
     if let Ok(statm) = File::open("/proc/self/statm") {
         // The first call may read a file, which must not happen inside the allocator.
@@ -273,7 +260,6 @@ impl Watch {
         let worker = OTHER_PROCESS.load(Relaxed);
         let is_in_the_way = || {
             self.percent_with(old_bytes, new_bytes) > NODE_CEILING_PERCENT
-                && NODE_ENDS_WORKER.load(Relaxed)
                 && resident_of(worker).is_some_and(|it| it.heap_bytes > FRESH_WORKER_BYTES)
         };
         if !is_in_the_way() {
@@ -297,10 +283,10 @@ impl Watch {
     #[cold]
     fn look(&self, old_bytes: usize, new_bytes: usize) {
         LOOKS_SINCE_COLLECTION.set(LOOKS_SINCE_COLLECTION.get().saturating_add(1));
-        let fits = || self.percent_with(old_bytes, new_bytes) <= CEILING_PERCENT;
         if self.role == Role::Node {
             return self.make_room_for_node(old_bytes, new_bytes);
         }
+        let fits = || self.percent_with(old_bytes, new_bytes) <= CEILING_PERCENT;
         if fits() {
             return;
         }
@@ -365,9 +351,7 @@ fn goes_back_at_once(bytes: usize) -> bool {
 #[inline]
 fn spare_bytes_for(bytes: usize) -> Option<usize> {
     spare::SIZES.contains(&bytes).then_some(())?;
-    let watch = WATCH.get().filter(|it| {
-        heap::is_mimalloc() && (it.role == Role::Worker || NODE_HAS_SPARE.load(Relaxed))
-    })?;
+    let watch = WATCH.get().filter(|it| it.role == Role::Worker)?;
     let part =
         if IS_TIGHT.load(Relaxed) { LIMIT_PER_SPARE_BYTE_IF_TIGHT } else { LIMIT_PER_SPARE_BYTE };
     Some(MOST_SPARE_BYTES.min(watch.limit_bytes / part)).filter(|&most| bytes <= most / 2)
