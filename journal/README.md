@@ -122,6 +122,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [What scans would have moved at the farm's size](scans-at-full-size.md)
 - [Scans that still shuffled](scans-that-still-shuffled.md)
 - [Joining totals and extremes back to their rows](joining-totals-back.md)
+- [What a quantile uploads](uploads-of-quantiles.md)
 - [Why scans fetched Parquet beside full cards](parquet-beside-full-cards.md)
 - [Giving tasks the refined plan](summaries-in-tasks.md)
 - [Keeping partial aggregates](kept-partials.md)
