@@ -46,6 +46,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [The worst spellings of look-ups and value questions](the-worst-spellings.md)
 - [Half a million groups, and the round trips before them](a-long-answer.md)
 - [Fewer cells, fewer entries, and less of the index](fewer-cells-and-a-shorter-index.md)
+- [Rollups of files with gaps](rollups-of-files-with-gaps.md)
 - [Our own scan, and time in microseconds](scan.md)
 - [Windows over the stored order](series-order.md)
 - [Reading raw rows as dictionaries and runs](dictionaries-and-runs.md)
