@@ -10,7 +10,7 @@ use apiary_exec::runtime::batches::{conform, without_views};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_exec::runtime::{Class, Permit, Rows, Runner};
 use apiary_exec::scan::ScanExec;
-use apiary_planner::catalog::{FoldedTables, fetch_manifests_for};
+use apiary_planner::catalog::fetch_manifests_for;
 use apiary_planner::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
 use apiary_planner::optimizer::merge_joins::Joins;
 use apiary_planner::optimizer::summaries::Report;
@@ -18,6 +18,7 @@ use apiary_planner::optimizer::{
     Planning, Refined, bulk, explain, fusion, interval_join, low_memory,
 };
 use apiary_planner::sql;
+use apiary_planner::summary::FoldedTables;
 use apiary_planner::summary::packs::Packs;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};

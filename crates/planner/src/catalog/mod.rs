@@ -1,10 +1,10 @@
 //! The tables that one statement sees: each at one version, fixed before planning begins.
 
-mod folded;
 pub mod history;
 mod listed;
 mod old_files;
 mod pruning;
+mod stand_ins;
 pub mod system;
 mod views;
 
@@ -33,9 +33,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-pub use self::folded::FoldedTables;
 pub use self::listed::Listed;
 pub use self::old_files::fetch_manifests_for;
+pub(crate) use self::old_files::scans_of;
+pub(crate) use self::stand_ins::Missed;
 use self::system::SystemTable;
 pub use self::views::likely_behind_views;
 use apiary_exec::error::{Error, ErrorKind, Result};
@@ -274,7 +275,7 @@ pub struct PinnedTable {
     subset: Option<Vec<Arc<DataFile>>>,
     portions: Option<Arc<Portions>>,
     verdicts: Arc<pruning::Verdicts>,
-    missed: folded::Missed,
+    missed: Missed,
 }
 
 impl PinnedTable {

@@ -33,7 +33,7 @@ pub async fn fetch_manifests_for(plan: &LogicalPlan) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn scans_of(plan: &LogicalPlan) -> Result<Vec<TableScan>> {
+pub(crate) fn scans_of(plan: &LogicalPlan) -> Result<Vec<TableScan>> {
     let mut scans = Vec::new();
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::TableScan(scan) = node {

@@ -22,6 +22,7 @@ pub mod build;
 mod description;
 pub(crate) mod extreme_time;
 pub(crate) mod file_set;
+mod folded;
 pub(crate) mod overflow;
 pub mod packs;
 pub mod restorer;
@@ -38,6 +39,7 @@ use serde::{Deserialize, Serialize};
 
 use self::bands::Bands;
 pub use self::build::Builder;
+pub use self::folded::FoldedTables;
 use apiary_exec::scan::{ScanFile, WantedValues, skipping};
 
 use self::packs::{Pack, ValueRange};

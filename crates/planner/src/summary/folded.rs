@@ -8,26 +8,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_exec::error::Result;
-use apiary_exec::scan::ScanFile;
-use apiary_table::{Bound, ColumnStats, DataFile, Fold, Snapshot, TableName, Version};
-use arrow::datatypes::Schema;
+use apiary_table::{Fold, Snapshot, TableName, Version};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 
-use super::old_files::scans_of;
-use super::{PinnedTable, pruning};
-use crate::summary::packs::{Indexes, Pack, Packs};
+use super::packs::{Indexes, Pack, Packs};
+use crate::catalog::{Missed, PinnedTable, scans_of};
 
 /// A query that has rows in no more closed packs than this has them opened at once.
 const FEW_PACKS: usize = 2;
 /// The descriptions of more would take too much memory.
 const MOST_OPENED_PACKS: usize = 64;
-
-/// The keys of the stand-ins whose rows some plan would have read.
-pub(super) type Missed = Arc<Mutex<BTreeSet<String>>>;
 
 /// The tables of one query that have closed packs at the times which it asks about.
 pub struct FoldedTables {
@@ -45,23 +38,6 @@ struct Table {
     folded: Option<(Arc<Fold>, Snapshot)>,
 }
 
-/// The times of a closed pack, by which a filter may pass over it.
-struct Period<'a> {
-    time_column: &'a str,
-    times: ColumnStats,
-}
-
-impl pruning::Container for Period<'_> {
-    fn rows(&self) -> u64 {
-        u64::MAX
-    }
-
-    fn column_stats(&self, schema: &Schema, index: usize) -> &ColumnStats {
-        let is_time = schema.field(index).name() == self.time_column;
-        if is_time { &self.times } else { &ColumnStats { min: None, max: None, null_count: None } }
-    }
-}
-
 impl FoldedTables {
     /// Those of the optimised `plan`, if it has any.
     pub async fn of(plan: &LogicalPlan, indexes: &Indexes, packs: &Packs) -> Result<Option<Self>> {
@@ -72,7 +48,9 @@ impl FoldedTables {
         for scan in scans_of(plan)? {
             let Some(table) = PinnedTable::of(&scan) else { continue };
             let Some(index) = indexes.get(table.snapshot.name()) else { continue };
-            let closed = table.packs_reached_by(&scan, index.closed().collect());
+            let closed = table.packs_reached_by(&scan, index.closed().collect(), |pack| {
+                (&pack.manifest.time_column, &pack.span)
+            });
             reached.extend(closed.iter().filter_map(|it| it.stand_in()).map(String::from));
             if !closed.is_empty() && !tables.contains_key(&id_of(&table.snapshot)) {
                 let whole = table.snapshot.with_own_old_manifests();
@@ -113,14 +91,9 @@ impl FoldedTables {
 
     fn reading(&self, plan: &LogicalPlan, view: fn(&Table) -> &Snapshot) -> Result<LogicalPlan> {
         let sources = self.tables.iter().map(|(id, table)| {
-            let missed = Arc::clone(&self.missed);
-            (
-                id,
-                provider_as_source(Arc::new(PinnedTable {
-                    missed,
-                    ..PinnedTable::new(view(table).clone())
-                })),
-            )
+            let table =
+                PinnedTable::noting_stand_ins(view(table).clone(), Arc::clone(&self.missed));
+            (id, provider_as_source(Arc::new(table)))
         });
         let sources = BTreeMap::from_iter(sources);
         let replace = |node| match node {
@@ -184,38 +157,4 @@ impl Table {
 
 fn id_of(snapshot: &Snapshot) -> (TableName, Version) {
     (snapshot.name().clone(), snapshot.version())
-}
-
-impl PinnedTable {
-    /// Those of `packs` whose times the filters of `scan` do not rule out.
-    fn packs_reached_by<'a>(&self, scan: &TableScan, mut packs: Vec<&'a Pack>) -> Vec<&'a Pack> {
-        let periods = Vec::from_iter(packs.iter().map(|pack| {
-            let [min, max] = [pack.span.start, pack.span.end].map(|it| Some(Bound::Int(it)));
-            let times = ColumnStats { min, max, null_count: Some(0) };
-            Period { time_column: &pack.manifest.time_column, times }
-        }));
-        let pruner = self.filter_of(scan).and_then(|filter| self.pruner(&filter));
-        let verdicts = pruner.and_then(|it| pruning::judge(self, &it, &Vec::from_iter(&periods)));
-        let mut verdicts = verdicts.into_iter().flatten();
-        packs.retain(|_| verdicts.next().unwrap_or(true));
-        packs
-    }
-
-    /// Fails if any of the `files` that a scan is to read is a stand-in.
-    pub(super) fn refuse_stand_ins(&self, files: &[ScanFile]) -> datafusion::common::Result<()> {
-        let stand_ins = Vec::from_iter(
-            files
-                .iter()
-                .filter(|it| DataFile::is_key_of_a_stand_in(&it.key))
-                .map(|it| it.key.to_string()),
-        );
-        if stand_ins.is_empty() {
-            return Ok(());
-        }
-        self.missed.lock().extend(stand_ins);
-        datafusion::common::internal_err!(
-            "a scan of {} needs the files of a closed pack",
-            self.snapshot.name()
-        )
-    }
 }
