@@ -48,6 +48,6 @@ The nodes were of `af3fd112`, and the lab was unoptimised. Other work kept the m
 | `a_slow_node_holds_up_one_scan` | It judges times, and was broken under the old harness too. |
 | `a_crowd_of_heavy_queries_*` | It judges times; a light query took 1.45 s. |
 | `the_least_policy_is_enough`, `a_repair_gives_up_no_object_*` | Their own timers ran out before the fault struck. Both held when played again. |
-| **`many_idle_tables_cost_what_four_do`** | **Not explained.** With 120 tables it counted 1,456 and 1,373 requests in two plays, where 873 and 864 were allowed. Under the old harness it counted 818 of 831. |
+| **`many_idle_tables_cost_what_four_do`** | [Explained later.](quiet-tables.md#four-hundred-dropped-tables) With 120 tables it counted 1,456 and 1,373 requests in two plays, where 873 and 864 were allowed. Under the old harness it counted 818 of 831. |
 
 The first full run loaded the census's tables beside the other clients, and took over twelve minutes to reach its first fault. Those clients now wait.

@@ -32,6 +32,9 @@ Checking again after the commit leaves a hole if the creator dies. What we think
 the horizon has passed that; whoever removes a name raises the horizon first; and a creator that finds the catalog full always writes an entry. But earlier builds would not refuse, and their
 `apiary check` would call the missing name damage. So it is a change of the bucket's format, and should go through the model first.
 
+**A sweep five minutes after each write.** The scenario `many_idle_tables_cost_what_four_do` counted 892 requests where it allows 805, once the store's own probes were left out.
+A packer that skipped its sweep, having just made one, always planned another, even for a table that had never had a pack. It now remembers that the folder was bare.
+
 ## A year in the life of a table
 
 `ageing.rs`, among upkeep's tests, runs 365 simulated days. On each, three new nodes make 120 keyed writes, one leaves and two lose their power, and the store's clock leaps to the next day. Rows are kept for 14 days.

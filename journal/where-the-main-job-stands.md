@@ -1,11 +1,26 @@
 # Where the main job stands
 
+## At `2a4695d`
+
+**No class is shown to meet its target at the farm's peak.** The whole farm has not been run again. The largest later run, [on twelve sheds](a-smaller-farm-on-separate-machines.md#twelve-sheds-after-those-changes), missed in every class.
+Several of its slowest questions have had their plans changed since, which has been counted in bytes but not timed at that size.
+[On a twentieth of the farm](scans-at-a-true-share.md) the scans that it can ask meet their targets. [The slice](the-final-timings.md) has the light questions.
+
+The next bottlenecks, worst first:
+
+1. **A percentile of an unrounded reading [scans its column two or three times](uploads-of-quantiles.md),** so it cannot meet the 3 s of its class.
+2. **A look-up takes about four rounds,** and the store's own p99 is half a second for each.
+3. **Writes have a p99 of 3.7 s** when each link has three times its share of scans.
+4. **A lost shed adds 16 to 22 s** to a scan, against a limit of 20.
+5. **[The bill](an-idle-boards-bill.md) is about twice its aim** in requests. Polling for jobs and committing alone take $500.
+6. **Files that are too small for a copy by series** [are read whole for one sensor](rollups-of-files-with-gaps.md).
+
 ## At `dc93bde`, on the whole farm
 
 **The true size has been run once, and every class misses its target at the peak.** The medians are within the targets, and the tails are not.
 [benchmarks.md](../docs/benchmarks.md#the-whole-farm-on-separate-machines) has the figures, and [the run's entry](the-whole-farm.md) what was traced and what was left undone.
 
-The next bottlenecks, worst first:
+The bottlenecks then, worst first:
 
 1. **Jobs that pass many rows through the bucket take over 60 s,** while links and processors are four fifths idle. [Most are held up in the scan and its relays](the-whole-farm.md#where-the-time-goes). We guess at paced uploads and the slowest tasks, and have not shown it.
 2. **Faults take queries past the promised 60 s.** Stalled cards send their reads to the store.
