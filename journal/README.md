@@ -52,6 +52,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Reading raw rows as dictionaries and runs](dictionaries-and-runs.md)
 - [Keeping runs through windows, joins and aggregates](operators-on-runs.md)
 - [The slowest scans beside ClickHouse and DuckDB](slowest-scans.md)
+- [What is left of a raw scan's CPU time](what-is-left-of-a-scan.md)
 - [Using freed blocks again](freed-blocks.md)
 - [The SQL of time series, and why we stay on DataFusion 55](time-series-sql.md)
 - [Letting a join's small side restrict its large one](keys-sideways.md)

@@ -60,6 +60,8 @@ A ranking by groups of two or three rows drops nothing, and finds that out after
 
 ## What is left, by profile
 
+[A later entry](what-is-left-of-a-scan.md) has a newer profile, and says why ClickHouse is slower here.
+
 | | |
 | --- | --- |
 | filter | tests of keys 16%; unpacking 10%; selecting 6%; looking values up 5%. Keys are widened to 32 bits, and each step is a pass of its own. The plain loop is still some fifteen times quicker. |
