@@ -58,7 +58,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Letting a join's small side restrict its large one](keys-sideways.md)
 - [The cache](the-cache.md)
 - [Keeping a node within its memory](query-memory.md), [the ways past it](past-the-memory-limit.md), and [the allocator](allocator.md)
-- [Running statements in a worker process](query-worker.md), and [keeping that worker](keeping-the-worker.md)
+- [Running statements in a worker process](query-worker.md), [keeping that worker](keeping-the-worker.md), and [the node's own heap](the-nodes-heap.md)
 - [A light question beside heavy ones, when to spread, and the slow node](light-beside-heavy.md)
 - [Four small nodes against one large one: windows by time, cold scans, the slow node, spellings](four-nodes-and-one.md)
 

@@ -1,0 +1,103 @@
+# The node's own heap, and a ceiling for it
+
+## The problem
+
+In [a run of 90 minutes](keeping-the-worker.md#on-d81a1c9b), nodes of 256 MiB peaked at 260, 278 and 278 MiB with their workers, and replaced a worker every minute or less. Nothing leaked. We found three causes.
+
+| cause | how we knew |
+| --- | --- |
+| Only the worker had a ceiling, and it looked at that only when it allocated. The node could grow beside a worker that held its memory and asked for no more. | A write of 57 MiB beside a paused worker took a node of `655e372d` to 270 MiB. |
+| The processes that read Parquet bodies counted towards no ceiling. Each has about 5 MiB of heap before it reads a byte. | Samples that named each child showed up to 10 MiB in them. |
+| The node's heap took 55 to 75 MiB, of which under half was in use. That kept the worker at its ceiling. | mimalloc's page records, in that run. |
+
+We had also suspected that a worker which is ending overlaps its successor. It does not: the node waits for the one before it starts the other, and no sample showed two.
+The samples of the failed run were not kept, so we cannot say which cause made its peak of 278.
+
+All figures here are from release builds, on a machine of 32 cores at a load of 40 to 260.
+
+## The heap
+
+Nodes of 256 MiB with different options ran side by side in one swarm, under the history checker's load. Each cell is the median heap of a node's first process, in MiB.
+The nodes of a swarm do not get equal work, so a difference of 4 MiB means little. The switches are in `18664511`.
+
+| option | seven nodes, minutes 7 to 10 | five nodes, minutes 12 to 16 | the largest sample in the second run |
+| --- | --- | --- | --- |
+| mimalloc, as before | 37 | 45 | 79 |
+| mimalloc, giving back blocks from 10 KiB as the worker does | 32 | 38 | 70 |
+| the same, with `page_full_retain=0` | 34 | | |
+| **glibc, two arenas, trimmed each second** (two nodes) | 27, 23 | 29, 29 | 60, 59 |
+| glibc, one arena | 25 | | |
+| glibc, with blocks from 1 MiB always mapped | | 24, with a quarter less work | 55 |
+| glibc in the worker too | 30 | | |
+
+With glibc the worker's heap was 29 MiB and not 38. It keeps mimalloc, since scans are [tuned for that](freed-blocks.md), and we did not time them on glibc.
+
+**glibc costs processor time.** Under the checker's load it had about 18% of the first process's samples, where mimalloc had about 9%. In the second run that process used 220 s with glibc and 209 s with mimalloc.
+These are the CPU seconds of one node of 256 MiB and its worker, on a directory bucket, in three alternating rounds:
+
+| | `655e372d` | with all the changes here |
+| --- | --- | --- |
+| 100 bodies of 100,000 rows of CSV | 4.3, 4.1, 4.1 | 3.8, 3.7, 4.8 |
+| 200 bodies of 5,000 rows of JSON | 1.0, 0.9, 1.0 | 1.0, 0.9, 1.1 |
+| 2,000 writes of 20 rows | 2.2, 2.2, 2.4 | 2.4, 2.3, 3.1 |
+| 500 look-ups | 4.9, 5.0, 5.5 | 5.1, 5.4, 5.7 |
+
+An earlier comparison of the two heaps within one build showed no difference beyond noise in any row. So small writes cost up to a tenth more, and look-ups up to 4%, going by the medians.
+Only nodes below 512 MiB use glibc. Larger ones have the room, and more threads to wait for its locks.
+
+The worst case that we know is `short_lines_for_many_wide_tables_fit_the_smallest_node`, which opens 128 tables of 1,000 columns.
+
+| | mimalloc | glibc |
+| --- | --- | --- |
+| side by side, at a load of about 150 | 57 s, 249 MiB | 81 s, 231 MiB |
+| side by side during builds, with a raised priority | 124 s, 255 MiB | 163 s, 236 MiB |
+| during builds, at a load of 100 to 240 | **failed at 285 MiB,** in its one run | **failed at its limit of 300 s,** in all three runs |
+
+From reading the code, a body gets 429 if any one of its tables waits 15 s to be opened, and the work on its other tables is then done again. A node that is slow enough may never finish, and glibc brings that nearer. This is not mended.
+
+## The ceiling
+
+| option | |
+| --- | --- |
+| Lower the worker's ceiling by the size of a burst | Bursts reach 30 MiB, and one body may have 64. Every query would lose that room, and some would get 422. Not built. |
+| Unmap the program's cold pages | [Tried before](bugs/new-the-programs-pages-crowd-out-sorts.md). They stay in the system's cache, so it only hides them from the measure. Not built again. |
+| **The node ends its worker rather than pass 94%** | Kept. The node first trims its own heap, spares a worker of under 16 MiB, and waits up to 200 ms for the memory. No statement is blamed, so none gets 422 for it. |
+| **Readers of Parquet count towards the node's ceiling** | Kept. The node also makes room as it starts one. Its gain was not measured by itself. |
+
+The 6% above that ceiling are mostly for the 10 to 12 MiB of the program's pages that only one of the two processes has.
+The write beside a paused worker now peaks at 213 MiB. It is `a_large_write_takes_its_room_from_a_worker_that_allocates_no_more` in `crates/apiary/tests/memory.rs`.
+
+## The long runs
+
+Five nodes of two threads served `python -m checker` as a guest, without faults. We sampled each node and all its children every 20 ms. The peak is all their heaps and the program's pages of the process that has most, as before.
+The next column counts every page of a file that any of them has, as the tests do. The script of the failed run was not kept, so ours follows the journal's account of it, with `--spread auto`.
+
+**The aging script passes unchanged** beside both runs. On `4c37937c` its node rested at 101, 106, 119, 111, 108, 116, 110 and 110 MiB, and none of 8,462 small statements was refused.
+Its larger statements still end the worker: 29 times there, and 70 times beside the first run, where twice as many were asked.
+
+The run of 90 minutes is on `655e372d` with only the changes here, and has seed 3704. These are its first 40 minutes.
+
+| `--memory` | peak, MiB | with every page | the node's median heap in each ten minutes | the worker's | workers |
+| --- | --- | --- | --- | --- | --- |
+| 256 | 237 | 248 | 29, 32, 32, 34 | 38, 45, 46, 44 | 2 |
+| 256 | 234 | 244 | 23, 30, 29, 29 | 35, 40, 42, 40 | 2 |
+| 256 | 234 | 245 | 27, 30, 30, 32 | 34, 43, 44, 47 | 1 |
+| 640 | 381 | 381 | 38, 45, 45, 49 | 103, 154, 159, 158 | 1 |
+| 640 | 386 | 389 | 40, 50, 54, 58 | 108, 152, 156, 158 | 1 |
+
+A run of 60 minutes on `4c37937c` has seed 3705. These are its first 30. Neither has a verdict yet, nor a count of 422s.
+
+| `--memory` | peak, MiB | with every page | the node's median heap in each ten minutes | the worker's | workers |
+| --- | --- | --- | --- | --- | --- |
+| 256 | 235 | 244 | 30, 34, 35 | 34, 42, 44 | 1 |
+| 256 | 232 | 243 | 23, 26, 26 | 31, 38, 40 | 1 |
+| 256 | 233 | 242 | 25, 24, 26 | 34, 43, 44 | 1 |
+| 640 | 378 | 381 | 39, 49, 55 | 98, 148, 146 | 1 |
+| 640 | 380 | 389 | 42, 50, 51 | 97, 148, 148 | 1 |
+
+## What is left
+
+- Only admission bounds the first process by itself. Once the worker is gone, its ceiling has nothing more to take.
+- A body counts in full from its first byte, so a large upload that trickles can cost a small node its worker before the memory is needed.
+- A task in quarantine still counts towards no ceiling.
+- The program's pages take nearly half of a node of 256 MiB.
