@@ -102,3 +102,40 @@ All 966 answers were right.
 | write | 1.25, 1.15, 1.40 | 1.16, 1.11, 1.01 |
 
 From an empty disk the season took 12.7 to 14.4 MB, against 6.4 to 8.4, and dashboards took 34 to 65% more bytes.
+
+## The farm's slice: `e253b37` and `2a4695dc`
+
+The command is that of the last section, with `N` from 1 to 3. The lab of `2a4695dc` drove both release builds, each on a bucket that it had loaded itself.
+Only three hours were dense, so questions about a day are easier than on the farm. Of 957 answers, 955 were checked, and all were right. No node died.
+The first and third runs of `e253b37` waited 47 and 20 CPU seconds for the host's processors, and the others 3 at most.
+
+| median of each run | `e253b37` | rounds | MB | `2a4695dc` | rounds | MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `look-up-idle` | 2.16, 2.20, 2.23 | 10 | 1.4, 1.4, 1.5 | 0.43, 0.48, 0.47 | 3 | 1.1, 1.5, 1.1 |
+| `look-up-in-use` | 0.87, 0.84, 0.85 | 4 | 0.14, 0.13, 0.13 | 0.38, 0.36, 0.36 | 2 | **0.23, 0.17, 0.19** |
+| `sensor-five-minutes` | 4.10, 3.15, 2.30 | 11, 12, 10 | 20, 8.3, 2.0 | 0.48, 0.44, 0.55 | 3, 3, 4 | 1.5, 1.4, 1.6 |
+| `sensor-day-by-five-minutes` | 2.66, 7.66, 2.51 | 12, 27, 11 | 1.2, 36, 1.2 | 0.44, 0.58, 0.43 | 3, 5, 3 | **1.5**, 2.5, 0.36 |
+| `sensors-unaligned-day` | 2.46, 2.47, 2.05 | 12, 11, 11 | 3.1, 3.2, 1.2 | 0.67, 0.65, 0.51 | 4 | **4.8, 3.6**, 0.96 |
+| `sensor-season-by-hour` | 5.52, 5.78, 5.53 | 12, 14, 13 | 42, 42, 43 | 0.90, 0.94, 0.89 | 4 | 6.7, 7.2, 7.4 |
+| `fields-season-empty-disk` | 4.03, 3.80, 3.94 | 16, 15, 17 | 14, 13, 16 | 1.19, 1.10, 1.03 | 5 | 5.5, 5.4, 5.5 |
+| `lowest-battery` | over 12, 6.51, 8.46 | 32, 13, 12 | 185, 39, 38 | 4.01, 1.65, 1.37 | 20, 7, 6 | 33, 9.6, 9.2 |
+| look-up | 2.76, 2.14, 2.82 | 11, 10, 11 | 1.9, 2.4, 2.9 | 0.59, 0.51, 0.51 | 3 | 1.3, 0.90, 0.74 |
+| routine | 3.44, 2.13, 3.16 | 10 | 3.9, 2.3, 3.5 | 0.63, 0.57, 0.64 | 3, 4, 4 | 2.5, 1.2, 1.5 |
+| value | 3.48, 2.77, 3.19 | 10, 10, 12 | 4.5, 4.4, 2.3 | 0.67, 0.68, 0.94 | 4 | 2.5, 2.0, **2.9** |
+| dashboard | 6.24, 5.72, 6.36 | 17, 13, 16 | 8.6, 17, 41 | 0.94, 0.89, 0.90 | 6, 6, 7 | 5.5, 5.4, 5.5 |
+| write | 1.13, 1.12, 1.22 | | | 1.11, 1.02, 1.09 | | |
+
+| longest, and how many in a run | target | `e253b37` | `2a4695dc` |
+| --- | --- | --- | --- |
+| look-up, 12 | 1 | 11.1, 3.58, 8.26 | **1.21**, 0.63, **1.97** |
+| routine, 16 | 2 | 7.02, 8.94, 8.59 | 1.39, 1.14, 1.91 |
+| value, 12 | 3 | 8.02, 7.00, 9.48 | 2.76, **3.70, 3.62** |
+| dashboard, 7 | 3 | over 12, 10.2, 7.45 | 2.19, 2.74, 1.64 |
+| write, 119 to 171 | 2 | 2.17, 2.30, 2.27 | **2.04**, 1.82, **2.25** |
+| `lowest-battery`, 4 | 3 | over 12 | **4.79, 3.53, 5.11** |
+
+Nothing failed on `2a4695dc`, whose slowest value question was `farm-salt-spikes/1` each time. On `e253b37` one dashboard timed out, and so did eight of the twelve askings of `lowest-battery`.
+**An idle board made 1,403, 1,221 and 681 requests a minute just after its start,** against 43, 46 and 44. The largest node took 281, 307 and 283 MiB, against 295, 293 and 262.
+A whole run read 1.4, 1.3 and 1.3 GB, against 2.8, 1.6 and 2.1.
+
+**Two probes are slower than on `54eedb80` above:** `sensor-season-by-hour` took 0.52 to 0.55 there, and `lowest-battery` 2.55, 1.20 and 1.06. Those two builds did not alternate, and the cause was not traced.
