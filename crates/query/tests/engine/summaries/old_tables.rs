@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use apiary_bucket::{Env, Verb};
 
@@ -27,9 +28,26 @@ async fn old_farm(files: i64) -> Node {
                   VALUES ('1970-01-01', 1, 's1', 5), ('2036-01-01', 2, 's2', NULL)";
     node.ask(strays).await.unwrap();
     super::compact_into(&node, None).await;
-    add_files(&node, 0..files).await;
+    add_listed_files(&node, files).await;
     pack(&node).await;
     node
+}
+
+/// Waits for each manifest list, since a busy writer skips some, and then merges manifests at other points. In so small
+/// a table the oldest may then take in recent files. A real table's manifests are too short for that.
+async fn add_listed_files(node: &Node, files: i64) {
+    // A file takes two versions, and there is a list at every fourth from the 64th on.
+    let is_listed = |file| file >= 30 && file % 2 == 0;
+    let list = || node.store.contents("hints/readings/manifest-list");
+    for file in 0..files {
+        let before = list();
+        add_files(node, file..file + 1).await;
+        let (env, began) = (node.bucket.env(), node.bucket.env().now());
+        while is_listed(file) && list() == before {
+            assert!(env.since(began) < Duration::from_secs(60), "no list after file {file}");
+            env.sleep(Duration::from_millis(10)).await;
+        }
+    }
 }
 
 fn closed_packs(node: &Node) -> Vec<String> {
