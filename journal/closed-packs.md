@@ -41,6 +41,8 @@ By arithmetic, a node then holds the entries of 20,480 files, some 480 stand-ins
 
 - The index is read in part, on the rule that what a node knows of a pack stays true. Closing a pack changes its members and not its name, and so does packing below a cumulative one. Its first frame now has a hash of the nesting.
 - The page of headers was at first written for any old manifest. That cost a round at opening to spare a few hundred bytes, so it now begins at 97 headers.
+- The test of old manifests failed once on a busy machine. A writer skips manifest lists by the clock, and in a table of 77 files one skipped list can merge recent files into the oldest manifest. Skipping that list on purpose gave the same failure.
+  Real manifests are too short for this. The test now waits for each list, and an independent review found it as strict.
 
 ## What is left
 

@@ -952,7 +952,7 @@ def a_damaged_or_stale_index_of_keys_doubles_no_batch(s, t):
 def many_idle_tables_cost_what_four_do(s, t):
     """P147. The requests of 150 idle seconds, with 4 tables and with 120; a half more is allowed. Then a quiet table gets 20 files, and must be tended within 45 s.
 
-    The races that test the store are not counted. They make some 400 requests every ten minutes however many tables there are, and could fall in either period.
+    One round of the races that test the store is not counted. They make some 400 requests every ten minutes however many tables there are, and could fall in either period.
     """
     def idle(names):
         at_once(lambda k: [(ask(s, f"CREATE TABLE {t}{n} (x INT)", k % 3), write(s, f"{t}{n}", 0, k % 3)) for n in names[k::8]], range(8))
@@ -962,7 +962,7 @@ def many_idle_tables_cost_what_four_do(s, t):
         folders = collections.Counter(request["key"].removeprefix("p/").split("/")[0] for request in s.cluster.lab.order("unwatch", name="idle"))
         print("   ", folders)
         assert folders["nodes"], "no heartbeat was seen"
-        return folders.total() - folders["probes"]
+        return folders.total() - min(folders["probes"], 450)
 
     def tended_after(n):
         assert all(write(s, f"{t}{n}", x, n % 3)["status"] == 200 for x in range(1, 21))
