@@ -21,7 +21,7 @@ In none was a write lost, doubled or half applied, an answer wrong or stale, or 
 - **Late queries (P11):** 4 on seed 9302, 5 on 9303 and 18 on 9305. Each was answered in the end. They were not traced.
 - **Seed 9303: a poisonous file killed five nodes, and not three** (P68). Three held a claim. The other two died within 2 s of being sent the query's id by the client, and held none. See [reads outside a task](#reads-outside-a-task).
 - **Seed 9301 was starved:** 49% of requests took the store itself over half a second. 25 queries were late, and 112 of the census's. It got through about a third of the work of seed 9204, so it proves less.
-- **Seed 9301: one `DELETE` never got an outcome** (P13). It was of 1,219 rows of the table with 107 columns. No fault held its nodes, and its client gave up after 304 s. The 1,000 nodes were running for most of that time. It was not traced.
+- **Seed 9301: one `DELETE` never got an outcome** (P13). It was of 1,219 rows of the table with 107 columns. No fault held its nodes, and its client gave up after 304 s. The 1,000 nodes were running for most of that time, and the next such `DELETE` took 23 s. It was not traced.
 
 ## Scenarios on `4c37937c`
 
@@ -90,7 +90,7 @@ The scenario compares 150 idle seconds with 4 tables and with 120, and allows a 
 | as it was | 589 | 1,375, of which 410 were under `probes/` | 883 |
 | without counting `probes/` | 537 | 892 | 805 |
 
-1. **The races that test the store** make 410 requests every ten minutes, however many tables there are. They fall in the second period only if making the tables takes over a minute or so, as it does on a crowded machine. That was the scenario's mistake, and it now leaves them out of both periods.
+1. **The races that test the store** make 410 requests every ten minutes, however many tables there are. They fall in the second period only if making the tables takes over a minute or so, as it does on a crowded machine. That was the scenario's mistake, and the plays here after the first left them out of both periods. `3d786897` has since limited that to one round of them, and was not played here.
 2. **Quiet tables get one more round some five minutes after their write,** with reads of the ledger, a GET of the index of packs and a LIST of `packs/`. That is the product's, and it alone breaks the limit.
 
 A third swarm of 120 tables was watched for 17 minutes. In each 75 s from the end of the writes, without probes, it made 17,256, 1,684, 316, 555, 279, 297, 163, 187, 159, 192, 200, 220, 1,037 and 238 requests. Four tables had made 270 to 295.
@@ -108,7 +108,7 @@ Two things are still weaker: a stalled disk blocks only reads and writes, and a 
 | `disk-unwritable` makes the cache directory if it is gone. | `cache-deleted` may have removed it. This was found by reading. |
 | `many_idle_tables` and `one_small_worker` | See above. |
 
-These changes have not been reviewed by another.
+Apart from `many_idle_tables`, these changes have not been reviewed by another.
 
 | check that had gone slack | now |
 | --- | --- |
