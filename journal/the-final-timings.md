@@ -139,3 +139,31 @@ Nothing failed on `2a4695dc`, whose slowest value question was `farm-salt-spikes
 A whole run read 1.4, 1.3 and 1.3 GB, against 2.8, 1.6 and 2.1.
 
 **Two probes are slower than on `54eedb80` above:** `sensor-season-by-hour` took 0.52 to 0.55 there, and `lowest-battery` 2.55, 1.20 and 1.06. Those two builds did not alternate, and the cause was not traced.
+
+## The baseline, DuckDB and ClickHouse: `4ba0c2b` and `2a4695dc`
+
+These runs are short, and have a tenth of the billion rows that the aims are for. Both are plain release builds, driven by the lab of `2a4695dc`.
+The baseline had `--env APIARY_NO_UPKEEP=true`. The peers ran only beside `2a4695dc`. Nothing failed, and all 1,806 answers were right, the peers' included.
+
+    apiary-lab headline --rows 100000000 --cold 1 --warm 5 --round N
+    apiary-lab standard --rows 100000000 --lead-in 0s --duration 15s --peer-duration 10s --round N
+
+| median / longest | baseline | `2a4695dc` | DuckDB on the bucket |
+| --- | --- | --- | --- |
+| look-up | 0.42 / 2.0, 0.28 / 2.7, 0.49 / 2.7 | 0.11 / 0.19, 0.12 / 0.17, 0.13 / 0.19 | 0.07 / 0.85, 0.07 / 2.2, 0.13 / 3.9 |
+| routine | 0.52 / 2.2, 0.62 / 3.2, 0.53 / 3.8 | 0.20 / 0.64, 0.17 / 0.37, 0.18 / 0.46 | 0.38 / 2.4, 0.85 / 3.1, 0.58 / 4.0 |
+| dashboard | 1.1 / 2.3, 1.0 / 3.5, 1.0 / 2.8 | 0.22 / 0.27, 0.19 / 0.34, 0.18 / 0.31 | 0.45 / 3.4, 1.7 / 8.0, 0.66 / 3.2 |
+| scan | 1.2 / 2.5, 1.1 / 3.1, 1.1 / 2.8 | 0.49 / 1.6, 0.45 / 2.1, 0.45 / 2.0 | 0.38 / 2.6, 0.46 / 2.1, 0.46 / 3.9 |
+| write | 0.34 / 0.78, 0.33 / 0.66, 0.33 / 0.68 | 0.31 / 0.55, 0.31 / 0.54, 0.30 / 0.57 | |
+| GB read | 14.6, 13.6, 14.1 | 0.40, 0.43, 0.44 | under 0.01 |
+| cores busy | 20, 20, 21 | 5.6, 5.3, 5.4 | 31, 31, 30 |
+| largest process, MiB | 373, 387, 548 | 387, 328, 328 | 1,153, 1,257, 1,631 |
+| headline, cold | 2.9, 2.0, 2.7 | 0.36, 0.57, 0.37 | 1.03, 0.95, 0.97 |
+| headline, warm median | 1.14, 1.13, 1.20 | 0.26, 0.25, 0.27 | 0.50, 0.47, 0.49 |
+
+A class had 9 to 104 questions in a run, and there were 900 writes.
+ClickHouse on its hand-made rollup took 0.14, 0.16 and 0.15, so we take 1.9, 1.6 and 1.8 times as long, within the aim of 2.
+Warm, we are only 1.9, 1.9 and 1.8 times as fast as DuckDB at this size, so these runs do not show the aim of 5. DuckDB's median look-up and scan are about as quick as ours or quicker.
+
+**The median scan took 0.45 to 0.49, where `dc93bde` above took 0.17 on twice the rows.** The longest was 1.6 to 2.1, against 0.62 to 1.0.
+Those two builds did not alternate, and we have not found out whether the code or the thinner history is the cause. A run of both at one size would tell.
