@@ -134,5 +134,5 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [A newcomer's reading of the code](a-newcomers-reading.md)
 - [Checking the promises again](checking-the-promises-again.md), against [the frozen list](../docs/internals/promises.md)
 - [The last check of format 2](the-last-check-of-format-2.md)
-- [The check after the changes to packs, partials and jobs](the-check-after-packs-and-partials.md)
+- [The check after the changes to packs, partials and jobs](the-check-after-packs-and-partials.md), and [its hour of faults](the-hour-on-a-machine-of-its-own.md)
 - [Past verdicts on the promises](verdicts-on-the-promises.md)

@@ -26,7 +26,7 @@ In none was a write lost, doubled or half applied, an answer wrong or stale, or 
 ## Scenarios on `4c37937c`
 
 All 394 were played once, with `--format-1` from `e253b37` and `--upgrade-from` `655e372d`, and all held. The load was 60 to 210.
-Among them is `many_idle_tables_cost_what_four_do`, which [was broken](#why-the-idle-tables-cost-more) on `655e372d`. We know of no change that mends it, and its result depends on where the bursts fall.
+Among them is `many_idle_tables_cost_what_four_do`, which [was broken](#why-the-idle-tables-cost-more) on `655e372d`. That build [drops the extra round](quiet-tables.md#four-hundred-dropped-tables) for tables without packs. The scenario held again when it excused only 450 probes.
 The scenes and the other engines' opinions were not run on either build.
 
 ## The brief's three failures, on `4c37937c`
@@ -108,7 +108,7 @@ Two things are still weaker: a stalled disk blocks only reads and writes, and a 
 | `disk-unwritable` makes the cache directory if it is gone. | `cache-deleted` may have removed it. This was found by reading. |
 | `many_idle_tables` and `one_small_worker` | See above. |
 
-Apart from `many_idle_tables`, these changes have not been reviewed by another.
+An independent review found these as strict as before, except that `many_idle_tables` excused any number of probes. It now excuses one round.
 
 | check that had gone slack | now |
 | --- | --- |

@@ -15,6 +15,8 @@ The next bottlenecks, worst first:
 5. **[The bill](an-idle-boards-bill.md) is about twice its aim** in requests. Polling for jobs and committing alone take $500.
 6. **Files that are too small for a copy by series** [are read whole for one sensor](rollups-of-files-with-gaps.md).
 
+**Scans near the store may have become slower:** the standard run's median was 0.47 s on 100 million rows, where `dc93bde` took 0.17 on twice as many. The two have not been timed alternately.
+
 ## At `dc93bde`, on the whole farm
 
 **The true size has been run once, and every class misses its target at the peak.** The medians are within the targets, and the tails are not.
