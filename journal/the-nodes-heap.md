@@ -75,25 +75,33 @@ The next column counts every page of a file that any of them has, as the tests d
 **The aging script passes unchanged** beside both runs. On `4c37937c` its node rested at 101, 106, 119, 111, 108, 116, 110 and 110 MiB, and none of 8,462 small statements was refused.
 Its larger statements still end the worker: 29 times there, and 70 times beside the first run, where twice as many were asked.
 
-The run of 90 minutes is on `655e372d` with only the changes here, and has seed 3704. These are its first 40 minutes.
+### 90 minutes on `655e372d` with only these changes
+
+This run had seed 3704, at a load of 11 to 474. **No node passed its limit in any sample,** and none died. Of 390,308 requests none got 422, 645 got 429, and 51 had no answer.
+No node's own heap gained more than 1 MiB in the last half hour, apart from two that gained 2 and 3. The checker had not yet given its verdict when this was written.
 
 | `--memory` | peak, MiB | with every page | the node's median heap in each ten minutes | the worker's | workers |
 | --- | --- | --- | --- | --- | --- |
-| 256 | 237 | 248 | 29, 32, 32, 34 | 38, 45, 46, 44 | 2 |
-| 256 | 234 | 244 | 23, 30, 29, 29 | 35, 40, 42, 40 | 2 |
-| 256 | 234 | 245 | 27, 30, 30, 32 | 34, 43, 44, 47 | 1 |
-| 640 | 381 | 381 | 38, 45, 45, 49 | 103, 154, 159, 158 | 1 |
-| 640 | 386 | 389 | 40, 50, 54, 58 | 108, 152, 156, 158 | 1 |
+| 256 | 240 | 250 | 29, 32, 32, 34, 34, 36, 35, 38, 37 | 38, 45, 46, 44, 48, 48, 46, 44, 44 | 7 |
+| 256 | 238 | 251 | 23, 30, 29, 29, 30, 30, 31, 31, 32 | 35, 40, 42, 40, 44, 51, 46, 47, 42 | 21 |
+| 256 | 237 | 248 | 27, 30, 30, 31, 33, 32, 33, 34, 34 | 34, 43, 44, 47, 43, 45, 50, 44, 42 | 8 |
+| 640 | 403 | 403 | 38, 45, 45, 49, 51, 55, 53, 53, 54 | 103, 154, 159, 158, 157, 158, 160, 163, 164 | 1 |
+| 640 | 418 | 418 | 40, 50, 54, 58, 54, 57, 60, 58, 60 | 108, 152, 156, 157, 157, 156, 158, 162, 162 | 1 |
 
-A run of 60 minutes on `4c37937c` has seed 3705. These are its first 30. Neither has a verdict yet, nor a count of 422s.
+### 60 minutes on `4c37937c`
+
+This run had seed 3705, at a load of 43 to 474. All 26 checks passed, and no node died. Of 234,446 requests none got 422, 506 got 429, and 68 had no answer.
 
 | `--memory` | peak, MiB | with every page | the node's median heap in each ten minutes | the worker's | workers |
 | --- | --- | --- | --- | --- | --- |
-| 256 | 235 | 244 | 30, 34, 35 | 34, 42, 44 | 1 |
-| 256 | 232 | 243 | 23, 26, 26 | 31, 38, 40 | 1 |
-| 256 | 233 | 242 | 25, 24, 26 | 34, 43, 44 | 1 |
-| 640 | 378 | 381 | 39, 49, 55 | 98, 148, 146 | 1 |
-| 640 | 380 | 389 | 42, 50, 51 | 97, 148, 148 | 1 |
+| 256 | 240 | 257 | 30, 34, 35, 37, 39, 41 | 34, 42, 44, 46, 37, 37 | 19 |
+| 256 | 232 | 243 | 23, 26, 26, 27, 27, 28 | 31, 38, 40, 43, 44, 46 | 1 |
+| 256 | 234 | 246 | 25, 24, 26, 27, 28, 28 | 34, 43, 44, 47, 39, 38 | 9 |
+| 640 | 436 | 436 | 39, 49, 55, 55, 60, 59 | 98, 148, 146, 148, 148, 150 | 1 |
+| 640 | 410 | 415 | 42, 50, 51, 54, 54, 57 | 97, 148, 148, 153, 152, 153 | 1 |
+
+**With every page counted, the first node was over its limit in one second of the run, at 256.6 MiB.** Its worker had just started, and 17 MiB of the program's pages were in only one of the two processes.
+The ceilings leave 15 for those. The cure is to count such pages in place of a margin, and it is not built. That node did over twice the work of the other small ones, and **its heap was still gaining 2 MiB in ten minutes.**
 
 ## What is left
 
