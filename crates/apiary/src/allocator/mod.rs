@@ -117,8 +117,6 @@ const SLACK_PERCENT: usize = 12;
 const GIVE_BACK_PERCENT: usize = 50;
 /// A worker ends rather than take the node past this. The rest is for what other threads take meanwhile.
 const CEILING_PERCENT: usize = 91;
-/// Above this the node gives back its free pages as it allocates, and not only at the next sweep.
-const NODE_TRIM_PERCENT: usize = 85;
 /// The node ends its worker rather than pass this. The rest is for pages of the program that only one of them has.
 const NODE_CEILING_PERCENT: usize = 94;
 /// A worker has this much heap after a few small statements, so ending one with less would gain nothing.
@@ -259,10 +257,6 @@ impl Watch {
     /// The node's own work cannot be refused, and a worker that does not allocate would never notice it.
     /// So the node ends a worker that holds the room, and waits a moment for its memory.
     fn make_room_for_node(&self, old_bytes: usize, new_bytes: usize) {
-        if self.percent_with(old_bytes, new_bytes) <= NODE_TRIM_PERCENT {
-            return;
-        }
-        heap::trim_c_library();
         let worker = OTHER_PROCESS.load(Relaxed);
         let is_in_the_way = || {
             self.percent_with(old_bytes, new_bytes) > NODE_CEILING_PERCENT
@@ -272,6 +266,7 @@ impl Watch {
             return;
         }
         trim();
+        heap::trim_c_library();
         for _ in 0..WAITS_AT_CEILING {
             if !is_in_the_way() || OTHER_PROCESS.load(Relaxed) != worker {
                 return;
