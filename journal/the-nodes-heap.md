@@ -109,3 +109,16 @@ The ceilings leave 15 for those. The cure is to count such pages in place of a m
 - A body counts in full from its first byte, so a large upload that trickles can cost a small node its worker before the memory is needed.
 - A task in quarantine still counts towards no ceiling.
 - The program's pages take nearly half of a node of 256 MiB.
+
+## Wide tables still pass the limit
+
+`short_lines_for_many_wide_tables_fit_the_smallest_node` failed in one of two runs of all the tests, at 261 MiB. We then ran it by itself, four to eight at once.
+
+| build | failed | peaks, MiB |
+| --- | --- | --- |
+| `655e372d`, with mimalloc | 1 of 5 | 214 to 262 |
+| `4c37937c`, with the C library's heap | 5 of 13 | 234 to 274 |
+| `8bfbb8c4`, which also trims above 85% of the limit | 6 of 8 | 252 to 272 |
+
+So the C library's heap makes this case worse, though it keeps a long-running node smaller. The last build was less optimised, and its program may be larger. It showed no gain, and was removed.
+The test is unchanged, and fails now and then. The memory that opening a wide table takes is the next suspect.
