@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod format;
+mod format_2;
 mod lines;
 mod old_buckets;
 mod rolling;

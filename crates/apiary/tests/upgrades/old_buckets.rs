@@ -32,15 +32,17 @@ struct Record {
     lines: Vec<String>,
     questions: Vec<Statement>,
     /// A query that the swarm ran, and whose job is still in the bucket.
-    job: Statement,
+    job: Option<Statement>,
     /// A write whose node was killed after it had left its commit request.
-    unanswered: Write,
+    unanswered: Option<Write>,
 }
 
 #[derive(Deserialize)]
 struct Tokens {
     admin: String,
     read: String,
+    #[serde(default)]
+    write: String,
     revoked: String,
 }
 
@@ -133,14 +135,16 @@ impl OldBucket {
         Ok(OldBucket { rig, record })
     }
 
-    async fn restore(args: &[&str]) -> Result<OldBucket> {
-        let old = OldBucket::beside(&archive(FORMAT_1)).await?;
+    /// Restores the backup in `archive`, which has no history.
+    pub(crate) async fn restore(archive: &Path, args: &[&str]) -> Result<OldBucket> {
+        let mut old = OldBucket::beside(archive).await?;
+        old.record.questions.retain(|question| !question.sql.contains("AS OF"));
         let backup = old.rig.dir().join("backup").display().to_string();
         run(&old.rig, &[&["restore", "--from", &backup], args].concat()).await?;
         Ok(old)
     }
 
-    async fn unpack(archive: &Path, age: Age) -> Result<OldBucket> {
+    pub(crate) async fn unpack(archive: &Path, age: Age) -> Result<OldBucket> {
         OldBucket::unpack_folder(archive, "bucket", age).await
     }
 
@@ -166,17 +170,25 @@ impl OldBucket {
         Ok(OldBucket { rig, record })
     }
 
-    async fn start_node(&self, args: &[&str]) -> Result<Client> {
+    pub(crate) async fn start_node(&self, args: &[&str]) -> Result<Client> {
         let config = NodeConfig::default().args(["--threads", "2"]).args(args.iter().copied());
         Ok(self.as_admin(self.rig.add_node(config).await?.client()))
     }
 
     pub(crate) fn as_admin(&self, client: Client) -> Client {
-        client.token(&self.record.tokens.admin)
+        client.token(self.admin_token())
+    }
+
+    pub(crate) fn admin_token(&self) -> &str {
+        &self.record.tokens.admin
+    }
+
+    pub(crate) fn as_writer(&self, client: Client) -> Client {
+        client.token(&self.record.tokens.write)
     }
 
     pub(crate) async fn check_answers(&self, client: &Client) -> Result<()> {
-        for question in self.record.questions.iter().chain([&self.record.job]) {
+        for question in self.record.questions.iter().chain(&self.record.job) {
             question.check(client, true).await?;
             question.check(client, false).await?;
         }
@@ -185,13 +197,13 @@ impl OldBucket {
         Ok(())
     }
 
-    async fn check_tokens(&self, client: &Client) -> Result<()> {
+    pub(crate) async fn check_tokens(&self, client: &Client, table: &str) -> Result<()> {
         let Tokens { read, revoked, .. } = &self.record.tokens;
-        let refusal = async |token: &str, sql| {
+        let refusal = async |token: &str, sql: &str| {
             client.clone().token(token).sql(sql).await.err().map(|error| error.status())
         };
-        ensure!(refusal(read, "SELECT * FROM remade").await.is_none());
-        ensure!(refusal(read, "DROP TABLE remade").await == Some(Some(403)));
+        ensure!(refusal(read, &format!("SELECT * FROM {table}")).await.is_none());
+        ensure!(refusal(read, &format!("DROP TABLE {table}")).await == Some(Some(403)));
         ensure!(refusal(revoked, "SELECT 1").await == Some(Some(401)));
         Ok(())
     }
@@ -208,12 +220,20 @@ impl OldBucket {
         Ok(())
     }
 
+    pub(crate) async fn resend_lines(&self, client: &Client) -> Result<()> {
+        for body in &self.record.lines {
+            let request = client.request(Method::POST, "/api/v2/write?precision=s");
+            ensure!(request.body(body.clone()).send().await?.status() == 204);
+        }
+        Ok(())
+    }
+
     async fn opens_with_nothing_lost(self, is_first_release: bool) -> Result<()> {
         check_is_sound(&self.rig)?;
         run(&self.rig, &["upgrade"]).await?;
         let reader = self.start_node(&["--no-upkeep"]).await?;
         self.check_answers(&reader).await?;
-        self.check_tokens(&reader).await?;
+        self.check_tokens(&reader, "remade").await?;
         let explain = json!({"sql": "EXPLAIN SELECT field, sum(level) FROM readings GROUP BY 1"});
         let plan = csv(&reader, explain.clone()).await?;
         // The first release's packs have no checksums, so its files' own summaries are read at first.
@@ -232,8 +252,9 @@ impl OldBucket {
         // A commit request that was never answered is not committed, and its write counts once if it is sent again.
         let interrupted = "SELECT x FROM interrupted ORDER BY x";
         ensure!(reader.sql(interrupted).await?.lines() == ["1", "2", "300"]);
+        let unanswered = self.record.unanswered.as_ref().context("no write was interrupted")?;
         for _ in 0..2 {
-            writer.write("interrupted", &self.record.unanswered.batch()).await?;
+            writer.write("interrupted", &unanswered.batch()).await?;
         }
         ensure!(reader.sql(interrupted).await?.lines() == ["1", "2", "300", "4000"]);
 
@@ -288,18 +309,17 @@ async fn the_id_of_an_earlier_builds_job_keeps_its_answer() -> Result<()> {
     run(&old.rig, &["upgrade"]).await?;
     let client = old.start_node(&["--no-upkeep"]).await?.timeout(PATIENCE);
     client.sql("INSERT INTO readings VALUES ('2026-01-02', 9, 'late', 9, 9)").await?;
-    let job = &old.record.job;
+    let job = old.record.job.as_ref().context("there is no job")?;
     ensure!(csv(&client, json!({"sql": job.sql})).await? != job.answer);
     job.check(&client, true).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_earlier_builds_backup_is_restored_with_every_row_and_key() -> Result<()> {
-    let mut old = OldBucket::restore(&["--keep-tokens"]).await?;
-    // A backup has no history, and this one was taken before that table was made.
+    let mut old = OldBucket::restore(&archive(FORMAT_1), &["--keep-tokens"]).await?;
+    // The backup was taken before that table was made.
     old.record.writes.retain(|write| write.table != "interrupted");
     old.record.statements.retain(|statement| !statement.sql.contains("interrupted"));
-    old.record.questions.retain(|question| !question.sql.contains("AS OF"));
     let client = old.start_node(&[]).await?;
     old.check_answers(&client).await?;
     old.resend_everything(&client).await?;
@@ -311,7 +331,7 @@ async fn an_earlier_builds_backup_is_restored_with_every_row_and_key() -> Result
 /// The token that is named `revoked` was revoked after the backup was taken.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_revokes_every_token_and_leaves_the_bucket_shut() -> Result<()> {
-    let old = OldBucket::restore(&[]).await?;
+    let old = OldBucket::restore(&archive(FORMAT_1), &[]).await?;
     let client = old.rig.add_node(NodeConfig::default()).await?.client();
     let Tokens { admin, revoked, .. } = &old.record.tokens;
     for client in [client.clone(), client.clone().token(admin), client.clone().token(revoked)] {
@@ -327,12 +347,9 @@ async fn a_restore_revokes_every_token_and_leaves_the_bucket_shut() -> Result<()
 async fn lines_that_an_earlier_build_stored_count_once_if_they_are_sent_again() -> Result<()> {
     let upgraded = OldBucket::unpack(&archive(FORMAT_1), Age::JustCopied).await?;
     run(&upgraded.rig, &["upgrade"]).await?;
-    for old in [upgraded, OldBucket::restore(&["--keep-tokens"]).await?] {
+    for old in [upgraded, OldBucket::restore(&archive(FORMAT_1), &["--keep-tokens"]).await?] {
         let client = old.start_node(&[]).await?;
-        for body in &old.record.lines {
-            let request = client.request(Method::POST, "/api/v2/write?precision=s");
-            ensure!(request.body(body.clone()).send().await?.status() == 204);
-        }
+        old.resend_lines(&client).await?;
         let is_of_lines = |it: &&Statement| it.sql.contains("rain");
         for question in old.record.questions.iter().filter(is_of_lines) {
             question.check(&client, true).await?;
