@@ -36,7 +36,8 @@ async function call(path, options = {}) {
   const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" });
   if (response.ok) return response;
   const body = await response.json().catch(() => null);
-  const refusal = new Refusal(response.status, body?.error?.message ?? response.statusText, body?.error?.code);
+  const message = body?.error?.message ?? `${response.status} ${response.statusText}`.trim();
+  const refusal = new Refusal(response.status, message, body?.error?.code);
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthenticated", { detail: refusal }));
   throw refusal;
 }
@@ -49,16 +50,23 @@ export const progress = (id) => get(queryPath(id));
 
 export const cancel = async (id, signal) => (await call(queryPath(id), { method: "DELETE", signal })).json();
 
-/** Whether the node was busy or away, so that a statement's outcome is unknown. */
-export const mayPass = (error) => !(error instanceof Refusal) || [429, 503].includes(error.status);
+/** Whether the node or the way to it was busy or away, so that another try may do better. */
+const mayPass = (error) => !(error instanceof Refusal) || [408, 429, 502, 503, 504].includes(error.status);
 
-/** Sends a request that is safe to repeat, again and again for as long as its outcome is unknown. */
+/** Whether the request that ended so may have been applied. */
+export const isInDoubt = (error) => mayPass(error) || error.status >= 500 || Boolean(error.followsDoubt);
+
+/** Whether a node has judged the request by its id, so that no earlier try has been applied either. */
+export const isVerdict = (error) => !isInDoubt(error) && Boolean(error.code) && ![401, 403].includes(error.status);
+
+/** Sends a request that is safe to repeat, again and again for as long as that may help. */
 async function patiently(path, request, onRetry) {
   let giveUpAt;
   for (;;) {
     try {
       return await call(path, request);
     } catch (error) {
+      error.followsDoubt = giveUpAt !== undefined && !isVerdict(error);
       giveUpAt ??= performance.now() + PATIENCE_MS;
       if (request.signal?.aborted || !mayPass(error) || performance.now() > giveUpAt) throw error;
       onRetry?.(explain(error));

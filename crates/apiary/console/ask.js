@@ -8,14 +8,16 @@ import { examples } from "./examples.js";
 import * as past from "./past.js";
 import * as running from "./running.js";
 import { load, save } from "./stored.js";
+import * as unsettled from "./unsettled.js";
 
 const DRAFT = "apiary-draft";
 /** The first rows of an answer are shown once it has been arriving for this long. */
 const PREVIEW_MS = 300;
 const PREVIEW_BYTES = 64 << 10;
-/** What a statement does to rows, if it begins so once its comments and quotations are left out. */
-const WRITE = /^\s*(?:with\b[^]*?)?\b(insert|update|delete|truncate|create|restore)\b/i;
+/** What a statement changes, if it begins so once its comments and quotations are left out. */
+const WRITE = /^[\s;(]*(?:with\b[^]*?)?\b(insert|update|delete|truncate|create|restore|alter|drop)\b/i;
 const DONE_TO_ROWS = { update: "updated", delete: "deleted", truncate: "deleted", restore: "restored" };
+const IN_DOUBT = "It may or may not have been applied. Run it again unchanged, and it will be applied only once: ";
 /** Each look at a query reads all its tasks from the store. */
 const PROGRESS_PAUSE_MS = 700;
 /** A query that takes longer is explained without being asked. */
@@ -33,7 +35,7 @@ const editor = byId("sql");
 let tables = [];
 /** Stops waiting for the query in hand, if there is one. */
 let abandon = () => {};
-/** The statement that was started last: `{ sql, id, started, isInDoubt }`. */
+/** The statement that was started last: `{ sql, id, started, signal, change, isRunning }`. */
 let last = {};
 let followedLink;
 
@@ -56,8 +58,8 @@ export function setUp() {
 
 /** A link only fills the editor. Whoever sent it must not be able to run a statement with this user's token. */
 export async function refresh(linked, scope) {
-  if (linked && linked !== followedLink) replaceText(new URLSearchParams(linked).get("sql") ?? "");
-  followedLink = linked;
+  const isNew = linked && linked !== followedLink;
+  if (!isNew || replaceText(new URLSearchParams(linked).get("sql") ?? "")) followedLink = linked;
   await Promise.all([listTables(), running.refresh(scope === "admin")]);
 }
 
@@ -74,18 +76,27 @@ function offerExamples() {
   const chosen = tables.find(({ name }) => name === byId("example-table").value);
   if (!chosen) return show(byId("examples"), element("p.quiet", "There are no tables yet."));
   const offer = ({ title, note, sql }) => {
-    const onclick = (event) => {
-      replaceText(sql);
-      run(event);
-    };
+    const onclick = (event) => replaceText(sql) && run(event);
     return element("button", { onclick }, title, element("span.quiet", note));
   };
   show(byId("examples"), ...examples(chosen).map(offer));
 }
 
+/** Puts another question in place of the last one and its answer. Returns false if that is a change under way. */
 function replaceText(text) {
+  if (last.isRunning && last.change) {
+    show(byId("error"), "This change is still running. Wait for it, or cancel it.");
+    return false;
+  }
   if (editor.value !== text) past.remember(editor.value);
   edit(text);
+  if (last.signal && text.trimEnd() !== last.sql) {
+    abandon();
+    last = {};
+    clearAnswer();
+    setState("");
+  }
+  return true;
 }
 
 function edit(text) {
@@ -99,16 +110,16 @@ function edit(text) {
 }
 
 async function run(event) {
-  const [sql, started] = [editor.value, performance.now()];
-  const isRepeat = sql === last.sql;
-  if (isRepeat && (event.detail > 1 || started - last.started < DOUBLE_CLICK_MS)) return;
+  const [sql, started] = [editor.value.trimEnd(), performance.now()];
+  if (sql === last.sql && (event.detail > 1 || started - last.started < DOUBLE_CLICK_MS)) return;
   abandon();
-  // A statement that may have been applied keeps its id, so that it is not applied twice.
-  const id = isRepeat && last.isInDoubt ? last.id : api.freshId();
+  // A question gets a new id each time, since an old one would give the old rows.
+  const change = verbOf(sql) && unsettled.begin(sql);
+  const id = change?.id ?? api.freshId();
   const controller = new AbortController();
   const { signal } = controller;
   const seconds = () => ((performance.now() - started) / 1000).toFixed(2);
-  const query = (last = { sql, id, started, signal, isRunning: true, isInDoubt: false });
+  const query = (last = { sql, id, started, signal, change, isRunning: true });
   abandon = () => {
     if (query.isRunning) api.cancel(id).catch(() => {});
     controller.abort();
@@ -126,29 +137,35 @@ async function run(event) {
     running.ended(id);
     const [took, answer] = [seconds(), await read(csv)];
     if (signal.aborted) return;
+    change?.settle();
     show(byId("error"));
     showAnswer(answer, csv);
     const changed = rowsChanged(sql, answer);
     const amount = !csv.size ? "Done" : (changed ?? (answer.isWhole ? count(answer.rows.length, "row") : size(csv.size)));
     const at = versions ? `, at ${versions.replaceAll("=", " version ").replaceAll(",", ", ")}` : "";
-    setState(`${amount} in ${took} s${at}`);
+    const earlier = change?.earlierAt && new Date(change.earlierAt).toLocaleString();
+    const once = earlier ? `. It was first sent on ${earlier}, and has been applied only once.` : "";
+    setState(`${amount} in ${took} s${at}${once}`);
     if (!csv.size || changed) listTables().catch(() => {}); // The tables have changed.
   } catch (error) {
     if (signal.aborted) return;
     show(byId("rows"));
-    if (error.code === "cancelled") return showCancelled();
-    query.isInDoubt = api.mayPass(error);
-    show(byId("error"), api.explain(error));
+    if (error.code === "cancelled") return showCancelled(query);
+    const isInDoubt = change && (change.earlierAt ? !api.isVerdict(error) : api.isInDoubt(error));
+    if (!isInDoubt) change?.settle();
+    show(byId("error"), `${isInDoubt ? IN_DOUBT : ""}${api.explain(error)}`);
     setState("");
   } finally {
     query.isRunning = false;
   }
 }
 
+const verbOf = (sql) => sql.replace(/--.*|\/\*[^]*?\*\/|'[^']*'|"[^"]*"/g, " ").match(WRITE)?.[1].toLowerCase();
+
 /** Such as "3 rows deleted", if `answer` is a write's. */
 function rowsChanged(sql, { columns, rows }) {
   if (rows.length !== 1 || columns.length !== 1 || columns[0].name !== "count") return null;
-  const verb = sql.replace(/--.*|\/\*[^]*?\*\/|'[^']*'|"[^"]*"/g, " ").match(WRITE)?.[1].toLowerCase();
+  const verb = verbOf(sql);
   return verb && `${count(+rows[0][0], "row")} ${DONE_TO_ROWS[verb] ?? "written"}`;
 }
 
@@ -157,7 +174,7 @@ function preview(signal) {
   let [due, isShown] = [undefined, false];
   return async (parts) => {
     due ??= performance.now() + PREVIEW_MS;
-    if (performance.now() < due) return;
+    if (performance.now() < due || signal.aborted) return;
     due = performance.now() + PREVIEW_MS;
     const soFar = new Blob(parts);
     setState(`Receiving… ${size(soFar.size)}`, true);
@@ -178,13 +195,14 @@ async function cancel(query, controller) {
   if (!query.isRunning || query.signal.aborted) return;
   if (outcome === null) {
     controller.abort();
-    return showCancelled();
+    return showCancelled(query);
   }
   show(byId("error"), `Not cancelled: ${outcome}.`);
   setState("Running…", true);
 }
 
-function showCancelled() {
+function showCancelled({ change }) {
+  change?.settle();
   setState("Cancelled.");
   for (const id of ["error", "progress", "rows"]) show(byId(id));
 }

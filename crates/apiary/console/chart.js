@@ -8,6 +8,8 @@ const MOST_LINES = 120;
 const MOST_POINTS = 5_000_000;
 const HEIGHT = 260;
 const DAY_SECONDS = 86_400;
+/** A line breaks where it has nothing for this many of its usual steps. Months and local days differ by less. */
+const GAP_STEPS = 1.5;
 
 let plot;
 
@@ -89,9 +91,36 @@ function arrange({ columns, rows }, seriesNames) {
     lines = gather(columns, rows, time, [...labels, measures.shift()]);
   }
   if (!lines || !measures.length || lines.size * 2 > rows.length) return null;
-  const times = [...new Set([...lines.values()].flatMap((line) => [...line.keys()]))];
+  markGaps(lines);
+  const times = timesOf([...lines.values()]);
   if (times.length * lines.size > MOST_POINTS) return null;
-  return { time: columns[time], measures, lines, times: times.sort((a, b) => a - b) };
+  return { time: columns[time], measures, lines, times };
+}
+
+const ascending = (numbers) => numbers.sort((a, b) => a - b);
+const timesOf = (lines) => ascending([...new Set(lines.flatMap((line) => [...line.keys()]))]);
+
+/** The lower quartile of the steps between `times`, since many of them may be gaps. */
+function usualStep(times) {
+  const steps = ascending(times.slice(1).map((time, index) => time - times[index]));
+  return steps[(steps.length - 1) >> 2];
+}
+
+/** Gives each line a null in place of the first row that each of its gaps lacks. */
+function markGaps(lines) {
+  const stepOfAll = usualStep(timesOf([...lines.values()]));
+  for (const line of lines.values()) {
+    const times = timesOf([line]);
+    const step = times.length > 2 ? usualStep(times) : stepOfAll;
+    times.forEach((time, index) => times[index + 1] - time > GAP_STEPS * step && line.set(time + step, null));
+  }
+}
+
+/** The places of the values that have no neighbour to be joined to, which are drawn as dots. */
+function loneValues(values) {
+  const own = values.flatMap((value, index) => (value === undefined ? [] : [index]));
+  const has = (at) => typeof values[own[at]] === "number";
+  return own.filter((_, at) => has(at) && !has(at - 1) && !has(at + 1));
 }
 
 /** Each line's rows by time. Null if there are too many lines, or one has two rows at one time. */
@@ -118,6 +147,7 @@ function options(clock, labels, width) {
     // Steps of the golden angle keep the hues of neighbours far apart.
     stroke: COLOURS[index] ?? `hsl(${index * 137.5} 55% ${index % 2 ? 42 : 58}%)`,
     width: 1.5,
+    points: { filter: (plot, at, showsAll) => (showsAll ? null : loneValues(plot.data[at])) },
     value: (_, value) => value ?? "",
   });
   const when = (_, at) => (at === null ? "" : new Date(at * 1000).toISOString().slice(0, 19).replace("T", " "));

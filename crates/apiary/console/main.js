@@ -23,7 +23,8 @@ const staleness = () => `This page is as of ${answeredAt.toLocaleTimeString()}, 
 async function refresh() {
   clearTimeout(timer);
   if (document.hidden) return;
-  const [wanted, subject] = location.hash.slice(1).split("/");
+  const { hash } = location;
+  const [wanted, subject] = hash.slice(1).split("/");
   const name = PAGES.has(wanted) ? wanted : "ask";
   for (const other of PAGES.keys()) byId(other).hidden = other !== name;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${name}`;
@@ -32,6 +33,7 @@ async function refresh() {
   const watchdog = setTimeout(() => show(byId("trouble"), `This node is not answering. ${staleness()}`), STALE_MS);
   try {
     const { scope } = await api.get("access");
+    if (hash !== location.hash) return;
     dialog.close();
     byId("scope").textContent = api.token() ? MAY[scope] : "";
     byId("sign-out").hidden = !api.token();

@@ -2,11 +2,13 @@
 
 export const load = (name, otherwise) => JSON.parse(localStorage.getItem(name)) ?? otherwise;
 
+/** Says whether there was room. A full store must not keep a question from being asked. */
 export function save(name, value) {
   try {
     localStorage.setItem(name, JSON.stringify(value));
+    return true;
   } catch {
-    // A full store must not keep a question from being asked.
+    return false;
   }
 }
 

@@ -4,7 +4,7 @@ import { read } from "./answer.js";
 import * as api from "./api.js";
 import { byId, count, element, figure, heading, number, show, size, table } from "./dom.js";
 import { quote } from "./examples.js";
-import { uploader } from "./upload.js";
+import { news, uploader } from "./upload.js";
 
 /** Each costs a request to the store. */
 const VERSIONS_SHOWN = 25;
@@ -18,24 +18,34 @@ const TYPES = [
   [/Binary/, "bytes"],
 ];
 
-/** `news` is shown above the table. */
-export async function refresh(wanted, scope, news) {
+/** The name in the address, as of the latest refresh. An earlier one may end after that. */
+let wanted;
+
+export function refresh(name, scope) {
+  wanted = name;
+  return draw(scope);
+}
+
+async function draw(scope) {
   const { tables } = await api.get("tables");
-  const chosen = tables.find(({ name }) => name === wanted) ?? tables[0];
+  const chosen = wanted ? tables.find(({ name }) => name === wanted) : tables[0];
   const link = ({ name, kind, rows }) => {
-    const properties = { href: `#tables/${name}`, ariaCurrent: name === chosen.name };
+    const properties = { href: `#tables/${name}`, ariaCurrent: name === chosen?.name };
     return element("a", properties, name, element("span.quiet", kind === "table" ? count(rows, "row") : kind.replace("_", " ")));
   };
   show(byId("table-names"), ...tables.map(link));
-  if (!chosen) return show(byId("table"), element("p.quiet", "There are no tables yet."));
+  if (!chosen) {
+    const absence = wanted ? `There is no table called ${wanted}.` : "There are no tables yet.";
+    return show(byId("table"), ...news(), element("p.quiet", absence));
+  }
 
   const history = element("section.card", heading("History", "Reading…"));
   const isTable = chosen.kind === "table";
   const parts = [
-    news && element("p.card.bar", news),
+    ...news(chosen.name),
     isTable && figures(chosen),
     columns(chosen),
-    isTable && scope !== "read" && uploader(chosen.name, (news) => refresh(chosen.name, scope, news)),
+    isTable && scope !== "read" && uploader(chosen.name, () => draw(scope)),
     history,
   ];
   show(byId("table"), ...parts.filter(Boolean));

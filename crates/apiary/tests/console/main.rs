@@ -43,3 +43,8 @@ async fn strangers_and_other_sites_are_kept_out() -> anyhow::Result<()> {
 async fn questions_files_and_running_queries_outlast_the_page() -> anyhow::Result<()> {
     run("console.Returning", "auto").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_lost_and_failed_replies_mislead_nobody() -> anyhow::Result<()> {
+    run("mishaps.Mishaps", "auto").await
+}

@@ -1,0 +1,123 @@
+"""The console with replies that are slow, lost or failed, and a user who does not wait for them."""
+
+import console
+from console import URL, apiary
+from playwright.sync_api import expect
+
+FILE = {"name": "rain.csv", "mimeType": "text/csv", "buffer": b"n\n1\n2\n"}
+ROWS = "**/v1/tables/*/rows*"
+
+
+def rows_of(table):
+    return int(apiary("sql", "--format", "csv", f"SELECT count(*) FROM {table}").split()[-1])
+
+
+def applied_but_answered(status):
+    return lambda route: (route.fetch(), route.fulfill(status=status, body="oops"))
+
+
+class Mishaps(console.Console):
+    def open_table(self, table):
+        self.page.goto(f"{URL}/#tables/{table}")
+        expect(self.page.locator("#upload h2")).to_have_text(f"Add rows to {table}")
+
+    def upload(self, **changes):
+        self.page.get_by_label("CSV file").set_input_files(FILE | changes)
+
+    def held(self, pattern, action):
+        """The first such request that `action` causes, which has not left the browser."""
+        routes = []
+        self.page.route(pattern, lambda route: routes.append(route), times=1)
+        action()
+        while not routes:
+            self.page.wait_for_timeout(20)
+        return routes[0]
+
+    def test_a_change_keeps_its_id_through_a_failure_and_a_reload(self):
+        apiary("sql", "CREATE TABLE failed (n INT)")
+        self.page.route("**/v1/sql", applied_but_answered(500), times=1)
+        self.ask("INSERT INTO failed VALUES (1)")
+        expect(self.page.locator("#error")).to_contain_text("may or may not have been applied")
+        self.page.reload()
+        self.ask("INSERT INTO failed VALUES (1)\n")
+        self.expect_status("^1 row written in .* applied only once")
+        self.assertEqual(rows_of("failed"), 1)
+        self.page.reload()
+        self.ask("INSERT INTO failed VALUES (1)")
+        self.expect_status("^1 row written in")
+        self.assertEqual(rows_of("failed"), 2)
+
+    def test_a_change_keeps_its_id_if_its_tab_never_hears_of_it(self):
+        apiary("sql", "CREATE TABLE unheard (n INT)")
+        self.held("**/v1/sql", lambda: self.ask("INSERT INTO unheard VALUES (1)")).fetch()
+        self.page = self.page.context.new_page()
+        self.page.goto(URL)
+        self.ask("INSERT INTO unheard VALUES (1)")
+        self.expect_status("^1 row written in")
+        self.assertEqual(rows_of("unheard"), 1)
+
+    def test_a_gateways_failure_is_tried_again(self):
+        apiary("sql", "CREATE TABLE gated (n INT)")
+        self.page.route("**/v1/sql", applied_but_answered(502), times=1)
+        self.ask("INSERT INTO gated VALUES (1)")
+        self.expect_status("^1 row written in")
+        self.open_table("gated")
+        self.page.route(ROWS, applied_but_answered(504), times=1)
+        self.upload()
+        expect(self.page.locator("#upload")).to_contain_text("Added 2 rows")
+        self.assertEqual(rows_of("gated"), 3)
+
+    def test_an_example_leaves_a_running_change_alone(self):
+        apiary("sql", "CREATE TABLE slow (n INT)")
+        request = self.held("**/v1/sql", lambda: self.ask("INSERT INTO slow VALUES (1)"))
+        self.click("A few rows")
+        expect(self.page.locator("#error")).to_contain_text("still running")
+        request.continue_()
+        self.expect_status("^1 row written in")
+        expect(self.page.get_by_label("SQL")).to_have_value("INSERT INTO slow VALUES (1)")
+
+    def test_a_past_question_is_not_shown_with_anothers_rows(self):
+        for rows in (2, 3):
+            self.ask(f"SELECT * FROM range({rows})")
+            self.expect_status(f"^{rows} rows in")
+        self.click("SELECT * FROM range(2)")
+        self.expect_status("^$")
+        for part in ("#rows", "#download"):
+            expect(self.page.locator(part)).to_be_hidden()
+
+    def test_an_upload_that_ends_late_leaves_the_chosen_table_chosen(self):
+        apiary("sql", "CREATE TABLE north (n INT); CREATE TABLE south (n INT)")
+        for text, news in [(b"n\nwet\n", "Nothing was added"), (b"n\n7\n", "Added 1 row")]:
+            self.open_table("north")
+            request = self.held(ROWS, lambda text=text: self.upload(buffer=text))
+            self.open_table("south")
+            request.continue_()
+            expect(self.page.locator("#table > p")).to_contain_text(f"north: {news}")
+        self.upload()
+        expect(self.page.locator("#upload")).to_contain_text("Added 2 rows")
+        self.assertEqual((rows_of("north"), rows_of("south")), (1, 2))
+
+    def test_a_missing_table_takes_no_file(self):
+        self.page.goto(f"{URL}/#tables/missing")
+        expect(self.page.locator("#table")).to_have_text("There is no table called missing.")
+
+    def test_an_upload_in_doubt_is_called_neither_added_nor_refused(self):
+        apiary("sql", "CREATE TABLE doubted (n INT)")
+        self.open_table("doubted")
+        self.page.route(ROWS, applied_but_answered(500), times=1)
+        self.upload()
+        expect(self.page.locator("#upload")).to_contain_text("may or may not have been added")
+        self.click("Make sure that it is added once")
+        expect(self.page.locator("#upload")).to_contain_text("has had rain.csv before")
+        self.assertEqual(rows_of("doubted"), 2)
+
+    def test_a_line_breaks_at_days_without_readings(self):
+        self.page.evaluate("""() => {
+            window.uPlot = new Proxy(uPlot, { construct: (f, all) => (window.plot = f(...all)) });
+        }""")
+        self.ask("""SELECT DATE '2026-07-01' + value * INTERVAL '1 day' AS day, value + 0.5 AS mm
+                    FROM range(9) WHERE value NOT IN (2, 4, 5, 6)""")
+        self.expect_status("^5 rows in")
+        drawn = self.page.evaluate("plot.data[1]")
+        self.assertEqual(drawn, [0.5, 1.5, None, 3.5, None, 7.5, 8.5])
+        self.assertEqual(self.page.evaluate("plot.series[1].points.filter(plot, 1, false)"), [3])
