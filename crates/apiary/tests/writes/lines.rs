@@ -43,3 +43,18 @@ async fn lines_go_to_the_table_that_was_declared_under_their_name() {
         assert_eq!(client.sql_patiently(&count).await.unwrap().lines(), [rows], "{table}");
     }
 }
+
+#[tokio::test]
+async fn a_line_that_is_named_like_a_view_is_rejected_and_holds_up_no_other() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    send(&client, "s", "soil v=1 100").await;
+    ask("CREATE VIEW rain AS SELECT * FROM soil").await;
+    ask("CREATE MATERIALIZED VIEW hourly AS SELECT count(*) FROM soil").await;
+    send(&client, "s", "rain v=1 100\nsoil v=2 200\nhourly v=1 100\nRain v=1 100").await;
+    assert_eq!(ask("SELECT count(*) FROM soil").await, ["2"]);
+    assert_eq!(ask("SELECT count(*) FROM \"Rain\"").await, ["1"]);
+    let kept = "SELECT line FROM apiary_rejected_lines WHERE reason LIKE '%view, not a table' ORDER BY 1";
+    assert_eq!(ask(kept).await, ["hourly v=1 100", "rain v=1 100"]);
+}

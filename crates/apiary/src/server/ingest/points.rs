@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
     Alteration, Append, Definition, IdempotencyKey, LineNames, OlderTable, OnMatch, Snapshot,
-    TableName, TableTurn,
+    TableKind, TableName, TableTurn,
 };
 use arrow::datatypes::Schema;
 use bytes::Bytes;
@@ -46,8 +46,9 @@ struct Plan {
     /// Those of its lines that are to be stored, if there are any.
     good: Option<Points>,
     rejected: Rejected,
-    /// Whether each of the good lines has been checked against the table, and not just assumed to fit.
-    is_sifted: bool,
+    /// The [`digest`] of the table against which each of the good lines has been checked, unless they are
+    /// just assumed to fit.
+    sifted_for: Option<blake3::Hash>,
     change: Change,
     decoded_bytes: usize,
 }
@@ -157,7 +158,7 @@ impl Ingest {
                 measurement,
                 good,
                 rejected,
-                is_sifted: false,
+                sifted_for: None,
                 change: Change::Nothing,
                 decoded_bytes,
             });
@@ -173,7 +174,7 @@ impl Ingest {
     }
 
     /// The table of that very name, or else the one that `CREATE TABLE` made of it: SQL folds a name
-    /// that is not quoted. A table that other lines made is another measurement's.
+    /// that is not quoted. A table that other lines made is another measurement's, and a view is nobody's.
     async fn table_for(&self, measurement: &TableName) -> Result<Option<Snapshot>, Error> {
         let folded = TableName::parse(&measurement.as_str().to_ascii_lowercase())?;
         match self.tables.snapshot_for_definition(measurement).await {
@@ -183,7 +184,9 @@ impl Ingest {
         }
         match self.tables.snapshot_for_definition(&folded).await {
             Err(TableError::NotFound(_)) => Ok(None),
-            snapshot => Ok(Some(snapshot?).filter(|it| !it.definition().has_inferred_series())),
+            snapshot => Ok(Some(snapshot?).filter(|it| {
+                it.definition().view().is_none() && !it.definition().has_inferred_series()
+            })),
         }
     }
 
@@ -193,37 +196,36 @@ impl Ingest {
         plan: Plan,
         request: &Request<'_>,
     ) -> Result<Option<Measurement>, Error> {
-        let Plan { measurement, good, mut rejected, is_sifted, change, .. } = plan;
+        let Plan { measurement, good, mut rejected, sifted_for, change, .. } = plan;
         if let Some(good) = good {
             let _turn = self.open_for(&measurement).await?;
-            let is_creation = matches!(change, Change::Create(..));
             let write = async {
                 self.prepare(&measurement.table, change).await?;
                 self.commit(&measurement.table, &good, request).await
             };
             match write.await {
                 Ok(()) => {}
-                // The bucket has no room for another table.
-                Err(Error::Table(full @ TableError::InvalidDefinition(_))) if is_creation => {
-                    rejected.merge(self.run(move || good.reject(&full.to_string())).await);
-                }
-                // Merged with its stored fields, one of the points would be too long for a row.
-                Err(Error::Table(long @ TableError::InvalidRows(_))) if is_sifted => {
-                    rejected.merge(self.run(move || good.reject(&long.to_string())).await);
-                }
-                // Another writer has changed the table, or the lines do not fit it as was assumed.
+                // The lines are bad if the table that refuses them is the one they were planned for: there is
+                // no room for another table, say, or a point would be too long with its stored fields.
                 Err(
-                    Error::Table(
-                        TableError::AlreadyExists(_)
-                        | TableError::InvalidDefinition(_)
-                        | TableError::InvalidRows(_)
-                        | TableError::NotFound(_)
-                        | TableError::Dropped(_)
-                        | TableError::ColumnsChanged(_)
-                        | TableError::Conflicted(_),
+                    refusal @ (Error::Table(
+                        TableError::InvalidDefinition(_) | TableError::InvalidRows(_),
                     )
-                    | Error::Rows(_),
-                ) => return Ok(Some(measurement)),
+                    | Error::Rows(_)),
+                ) => {
+                    if sifted_for.is_none() || sifted_for != Some(digest(self.table_for(&measurement.table).await?.as_ref())) {
+                        return Ok(Some(measurement));
+                    }
+                    rejected.merge(self.run(move || good.reject(&refusal.to_string())).await);
+                }
+                // Another writer has changed the table.
+                Err(Error::Table(
+                    TableError::AlreadyExists(_)
+                    | TableError::NotFound(_)
+                    | TableError::Dropped(_)
+                    | TableError::ColumnsChanged(_)
+                    | TableError::Conflicted(_),
+                )) => return Ok(Some(measurement)),
                 Err(error) => return Err(error),
             }
         }
@@ -283,6 +285,13 @@ impl Ingest {
     }
 }
 
+/// Tells one definition of a table from another, and from there being no table.
+fn digest(table: Option<&Snapshot>) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    serde_json::to_writer(&mut hasher, &table.map(Snapshot::definition)).expect("it is plain data");
+    hasher.finalize()
+}
+
 /// What marks an exact resend of `points`. Also the key that format 1 gave them.
 fn resend_keys(
     points: &Points,
@@ -315,13 +324,17 @@ fn may_have_format_1_keys(table: &Definition, now_ms: i64) -> bool {
 
 impl Plan {
     fn new(measurement: Measurement, table: Option<Snapshot>) -> Result<Plan, TableError> {
+        let definition = table.as_ref().map(|it| &**it.definition());
         let (good, rejected) =
-            lines::sift(&measurement.points, table.as_ref().map(|it| &**it.definition()));
+            match definition.map(|it| it.require(TableKind::Table, &measurement.table)) {
+                Some(Err(refusal)) => (None, measurement.points.reject(&refusal.to_string())),
+                _ => lines::sift(&measurement.points, definition),
+            };
         let mut plan = Plan {
             measurement,
             good: None,
             rejected,
-            is_sifted: true,
+            sifted_for: Some(digest(table.as_ref())),
             change: Change::Nothing,
             decoded_bytes: 0,
         };
