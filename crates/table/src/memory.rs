@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use apiary_bucket::Env;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Definition;
 
@@ -39,8 +39,10 @@ const OPEN_COPIES_OF_NAME: usize = 12;
 /// So have those that writes are opening, and those that upkeep is.
 pub(crate) const COLUMNS_PART: usize = 8;
 /// What the columns of a table may take without being counted, and are taken to until it has been read.
-const NARROW_BYTES: usize = 128 << 10;
+const NARROW_BYTES: usize = 256 << 10;
 const UNREAD_BYTES: usize = 2 << 20;
+/// Columns are many small blocks. Where tables come and go, those keep so many times their size resident.
+pub(crate) const RESIDENT_PER_OPEN_BYTE: usize = 2;
 
 /// One node's account of that memory.
 #[derive(Debug)]
@@ -197,7 +199,7 @@ impl Drop for Workspace {
 /// The memory in which one kind of work takes turns to open wide tables. None can be closed while it is in use.
 #[derive(Debug)]
 pub struct TableRoom {
-    free_bytes: Semaphore,
+    free_bytes: Arc<Semaphore>,
     whole_bytes: usize,
 }
 
@@ -205,30 +207,39 @@ impl TableRoom {
     /// A part of `memory`.
     pub fn new(memory: &Memory) -> TableRoom {
         let whole_bytes = (memory.limit_bytes() / COLUMNS_PART).min(1 << 28);
-        TableRoom { free_bytes: Semaphore::new(whole_bytes), whole_bytes }
+        TableRoom { free_bytes: Arc::new(Semaphore::new(whole_bytes)), whole_bytes }
     }
 
     /// Waits for room for a table whose columns take `columns_bytes`, if that is known. A narrow one needs none.
-    pub async fn enter(&self, columns_bytes: Option<usize>) -> TableTurn<'_> {
+    pub async fn enter(&self, columns_bytes: Option<usize>) -> TableTurn {
         TableTurn(match columns_bytes.unwrap_or(UNREAD_BYTES).min(self.whole_bytes) {
             ..=NARROW_BYTES => None,
-            bytes => self.free_bytes.acquire_many(bytes as u32).await.ok(),
+            bytes => self.free_bytes.clone().acquire_many_owned(bytes as u32).await.ok(),
         })
+    }
+
+    /// A `turn` for a table whose columns have turned out to take `columns_bytes`. One that is too small is given up
+    /// before the wait for another, or its holders could all wait for each other.
+    pub async fn resize(&self, mut turn: TableTurn, columns_bytes: usize) -> TableTurn {
+        if columns_bytes > NARROW_BYTES
+            && let Some(part) = turn.0.as_mut().and_then(|it| it.split(columns_bytes))
+        {
+            return TableTurn(Some(part));
+        }
+        drop(turn);
+        self.enter(Some(columns_bytes)).await
     }
 }
 
 /// Room for one table, until this is dropped.
 #[derive(Debug, Default)]
 #[must_use = "dropping a turn gives it up"]
-pub struct TableTurn<'a>(Option<SemaphorePermit<'a>>);
+pub struct TableTurn(Option<OwnedSemaphorePermit>);
 
-impl TableTurn<'_> {
-    /// Gives back what is not needed by a table whose columns have turned out to take `columns_bytes`.
-    pub fn shrink_to(&mut self, columns_bytes: usize) {
-        self.0.take_if(|_| columns_bytes <= NARROW_BYTES);
-        if let Some(permit) = &mut self.0 {
-            drop(permit.split(permit.num_permits().saturating_sub(columns_bytes)));
-        }
+impl TableTurn {
+    /// Whether its table is wide enough to be counted.
+    pub fn takes_room(&self) -> bool {
+        self.0.is_some()
     }
 }
 

@@ -17,6 +17,7 @@ use crate::delta::actions::Add;
 use crate::ledger::acknowledged::Acknowledgements;
 use crate::ledger::manifest_list::MOST_LISTED_FILES;
 use crate::ledger::{Care, Ledger, Outcome, Prefetcher};
+use crate::memory::RESIDENT_PER_OPEN_BYTE;
 use crate::name::Origin;
 use crate::rewrite::Priority;
 use crate::series_copy::SeriesCopy;
@@ -223,7 +224,7 @@ impl Table {
     pub(crate) fn columns_bytes(&self) -> usize {
         let of_writer = || self.writer.try_lock().ok()?.as_ref()?.0.context().last_seen_table();
         let definitions = [of_writer(), self.ledger.known_definition()].into_iter().flatten();
-        definitions.map(|it| it.open_bytes()).max().unwrap_or(0)
+        RESIDENT_PER_OPEN_BYTE * definitions.map(|it| it.open_bytes()).max().unwrap_or(0)
     }
 
     /// Whether nobody else has this table, and no request is on its way.

@@ -55,6 +55,7 @@ async fn a_line_that_is_named_like_a_view_is_rejected_and_holds_up_no_other() {
     send(&client, "s", "rain v=1 100\nsoil v=2 200\nhourly v=1 100\nRain v=1 100").await;
     assert_eq!(ask("SELECT count(*) FROM soil").await, ["2"]);
     assert_eq!(ask("SELECT count(*) FROM \"Rain\"").await, ["1"]);
-    let kept = "SELECT line FROM apiary_rejected_lines WHERE reason LIKE '%view, not a table' ORDER BY 1";
+    let kept =
+        "SELECT line FROM apiary_rejected_lines WHERE reason LIKE '%view, not a table' ORDER BY 1";
     assert_eq!(ask(kept).await, ["hourly v=1 100", "rain v=1 100"]);
 }

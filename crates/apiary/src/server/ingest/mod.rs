@@ -5,25 +5,24 @@
 //! table a batch at a time. Either way nothing is visible until the commit, so a bad last row
 //! refuses the whole. A body that fills a file by itself is [sorted on its way](Load).
 
+mod opener;
 mod points;
 mod rejected;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use apiary_bucket::{Env, Task};
 use apiary_query::Compute;
-use apiary_table::{
-    Ack, Append, Definition, IdempotencyKey, TableName, TableRoom, TableTurn, Tables, Workspace,
-};
+use apiary_table::{Ack, Append, Definition, IdempotencyKey, TableName, Tables, Workspace};
 use apiary_upkeep::{Load, Merger};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use self::opener::Opener;
 use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage};
 use crate::formats::decode::{
     self, CsvOptions, Encoding, Flaw, Format, Limits, Source, most_decoded_bytes,
@@ -35,8 +34,6 @@ const ONE_GO_LIMITS: Limits = Limits { working_bytes: 8 << 20, total_bytes: 2 <<
 /// A small body that needs a file does not queue for it, unless the table is so wide that a writer
 /// alone takes more than this.
 const SMALL_WRITER_BYTES: usize = 4 << 20;
-/// While the store is away, each turn to open a table takes long, and those who wait are told to come back.
-const LONGEST_WAIT_TO_OPEN: Duration = Duration::from_secs(15);
 /// A smaller node has no room to sort a large body while it holds that too.
 const LEAST_SORTING_NODE_BYTES: usize = 576 << 20;
 
@@ -81,7 +78,7 @@ pub(super) struct Ingest {
     memory: Arc<Memory>,
     /// One for each thread that may be decoding.
     turns: Arc<Semaphore>,
-    room: TableRoom,
+    opener: Opener,
     rows_acknowledged: AtomicU64,
     lines_rejected: AtomicU64,
     /// Held while older rejected lines are deleted.
@@ -98,7 +95,7 @@ impl Ingest {
         threads: usize,
     ) -> Ingest {
         let turns = Arc::new(Semaphore::new(threads.min(4)));
-        let room = TableRoom::new(tables.memory());
+        let opener = Opener::new(tables.clone());
         let (rows_acknowledged, lines_rejected, trimming) = Default::default();
         Ingest {
             tables,
@@ -107,7 +104,7 @@ impl Ingest {
             compute,
             memory,
             turns,
-            room,
+            opener,
             rows_acknowledged,
             lines_rejected,
             trimming,
@@ -153,7 +150,7 @@ impl Ingest {
             body = self.run(decode).await?;
             reservation.resize(overhead_bytes + body.len())?;
         }
-        let _turn = self.open(table, 0).await?;
+        let _turn = self.opener.open(table, 0).await?;
         let (source, reservation) =
             (Source::Body(format, csv.into(), body), Mutex::new(reservation));
         let ack = match (self.append(table, &source, |_| {}, key, &reservation).await, key) {
@@ -164,19 +161,6 @@ impl Ingest {
         };
         self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
         Ok(ack)
-    }
-
-    /// Opens `table`, whose columns will take `least_bytes` or more, in its turn. However narrow a body is, its
-    /// table may be wide, and nothing tells that before it has been read.
-    async fn open(&self, table: &TableName, least_bytes: usize) -> Result<TableTurn<'_>, Error> {
-        if self.tables.columns_bytes(table) > 0 {
-            return Ok(TableTurn::default());
-        }
-        let turn = self.env.timeout(LONGEST_WAIT_TO_OPEN, self.room.enter(None)).await;
-        let mut turn = turn.ok_or(Shortage::ForNow)?;
-        self.tables.last_seen(table).await?;
-        turn.shrink_to(self.tables.columns_bytes(table).max(least_bytes));
-        Ok(turn)
     }
 
     /// Also returns whether `key` had been used for the same rows, so that nothing was applied.

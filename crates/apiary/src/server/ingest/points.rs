@@ -11,6 +11,7 @@
 //! to send the body again, which is harmless.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
@@ -138,8 +139,8 @@ impl Ingest {
         waiting.collect::<Result<_, _>>().map_err(|error| error.unfinished_if(is_one_of_several))
     }
 
-    async fn open_for(&self, measurement: &Measurement) -> Result<TableTurn<'_>, Error> {
-        self.open(&measurement.table, measurement.columns_bytes).await
+    async fn open_for(&self, measurement: &Measurement) -> Result<Arc<TableTurn>, Error> {
+        self.opener.open(&measurement.table, measurement.columns_bytes).await
     }
 
     /// Most bodies fit the table as this node last saw it. So on the first try that is assumed, which costs
@@ -213,7 +214,10 @@ impl Ingest {
                     )
                     | Error::Rows(_)),
                 ) => {
-                    if sifted_for.is_none() || sifted_for != Some(digest(self.table_for(&measurement.table).await?.as_ref())) {
+                    if sifted_for.is_none()
+                        || sifted_for
+                            != Some(digest(self.table_for(&measurement.table).await?.as_ref()))
+                    {
                         return Ok(Some(measurement));
                     }
                     rejected.merge(self.run(move || good.reject(&refusal.to_string())).await);

@@ -54,7 +54,7 @@ impl Ingest {
         let (key, rows, first_flaw) = self.run(describe).await;
 
         let table = TableName::parse(REJECTED_TABLE)?;
-        let _turn = self.open(&table, 0).await?;
+        let _turn = self.opener.open(&table, 0).await?;
         let append = || self.append(&table, &rows, |_| {}, Some(key), reservation);
         let kept = async {
             match append().await {
