@@ -227,11 +227,11 @@ class Held(Case):
             db.execute("SET apiary.query_id = 'together'")
             db.execute("INSERT INTO u VALUES (3)")
             self.assertRaisesRegex(psycopg.Error, "already used", db.commit)
-            # This fails, but is passed over as if it were a second attempt. No other id may then be used.
+            # This fails, but is passed over as if it were a second attempt. Its id cannot then be changed.
             db.execute("CREATE TABLE u (x INT)")
             db.execute("INSERT INTO t VALUES (5)")
             db.execute("SET apiary.query_id = 'another'")
-            self.assertRaisesRegex(psycopg.Error, "nothing was applied", db.commit)
+            self.assertRaisesRegex(psycopg.Error, "already used", db.commit)
         self.assertEqual((values(), values("u")), ([1, 4, 12, 13], [1, 2, 2]))
 
 

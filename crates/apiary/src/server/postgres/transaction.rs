@@ -53,6 +53,8 @@ pub(super) struct Writes {
     pub(super) held: apiary_table::Transaction,
     memory: Reservation,
     client: IpAddr,
+    /// The id under which they were made, and how many statements were held before the first that had it.
+    id: Option<(String, u64)>,
     /// Why they are discarded, if they are dropped now.
     pub(super) loss: Option<&'static str>,
 }
@@ -63,7 +65,35 @@ impl Writes {
         memory: Reservation,
         client: IpAddr,
     ) -> Writes {
-        Writes { held, memory, client, loss: Some("the connection ended without a COMMIT") }
+        let loss = Some("the connection ended without a COMMIT");
+        Writes { held, memory, client, id: None, loss }
+    }
+
+    /// The id of the statements that are still held, if any was made under one.
+    fn id(&self) -> Option<&str> {
+        let (id, before) = self.id.as_ref()?;
+        (self.held.savepoint().statements() > *before).then_some(id)
+    }
+
+    /// Notes that the next statement is made under `id`. All are committed as one, so it is then the id of all.
+    pub(super) fn make_under(&mut self, id: Option<&str>) -> Result<()> {
+        match (self.id(), id) {
+            (None, _) => self.id = id.map(|id| (id.to_owned(), self.held.savepoint().statements())),
+            (Some(first), Some(id)) if id != first => {
+                return Err(Error::unsupported(format!(
+                    "a transaction has one apiary.query_id, and this one has written under {first:?}; \
+                     COMMIT before writing under {id:?}"
+                )));
+            }
+            _ => {}
+        }
+        self.held.set_id(self.id.as_ref().map(|(id, _)| id.as_str()));
+        Ok(())
+    }
+
+    /// Gives them the id under which they were made, or if there is none, `otherwise`.
+    pub(super) fn settle_id(&self, otherwise: Option<&str>) {
+        self.held.set_id(self.id().or(otherwise));
     }
 
     fn log_discarded_since(&self, kept: &Savepoint, reason: &str) {
@@ -104,6 +134,10 @@ impl Transaction {
 
     pub(super) fn begin_writing(&mut self, writes: Writes) {
         self.writes = Some(writes);
+    }
+
+    pub(super) fn writes(&mut self) -> Option<&mut Writes> {
+        self.writes.as_mut()
     }
 
     /// Sets aside memory for what it holds now.

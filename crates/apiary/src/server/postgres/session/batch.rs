@@ -67,9 +67,12 @@ impl Session {
         let rows = Vec::from_iter(texts.iter().map(|sql| &sql[batch.row_offset..]));
         let joint = [batch.head(), &rows.join(",")].concat();
         self.note_running(0);
-        self.held_writes()?;
+        let held = self.held_writes()?;
+        let before = held.savepoint();
         match self.write_for(&joint, texts.clone()).await {
             Err(error) if texts.len() > 1 && !error.is_fatal => {
+                // It may have failed only after its rows were held, for want of memory to keep them.
+                held.roll_back_to(before);
                 for (number, sql) in texts.iter().enumerate() {
                     self.note_running(number);
                     self.write(sql).await?;

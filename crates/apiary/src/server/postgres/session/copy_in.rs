@@ -51,7 +51,6 @@ impl Session {
     pub(super) async fn copy_in(&mut self, target: &Target, options: &CopyOptions) -> Result<u64> {
         self.admit_write().await?.require(Scope::Write)?;
         let held = self.held_writes()?;
-        held.set_id(self.login.settings.query_id());
         let view = held.view_of_columns(&target.table).await?;
         let (table, zone) = (view.definition(), self.login.settings.time_zone());
         let names = match &target.columns[..] {

@@ -247,9 +247,10 @@ impl Session {
                 _ => tag,
             },
             Command::Transaction(step) => {
-                let tag = self.transaction.take(step)?;
-                // The commit needs the id that `SET LOCAL` has given.
-                self.commit().await?;
+                // A block may be given its id after its last write.
+                let id = self.login.settings.query_id().filter(|_| self.transaction.is_open());
+                let (id, tag) = (id.map(str::to_owned), self.transaction.take(step)?);
+                self.commit_under(id).await?;
                 self.tidy_after_transaction();
                 tag
             }

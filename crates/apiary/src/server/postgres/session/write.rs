@@ -58,7 +58,7 @@ impl Session {
             self.begin_commit(Vec::new()).await?;
             Request { query_id, ..self.request(sql, scope) }
         } else {
-            self.held_writes()?.set_id(query_id.as_deref());
+            self.held_writes()?;
             Request { stands_for, ..self.request(sql, scope) }
         };
         let answer = self.login.node.engine.execute(request).await?;
@@ -69,12 +69,17 @@ impl Session {
 
     /// Commits the held writes, unless a block is open. However that ends, they are no longer held.
     pub(super) async fn commit(&mut self) -> Result<()> {
+        self.commit_under(None).await
+    }
+
+    /// As [`Session::commit`], with the `id` for writes that were made under none.
+    pub(super) async fn commit_under(&mut self, id: Option<String>) -> Result<()> {
         let Some(mut writes) = self.transaction.take_finished() else { return Ok(()) };
         writes.loss = Some("the COMMIT failed");
         self.admit().await?;
         self.settle().await?;
         let (held, tables) = (writes.held.clone(), writes.held.written());
-        held.set_id(self.login.settings.query_id());
+        writes.settle_id(id.as_deref());
         // Whatever can be known to fail does so before any table has changed.
         for table in tables.iter().filter(|_| tables.len() > 1) {
             held.prepare(table).await?;
@@ -98,12 +103,14 @@ impl Session {
         Ok(())
     }
 
+    /// The transaction in which to hold the statement in hand.
     pub(super) fn held_writes(&mut self) -> Result<apiary_table::Transaction> {
-        if let Some(held) = self.transaction.held() {
-            return Ok(held.clone());
+        if self.transaction.held().is_none() {
+            let held = self.login.node.tables.transaction();
+            self.transaction.begin_writing(Writes::new(held, self.hold(0)?, self.login.client));
         }
-        let held = self.login.node.tables.transaction();
-        self.transaction.begin_writing(Writes::new(held.clone(), self.hold(0)?, self.login.client));
-        Ok(held)
+        let writes = self.transaction.writes().expect("it has begun");
+        writes.make_under(self.login.settings.query_id())?;
+        Ok(writes.held.clone())
     }
 }
