@@ -304,7 +304,7 @@ fn delete(delete: &Delete) -> Verdict {
         optimizer_hints: _,
         tables,
         from: _,
-        using,
+        using: _,
         selection: _,
         returning,
         output,
@@ -312,7 +312,6 @@ fn delete(delete: &Delete) -> Verdict {
         limit,
     } = delete;
     if !tables.is_empty()
-        || using.is_some()
         || returning.is_some()
         || output.is_some()
         || !order_by.is_empty()

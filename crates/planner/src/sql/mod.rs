@@ -5,6 +5,7 @@
 //! (`COPY`, `CREATE EXTERNAL TABLE`, `SET`) never get as far as its planner.
 
 mod alter;
+mod changed_rows;
 mod clauses;
 mod create;
 mod create_as;
@@ -19,6 +20,7 @@ mod returning;
 pub mod scope;
 mod survey;
 pub mod system;
+mod tokens;
 mod trial_parse;
 mod update;
 mod views;
@@ -26,12 +28,11 @@ mod views;
 use std::collections::{BTreeMap, BTreeSet};
 
 use apiary_table::{AsOf, IfAbsent, Snapshot, TableKind, TableName, Transaction};
-use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
-use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
-use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
+use datafusion::sql::parser::{DFParserBuilder, Statement as Tree};
+use datafusion::sql::sqlparser::ast::{self, ObjectType, TableObject};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::ParserError;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub use self::alter::{AlterTable, TableChanges};
 pub use self::create::{Columns, CreateTable};
@@ -40,12 +41,14 @@ pub use self::materialized::{FIGURES_SUFFIX, Split};
 pub use self::on_conflict::{OnConflict, Target};
 pub use self::past::Past;
 use self::survey::{Named, resolve};
+pub use self::tokens::tokenize;
+use self::tokens::tokens_within_limits;
 pub(crate) use self::views::MOST_NESTED_VIEWS;
 pub use self::views::{Views, views_among};
 pub use apiary_dialect::limits::expansion::check_expansion;
 use apiary_dialect::limits::parsing;
 use apiary_dialect::time_series::as_of;
-use apiary_dialect::workarounds::{Grammar, query_syntax, respell, respell_tokens};
+use apiary_dialect::workarounds::{Grammar, respell, respell_tokens};
 use apiary_exec::error::{Error, Result};
 use apiary_exec::wire::Held;
 
@@ -239,17 +242,22 @@ pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
     }
 
     let (mut tree, places) = read(sql, &tokens)?;
-    move_with_into_insert(&mut tree);
-    let returning = returning::take(&mut tree)?.map(Held::new);
-    delete::read_as_plain(&mut tree)?;
+    move_with_into_insert(&mut tree)?;
+    let returning = returning::take(&mut tree, views)?.map(Held::new);
+    delete::read_truncate(&mut tree)?;
     let is_update = update::read_as_insert(&mut tree)?;
     past::check_folded(&tree, places)?;
     views::write_out(&mut tree, views)?;
     show_view_as_table(&mut tree);
     let on_conflict = on_conflict::read(&tree)?;
+    let deleted = delete::read_as_query(&mut tree)?;
     let mut needs = survey::survey(&mut tree)?;
     on_conflict::remove(&mut tree);
     respell(&mut tree)?;
+    if let Some(table) = deleted {
+        let source = Source { returning, ..Source::new(tree, needs) };
+        return Ok(Statement::Write(Write::Delete { table, source }));
+    }
     if is_query(&tree) {
         return Ok(Statement::Query(Source::new(tree, needs)));
     }
@@ -266,25 +274,6 @@ pub fn parse_with(sql: &str, views: &Views) -> Result<Statement> {
                 true => Write::Update { table, source },
                 false => Write::Insert { table, source, on_conflict },
             }));
-        }
-        ast::Statement::Delete(delete) => {
-            let (FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from)) = &delete.from;
-            let table = match &from[..] {
-                [
-                    ast::TableWithJoins {
-                        relation: TableFactor::Table { name, alias, args: None, version: None, .. },
-                        joins,
-                    },
-                ] if joins.is_empty() && alias.iter().all(|it| it.columns.is_empty()) => {
-                    Mention::of(name)?
-                }
-                _ => return Err(Error::unsupported("DELETE takes one table, as it is now")),
-            };
-            // DataFusion's own plan of a DELETE takes no notice of an alias.
-            let doomed = query_syntax::rows_of(from.clone(), delete.selection.clone());
-            let tree = Tree::Statement(Box::new(ast::Statement::Query(Box::new(doomed))));
-            let source = Source { returning, ..Source::new(tree, needs) };
-            return Ok(Statement::Write(Write::Delete { table: table.name, source }));
         }
         ast::Statement::AlterTable(alter) => {
             return AlterTable::check(alter).map(Write::AlterTable).map(Statement::Write);
@@ -337,7 +326,10 @@ fn read(sql: &str, tokens: &[TokenWithSpan]) -> Result<(Tree, BTreeSet<Location>
     let (folded, places) = past::fold_clauses(tokens);
     let respelled = as_of::syntax::respell(&folded).or((!places.is_empty()).then_some(folded));
     let respelled = respell_tokens(respelled.as_deref().unwrap_or(tokens)).or(respelled);
-    let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
+    let mut input = respelled.unwrap_or_default();
+    if input.is_empty() {
+        tokenize(sql, &mut input)?;
+    }
     Ok((parsing::within_time(tokens.len(), || parse_one(input, end))??, places))
 }
 
@@ -357,13 +349,6 @@ pub fn parse_postgres_query(
         }
         _ => Err(Error::unsupported("pg_catalog can only be queried")),
     }
-}
-
-/// Adds to `tokens` those of `sql`, as far as it can be read. Whoever cuts a script into statements
-/// must agree with the engine on what is a comment and what is in quotes.
-pub fn tokenize(sql: &str, tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
-    let outcome = Tokenizer::new(&Grammar, sql).tokenize_with_location_into_buf(tokens);
-    Ok(outcome.map_err(ParserError::from)?)
 }
 
 /// The first word of a write, in lower case, if `tokens` are of one. They have no white space. A `WITH`
@@ -399,16 +384,18 @@ pub fn verb_of_write(tokens: &[&Token]) -> Option<&'static str> {
 }
 
 /// Makes `INSERT INTO t WITH ...` of `WITH ... INSERT INTO t`, which the parser takes for a query.
-fn move_with_into_insert(tree: &mut Tree) {
+fn move_with_into_insert(tree: &mut Tree) -> Result<()> {
     if let Tree::Statement(statement) = tree
         && let ast::Statement::Query(query) = &mut **statement
         && let ast::SetExpr::Insert(ast::Statement::Insert(insert)) = &mut *query.body
-        && query.with.is_some()
+        && let Some(with) = &query.with
         && let Some(source) = insert.source.as_mut().filter(|it| it.with.is_none())
     {
+        on_conflict::check_reads_none_of(with, &insert.on)?;
         source.with = query.with.take();
         **statement = ast::Statement::Insert(insert.clone());
     }
+    Ok(())
 }
 
 /// DataFusion knows only `SHOW CREATE TABLE`, which also shows a view.
@@ -421,17 +408,8 @@ fn show_view_as_table(tree: &mut Tree) {
     }
 }
 
-fn tokens_within_limits(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
-    limits::check_length(sql)?;
-    let tokens = Tokenizer::new(dialect, sql).tokenize_with_location();
-    let mut tokens = tokens.map_err(ParserError::from)?;
-    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
-    limits::check_depth(&tokens)?;
-    Ok(tokens)
-}
-
-fn parse_one(sql: ParserInput, end: Location) -> Result<Tree> {
-    let parsed = DFParserBuilder::new(sql)
+fn parse_one(tokens: Vec<TokenWithSpan>, end: Location) -> Result<Tree> {
+    let parsed = DFParserBuilder::new(tokens)
         .with_dialect(&Grammar)
         .build()
         .and_then(|mut it| it.parse_statements());

@@ -4,6 +4,9 @@
 //! `INSERT`, and `UPDATE t SET v = e FROM t AS excluded WHERE c`. The second is never run. Its plan
 //! gives `e` and `c` as functions of a stored row and a proposed one.
 
+use std::ops::ControlFlow;
+
+use apiary_dialect::walk::visit_relations;
 use apiary_dialect::workarounds::respell;
 use apiary_exec::error::{Error, Result};
 use datafusion::sql::parser::Statement as Tree;
@@ -58,6 +61,20 @@ pub(super) fn read(tree: &Tree) -> Result<Option<OnConflict>> {
     let target = if matches!(target, Target::Any) { Target::PrimaryKey } else { target };
     let update = Source { is_of_conflict: true, ..Source::new(tree, needs) };
     Ok(Some(OnConflict { target, update: Some(Box::new(update)) }))
+}
+
+/// The `clause` is planned without the `WITH` of its statement, and would read a table of the same name.
+pub(super) fn check_reads_none_of(with: &ast::With, clause: &Option<OnInsert>) -> Result<()> {
+    let fold = |name: &ast::Ident| IdentNormalizer::default().normalize(name.clone());
+    let found = visit_relations(clause, |table| match &table.0[..] {
+        [ast::ObjectNamePart::Identifier(name)]
+            if with.cte_tables.iter().any(|it| fold(&it.alias.name) == fold(name)) =>
+        {
+            ControlFlow::Break(format!("ON CONFLICT cannot read the WITH query {name}"))
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.break_value().map_or(Ok(()), |why| Err(Error::unsupported(why)))
 }
 
 /// Leaves the plain `INSERT`. The table's alias is of use only in the clause.

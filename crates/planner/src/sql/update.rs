@@ -15,6 +15,8 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
+use super::changed_rows;
+
 /// If `tree` is an `UPDATE`, turns it into that `INSERT` and returns true.
 pub(super) fn read_as_insert(tree: &mut Tree) -> Result<bool> {
     let Tree::Statement(statement) = tree else { return Ok(false) };
@@ -80,15 +82,13 @@ fn as_insert(update: ast::Update, with: Option<With>) -> Result<ast::Statement> 
     };
 
     let (columns, values) = columns_and_values(assignments)?;
-    let mut query = query_syntax::rows_of([vec![table], others].concat(), selection);
+    let named = |(at, expr)| {
+        let alias = ast::Ident::with_quote('"', format!("new value {at}"));
+        SelectItem::ExprWithAlias { expr, alias }
+    };
+    let values = values.into_iter().enumerate().map(named).collect();
+    let mut query = changed_rows::query(values, [vec![table], others].concat(), selection)?;
     query.with = with;
-    if let SetExpr::Select(select) = &mut *query.body {
-        let named = |(at, expr)| {
-            let alias = ast::Ident::with_quote('"', format!("new value {at}"));
-            SelectItem::ExprWithAlias { expr, alias }
-        };
-        select.projection = values.into_iter().enumerate().map(named).collect();
-    }
     let parser = Parser::new(&GenericDialect {}).try_with_sql("INSERT INTO t VALUES (1)");
     let mut statement = parser?.parse_statement()?;
     if let ast::Statement::Insert(insert) = &mut statement {

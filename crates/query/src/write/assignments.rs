@@ -11,6 +11,7 @@ use std::sync::Arc;
 use apiary_dialect::passes::statement_to_plan;
 use apiary_dialect::subqueries::has_correlation;
 use apiary_exec::error::{Error, Result};
+use apiary_exec::wire::Held;
 use apiary_planner::sql;
 use arrow::array::RecordBatch;
 use arrow::compute::cast;
@@ -23,6 +24,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::sql::parser::Statement as Tree;
 
 use super::condition::{Where, answer_subqueries, compile, first_subquery, table_of};
+use super::returning::returned_from_others;
 
 pub(super) struct Assignments {
     pub(super) condition: Arc<Where>,
@@ -34,10 +36,14 @@ pub(super) struct Assignments {
 
 impl Assignments {
     /// `tree` is the `INSERT` that [stands for](apiary_planner::sql) the statement.
-    pub(super) async fn plan(state: SessionState, tree: Tree) -> Result<Assignments> {
+    pub(super) async fn plan(
+        state: SessionState,
+        tree: Tree,
+        returning: Option<Held<Tree>>,
+    ) -> Result<Assignments> {
         let Assigned { columns, values, rows } = Assigned::plan(&state, tree).await?;
         let table = Arc::clone(table_of(&rows).ok_or_else(unsupported)?.schema());
-        let mut looked_up = Vec::new();
+        let mut looked_up = returned_from_others(&state, returning, &rows).await?;
         let values = values.into_iter().map(|it| look_up_foreign_parts(it, &table, &mut looked_up));
         let values = values.collect::<Result<Vec<_>>>()?;
         let condition = Where::of(&state, rows, looked_up).await?;

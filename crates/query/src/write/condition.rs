@@ -8,13 +8,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use apiary_dialect::passes::statement_to_plan;
-use apiary_dialect::subqueries::{columns_of_row, has_correlation, names_outer_query};
+use apiary_dialect::subqueries::{columns_of_row, has_correlation};
 use apiary_dialect::workarounds::{
     keep_unknowns, with_checks, with_one_zero, with_safe_constants, with_short_circuits,
     with_varying_lists,
 };
 use apiary_exec::error::{Error, Result};
 use apiary_exec::scan::one_nan;
+use apiary_exec::wire::Held;
 use apiary_planner::catalog::PinnedTable;
 use apiary_planner::sql;
 use apiary_table::Snapshot;
@@ -27,7 +28,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Expr, Filter, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, lit,
+    Expr, Filter, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, exists, lit,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
@@ -36,6 +37,7 @@ use datafusion::physical_plan::collect;
 use datafusion::sql::parser::Statement as Tree;
 
 use super::matches::Matches;
+use super::returning::returned_from_others;
 
 /// A subquery's answer becomes a list of constants.
 const MOST_SUBQUERY_ROWS: usize = 100_000;
@@ -49,14 +51,19 @@ pub(crate) struct Where {
 }
 
 impl Where {
-    /// `tree` is a query of the rows that are to go.
-    pub(crate) async fn plan(state: SessionState, tree: Tree) -> Result<Where> {
+    /// `tree` is a query of the rows that are to go, and `returning` that of the statement's answer.
+    pub(crate) async fn plan(
+        state: SessionState,
+        tree: Tree,
+        returning: Option<Held<Tree>>,
+    ) -> Result<Where> {
         let plan = statement_to_plan(&state, tree).await?;
         sql::check_expansion(&plan)?;
         let LogicalPlan::Projection(Projection { input: doomed, .. }) = plan else {
             return Err(Error::unsupported("this form of DELETE is not supported"));
         };
-        Where::of(&state, Arc::unwrap_or_clone(doomed), Vec::new()).await
+        let looked_up = returned_from_others(&state, returning, &doomed).await?;
+        Where::of(&state, Arc::unwrap_or_clone(doomed), looked_up).await
     }
 
     /// `rows` is the table, perhaps joined to others and perhaps filtered. The values of `looked_up`
@@ -168,7 +175,7 @@ pub(super) async fn compile(
 pub(super) fn table_of(rows: &LogicalPlan) -> Option<&LogicalPlan> {
     match rows {
         LogicalPlan::Filter(filter) => table_of(&filter.input),
-        LogicalPlan::Join(join) if !names_outer_query(&join.right) => table_of(&join.left),
+        LogicalPlan::Join(join) => table_of(&join.left),
         table => Some(table).filter(|it| is_whole_table(it)),
     }
 }
@@ -204,8 +211,14 @@ async fn without_other_tables(
         first_subquery(part).is_none()
             && part.column_refs().iter().all(|column| table.schema().has_column(column))
     };
-    let (plain, queried): (Vec<_>, Vec<_>) =
+    let (plain, mut queried): (Vec<_>, Vec<_>) =
         split_conjunction(condition).into_iter().cloned().partition(is_plain);
+    // A `LATERAL` names columns of the row too.
+    let mut joined = input;
+    while let LogicalPlan::Join(join) = joined {
+        queried.push(exists(Arc::clone(&join.right)));
+        joined = &join.left;
+    }
     let all_parts = conjunction(queried.into_iter().chain(looked_up.iter().cloned()));
     let mut named = columns_of_row(&all_parts.unwrap_or(lit(true)), input)?;
     named.retain(|&column| column < table.schema().fields().len());

@@ -77,6 +77,7 @@ impl Engine {
             (BlockingCalls::new(permit.clone()), Returning::new(source.returning.clone()));
         let (catalog, condition) = self.plan_delete(request, source, permit, None).await?;
         let condition = condition.expect("there is no earlier one").through(&calls);
+        let matched = condition.planned.condition.clone();
         let (view, (deleted, mut old_rows)) = (target(&catalog, table)?, mpsc::channel(0));
         let deleted = returning.is_wanted().then_some(deleted);
         let note = async {
@@ -88,7 +89,7 @@ impl Engine {
         let delete =
             calls.during(transaction.delete(view, condition, permit.memory_bytes(), deleted));
         let ((), rows) = tokio::try_join!(biased; note, delete)?;
-        report.returned = returning.answer(request, view, permit).await?;
+        report.returned = returning.answer_of_matches(request, &catalog, matched, permit).await?;
         report.versions = catalog.versions();
         Ok(Ack { version: view.version(), rows })
     }
@@ -102,7 +103,8 @@ impl Engine {
         earlier: Option<Held<Where>>,
     ) -> Result<(Catalog, Option<PlannedCondition>)> {
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
-        Ok((catalog, permit.call(PlanCondition { session, tree: source.tree, earlier }).await?))
+        let Source { tree, returning, .. } = source;
+        Ok((catalog, permit.call(PlanCondition { session, tree, returning, earlier }).await?))
     }
 
     /// The tables of a `DELETE` or an `UPDATE`, and a session in which to plan it.
@@ -125,6 +127,7 @@ impl Engine {
 pub(crate) struct PlanCondition {
     session: Session,
     tree: Held<Tree>,
+    returning: Option<Held<Tree>>,
     earlier: Option<Held<Where>>,
 }
 
@@ -134,7 +137,7 @@ impl Call for PlanCondition {
     async fn run(self, cx: Context) -> Result<Self::Reply> {
         let state = self.session.open(&cx)?;
         let plan = async move {
-            let condition = Where::plan(state, self.tree.take()?).await?;
+            let condition = Where::plan(state, self.tree.take()?, self.returning).await?;
             let earlier = self.earlier.map(|earlier| earlier.get()).transpose()?;
             let is_new = earlier.is_none_or(|earlier| !earlier.is_same_as(&condition));
             Ok(is_new.then(|| PlannedCondition::new(Arc::new(condition))))

@@ -1,24 +1,28 @@
 //! `RETURNING`: the changed rows are kept in memory, and the answer is worked out before anything is committed.
 
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use apiary_dialect::passes::plan_with_meanings;
+use apiary_dialect::passes::{plan_with_meanings, statement_to_plan};
 use apiary_dialect::time_zone::with_zones;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::batches::without_views;
 use apiary_exec::scan::one_nan;
 use apiary_exec::wire::{Batch, Held};
+use apiary_planner::catalog::Catalog;
 use apiary_planner::sql;
 use apiary_table::Snapshot;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{cast, concat_batches};
-use datafusion::logical_expr::Expr;
+use datafusion::common::{DFSchema, DFSchemaRef};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::parser::Statement as Tree;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::assignments::{beneath_projections, compile_all};
-use super::condition::table_of;
+use super::condition::{Where, table_of};
 use crate::request::Request;
 use crate::worker::{Call, Context, Permit, Session};
 
@@ -51,7 +55,7 @@ impl Returning {
         Ok(rows)
     }
 
-    /// What the statement answers, if it has the clause.
+    /// What an `INSERT` answers, if it has the clause.
     pub(super) async fn answer(
         self,
         request: &Request,
@@ -62,7 +66,63 @@ impl Returning {
         let (tables, time_zone) = (std::slice::from_ref(table), request.time_zone.clone());
         let session = Session::of_snapshots(tables, time_zone, permit.client()).await?;
         let changed = self.changed.into_inner().0;
-        Ok(Some(permit.call(ReturnRows { session, query, changed }).await?.0))
+        Ok(Some(permit.call(ReturnRows { session, query, changed, condition: None }).await?.0))
+    }
+
+    /// The same for a statement whose rows have passed `condition`, which was planned on `catalog`.
+    pub(super) async fn answer_of_matches(
+        self,
+        request: &Request,
+        catalog: &Catalog,
+        condition: Held<Where>,
+        permit: &Permit,
+    ) -> Result<Option<RecordBatch>> {
+        let Some(query) = self.query else { return Ok(None) };
+        let session = Session::with(catalog, request.time_zone.clone(), permit.client()).await?;
+        let (changed, condition) = (self.changed.into_inner().0, Some(condition));
+        Ok(Some(permit.call(ReturnRows { session, query, changed, condition }).await?.0))
+    }
+}
+
+/// The columns of `rows` that a `returning` takes from the tables of `USING` or `FROM`. They must be the first
+/// values that the statement's condition looks up.
+pub(super) async fn returned_from_others(
+    state: &SessionState,
+    returning: Option<Held<Tree>>,
+    rows: &LogicalPlan,
+) -> Result<Vec<Expr>> {
+    let Some(query) = returning else { return Ok(Vec::new()) };
+    let plan = statement_to_plan(state, Tree::clone(&*query.get()?)).await?;
+    let column = |at| Expr::from(rows.schema().qualified_field(at));
+    Ok(Returned::of(&plan)?.of_others.into_iter().map(column).collect())
+}
+
+/// What a `RETURNING` computes, and from what.
+struct Returned {
+    values: Vec<Expr>,
+    /// The positions, among the columns of all the tables, of those that it names and the changed table lacks.
+    of_others: BTreeSet<usize>,
+    /// The columns of the changed table, and then those.
+    inputs: DFSchemaRef,
+}
+
+impl Returned {
+    fn of(plan: &LogicalPlan) -> Result<Returned> {
+        sql::check_expansion(plan)?;
+        let outputs = plan.schema().columns().into_iter().map(Expr::Column).collect();
+        let (values, rows) = beneath_projections(outputs, plan)?;
+        let width = table_of(rows).map(|it| it.schema().fields().len()).ok_or_else(|| {
+            Error::unsupported("RETURNING cannot have an aggregate, a window function or unnest")
+        })?;
+        let named = values.iter().flat_map(Expr::column_refs);
+        let named = named.filter_map(|it| rows.schema().maybe_index_of_column(it));
+        let of_others = BTreeSet::from_iter(named.filter(|&at| at >= width));
+        let inputs = (0..width).chain(of_others.iter().copied()).map(|at| {
+            let (table, field) = rows.schema().qualified_field(at);
+            (table.cloned(), Arc::clone(field))
+        });
+        let inputs = Arc::new(DFSchema::new_with_metadata(inputs.collect(), HashMap::new())?);
+        Ok(Returned { values, of_others, inputs })
     }
 }
 
@@ -83,6 +143,7 @@ pub(crate) struct ReturnRows {
     session: Session,
     query: Held<Tree>,
     changed: Vec<Batch>,
+    condition: Option<Held<Where>>,
 }
 
 impl Call for ReturnRows {
@@ -92,15 +153,9 @@ impl Call for ReturnRows {
         let state = self.session.open(&cx)?;
         let answer = async move {
             let (plan, meanings) = plan_with_meanings(&state, self.query.take()?).await?;
-            sql::check_expansion(&plan)?;
-            let outputs = plan.schema().columns().into_iter().map(Expr::Column).collect();
-            let (values, rows) = beneath_projections(outputs, &plan)?;
-            let table = table_of(rows).map(|it| Arc::clone(it.schema())).ok_or_else(|| {
-                Error::unsupported(
-                    "RETURNING cannot have an aggregate, a window function or unnest",
-                )
-            })?;
-            let values = compile_all(&state, values, &table).await?;
+            let Returned { values, of_others, inputs } = Returned::of(&plan)?;
+            let values = compile_all(&state, values, &inputs).await?;
+            let condition = self.condition.map(|it| it.get()).transpose()?;
             let plan =
                 state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
             let schema = with_zones(
@@ -111,11 +166,16 @@ impl Call for ReturnRows {
 
             let (mut answer, mut bytes) = (Vec::new(), 0);
             for Batch(rows) in self.changed {
-                let seen = rows.columns().iter().zip(table.fields());
+                let mut seen = rows.columns().to_vec();
+                seen.truncate(inputs.fields().len() - of_others.len());
+                if let Some(condition) = condition.as_ref().filter(|_| !of_others.is_empty()) {
+                    seen.extend(condition.looked_up_for(&condition.as_queries_see(&rows)?)?);
+                }
+                let seen = seen.iter().zip(inputs.fields());
                 let seen =
                     seen.map(|(column, field)| Ok(one_nan(cast(column, field.data_type())?)));
                 let seen =
-                    RecordBatch::try_new(Arc::clone(table.inner()), seen.collect::<Result<_>>()?)?;
+                    RecordBatch::try_new(Arc::clone(inputs.inner()), seen.collect::<Result<_>>()?)?;
                 let columns = values.iter().zip(schema.fields()).map(|(value, field)| {
                     Ok(cast(
                         &value.evaluate(&seen)?.into_array(seen.num_rows())?,

@@ -104,14 +104,15 @@ impl Engine {
         report: &mut Report,
     ) -> Result<apiary_table::Result<Ack>> {
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
-        let returning = Returning::new(source.returning);
-        let PlannedUpdate { assignments, condition, assigned } =
-            permit.call(PlanUpdate { session, tree: source.tree }).await?;
+        let returning = Returning::new(source.returning.clone());
+        let PlannedUpdate { assignments, condition, assigned } = permit
+            .call(PlanUpdate { session, tree: source.tree, returning: source.returning })
+            .await?;
         let view = target(&catalog, table)?;
 
         let (deleted, old_rows) = mpsc::channel(0);
         let calls = BlockingCalls::new(permit.clone());
-        let condition = condition.through(&calls);
+        let (matched, condition) = (condition.condition.clone(), condition.through(&calls));
         let delete =
             calls.during(transaction.delete(view, condition, permit.memory_bytes(), Some(deleted)));
         let new_rows = old_rows.then(|rows| {
@@ -130,7 +131,7 @@ impl Engine {
         if inserted.as_ref().is_ok_and(|inserted| *inserted != rows) {
             return Err(Error::new(ErrorKind::Internal, "an UPDATE changed the number of rows"));
         }
-        report.returned = returning.answer(request, view, permit).await?;
+        report.returned = returning.answer_of_matches(request, &catalog, matched, permit).await?;
         report.versions = catalog.versions();
         Ok(inserted.map(|rows| Ack { version: view.version(), rows }))
     }
@@ -140,6 +141,7 @@ impl Engine {
 pub(crate) struct PlanUpdate {
     session: Session,
     tree: Held<Tree>,
+    returning: Option<Held<Tree>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -154,8 +156,9 @@ impl Call for PlanUpdate {
     type Reply = PlannedUpdate;
 
     async fn run(self, cx: Context) -> Result<PlannedUpdate> {
-        let assignments =
-            cx.run(Assignments::plan(self.session.open(&cx)?, self.tree.take()?)).await?;
+        let assignments = cx
+            .run(Assignments::plan(self.session.open(&cx)?, self.tree.take()?, self.returning))
+            .await?;
         let condition = PlannedCondition::new(Arc::clone(&assignments.condition));
         Ok(PlannedUpdate {
             condition,

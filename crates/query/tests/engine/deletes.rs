@@ -239,3 +239,17 @@ async fn compare_with_postgres(target: &str, subquery: fn(&mut Maker) -> String)
         ours.ensure_same_as(&theirs).unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}"));
     }
 }
+
+#[tokio::test]
+async fn any_end_of_a_line_ends_a_comment() {
+    let node = Node::start(&store());
+    node.ask("CREATE TABLE t AS SELECT value AS n FROM range(10)").await.unwrap();
+    for (n, end) in ["\r", "\n", "\r\n"].into_iter().enumerate() {
+        let delete = format!("DELETE FROM t -- it's broken{end}WHERE n = {n} --{end}");
+        assert_eq!(node.ask(&delete).await.unwrap(), ["1"]);
+        let view = format!("CREATE OR REPLACE VIEW v AS SELECT n FROM t -- one{end}WHERE n = 7");
+        node.ask(&view).await.unwrap();
+        let query = format!("SELECT n // 2, '--{end}' /* --{end} /* a */ b */ FROM v");
+        assert_eq!(node.ask(&query).await.unwrap(), [format!("3 --{end}")]);
+    }
+}
