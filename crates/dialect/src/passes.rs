@@ -14,6 +14,7 @@ use apiary_exec::scan::partials::PlanKeep;
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
 use datafusion::execution::context::QueryPlanner;
 use datafusion::execution::{SessionState, SessionStateDefaults};
 use datafusion::logical_expr::LogicalPlan;
@@ -27,7 +28,9 @@ use futures::FutureExt;
 
 use crate::functions::grouping_sets::NameGroupingKeys;
 use crate::hidden_columns::{OrderHiddenKeys, with_join_keys_as_columns};
+use crate::limits::expansion::check_expansion;
 use crate::limits::{ApplyLimits, LimitCalls};
+use crate::parameters::{Destination, Parameters};
 use crate::subqueries::{
     ChooseAlike, Decorrelate, FoldConstantTotals, MendValueSubqueries, PlanMaterialize, ShareTotals,
 };
@@ -40,11 +43,11 @@ use crate::workarounds::{
     ForgetDependencies, HideDependencies, Insertion, KeepFirstSightings, KeepGuards,
     KeepListsApart, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
     MendWindows, NameBranches, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
-    PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RemoveRepeatedKeys, RemoveUsingMarks,
-    ScreenFromProjections, SkipBeforeChoosing, SkipFilteredTotals, SortAfresh, SpellOutUnknowns,
-    WaitForPeers, choose_types, frame_offsets, lists_a_formula, literals, name_clashes,
-    named_draws, query_syntax, with_checked_arithmetic, with_guarded_operands, with_plain_keys,
-    with_varying_lists,
+    PlanBareNames, PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RemoveRepeatedKeys,
+    RemoveUsingMarks, ScreenFromProjections, SkipBeforeChoosing, SkipFilteredTotals, SortAfresh,
+    SpellOutUnknowns, WaitForPeers, choose_types, frame_offsets, lists_a_formula, literals,
+    name_clashes, named_draws, query_syntax, with_checked_arithmetic, with_guarded_operands,
+    with_plain_keys, with_varying_lists,
 };
 use crate::{functions, rewrite};
 
@@ -70,16 +73,41 @@ fn plan_without_tables(state: &SessionState, tree: Tree) -> Result<LogicalPlan> 
     plan.expect("only a table is waited for")
 }
 
+/// Adds to `parameters` the types that `tree` gives them. It `is_update` if it is the `INSERT` that stands for one.
+pub async fn type_parameters(
+    state: &SessionState,
+    (mut tree, is_update): (Tree, bool),
+    parameters: &mut Parameters,
+) -> Result<()> {
+    let (plan, columns) = match Insertion::take_rows(&mut tree)? {
+        Some((insertion, rows)) => {
+            let rows = plan_as_written(state, rows).await?.0.data;
+            let columns = insertion.declared_columns(state, tree, &rows).await?;
+            (rows, columns)
+        }
+        None => (plan_as_written(state, tree).await?.0.data, Vec::new()),
+    };
+    check_expansion(&plan)?;
+    parameters.learn_from(&plan, Destination { columns: &columns, is_update })
+}
+
 async fn plan_with_our_types(
     state: &SessionState,
-    mut tree: Tree,
+    tree: Tree,
 ) -> Result<(LogicalPlan, Vec<Meaning>)> {
+    let (plan, meanings) = plan_as_written(state, tree).await?;
+    Ok((choose_types(plan)?, meanings))
+}
+
+async fn plan_as_written(
+    state: &SessionState,
+    mut tree: Tree,
+) -> Result<(Transformed<LogicalPlan>, Vec<Meaning>)> {
     frame_offsets::work_out(state, &mut tree, plan_without_tables)?;
     literals::mark(&mut tree);
     let state = &literals::reading_decimals(state);
     let plan = query_syntax::with_every_column(name_clashes::plan(state, tree).await?)?;
-    let (plan, meanings) = localize(named_draws::with_columns(plan)?, state)?;
-    Ok((choose_types(plan)?, meanings))
+    localize(named_draws::with_columns(plan)?, state)
 }
 
 /// DataFusion offers each table to these during step 2.
@@ -90,6 +118,7 @@ pub(crate) fn relation_planners() -> Vec<Arc<dyn RelationPlanner>> {
 /// DataFusion offers each expression to these during step 2.
 pub(crate) fn expression_planners() -> Vec<Arc<dyn ExprPlanner>> {
     let ours: [Arc<dyn ExprPlanner>; _] = [
+        Arc::new(PlanBareNames),
         Arc::new(PlanNamedCasts),
         Arc::new(PlanUsing),
         Arc::new(PlanSelectors),

@@ -9,6 +9,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use apiary_lab::peers::Postgres;
 use apiary_lab::rig::{BUCKET, Node, PREFIX, s3_env};
 use apiary_lab::{Match, NodeConfig, Profile, Rig, RigConfig, Stage, Verb};
 use serde_json::json;
@@ -93,6 +94,19 @@ async fn psql_finds_its_way_around() {
 #[tokio::test(flavor = "multi_thread")]
 async fn postgres_drivers_read_and_write() {
     run(&start(2, Profile::DIRECT, &[]).await, "postgres.Drivers").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drivers_are_told_and_store_what_they_would_by_postgres() {
+    let (rig, postgres) = tokio::join!(start(1, Profile::DIRECT, &[]), Postgres::start());
+    let postgres = postgres.unwrap();
+    let programs = [("POSTGRES", postgres.dir().to_owned()), ("JDBC", xtask::jdbc().unwrap())];
+    run_with(&rig, "drivers", &programs).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_postgres_session_keeps_what_it_should_and_no_more() {
+    run(&start(1, Profile::DIRECT, &[]).await, "sessions").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType::Timestamp;
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{Field, FieldRef};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
@@ -59,6 +59,15 @@ pub fn for_columns(
             let named = values.into_iter().enumerate().map(|(at, it)| it.alias(at.to_string()));
             Ok(LogicalPlan::Projection(Projection::try_new(named.collect(), Arc::new(rows))?))
         }
+    }
+}
+
+/// A `column` of `table`, as a wall-clock time if it was declared `TIMESTAMP`.
+pub fn as_declared(column: FieldRef, table: &dyn TableSource, state: &SessionState) -> FieldRef {
+    let has_time_zone = Localizer::of(&TimeZone::default()).with_tables_of(state).has_time_zone;
+    match (column.data_type(), has_time_zone(table, column.name())) {
+        (Timestamp(..), Some(false)) => Field::clone(&column).with_data_type(wall_clock()).into(),
+        _ => column,
     }
 }
 

@@ -18,9 +18,10 @@ use crate::functions::session_functions::{DATE_TRUNC, OFFSET_PART, SERIES};
 use crate::functions::time::{instant, is_within_day, unit_named, wall_clock};
 use crate::functions::zone::{FIRST_INSTANT, Zone};
 
-/// Whether `expr` is a call whose meaning depends on where its time came from, even in UTC.
+/// Whether `expr` is a parameter or a call whose meaning depends on where a time came from, even in UTC.
 pub(super) fn depends_on_origin(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call)
+    matches!(expr, Expr::Placeholder(_))
+        || matches!(expr, Expr::ScalarFunction(call)
         if call.name() == "timezone" || call.name().starts_with("interpolated_"))
 }
 

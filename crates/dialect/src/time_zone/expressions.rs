@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType::{self, Date32, Timestamp, Utf8};
+use arrow::datatypes::Field;
 use arrow::datatypes::TimeUnit::Microsecond;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::utils::{base_type, coerced_type_with_base_type_only};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{InSubquery, Placeholder, SetComparison};
 use datafusion::logical_expr::{
     BinaryExpr, Case, Cast, Expr, ExprSchemable, Operator, Subquery, TryCast, cast, lit,
 };
@@ -86,6 +87,7 @@ impl Localizer<'_> {
                 let is_by_clock = value.try_as_str().flatten().is_some_and(parse::lacks_zone);
                 Meaning { kind: Kind::of(&value.data_type()), is_by_clock, ..Meaning::default() }
             }
+            Expr::Placeholder(_) => Kind::Text.into(),
             Expr::Alias(_) => parts[0].clone(),
             Expr::Cast(it) if is_implicit(it) => parts[0].clone(),
             Expr::Cast(Cast { expr: value, field }) => {
@@ -201,6 +203,13 @@ impl Localizer<'_> {
 
     /// Readies a value to meet others of the kind `to`.
     pub(super) fn convert(&self, (value, from): Operand, to: Kind, schema: &DFSchema) {
+        if let Some(parameter) = parameter(value) {
+            if to.is_time() {
+                let told = if to == Kind::Zoned { instant() } else { wall_clock() };
+                parameter.field = Some(Field::new("", told, true).into());
+            }
+            return;
+        }
         // The planner made its cast for the type that it took the others to have.
         if from.kind != Kind::Other
             && to.is_time()
@@ -301,6 +310,15 @@ pub(super) fn inherited(call: &Expr, arguments: &[Meaning], schema: &DFSchema) -
         _ if base_type(&data_type) == Date32 => Meaning { kind: Kind::Local, ..times },
         kind if kind.is_time() && times.kind.is_time() => times,
         kind => kind.into(),
+    }
+}
+
+/// A statement that has one is only asked for [its types](crate::parameters).
+fn parameter(value: &mut Expr) -> Option<&mut Placeholder> {
+    match value {
+        Expr::Placeholder(parameter) => Some(parameter),
+        Expr::Cast(guess) if is_implicit(guess) => parameter(&mut guess.expr),
+        _ => None,
     }
 }
 

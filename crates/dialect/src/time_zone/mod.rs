@@ -30,7 +30,7 @@ use datafusion::config::{ConfigEntry, ConfigExtension, ConfigOptions, ExtensionO
 use datafusion::logical_expr::TableSource;
 use serde::{Deserialize, Serialize};
 
-pub use self::assignment::for_columns;
+pub use self::assignment::{as_declared, for_columns};
 pub use self::expressions::WRITTEN;
 pub use self::meaning::{Meaning, with_zones};
 pub use self::plans::localize;

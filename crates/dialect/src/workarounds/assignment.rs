@@ -24,7 +24,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, StringArray, new_n
 use arrow::datatypes::DataType::{
     self, Boolean, Date32, Decimal128, Float32, Float64, Int64, Timestamp, Utf8,
 };
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Field, FieldRef, Float64Type, Int64Type};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, FieldRef, Float64Type, Int64Type};
 use arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
@@ -69,10 +69,6 @@ impl Place {
                 self.store(&digits, Excess::Round)?
             }
             (Expr::Literal(constant, _), _) => self.store(&constant.to_array()?, Excess::Refuse)?,
-            (Expr::Placeholder(mut open), _) => {
-                open.field = Some(Field::new("", to.clone(), true).into());
-                return Ok(Expr::Placeholder(open));
-            }
             (value, _) => {
                 let signature = Signature::any(1, Volatility::Immutable);
                 return Ok(ScalarUDF::from(Assign { place: self, signature }).call(vec![value]));

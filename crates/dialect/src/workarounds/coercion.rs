@@ -546,8 +546,7 @@ fn unify_by(
     mut operands: Vec<&mut Expr>,
     schema: &DFSchema,
 ) -> bool {
-    let has_changed =
-        untyped::as_numbers(&mut operands, schema) || untyped::as_the_others(&mut operands, schema);
+    let has_changed = untyped::as_numbers(&mut operands, schema);
     let Ok(types) = operands.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()
     else {
         return has_changed;

@@ -8,6 +8,7 @@
 //! [`passes`](crate::passes) puts the rules in their order.
 
 mod aggregate_orders;
+mod ambiguous_names;
 mod assignment;
 mod bits;
 mod casts;
@@ -44,7 +45,7 @@ mod peers;
 mod precedence;
 mod projections;
 pub mod query_syntax;
-mod quotients;
+pub(crate) mod quotients;
 mod recursion;
 mod short_circuits;
 mod shortcuts;
@@ -68,6 +69,7 @@ mod varying_lists;
 mod windows;
 mod zeros;
 
+pub use ambiguous_names::PlanBareNames;
 pub use casts::{KeepLossyCasts, as_cast};
 pub(crate) use coercion::choose_types;
 pub use coercion::{common_type, compared_type};

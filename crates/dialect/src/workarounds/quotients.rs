@@ -30,12 +30,58 @@ use crate::rewrite;
 
 /// What Postgres takes a number for. Where two meet, the later one wins.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
-    /// Also whatever is no number.
+pub(crate) enum Kind {
+    /// No number.
     #[default]
+    Other,
+    SmallInt,
     Int,
+    /// An integer that has 64 bits here, and in Postgres as a rule 32.
+    Whole,
     BigInt,
     Numeric,
+    Real,
+    Double,
+}
+
+impl Kind {
+    /// That of a value which was declared to have this type.
+    pub(crate) fn of(data_type: &DataType) -> Kind {
+        match data_type {
+            DataType::Int8 | DataType::Int16 => Kind::SmallInt,
+            DataType::Int32 => Kind::Int,
+            DataType::Int64 => Kind::BigInt,
+            DataType::Float64 => Kind::Double,
+            other if other.is_integer() => Kind::Whole,
+            other if other.is_decimal() => Kind::Numeric,
+            other if other.is_floating() => Kind::Real,
+            _ => Kind::Other,
+        }
+    }
+
+    /// This kind, unless the type of its value shows that it is mistaken or unknown.
+    fn checked_by(self, data_type: &DataType) -> Kind {
+        match (self, Kind::of(data_type)) {
+            (Kind::Other, Kind::BigInt) => Kind::Whole,
+            (Kind::Other, shown) => shown,
+            (_, shown) if self < Kind::Numeric && shown >= Kind::Numeric => shown,
+            _ => self,
+        }
+    }
+
+    /// The type that Postgres would give a value of this kind, which has the type `here`.
+    pub(crate) fn type_in_postgres(self, here: DataType) -> DataType {
+        match self.checked_by(&here) {
+            _ if !here.is_numeric() && !here.is_null() => here,
+            Kind::Other => here,
+            Kind::SmallInt => DataType::Int16,
+            Kind::Int => DataType::Int32,
+            Kind::Whole | Kind::BigInt => DataType::Int64,
+            Kind::Numeric => DataType::Decimal128(38, 10),
+            Kind::Real => DataType::Float32,
+            Kind::Double => DataType::Float64,
+        }
+    }
 }
 
 /// Must be given the plan as it was written, with no casts but its own. The types of its columns are
@@ -55,14 +101,15 @@ pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<Transformed<LogicalPla
 
 /// The kinds of the columns that subqueries refer to. Of two with one name the wider counts, which
 /// at worst gives DuckDB's answer where Postgres has another.
-type Outer = HashMap<Column, Kind>;
+/// A parameter whose type is known is here too, under its name.
+pub(crate) type Outer = HashMap<Column, Kind>;
 
-fn outer_kinds(plan: &LogicalPlan) -> Result<Outer> {
-    let (mut named, mut has_quotient, mut outer) = (HashSet::new(), false, Outer::new());
+pub(crate) fn outer_kinds(plan: &LogicalPlan) -> Result<Outer> {
+    let (mut named, mut is_needed, mut outer) = (HashSet::new(), false, Outer::new());
     plan.apply_with_subqueries(|node| {
         node.apply_expressions(|expr| {
             expr.apply(|part| {
-                has_quotient |= is_quotient(part);
+                is_needed |= is_quotient(part) || matches!(part, Expr::Placeholder(_));
                 if let Expr::OuterReferenceColumn(_, column) = part {
                     named.insert(column.clone());
                 }
@@ -70,7 +117,7 @@ fn outer_kinds(plan: &LogicalPlan) -> Result<Outer> {
             })
         })
     })?;
-    if !has_quotient || named.is_empty() {
+    if !is_needed || named.is_empty() {
         return Ok(outer);
     }
     plan.apply_with_subqueries(|node| {
@@ -96,13 +143,13 @@ fn is_quotient(expr: &Expr) -> bool {
 fn in_doubles(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed<Expr> {
     // A column of a `UNION` that begins with a NULL has no type yet.
     let is_whole = |it: &Expr| match it.get_type(schema) {
-        Ok(DataType::Null) => inputs.kind(it) != Kind::Int,
+        Ok(DataType::Null) => inputs.kind(it) > Kind::Whole,
         other => other.is_ok_and(|it| it.is_integer()),
     };
     if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = &mut expr
         && is_whole(left)
         && is_whole(right)
-        && inputs.widest([&**left, &**right]) == Kind::Numeric
+        && inputs.widest([&**left, &**right]) >= Kind::Numeric
     {
         for operand in [left, right] {
             **operand = cast(std::mem::take(operand), DataType::Float64);
@@ -113,10 +160,10 @@ fn in_doubles(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed
 }
 
 /// The columns of each input of an operator, and their kinds.
-struct Inputs<'a>(Vec<(DFSchemaRef, Vec<Kind>)>, &'a Outer);
+pub(crate) struct Inputs<'a>(Vec<(DFSchemaRef, Vec<Kind>)>, &'a Outer);
 
 impl<'a> Inputs<'a> {
-    fn of(node: &LogicalPlan, outer: &'a Outer) -> Inputs<'a> {
+    pub(crate) fn of(node: &LogicalPlan, outer: &'a Outer) -> Inputs<'a> {
         let inputs = node.inputs().into_iter();
         Inputs(inputs.map(|it| (Arc::clone(it.schema()), kinds(it, outer))).collect(), outer)
     }
@@ -134,6 +181,17 @@ impl<'a> Inputs<'a> {
             .copied()
     }
 
+    /// The type that Postgres would give `expr`, or `Null` if it has none.
+    pub(crate) fn type_in_postgres(&self, expr: &Expr) -> DataType {
+        self.kind(expr).type_in_postgres(self.type_here(expr))
+    }
+
+    fn type_here(&self, expr: &Expr) -> DataType {
+        let mut columns = DFSchema::empty();
+        self.0.iter().for_each(|(schema, _)| columns.merge(schema));
+        expr.get_type(&columns).unwrap_or(DataType::Null)
+    }
+
     fn widest<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Kind {
         exprs.into_iter().map(|it| self.kind(it)).max().unwrap_or_default()
     }
@@ -144,18 +202,21 @@ impl<'a> Inputs<'a> {
             Expr::Literal(ScalarValue::Int64(Some(whole)), _) if i32::try_from(*whole).is_err() => {
                 Kind::BigInt
             }
-            Expr::Literal(value, _) if !value.data_type().is_integer() => {
-                of_type(&value.data_type())
+            Expr::Literal(value, _) if value.data_type().is_integer() => Kind::Int,
+            Expr::Literal(value, _) => Kind::of(&value.data_type()).min(Kind::Numeric),
+            Expr::Placeholder(it) => {
+                self.1.get(&Column::from_name(&it.id)).copied().unwrap_or_default()
             }
             Expr::OuterReferenceColumn(_, column) => {
                 self.1.get(column).copied().unwrap_or_default()
             }
             Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => {
-                of_type(field.data_type())
+                Kind::of(field.data_type())
             }
             Expr::Alias(Alias { expr, .. }) | Expr::Negative(expr) => self.kind(expr),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_numerical_operators() => {
-                self.widest([&**left, &**right])
+                let (a, b) = (self.kind(left), self.kind(right));
+                if a != b && a.max(b) == Kind::Real { Kind::Double } else { a.max(b) }
             }
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter().map(|(_, then)| &**then);
@@ -164,19 +225,33 @@ impl<'a> Inputs<'a> {
             Expr::ScalarSubquery(query) => {
                 kinds(&query.subquery, self.1).first().copied().unwrap_or_default()
             }
-            Expr::ScalarFunction(call) => self.of_call(call.name(), &call.args),
-            Expr::AggregateFunction(call) => self.of_call(call.func.name(), &call.params.args),
-            Expr::WindowFunction(call) => self.of_call(call.fun.name(), &call.params.args),
-            _ => Kind::Int,
+            Expr::ScalarFunction(call) => self.of_call(expr, call.name(), &call.args),
+            Expr::AggregateFunction(call) => {
+                self.of_call(expr, call.func.name(), &call.params.args)
+            }
+            Expr::WindowFunction(call) => self.of_call(expr, call.fun.name(), &call.params.args),
+            _ => Kind::Other,
         }
     }
 
-    fn of_call(&self, function: &str, arguments: &[Expr]) -> Kind {
+    fn of_call(&self, call: &Expr, function: &str, arguments: &[Expr]) -> Kind {
         match function {
-            "date_part" | "round" | "factorial" | "sign" => Kind::Numeric,
+            "date_part" | "factorial" => Kind::Numeric,
+            "round" | "trunc" | "log" if arguments.len() == 2 => {
+                self.widest(arguments).max(Kind::Numeric)
+            }
+            "round" | "trunc" | "floor" | "ceil" | "sqrt" | "exp" | "ln" | "log" | "log10"
+            | "power" => match self.widest(arguments) {
+                Kind::Numeric => Kind::Numeric,
+                _ => Kind::Double,
+            },
+            "avg" | "stddev" | "stddev_pop" | "var" | "var_pop" => match self.widest(arguments) {
+                Kind::Real | Kind::Double => Kind::Double,
+                _ => Kind::Numeric,
+            },
             "count" | "row_number" | "rank" | "dense_rank" => Kind::BigInt,
-            "sum" if self.widest(arguments) == Kind::Int => Kind::BigInt,
-            "sum" => Kind::Numeric,
+            "sum" if self.widest(arguments) <= Kind::Whole => Kind::BigInt,
+            "sum" => self.widest(arguments).max(Kind::Numeric),
             "coalesce" | "nullif" | "greatest" | "least" | "abs" | "gcd" | "lcm" => {
                 self.widest(arguments)
             }
@@ -188,21 +263,13 @@ impl<'a> Inputs<'a> {
                 self.widest(arguments)
             }
             "array_agg" | "array_element" | "array_slice" => self.widest(arguments.first()),
-            _ => Kind::Int,
+            _ => Kind::Other.checked_by(&self.type_here(call)),
         }
     }
 }
 
-fn of_type(data_type: &DataType) -> Kind {
-    match data_type {
-        DataType::Int64 => Kind::BigInt,
-        other if other.is_decimal() || other.is_floating() => Kind::Numeric,
-        _ => Kind::Int,
-    }
-}
-
 /// Those of the columns of `plan`.
-fn kinds(plan: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
+pub(crate) fn kinds(plan: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
     let (inputs, columns) = (Inputs::of(plan, outer), plan.schema());
     let each = |exprs: &[Expr]| Vec::from_iter(exprs.iter().map(|it| inputs.kind(it)));
     let passed_on = |it: &Column| inputs.column(it).unwrap_or_default();
@@ -212,7 +279,7 @@ fn kinds(plan: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
     };
     let kinds: Vec<Kind> = match plan {
         LogicalPlan::TableScan(scan) if has_declared_types(scan) => {
-            columns.fields().iter().map(|it| of_type(it.data_type())).collect()
+            columns.fields().iter().map(|it| Kind::of(it.data_type())).collect()
         }
         LogicalPlan::Projection(select) => (columns.columns().iter().zip(&select.expr))
             .map(|(column, expr)| match expr {
@@ -236,7 +303,7 @@ fn kinds(plan: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
             let keys = grouping_set_to_exprlist(&groups.group_expr).unwrap_or_default();
             let mut kinds = Vec::from_iter(keys.into_iter().map(|it| inputs.kind(it)));
             // Grouping sets have one more column, which tells them apart.
-            kinds.resize(columns.fields().len() - groups.aggr_expr.len(), Kind::Int);
+            kinds.resize(columns.fields().len() - groups.aggr_expr.len(), Kind::Other);
             [kinds, each(&groups.aggr_expr)].concat()
         }
         LogicalPlan::Window(window) => [&inputs.0[0].1[..], &each(&window.window_expr)].concat(),
@@ -249,9 +316,8 @@ fn kinds(plan: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
         LogicalPlan::Subquery(lateral) => kinds(&lateral.subquery, outer),
         _ => columns.columns().iter().map(passed_on).collect(),
     };
-    let is_fraction = |it: &DataType| of_type(it) == Kind::Numeric;
     (kinds.into_iter().zip(columns.fields()))
-        .map(|(kind, field)| if is_fraction(field.data_type()) { Kind::Numeric } else { kind })
+        .map(|(kind, field)| kind.checked_by(field.data_type()))
         .collect()
 }
 

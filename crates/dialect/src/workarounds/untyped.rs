@@ -17,8 +17,8 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use arrow::datatypes::IntervalUnit::MonthDayNano;
-use arrow::datatypes::{DataType, Field};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, Union, cast, lit};
@@ -36,21 +36,6 @@ pub(super) fn as_numbers(operands: &mut [&mut Expr], schema: &DFSchema) -> bool 
     let typed = operands.iter().filter(|it| !is_untyped(it));
     let Some(to) = common_number(typed.map(|it| it.get_type(schema).ok())) else { return false };
     operands.iter_mut().filter(|it| is_untyped(it)).for_each(|it| make_number(it, &to));
-    true
-}
-
-/// Gives the parameters among `operands` that have no type the type of the others.
-pub(super) fn as_the_others(operands: &mut [&mut Expr], schema: &DFSchema) -> bool {
-    let is_open = |it: &Expr| matches!(it, Expr::Placeholder(_)) && is_untyped(it);
-    if !operands.iter().any(|it| is_open(it)) {
-        return false;
-    }
-    let types = operands.iter().filter_map(|it| it.get_type(schema).ok());
-    let types = Vec::from_iter(types.filter(|it| !it.is_null() && !it.is_string()));
-    let Some(to) = coercion::common_type(&types).or(types.first().cloned()) else { return false };
-    for open in operands.iter_mut().filter(|it| is_open(it)) {
-        **open = cast(std::mem::take(open), to.clone());
-    }
     true
 }
 
@@ -225,10 +210,6 @@ fn common_number(mut types: impl Iterator<Item = Option<DataType>>) -> Option<Da
 }
 
 fn make_number(untyped: &mut Expr, to: &DataType) {
-    if let Expr::Placeholder(open) = untyped {
-        open.field = Some(Field::new("", to.clone(), true).into());
-        return;
-    }
     // The decimal that it meets may have fewer digits, and must not round it.
     let text = untyped.as_literal().and_then(|it| it.try_as_str()?).unwrap_or_default().trim();
     *untyped = match (to.is_decimal(), text.parse::<i64>()) {

@@ -14,11 +14,13 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, FieldRef};
+use arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, internal_err, plan_err};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, Union, Values};
+use datafusion::logical_expr::{
+    DmlStatement, Expr, LogicalPlan, LogicalPlanBuilder, Projection, Union, Values,
+};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
     self, GroupByExpr, Query, SelectItem, SetExpr, Statement, UnaryOperator, Value,
@@ -28,7 +30,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 
 use super::assignment::Place;
 use crate::rewrite::is_subquery;
-use crate::time_zone::{Meaning, for_columns};
+use crate::time_zone::{Meaning, as_declared, for_columns};
 
 /// Each such row is a query of its own.
 const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
@@ -49,26 +51,48 @@ impl Insertion {
         Ok(Some((insertion, Tree::Statement(Box::new(Statement::Query(query))))))
     }
 
-    /// Plans the `tree` that the rows were taken from, now that they have a plan.
-    pub(crate) async fn plan(
-        self,
+    /// The plan of `tree` with a row of NULLs in the place of `rows`, and the columns that those fill.
+    async fn plan_of_nulls(
+        &self,
         state: &SessionState,
         mut tree: Tree,
-        (rows, meanings): (LogicalPlan, Vec<Meaning>),
-    ) -> Result<LogicalPlan> {
-        let Insertion { listed_width, written } = self;
-        let width = listed_width.unwrap_or(rows.schema().fields().len());
+        rows: &LogicalPlan,
+    ) -> Result<(DmlStatement, Vec<FieldRef>)> {
+        let width = self.listed_width.unwrap_or(rows.schema().fields().len());
         if let Some(source) = inserted_query(&mut tree) {
             *source = nulls(width)?;
         }
-        let LogicalPlan::Dml(mut insert) = state.statement_to_plan(tree).await? else {
+        let LogicalPlan::Dml(insert) = state.statement_to_plan(tree).await? else {
             return internal_err!("an INSERT was planned as something else");
         };
         let LogicalPlan::Projection(into_table) = &*insert.input else {
             return internal_err!("an INSERT does not put its columns in the table's order");
         };
         let columns = (0..width).map(|at| column_filled_by(at, into_table));
-        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let columns = columns.collect::<Result<_>>()?;
+        Ok((insert, columns))
+    }
+
+    /// The columns that `rows` would fill, with the types that they were declared to have.
+    pub(crate) async fn declared_columns(
+        self,
+        state: &SessionState,
+        tree: Tree,
+        rows: &LogicalPlan,
+    ) -> Result<Vec<FieldRef>> {
+        let (insert, columns) = self.plan_of_nulls(state, tree, rows).await?;
+        Ok(columns.into_iter().map(|it| as_declared(it, &*insert.target, state)).collect())
+    }
+
+    /// Plans the `tree` that the rows were taken from, now that they have a plan.
+    pub(crate) async fn plan(
+        self,
+        state: &SessionState,
+        tree: Tree,
+        (rows, meanings): (LogicalPlan, Vec<Meaning>),
+    ) -> Result<LogicalPlan> {
+        let (mut insert, columns) = self.plan_of_nulls(state, tree, &rows).await?;
+        let Insertion { listed_width, written } = self;
         let rows = match for_columns((rows, &meanings), (&*insert.target, &columns), state)? {
             LogicalPlan::Values(cells) if listed_width.is_some() => {
                 of_cells(cells, &written, &columns)
@@ -76,7 +100,7 @@ impl Insertion {
             _ if listed_width.is_some() => internal_err!("VALUES were planned as something else"),
             rows => of_query(rows, &written, &columns),
         };
-        let into_table = Projection::try_new(into_table.expr.clone(), Arc::new(rows?))?;
+        let into_table = Projection::try_new(insert.input.expressions(), Arc::new(rows?))?;
         insert.input = Arc::new(LogicalPlan::Projection(into_table));
         Ok(LogicalPlan::Dml(insert))
     }
@@ -166,7 +190,6 @@ fn of_query(
     written: &[Option<String>],
     columns: &[FieldRef],
 ) -> Result<LogicalPlan> {
-    let rows = with_typed_parameters(rows, columns)?;
     let assign = |(at, value): (usize, Expr)| {
         let place = Place { column: Arc::clone(&columns[at]), row: None };
         Ok(place.assign(value, written.get(at).and_then(Option::as_deref))?.alias(name_of(at)))
@@ -174,25 +197,6 @@ fn of_query(
     let values = rows.schema().iter().map(Expr::from).enumerate().map(assign);
     let values = values.collect::<Result<_>>()?;
     Ok(LogicalPlan::Projection(Projection::try_new(values, Arc::new(rows))?))
-}
-
-/// A parameter that is selected by itself takes the type of the column that it fills.
-fn with_typed_parameters(rows: LogicalPlan, columns: &[FieldRef]) -> Result<LogicalPlan> {
-    let LogicalPlan::Projection(mut select) = rows else { return Ok(rows) };
-    let mut has_changed = false;
-    for (mut value, column) in select.expr.iter_mut().zip(columns) {
-        if let Expr::Alias(alias) = value {
-            value = &mut *alias.expr;
-        }
-        if let Expr::Placeholder(open) = value {
-            open.field = Some(Field::new("", column.data_type().clone(), true).into());
-            has_changed = true;
-        }
-    }
-    if has_changed {
-        select = Projection::try_new(select.expr, select.input)?;
-    }
-    Ok(LogicalPlan::Projection(select))
 }
 
 fn of_cells(

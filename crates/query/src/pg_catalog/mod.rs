@@ -8,6 +8,7 @@
 
 mod absences;
 mod functions;
+mod library;
 mod parameters;
 mod spellings;
 mod tables;
@@ -16,9 +17,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_dialect::passes::statement_to_plan;
-use apiary_dialect::session::{CATALOG, PG_CATALOG};
+use apiary_dialect::session::PG_CATALOG;
 use apiary_dialect::time_zone::TimeZone;
-use apiary_dialect::workarounds::Microseconds;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::{Account, User};
 use apiary_exec::wire::{Columns, Held};
@@ -26,26 +26,19 @@ use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Source, Statement, Write};
 use apiary_table::{Tables, Transaction};
-use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
-use datafusion::execution::SessionStateBuilder;
-use datafusion::logical_expr::planner::TypePlanner;
-use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement as Tree;
-use datafusion::sql::sqlparser::ast::DataType as SqlType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
-use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
-use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
-use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use serde::{Deserialize, Serialize};
 
 use self::parameters::Types;
-use self::tables::{Database, PgCatalog};
+use self::tables::Database;
 use crate::engine::Engine;
 use crate::query::Query;
 use crate::request::Answer;
@@ -154,15 +147,12 @@ impl Inspector {
         about: Option<Inspection>,
         seen: &TablesSeen,
     ) -> Result<Types> {
-        let mut fields = Vec::new();
-        if about.is_none() && sql.to_ascii_lowercase().contains("conflict") {
-            let of_clause = self.describe(&sql, None, Aspect::ConflictParameters, seen).await?;
-            fields.extend_from_slice(of_clause.fields());
-        }
-        fields.extend_from_slice(
-            self.describe(&sql, about, Aspect::Parameters, seen).await?.fields(),
-        );
-        Ok(fields.iter().map(|it| (it.name().clone(), it.data_type().clone())).collect())
+        let described = self.describe(&sql, about, Aspect::Parameters, seen).await?;
+        Ok(described
+            .fields()
+            .iter()
+            .map(|it| (it.name().clone(), it.data_type().clone()))
+            .collect())
     }
 
     fn client(&self) -> Client {
@@ -210,19 +200,21 @@ impl Inspector {
         seen: &TablesSeen,
         permit: &Permit,
     ) -> Result<(Question, Catalog)> {
+        let (mut is_update, mut clauses) = (false, Vec::new());
         let (source, about) = match inspection {
             Some(inspection) => (permit.call(ParseInspection(sql.into())).await?, Some(inspection)),
             None => match permit.parse(sql).await? {
-                Statement::Write(Write::Insert {
-                    on_conflict: Some(sql::OnConflict { update: Some(source), .. }),
-                    ..
-                }) if matches!(aspect, Aspect::ConflictParameters) => (*source, None),
+                Statement::Write(Write::Insert { source, on_conflict, .. }) => {
+                    clauses.extend(on_conflict.and_then(|it| Some((it.update?.tree, true))));
+                    (source, None)
+                }
+                Statement::Write(Write::Update { source, .. }) => {
+                    is_update = true;
+                    (source, None)
+                }
                 Statement::Query(source)
                 | Statement::Write(
-                    Write::Insert { source, .. }
-                    | Write::Delete { source, .. }
-                    | Write::Update { source, .. }
-                    | Write::CreateAs(sql::CreateAs { source, .. }),
+                    Write::Delete { source, .. } | Write::CreateAs(sql::CreateAs { source, .. }),
                 ) => (source, None),
                 _ => return Err(Error::unsupported("this statement can have no parameters")),
             },
@@ -240,8 +232,14 @@ impl Inspector {
         permit.write_out_views(sql, &source, &catalog).await?;
         let zone = about.as_ref().and_then(|it| TimeZone::parse(it.settings.get("TimeZone")?));
         let session = Session::with(&catalog, zone.unwrap_or_default(), permit.client()).await?;
-        let returning = source.returning.filter(|_| matches!(aspect, Aspect::Columns));
-        Ok((Question { session, tree: returning.unwrap_or(source.tree), about }, catalog))
+        let parts = match (aspect, source.returning) {
+            (Aspect::Columns, returning) => vec![(returning.unwrap_or(source.tree), false)],
+            (Aspect::Parameters, returning) => {
+                clauses.extend(returning.map(|it| (it, false)));
+                [(source.tree, is_update)].into_iter().chain(clauses).collect()
+            }
+        };
+        Ok((Question { session, parts, about }, catalog))
     }
 }
 
@@ -284,16 +282,18 @@ fn reads_a_table() -> Error {
 #[derive(Serialize, Deserialize)]
 struct Question {
     session: Session,
-    tree: Held<Tree>,
+    /// Its `ON CONFLICT` and its `RETURNING` are planned apart. Each part comes with whether it stands for an `UPDATE`.
+    parts: Vec<(Held<Tree>, bool)>,
     /// Set if it is about Postgres itself.
     about: Option<Inspection>,
 }
 
 impl Question {
-    async fn open(mut self, cx: &Context) -> Result<(SessionState, Tree)> {
-        let tree = self.tree.take()?;
+    async fn open(mut self, cx: &Context) -> Result<(SessionState, Vec<(Tree, bool)>)> {
+        let parts = self.parts.into_iter().map(|(tree, is_update)| Ok((tree.take()?, is_update)));
+        let parts = parts.collect::<Result<_>>()?;
         let Some(inspection) = self.about else {
-            return Ok((self.session.open(cx)?, tree));
+            return Ok((self.session.open(cx)?, parts));
         };
         let (listed, state) = (self.session.tables.take_listed()?, self.session.open(cx)?);
         let public = state.schema_for_ref(TableReference::bare(""))?;
@@ -302,9 +302,9 @@ impl Question {
             for relation in &database.relations {
                 public.register_table(relation.name().to_owned(), relation.table.clone())?;
             }
-            with_pg_catalog(state, Arc::new(database))
+            Ok(library::with_pg_catalog(state, Arc::new(database))?)
         };
-        Ok((cx.run(open).await?, tree))
+        Ok((cx.run(open).await?, parts))
     }
 }
 
@@ -316,7 +316,8 @@ impl Call for Inspect {
     type Reply = (Columns, Piece);
 
     async fn run(self, cx: Context) -> Result<Self::Reply> {
-        let ((state, tree), resources) = (self.0.open(&cx).await?, cx.resources());
+        let ((state, mut parts), resources) = (self.0.open(&cx).await?, cx.resources());
+        let (tree, _) = parts.remove(0);
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs: None, facts: Arc::default(), keeper: None };
         let query =
@@ -338,65 +339,30 @@ enum Aspect {
     Columns,
     /// Each is given as a column with the placeholder's name.
     Parameters,
-    /// The parameters of an `ON CONFLICT DO UPDATE`, which is planned apart from its `INSERT`.
-    ConflictParameters,
 }
 
 impl Call for Describe {
     type Reply = Columns;
 
     async fn run(self, cx: Context) -> Result<Columns> {
-        let (state, mut tree) = self.question.open(&cx).await?;
+        let (state, mut parts) = self.question.open(&cx).await?;
         let describe = async move {
-            let known = parameters::prepare(&state, &mut tree);
-            let plan = statement_to_plan(&state, tree).await?;
-            sql::check_expansion(&plan)?;
             Ok(Columns(match self.aspect {
                 Aspect::Columns => {
+                    let plan = statement_to_plan(&state, parts.remove(0).0).await?;
+                    sql::check_expansion(&plan)?;
                     let options = state.config_options();
                     let plan = state.analyzer().execute_and_check(plan, options, |_, _| {})?;
                     Arc::clone(plan.schema().inner())
                 }
-                Aspect::Parameters | Aspect::ConflictParameters => {
-                    let types = parameters::types(&plan, known)?.into_iter();
+                Aspect::Parameters => {
+                    let types = parameters::types(&state, parts).await?.into_iter();
                     let fields = types.map(|(name, data_type)| Field::new(name, data_type, true));
                     Arc::new(Schema::new(Vec::from_iter(fields)))
                 }
             }))
         };
         cx.run(describe).await
-    }
-}
-
-fn with_pg_catalog(state: SessionState, database: Arc<Database>) -> Result<SessionState> {
-    let start = state.execution_props().clone();
-    let context = SessionContext::new_with_state(state);
-    // This is the only way to the library's functions and tables.
-    setup_pg_catalog(&context, CATALOG, EmptyContextProvider).map_err(|error| *error)?;
-    let catalog = context.catalog(CATALOG).expect("every session has it");
-    let library = catalog.schema(PG_CATALOG).expect("it has just been made");
-    catalog
-        .register_schema(PG_CATALOG, Arc::new(PgCatalog { database: database.clone(), library }))?;
-    // The library has put its own planner of types in the place of ours.
-    let state = SessionStateBuilder::new_from_existing(context.state());
-    let context =
-        SessionContext::new_with_state(state.with_type_planner(Arc::new(BothTypes)).build());
-    functions::register(&context, database);
-    let mut state = context.state();
-    *state.execution_props_mut() = start;
-    Ok(state)
-}
-
-/// Apiary's types, and Postgres's `regclass` and its like.
-#[derive(Debug)]
-struct BothTypes;
-
-impl TypePlanner for BothTypes {
-    fn plan_type_field(&self, sql_type: &SqlType) -> datafusion::common::Result<Option<FieldRef>> {
-        match Microseconds.plan_type_field(sql_type)? {
-            None => PgOidTypePlanner.plan_type_field(sql_type),
-            ours => Ok(ours),
-        }
     }
 }
 

@@ -1,39 +1,37 @@
 //! The types of the parameters that a client leaves to the server.
 //!
-//! The planner gives a placeholder the type of what it meets. It gives none to an argument of a
-//! function, and refuses one where it needs a constant. So the statement is first [changed](prepare)
-//! into one that shows those types. That one is planned, but never run.
+//! A placeholder [takes the type of what it meets](apiary_dialect::parameters). But the planner needs the
+//! type of a function's argument beforehand, and refuses a placeholder where it needs a constant. So the
+//! statement is first changed into one that shows those types. That one is planned, but never run.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use apiary_dialect::functions::time::{instant, wall_clock};
+use apiary_dialect::parameters::{ITEM, KEY, Parameters};
+use apiary_dialect::passes::type_parameters;
+use apiary_dialect::time_series::synonyms::written_out;
 use apiary_dialect::walk::{VisitMut, visit_expressions};
 use apiary_dialect::workarounds::{cast_as, offsets_of};
 use apiary_exec::error::Result;
-use arrow::datatypes::DataType::{self, Boolean, Float64, Int64, Interval, Timestamp};
+use arrow::datatypes::DataType::{self, Boolean, Float64, Int32, Int64, Interval, Timestamp};
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, cast};
+use datafusion::logical_expr::ExprSchemable;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, TableFactor,
-    TimezoneInfo, UnaryOperator, Value, VisitorMut, WindowFrameUnits, WindowSpec, WindowType,
+    self, BinaryOperator, ExactNumberInfo, FunctionArg, FunctionArgExpr, FunctionArguments,
+    TableFactor, TimezoneInfo, UnaryOperator, Value, VisitorMut, WindowFrameUnits, WindowSpec,
+    WindowType,
 };
 
 /// By the name of the placeholder, such as `$1`.
 pub(super) type Types = HashMap<String, DataType>;
 
-/// A placeholder whose name ends so is compared with an item of the array that it stands for,
-const ITEM: &str = " item";
-/// or with the key of the `RANGE` whose offset it is.
-const KEY: &str = " key";
-
 /// Changes `tree`, and returns the types of the placeholders that it has taken out.
-pub(super) fn prepare(state: &SessionState, tree: &mut Tree) -> Types {
+fn prepare(state: &SessionState, tree: &mut Tree) -> Types {
     let mut preparer = Preparer { state, known: Types::new() };
     if let Tree::Statement(statement) = tree {
         let ControlFlow::Continue(()) = statement.visit(&mut preparer);
@@ -41,59 +39,48 @@ pub(super) fn prepare(state: &SessionState, tree: &mut Tree) -> Types {
     preparer.known
 }
 
-/// Adds to the `known` types those that `plan` shows.
-pub(super) fn types(plan: &LogicalPlan, known: Types) -> Result<Types> {
-    // Where a double is taken so is any number, and a `BIGINT` that it meets elsewhere must not be rounded.
-    let (guessed, mut types): (Types, Types) = known.into_iter().partition(|it| it.1 == Float64);
-    let mut note = |expr: &Expr| {
-        let (placeholder, field) = match expr {
-            Expr::Cast(Cast { expr, field }) => (&**expr, Some(field)),
-            expr => (expr, None),
-        };
-        if let Expr::Placeholder(placeholder) = placeholder
-            && let Some(field) = field.or(placeholder.field.as_ref())
-            && !field.data_type().is_null()
-        {
-            let met = field.data_type().clone();
-            let (name, role) =
-                placeholder.id.split_at(placeholder.id.find(' ').unwrap_or(placeholder.id.len()));
-            types.entry(name.to_owned()).or_insert(match role {
-                ITEM => DataType::new_list(met, true),
-                KEY if met.is_temporal() => Interval(MonthDayNano),
-                _ => met,
-            });
-        }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|expr| match node {
-            LogicalPlan::Limit(_) => cast(expr.clone(), Int64).apply(&mut note),
-            _ => expr.apply(&mut note),
-        })
-    })?;
-    Ok(guessed.into_iter().chain(types).collect())
+/// The types that the `parts` of one statement give, in turn. Each comes with whether it stands for an `UPDATE`.
+pub(super) async fn types(state: &SessionState, parts: Vec<(Tree, bool)>) -> Result<Types> {
+    let (mut parameters, mut taken_out) = (Parameters::default(), Types::new());
+    for (mut tree, is_update) in parts {
+        taken_out.extend(prepare(state, &mut tree));
+        type_parameters(state, (tree, is_update), &mut parameters).await?;
+    }
+    Ok(taken_out.into_iter().chain(parameters.into_types()).collect())
 }
 
-/// The type of the argument at `position`, if `function` takes only one kind there.
-fn argument_type(function: &str, position: usize, arguments: usize) -> Option<DataType> {
+/// The type of the argument at `position`, if `function` takes only one kind of constant there.
+fn constant_type(function: &str, position: usize, arguments: usize) -> Option<DataType> {
     Some(match (function, position) {
         ("time_bucket" | "time_bucket_gapfill" | "date_bin" | "date_bin_gapfill", 0) => {
             Interval(MonthDayNano)
         }
-        ("date_bin" | "date_bin_gapfill", 2) | ("time_bucket_gapfill", 3..) => instant(),
-        ("time_bucket_gapfill", 2) if arguments == 4 => instant(),
-        ("ntile" | "chr" | "pg_advisory_xact_lock", 0)
+        ("pg_advisory_xact_lock", 0) => Int64,
+        ("ntile" | "chr", 0)
         | ("round" | "trunc" | "lag" | "lead" | "nth_value", 1)
         | ("left" | "right" | "repeat" | "lpad" | "rpad", 1)
         | ("split_part", 2)
         | ("width_bucket", 3)
-        | ("make_date", _) => Int64,
+        | ("make_date", _) => Int32,
         ("percentile_cont" | "percentile_disc", _) if position + 1 == arguments => Float64,
-        ("to_timestamp", _) if arguments == 1 => Float64,
-        ("abs" | "ceil" | "floor" | "round" | "trunc" | "sqrt" | "exp" | "ln" | "log", _)
-        | ("power" | "pow" | "width_bucket", _) => Float64,
         _ => return None,
     })
+}
+
+/// The type of a parameter that is given to `function`, if that takes any number.
+fn number_type(function: &str, arguments: usize) -> Option<ast::DataType> {
+    match (function, arguments) {
+        ("round" | "trunc" | "log", 2) => {
+            Some(ast::DataType::Decimal(ExactNumberInfo::PrecisionAndScale(20, 10)))
+        }
+        ("to_timestamp", 1)
+        | ("abs" | "ceil" | "floor" | "round" | "trunc" | "sqrt" | "cbrt", _)
+        | ("exp" | "ln" | "log" | "log10" | "power" | "pow" | "width_bucket", _)
+        | ("sin" | "cos" | "tan" | "asin" | "acos" | "atan" | "atan2" | "radians" | "degrees", _) => {
+            Some(ast::DataType::DoublePrecision)
+        }
+        _ => None,
+    }
 }
 
 struct Preparer<'a> {
@@ -106,7 +93,7 @@ impl Preparer<'_> {
     fn settle(&mut self, place: &mut ast::Expr, data_type: DataType) {
         let Some(name) = placeholder(place) else { return };
         *place = match data_type {
-            Int64 | Float64 => one(),
+            Int32 | Int64 | Float64 => one(),
             Boolean => ast::Expr::value(Value::Boolean(true)),
             _ => ast::Expr::value(Value::Null),
         };
@@ -117,8 +104,19 @@ impl Preparer<'_> {
         let mut arguments = values(arguments);
         let count = arguments.len();
         for (position, argument) in arguments.iter_mut().enumerate() {
-            if let Some(data_type) = argument_type(name, position, count) {
+            if let Some(data_type) = constant_type(name, position, count) {
                 self.settle(argument, data_type);
+            } else if let Some(data_type) = number_type(name, count) {
+                cast_if_open(argument, data_type);
+            }
+        }
+        // An origin, a start and a finish are of the same type as the time.
+        if let ("date_bin" | "date_bin_gapfill", [_, time, others @ ..])
+        | ("time_bucket_gapfill", [_, time, others @ ..]) = (name, &mut arguments[..])
+        {
+            let zones = usize::from(name == "time_bucket_gapfill" && count != 4);
+            for other in others.iter_mut().skip(zones).filter(|it| placeholder(it).is_some()) {
+                **other = written_out("coalesce($1, $2)", &[other, time]).expect("it is valid");
             }
         }
         // This is how a cast is written within a table function.
@@ -207,12 +205,19 @@ impl VisitorMut for Preparer<'_> {
                 if let Some(WindowType::WindowSpec(window)) = &mut call.over {
                     self.window(window);
                 }
+                // It is planned as `extract` is, which gives a `numeric`.
+                if call.name.to_string().eq_ignore_ascii_case("date_part") {
+                    *expr = cast_as(expr.clone(), ast::DataType::DoublePrecision);
+                }
+            }
+            ast::Expr::Floor { expr, .. } | ast::Expr::Ceil { expr, .. } => {
+                cast_if_open(expr, ast::DataType::DoublePrecision)
             }
             // By itself after `substring`, a parameter is a pattern, as in Postgres.
             ast::Expr::Substring { substring_from, substring_for, shorthand, .. } => {
                 if *shorthand || substring_for.is_some() {
                     let counts = substring_from.iter_mut().chain(substring_for);
-                    counts.for_each(|it| self.settle(it, Int64));
+                    counts.for_each(|it| self.settle(it, Int32));
                 } else if let Some(pattern) = substring_from {
                     self.settle(pattern, DataType::Utf8);
                 }
@@ -238,6 +243,12 @@ fn values(arguments: &mut [FunctionArg]) -> Vec<&mut ast::Expr> {
         _ => None,
     };
     arguments.iter_mut().filter_map(value).collect()
+}
+
+fn cast_if_open(place: &mut ast::Expr, to: ast::DataType) {
+    if placeholder(place).is_some() {
+        *place = cast_as(place.clone(), to);
+    }
 }
 
 fn placeholder(expr: &ast::Expr) -> Option<String> {

@@ -245,15 +245,15 @@ typed! {
         "count(*) OVER (ORDER BY k ROWS $1 PRECEDING)", DataType::Int64,
     a_parameter_may_be_a_percentile:
         "percentile_cont($1) WITHIN GROUP (ORDER BY x)", DataType::Float64,
-    a_parameter_that_meets_an_integer_keeps_its_digits: "k = $1 AND sqrt($1) > 0", DataType::Int64,
+    a_parameter_that_meets_an_integer_keeps_its_digits: "CAST(k AS BIGINT) = $1 AND sqrt($1) > 0", DataType::Int64,
     a_parameter_may_be_an_array_of_numbers: "k = ANY($1)", DataType::List(_),
     a_parameter_may_be_an_array_that_a_time_is_not_in: "ts <> ALL($1)", DataType::List(_),
     a_parameter_may_be_the_range_of_a_frame_of_times:
         "count(*) OVER (ORDER BY ts::date RANGE $1 PRECEDING)", DataType::Interval(_),
     a_parameter_may_be_the_range_of_a_frame_of_numbers:
-        "count(*) OVER (ORDER BY x RANGE BETWEEN $1 PRECEDING AND $1 FOLLOWING)", DataType::Float64,
+        "count(*) OVER (ORDER BY CAST(x AS DOUBLE) RANGE BETWEEN $1 PRECEDING AND $1 FOLLOWING)", DataType::Float64,
     a_parameter_may_be_in_the_formula_of_an_offset:
-        "count(*) OVER (ORDER BY k ROWS $1 - 1 PRECEDING)", DataType::Int64,
+        "count(*) OVER (ORDER BY k ROWS $1 - 1 PRECEDING)", DataType::Int32,
     a_parameter_may_be_a_result_of_a_case: "CASE WHEN k = 1 THEN $1 ELSE k > 2 END", DataType::Boolean,
     a_parameter_may_be_the_end_of_a_series:
         "(SELECT count(*) FROM generate_series(1, $1))", DataType::Int64,

@@ -35,6 +35,7 @@ stories![
     columns_are_changed,
     rows_are_updated,
     writes_return_their_rows,
+    writes_name_other_tables,
     one_row_for_each_key,
     a_value_is_stored_as_it_was_sent,
     absurd_timestamps,

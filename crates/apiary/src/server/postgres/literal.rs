@@ -38,7 +38,9 @@ pub(super) fn literal(kind: &Type, sent: Option<&[u8]>, is_binary: bool) -> Resu
 /// of a bucket cannot be NULL.
 pub(super) fn specimen(kind: &Type) -> String {
     match (kind.kind(), sql_type(kind)) {
-        (_, Some(name @ ("BIGINT" | "DOUBLE PRECISION" | "DECIMAL"))) => {
+        // As it will be written, since a quotient of a sum of `BIGINT`s has another type.
+        (_, Some("BIGINT")) => "(1)".to_owned(),
+        (_, Some(name @ ("DOUBLE PRECISION" | "DECIMAL"))) => {
             format!("CAST(1 AS {name})")
         }
         (_, Some("INTERVAL")) => "CAST('1 day' AS INTERVAL)".to_owned(),

@@ -53,7 +53,7 @@ use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{Select, Statement, VisitorMut};
 
 pub use self::casts::PlanNamedCasts;
-use super::{as_cast, outer_names, using};
+use super::{ambiguous_names, as_cast, outer_names, using};
 use crate::walk::VisitMut;
 
 pub(crate) async fn plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
@@ -67,14 +67,14 @@ async fn plan_renamed(state: &SessionState, mut tree: Tree) -> Result<LogicalPla
     let steps = [outputs::rename, name_parts];
     for (at, rename) in steps.into_iter().enumerate() {
         if !misleading[at..].contains(&true) {
-            match attempt_twice(state, &tree).await {
+            match attempt_strictly(state, &tree).await {
                 Err(error) if error.iter().any(is_clash) => {}
                 outcome => return outcome,
             }
         }
         rename(state, statement_of(&mut tree).expect("it had one"));
     }
-    casts::forget_names(attempt_twice(state, &tree).await?)
+    casts::forget_names(attempt_strictly(state, &tree).await?)
 }
 
 fn name_parts(_: &SessionState, statement: &mut Statement) {
@@ -93,6 +93,21 @@ impl VisitorMut for Selects {
         using::mark_joins(select, true);
         ControlFlow::Continue(())
     }
+}
+
+/// Also refuses [ambiguous names](ambiguous_names).
+async fn attempt_strictly(state: &SessionState, tree: &Tree) -> Result<LogicalPlan> {
+    let plan = attempt_twice(state, tree).await?;
+    let suspects = ambiguous_names::suspects(&plan)?;
+    if !suspects.is_empty() {
+        let mut marked = tree.clone();
+        statement_of(&mut marked).into_iter().for_each(|it| ambiguous_names::mark(it, &suspects));
+        // A mark cannot stand everywhere that a name can.
+        if let Ok(marked) = attempt_twice(state, &marked).await {
+            ambiguous_names::check_marked(&marked)?;
+        }
+    }
+    Ok(plan)
 }
 
 /// The second time only if a table has been [taken for a column](outer_names).
