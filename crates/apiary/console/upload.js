@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { count, element, heading, show } from "./dom.js";
+import { fingerprint } from "./fingerprint.js";
 
 const MOST_MIB = 64;
 

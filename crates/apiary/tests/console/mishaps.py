@@ -28,7 +28,8 @@ class Mishaps(console.Console):
         """The first such request that `action` causes, which has not left the browser."""
         routes = []
         self.page.route(pattern, lambda route: routes.append(route), times=1)
-        action()
+        with self.page.expect_request(pattern):
+            action()
         while not routes:
             self.page.wait_for_timeout(20)
         return routes[0]
