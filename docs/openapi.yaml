@@ -171,6 +171,7 @@ paths:
         - {name: zone, in: query, description: "For CSV. The zone of times that have no offset.", schema: {type: string}}
         - {name: repeated-hour, in: query, description: "For CSV. `earlier` or `later`.", schema: {type: string}}
         - {name: date-format, in: query, description: "For CSV. A pattern of strftime.", schema: {type: string}}
+        - {name: date-order, in: query, description: "For CSV. What comes first, `day` or `month`.", schema: {type: string}}
         - {name: epoch, in: query, description: "For CSV. `s`, `ms`, `us`, `ns` or `excel`.", schema: {type: string}}
         - {name: encoding, in: query, description: "For CSV. Such as `windows-1252`.", schema: {type: string}}
         - {name: skip, in: query, description: "For CSV. How many lines stand above the header.", schema: {type: string}}

@@ -27,6 +27,7 @@ mod views;
 pub mod worker;
 mod write;
 
+pub use apiary_dialect::functions::pattern::{Dated, Strftime};
 pub use apiary_dialect::functions::zone::{Showing, Zone};
 pub use apiary_dialect::session;
 pub use apiary_dialect::text::parse;

@@ -282,6 +282,8 @@ pub struct Definition {
     pub options: TableOptions,
     /// The columns that were declared `TIMESTAMPTZ`.
     with_time_zone: BTreeSet<String>,
+    /// The columns that were declared as a bare `NUMERIC`.
+    without_scale: BTreeSet<String>,
     tags: Option<Vec<String>>,
     pub(crate) older_rows: Option<OlderRows>,
     stored_schema: SchemaRef,
@@ -395,6 +397,11 @@ impl Definition {
     /// Whether `column` was declared `TIMESTAMPTZ`, as opposed to `TIMESTAMP` or another type.
     pub fn has_time_zone(&self, column: &str) -> bool {
         self.with_time_zone.contains(column)
+    }
+
+    /// Whether `column` was declared as a bare `NUMERIC`, to which no value may be rounded.
+    pub fn lacks_scale(&self, column: &str) -> bool {
+        self.without_scale.contains(column)
     }
 
     pub(crate) fn inherit(&mut self, what: Kept, inherited_retention: InheritedRetention) {
@@ -541,6 +548,8 @@ impl TryFrom<Metadata> for Definition {
         let declared = schema::from_delta(&metadata.schema_string)?;
         let with_time_zone = declared.fields().iter().filter(|it| schema::has_time_zone(it));
         let with_time_zone = with_time_zone.map(|it| it.name().clone()).collect();
+        let without_scale = declared.fields().iter().filter(|it| schema::lacks_scale(it));
+        let without_scale = without_scale.map(|it| it.name().clone()).collect();
         // Files and batches have the same schema however a column was declared.
         let unmarked = |it: &Arc<Field>| schema::declared_with_time_zone(Field::clone(it), false);
         let schema = Arc::new(Schema::new(Vec::from_iter(declared.fields().iter().map(unmarked))));
@@ -572,6 +581,7 @@ impl TryFrom<Metadata> for Definition {
             schema,
             options,
             with_time_zone,
+            without_scale,
             tags,
             older_rows: names.and_then(LineNames::older_rows),
             stored_schema,

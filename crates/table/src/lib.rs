@@ -15,6 +15,7 @@ mod compact_header;
 mod data_file;
 mod definition;
 mod delta;
+pub mod digits;
 mod error;
 mod idempotency;
 mod ledger;
@@ -48,7 +49,7 @@ pub use definition::{
     Alteration, ColumnChange, ColumnNames, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
     NANOS_COLUMN, TableOptions, check_columns, check_definition, is_banned_in_column_name,
 };
-pub use delta::schema::declared_with_time_zone;
+pub use delta::schema::{declared_with_time_zone, declared_without_scale, lacks_scale};
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};

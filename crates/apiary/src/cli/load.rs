@@ -311,8 +311,8 @@ impl Source {
     /// goes a batch at a time, which reports it.
     fn survey(&self, table: &SchemaRef, bulk_bytes: Option<usize>) -> Result<Survey> {
         let path = &self.input.path;
-        let hash =
-            split::content_hash(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let hash = split::content_hash(&self.input)
+            .with_context(|| format!("cannot read {}", path.display()))?;
         let file = (hash.as_deref().zip(bulk_bytes).filter(|_| self.is_large_parquet()))
             .and_then(|(hash, bytes)| BulkFile::open(path.clone(), hash, bytes).ok());
         Ok(Survey { is_bulk: file.is_some_and(|it| it.is_acceptable(table)), hash })
@@ -387,23 +387,25 @@ fn cut(
     bar: &ProgressBar,
     sender: &mpsc::Sender<(Batch, (u64, String))>,
 ) -> Result<()> {
-    let (Input { path, csv, .. }, part_bytes) = (&source.input, record.batch_bytes);
+    let (path, part_bytes) = (&source.input.path, record.batch_bytes);
     let unreadable = || format!("cannot read {}", path.display());
-    let parts = Unsent::after(record, &source.input, schema, bar).with_context(unreadable)?;
+    let input = split::settled(&source.input, schema).with_context(unreadable)?;
+    let parts = Unsent::after(record, &input, schema, bar).with_context(unreadable)?;
     let mut parts = parts.with_context(|| format!("{} has just changed", path.display()))?;
-    let mut is_closed = false;
+    let (mut is_first, mut is_closed) = (true, false);
     loop {
         let part = match parts.next().with_context(unreadable)? {
             Some(part) => part,
             None if is_closed => return Ok(()),
-            None => {
-                Part { format: Format::Ndjson, body: Bytes::new(), skipped: 0, repeated_bytes: 0 }
-            }
+            None => Part::new(Format::Ndjson, Bytes::new(), 0),
         };
         is_closed = part.body.len() < part_bytes;
-        check(&part, csv, schema).with_context(|| path.display().to_string())?;
-        let csv = if part.format == Format::Csv { csv.clone() } else { CsvOptions::default() };
-        let batch = Batch::new(part.format, &part.body)?.read_with(csv);
+        check(&part, schema).with_context(|| path.display().to_string())?;
+        if std::mem::take(&mut is_first) && part.title_lines > 0 {
+            let (name, lines) = (path.display(), count(part.title_lines, "line"));
+            bar.suspend(|| eprintln!("{name}: passing over {lines} above the header."));
+        }
+        let batch = Batch::new(part.format, &part.body)?.read_with(part.csv);
         if sender.blocking_send((batch, parts.passed())).is_err() {
             return Ok(());
         }
@@ -411,8 +413,8 @@ fn cut(
 }
 
 /// Decodes a part as a node will.
-fn check(part: &Part, csv: &CsvOptions, table: &SchemaRef) -> Result<(), decode::Error> {
-    part.decoder(csv, table)?.try_for_each(|batch| batch.map(drop)).map_err(|mut error| {
+fn check(part: &Part, table: &SchemaRef) -> Result<(), decode::Error> {
+    part.decoder(table)?.try_for_each(|batch| batch.map(drop)).map_err(|mut error| {
         if let decode::Error::Invalid(Flaw { position: Some(position), .. }) = &mut error {
             let (Position::Line(number) | Position::Row(number)) = position;
             *number += part.skipped;

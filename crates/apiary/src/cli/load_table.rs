@@ -9,14 +9,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use apiary_query::parse;
 use apiary_table::TableName;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::reader::StreamReader;
 use arrow::json::reader::infer_json_schema;
 use indicatif::ProgressBar;
 
 use super::client::Client;
 use super::split::{self, Input};
-use crate::formats::decode::{self, Format, Inference};
+use crate::formats::decode::{self, Format, Inference, Sample};
 use crate::formats::encode::{self, Encoder};
 
 /// About so much of all the files together decides the types, and at least so much of each.
@@ -78,10 +78,11 @@ pub(super) async fn create(
     }
     let sample_bytes = (SAMPLE_BYTES / inputs.len()).max(LEAST_SAMPLE_BYTES);
     let (mut fields, mut last_notation) = (Vec::new(), String::new());
+    let mut sample = Sample::new(how.series.iter().chain(&how.key));
     for input in inputs {
         let name = input.path.display();
         let Inference { columns, notation } =
-            infer(input, sample_bytes).context(name.to_string())?;
+            infer(input, sample_bytes, &mut sample).context(name.to_string())?;
         if notation != last_notation {
             println!("{name} is read as {notation}.");
         }
@@ -98,6 +99,7 @@ pub(super) async fn create(
         if field.data_type().is_null() {
             field.set_data_type(DataType::Utf8);
         }
+        field.set_data_type(sample.type_for(field.name(), field.data_type()));
         field.set_nullable(
             (field.is_nullable() || Some(at) != time) && !how.key.contains(field.name()),
         );
@@ -117,7 +119,7 @@ pub(super) async fn create(
     Ok(())
 }
 
-fn infer(input: &Input, sample_bytes: usize) -> Result<Inference> {
+fn infer(input: &Input, sample_bytes: usize, sample: &mut Sample) -> Result<Inference> {
     ensure!(
         input.path.is_file(),
         "a table cannot be made from a pipe, which can be read only once"
@@ -136,10 +138,11 @@ fn infer(input: &Input, sample_bytes: usize) -> Result<Inference> {
     input.open(&bar)?.take(sample_bytes as u64).read_to_end(&mut top)?;
     let is_whole = top.len() < sample_bytes;
     if input.format == Format::Csv {
-        return Ok(decode::infer(&top, is_whole, &input.csv)?);
+        return Ok(decode::infer(&top, is_whole, &input.csv, sample)?);
     }
     top.truncate(memchr::memrchr(b'\n', &top).filter(|_| !is_whole).unwrap_or(top.len()));
     let top = top.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&top);
+    decode::sample_json(top, sample);
     let (schema, _) =
         infer_json_schema(top, None).context("expected a JSON object on each line")?;
     let column = |field: &Arc<Field>| {
@@ -181,6 +184,7 @@ fn stored(name: &str, sent: &DataType) -> Result<Field> {
 
 /// Makes room in `fields` for one more file's `columns`.
 fn merge(fields: &mut Vec<Field>, columns: Vec<Field>) {
+    let widest = |places| DataType::Decimal128(DECIMAL128_MAX_PRECISION, places);
     for column in columns {
         let Some(known) = fields.iter_mut().find(|it| it.name() == column.name()) else {
             fields.push(column);
@@ -191,6 +195,14 @@ fn merge(fields: &mut Vec<Field>, columns: Vec<Field>) {
             // A column of a CSV file that has no values could be of any type.
             (DataType::Null, other) | (other, DataType::Null) => other.clone(),
             (one, other) if one.is_integer() && other.is_integer() => DataType::Int64,
+            (DataType::Decimal128(_, one), DataType::Decimal128(_, other)) => {
+                widest(*one.max(other))
+            }
+            (DataType::Decimal128(_, places), whole) | (whole, DataType::Decimal128(_, places))
+                if whole.is_integer() =>
+            {
+                widest(*places)
+            }
             (one, other) if one.is_numeric() && other.is_numeric() => DataType::Float64,
             (time, DataType::Date32) | (DataType::Date32, time) if time.is_temporal() => {
                 time.clone()
@@ -243,11 +255,12 @@ fn statement(
 
 /// Decodes the top of `input`, and returns its first rows as they will be stored.
 fn try_out(input: &Input, schema: &SchemaRef, sample_bytes: usize) -> Result<Option<String>> {
+    let input = &split::settled(input, schema)?;
     let Some(part) = split::parts(input, schema, sample_bytes, &ProgressBar::hidden())?.next()
     else {
         return Ok(None);
     };
-    let mut batches = part?.decoder(&input.csv, schema)?;
+    let mut batches = part?.decoder(schema)?;
     let Some(first) = batches.next().transpose()? else { return Ok(None) };
     batches.try_for_each(|batch| batch.map(drop))?;
     let shown = first.slice(0, first.num_rows().min(SHOWN_ROWS));

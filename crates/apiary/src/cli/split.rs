@@ -16,8 +16,8 @@ use indicatif::ProgressBar;
 
 use crate::formats::decode::child::open_parquet;
 use crate::formats::decode::{
-    self, CsvOptions, Decoder, Flaw, Format, HEADER_SEARCH_BYTES, Header, Limits, MAX_BODY_BYTES,
-    Syntax,
+    self, CsvOptions, Decoder, Evidence, Flaw, Format, HEADER_SEARCH_BYTES, Header, Limits,
+    MAX_BODY_BYTES, Syntax,
 };
 use crate::formats::encode::{self, Encoder};
 
@@ -35,6 +35,11 @@ pub(super) struct Input {
 }
 
 impl Input {
+    /// Whether it can be read only once.
+    pub(super) fn is_pipe(&self) -> bool {
+        self.path == Path::new("-") || !self.path.is_file()
+    }
+
     /// Its contents, decompressed and in UTF-8. `bar` is advanced by the bytes read.
     pub(super) fn open(&self, bar: &ProgressBar) -> Result<Box<dyn Read>> {
         let bytes = open(&self.path, bar)?;
@@ -51,26 +56,38 @@ impl Input {
 pub(super) struct Part {
     pub(super) format: Format,
     pub(super) body: Bytes,
+    /// How it is to be read, which the rest of its file has helped to settle.
+    pub(super) csv: CsvOptions,
     /// What to add to a line or row of the body to get that of the file.
     pub(super) skipped: u64,
     /// The body begins with so many bytes of the file's header, which an earlier part had too.
     pub(super) repeated_bytes: usize,
+    /// How many of its lines stand above the header.
+    pub(super) title_lines: u64,
 }
 
 impl Part {
+    /// One that is not of CSV.
+    pub(super) fn new(format: Format, body: Bytes, skipped: u64) -> Part {
+        Part {
+            format,
+            body,
+            csv: CsvOptions::default(),
+            skipped,
+            repeated_bytes: 0,
+            title_lines: 0,
+        }
+    }
+
     /// The body, without what an earlier part had too.
     pub(super) fn own_bytes(&self) -> &[u8] {
         &self.body[self.repeated_bytes..]
     }
 
     /// Starts to decode it as a node will.
-    pub(super) fn decoder(
-        &self,
-        csv: &CsvOptions,
-        table: &SchemaRef,
-    ) -> Result<Decoder, decode::Error> {
+    pub(super) fn decoder(&self, table: &SchemaRef) -> Result<Decoder, decode::Error> {
         let unlimited = Limits { working_bytes: usize::MAX, total_bytes: usize::MAX };
-        Decoder::with_options(self.format, csv, self.body.clone(), table.clone(), unlimited)
+        Decoder::with_options(self.format, &self.csv, self.body.clone(), table.clone(), unlimited)
     }
 }
 
@@ -131,13 +148,30 @@ pub(super) fn parts_cut_at(
     Ok(arrow_parts(schema, batches, part_bytes))
 }
 
+/// `file` with the options that its rows show, so that all its parts are read alike.
+/// Of a pipe that is learnt only as it is sent.
+pub(super) fn settled(file: &Input, table: &SchemaRef) -> Result<Input> {
+    if file.format != Format::Csv || file.is_pipe() {
+        return Ok(file.clone());
+    }
+    let mut text = Text::new(file.open(&ProgressBar::hidden())?, file, table, HEADER_SEARCH_BYTES)?;
+    let (header, mut evidence) = (text.header.clone(), text.evidence.take().expect("it is CSV"));
+    let first_line = 1 + text.syntax.expect("it is CSV").lines_in(&header);
+    while evidence.is_open()
+        && let Some(part) = text.next_part()?
+    {
+        evidence.gather(&part.body[header.len()..], first_line + part.skipped)?;
+    }
+    Ok(Input { csv: evidence.options(), ..file.clone() })
+}
+
 /// The hash of a file's contents once decompressed, or `None` for a pipe, which can be read only once.
-pub(super) fn content_hash(path: &Path) -> Result<Option<String>> {
-    if path == Path::new("-") || !path.is_file() {
+pub(super) fn content_hash(file: &Input) -> Result<Option<String>> {
+    if file.is_pipe() {
         return Ok(None);
     }
     let mut hasher = blake3::Hasher::new();
-    hasher.update_reader(open(path, &ProgressBar::hidden())?)?;
+    hasher.update_reader(open(&file.path, &ProgressBar::hidden())?)?;
     Ok(Some(hasher.finalize().to_string()))
 }
 
@@ -170,6 +204,9 @@ struct Text<R> {
     input: R,
     /// `None` for NDJSON.
     syntax: Option<Syntax>,
+    evidence: Option<Evidence>,
+    /// How many lines stand above the header.
+    title_lines: u64,
     encoding: Option<&'static encoding_rs::Encoding>,
     part_bytes: usize,
     /// A part is to end so many bytes on, unless this is 0.
@@ -186,14 +223,36 @@ struct Text<R> {
 impl<R: Read> Text<R> {
     fn new(mut input: R, file: &Input, table: &SchemaRef, part_bytes: usize) -> Result<Text<R>> {
         let (mut rest, mut header, mut syntax) = (Vec::new(), Vec::new(), None);
+        let (mut evidence, mut title_lines) = (None, 0);
         if file.format == Format::Csv {
             input.by_ref().take(HEADER_SEARCH_BYTES as u64).read_to_end(&mut rest)?;
             let found = Header::find(&rest, table, &file.csv)?;
             (header, syntax) = (rest[..found.end].to_vec(), Some(found.syntax));
+            title_lines = found.title_lines(&rest);
+            // This is as far as a pipe can be read ahead. Its last record may be cut.
+            let mut rows = &rest[found.end..];
+            if rest.len() == HEADER_SEARCH_BYTES {
+                rows =
+                    &rows[..rows.len() - found.syntax.records(rows).last().map_or(0, <[u8]>::len)];
+            }
+            let evidence = evidence.insert(Evidence::new(&rest, found, table, &file.csv)?);
+            evidence.gather(rows, 1 + found.syntax.lines_in(&header))?;
         }
         let encoding = file.csv.encoding()?;
         let (cut_bytes, is_first, lines) = (0, true, 0);
-        Ok(Text { input, syntax, encoding, part_bytes, cut_bytes, rest, header, is_first, lines })
+        Ok(Text {
+            input,
+            syntax,
+            evidence,
+            title_lines,
+            encoding,
+            part_bytes,
+            cut_bytes,
+            rest,
+            header,
+            is_first,
+            lines,
+        })
     }
 
     fn next_part(&mut self) -> Result<Option<Part>> {
@@ -225,11 +284,23 @@ impl<R: Read> Text<R> {
                 Flaw::not_in(encoding)
             );
         }
-        let (format, ending) =
-            self.syntax.map_or((Format::Ndjson, b'\n'), |it| (Format::Csv, it.ending));
-        let skipped = self.lines;
-        self.lines += memchr::memchr_iter(ending, &body[self.header.len()..]).count() as u64;
-        Ok(Some(Part { format, body: body.into(), skipped, repeated_bytes }))
+        let ((header, rows), skipped) = (body.split_at(self.header.len()), self.lines);
+        let Some(syntax) = self.syntax else {
+            self.lines += memchr::memchr_iter(b'\n', rows).count() as u64;
+            return Ok(Some(Part::new(Format::Ndjson, body.into(), skipped)));
+        };
+        self.lines += syntax.lines_in(rows);
+        let line = 1 + syntax.lines_in(header) + skipped;
+        let csv = self.evidence.as_mut().map(|it| it.options_for(rows, line)).transpose()?;
+        let (csv, title_lines) = (csv.unwrap_or_default(), self.title_lines);
+        Ok(Some(Part {
+            format: Format::Csv,
+            body: body.into(),
+            csv,
+            skipped,
+            repeated_bytes,
+            title_lines,
+        }))
     }
 
     /// Up to the end of the record that fills a part, if that has been read.
@@ -287,7 +358,7 @@ fn arrow_parts(
         if body.len() > MAX_BODY_BYTES {
             bail!("the rows from row {} on are too long to send", skipped + 1);
         }
-        Ok(Some(Part { format: Format::Arrow, body: body.into(), skipped, repeated_bytes: 0 }))
+        Ok(Some(Part::new(Format::Arrow, body.into(), skipped)))
     };
     Box::new(std::iter::from_fn(move || next_part().transpose()))
 }

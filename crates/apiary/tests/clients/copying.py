@@ -84,6 +84,15 @@ class Copy(Connected):
         stored = (NOON, datetime(2026, 7, 1, 14, tzinfo=UTC), Decimal("1.01"), True)
         self.assertEqual(self.db.execute("SELECT * FROM t").fetchall(), [stored])
 
+    def test_nothing_is_rounded_to_fit_a_bare_numeric(self) -> None:
+        self.db.execute("CREATE TABLE t (x NUMERIC)")
+        for kind in ("text", "binary"):
+            fit, unfit = (self.receive(f"COPY (SELECT {x}) TO STDOUT (FORMAT {kind})") for x in ("1.25", "0.123456789012"))
+            self.send(f"COPY t FROM STDIN (FORMAT {kind})", fit)
+            with self.assertRaisesRegex(psycopg.DataError, "fits DECIMAL"):
+                self.send(f"COPY t FROM STDIN (FORMAT {kind})", unfit)
+        self.assertEqual(sql("SELECT x FROM t"), [(1.25,)] * 2)
+
     def test_a_large_copy_is_one_version_or_nothing(self) -> None:
         self.db.execute("CREATE TABLE t (n INT NOT NULL, s VARCHAR)")
         good = b"".join(b"%d\tsome text\n" % n for n in range(100_000))

@@ -75,3 +75,21 @@ class Files(unittest.TestCase):
             self.loads(f"from_{kind}.{kind}", None, "--create")
             stored = sql(f"SELECT ts + INTERVAL '1 day', serial, n + 1, NOT ok FROM from_{kind}")
             self.assertEqual(stored, [("2026-07-02T00:00:00Z", "007", 2, False)])
+
+    def test_a_file_has_one_notation_however_it_is_cut_or_grows(self) -> None:
+        top, more = b"day\tlitres\n01/07/2026\t1.100\n13/07/2026\t999,5\n", b"01/08/2026\t1.234\n"
+        rows = [("2026-07-01", 1100), ("2026-07-13", 999.5), ("2026-08-01", 1234)]
+        for table, loads, flags in [("cut", [top + more], ["--batch-size=1"]), ("grows", [top, top + more], [])]:
+            sql(f"CREATE TABLE {table} (day DATE, litres DOUBLE)")
+            for contents in loads:
+                self.loads(f"{table}.tsv", contents, *flags)
+            self.assertEqual(sql(f"SELECT * FROM {table} ORDER BY day"), rows)
+
+    def test_long_identifiers_stay_apart_in_a_table_that_is_made_for_them(self) -> None:
+        rows = "".join(f'{{"sim": {89441000301234567800 + n}, "volts": 3.{n}}}\n' for n in range(10))
+        self.loads("modems.ndjson", rows.encode(), "--create", "--key=sim")
+        self.assertEqual(sql("SELECT count(*), max(sim)::text FROM modems"), [(10, "89441000301234567809")])
+
+    def test_the_lines_that_are_passed_over_are_counted(self) -> None:
+        contents = b"Shed 7\n\nday,n\n2026-07-01,1\n"
+        self.assertIn("passing over 2 lines", self.loads("titled.csv", contents, "--create"))

@@ -214,11 +214,7 @@ class EveryDoor(WithFiles):
             sql(f"CREATE TABLE copy_{kind} ({self.COLUMNS})")
             self.succeed("sql", "SELECT * FROM original", "--output", f"copy_{kind}.{kind}")
             self.succeed("load", f"copy_{kind}.{kind}")
-            wanted = read("original")
-            if kind == "csv":
-                # As docs/http.md says, an empty field is NULL even in quotes.
-                wanted = [{name: None if it in ("", b"") else it for name, it in row.items()} for row in wanted]
-            self.assertEqual(repr(read(f"copy_{kind}")), repr(wanted))
+            self.assertEqual(repr(read(f"copy_{kind}")), repr(read("original")))
 
     def test_a_number_in_a_line_keeps_its_digits_or_is_refused(self):
         sql("CREATE TABLE meters (time TIMESTAMP, light REAL, wet DOUBLE, n BIGINT, price DECIMAL(20, 2))")

@@ -1,5 +1,6 @@
 //! Reads values from text. Each function gives `None` for what it does not understand.
 
+pub use apiary_table::digits::{Excess, decimal};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{NaiveDate, NaiveTime, Utc};
@@ -31,7 +32,12 @@ pub fn timestamp_in(text: &str, session: Zone) -> Option<i64> {
     };
     let strict = string_to_datetime(&Utc, digits).ok().map(|it| it.timestamp_micros());
     let wall = strict.or_else(lenient)?;
-    let zone = match zone.as_bytes() {
+    zone_after(wall, zone, session)?.instant(wall)
+}
+
+/// What the offset or the name `zone` stands for, where it follows the time `wall`.
+pub fn zone_after(wall: i64, zone: &str, session: Zone) -> Option<Zone> {
+    Some(match zone.as_bytes() {
         [] => session,
         [b'+' | b'-', hhmm @ ..] if hhmm.len() == 4 && hhmm.iter().all(u8::is_ascii_digit) => {
             Zone::parse(&format!("{}:{}", &zone[..3], &zone[3..])).ok()?
@@ -45,13 +51,12 @@ pub fn timestamp_in(text: &str, session: Zone) -> Option<i64> {
             let is_its_own = |at: &i64| {
                 session.abbreviation_at(*at).is_some_and(|it| it.eq_ignore_ascii_case(zone))
             };
-            let near = [0, -1, 1, -182, 182].map(|days| wall + days * DAY_MICROS);
+            let near = [0, -1, 1, -182, 182].map(|days| wall.saturating_add(days * DAY_MICROS));
             let own = near.into_iter().find(is_its_own).and_then(|at| session.offset_at(at));
             let known = || zone_names::abbreviated(zone).or_else(|| Zone::parse(zone).ok());
             own.map(Zone::Fixed).or_else(known)?
         }
-    };
-    zone.instant(wall)
+    })
 }
 
 /// The date and the time of day with which `text` begins, and the offset or zone after them.
@@ -188,48 +193,6 @@ pub fn interval(text: &str) -> Option<IntervalMonthDayNano> {
             return Some(IntervalMonthDayNano::new(months, days, nanos));
         }
     }
-}
-
-/// What becomes of the digits of a number for which its type has no places.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Excess {
-    /// A half goes away from zero.
-    Round,
-    /// They must be zeros.
-    Refuse,
-}
-
-/// The number times ten to the power of `scale`, if that has at most `precision` digits.
-pub fn decimal(text: &str, precision: u8, scale: i8, excess: Excess) -> Option<i128> {
-    let (mantissa, exponent) = match text.split_once(['e', 'E']) {
-        Some((mantissa, exponent)) => (mantissa, exponent.parse::<i32>().ok()?),
-        None => (text, 0),
-    };
-    let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
-    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
-    if whole.is_empty() && fraction.is_empty() {
-        return None;
-    }
-
-    // Digits before this index make up the result.
-    let point = whole.len() as i64 + i64::from(exponent) + i64::from(scale);
-    let mut value = 0i128;
-    for (index, digit) in (0..).zip(whole.chars().chain(fraction.chars())) {
-        let digit = digit.to_digit(10)?;
-        if index < point {
-            value = value.checked_mul(10)?.checked_add(digit.into())?;
-        } else if digit != 0 && excess == Excess::Refuse {
-            return None;
-        } else if index == point && digit >= 5 {
-            value = value.checked_add(1)?;
-        }
-    }
-    let zeros_to_add = point - (whole.len() + fraction.len()) as i64;
-    if value != 0 && zeros_to_add > 0 {
-        value = value.checked_mul(10i128.checked_pow(zeros_to_add.try_into().ok()?)?)?;
-    }
-    let fits = value < 10i128.pow(precision.into());
-    fits.then_some(if mantissa.starts_with('-') { -value } else { value })
 }
 
 /// Bytes as Postgres reads them: `\x00ff`, or characters among which `\\` and `\377` are escapes.

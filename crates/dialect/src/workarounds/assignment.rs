@@ -20,6 +20,7 @@
 use std::sync::Arc;
 
 use apiary_exec::error::Error;
+use apiary_table::digits::Digits;
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, StringArray, new_null_array};
 use arrow::datatypes::DataType::{
     self, Boolean, Date32, Decimal128, Float32, Float64, Int64, Timestamp, Utf8,
@@ -41,6 +42,8 @@ use crate::text::parse::{self, Excess};
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Place {
     pub(super) column: FieldRef,
+    /// Whether it is a [bare `NUMERIC`](super::bare_numeric).
+    pub(super) lacks_scale: bool,
     /// Counted from 1, for a row of `VALUES`.
     pub(super) row: Option<usize>,
 }
@@ -80,8 +83,15 @@ impl Place {
     /// `fraction` says what becomes of text such as `2.7` in a column of integers.
     fn store(&self, values: &ArrayRef, fraction: Excess) -> Result<ArrayRef> {
         let to = self.column.data_type();
-        assigned(values, to, fraction).or_else(|error| {
-            let is_unfit = |row: &usize| assigned(&values.slice(*row, 1), to, fraction).is_err();
+        let assigned = |values: &ArrayRef| {
+            let stored = assigned(values, to, fraction)?;
+            if let (true, Decimal128(_, scale)) = (self.lacks_scale, to) {
+                check_places(values, *scale)?;
+            }
+            Ok(stored)
+        };
+        assigned(values).or_else(|error| {
+            let is_unfit = |row: &usize| assigned(&values.slice(*row, 1)).is_err();
             let Some(unfit) = (0..values.len()).find(is_unfit) else { return Err(error) };
             let row = self.row.map(|row| format!(" (row {row})")).unwrap_or_default();
             let why = Error::from(error);
@@ -138,6 +148,22 @@ fn assigned(values: &ArrayRef, to: &DataType, fraction: Excess) -> Result<ArrayR
         }
         _ => exec_err!("a value of type {from} is not of type {to}, and needs a CAST"),
     }
+}
+
+/// Fails if any of `values` needs more than `scale` places. As in Postgres, a `DOUBLE` has 15 digits.
+fn check_places(values: &ArrayRef, scale: i8) -> Result<()> {
+    let is_too_fine =
+        |text: &str| Digits::of(text.trim()).is_some_and(|it| it.places() > scale as u64);
+    let is_rounded = |text: &str| match (values.data_type(), text.parse::<f64>()) {
+        (Float64, Ok(double)) => is_too_fine(&format!("{double:.14e}")),
+        _ => is_too_fine(text),
+    };
+    if convert(values, &Utf8)?.as_string::<i32>().iter().flatten().any(is_rounded) {
+        return exec_err!(
+            "a bare NUMERIC has {scale} places (round the value, or declare a DECIMAL(p, s))"
+        );
+    }
+    Ok(())
 }
 
 /// The nearest floats. Arrow's own cast from a decimal can miss them by a bit.

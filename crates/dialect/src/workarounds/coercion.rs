@@ -51,7 +51,10 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
 use super::conversions::nearest_double;
-use super::{as_cast, bits, column_types, inner_nulls, multisets, operators, quotients, untyped};
+use super::{
+    as_cast, bare_numeric, bits, column_types, inner_nulls, multisets, operators, quotients,
+    untyped,
+};
 use crate::functions::time::{instant, is_utc, wall_clock};
 use crate::functions::{self, span};
 use crate::rewrite;
@@ -278,6 +281,9 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
             if field.name() == WRITTEN {
                 *field = Field::clone(field).with_name("").into();
+            } else if field.name() == bare_numeric::UNCHOSEN && field.data_type().is_decimal() {
+                *field = Field::new("", bare_numeric::type_for(value, schema), true).into();
+                return Ok(Transformed::yes(expr));
             }
             amend_cast(value, field.data_type(), schema)
         }

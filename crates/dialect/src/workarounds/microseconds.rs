@@ -20,7 +20,7 @@ use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::logical_expr::{Expr, lit};
 use datafusion::sql::sqlparser::ast::{DataType as SqlType, ExactNumberInfo, TimezoneInfo};
 
-use super::convert;
+use super::{bare_numeric, convert};
 use crate::functions::time::{instant, wall_clock};
 use crate::time_zone::WRITTEN;
 
@@ -38,7 +38,7 @@ impl TypePlanner for Microseconds {
             SqlType::Timestamp(None | Some(..=6), _) => wall_clock(),
             // DataFusion gives every `FLOAT` four bytes, however many bits are asked for.
             SqlType::Float(ExactNumberInfo::Precision(25..)) => DataType::Float64,
-            _ => return Ok(None),
+            _ => return Ok(bare_numeric::is(sql_type).then(|| bare_numeric::unchosen().into())),
         };
         Ok(Some(
             Field::new(if data_type.is_temporal() { WRITTEN } else { "" }, data_type, true).into(),

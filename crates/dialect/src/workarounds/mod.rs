@@ -10,6 +10,7 @@
 mod aggregate_orders;
 mod ambiguous_names;
 mod assignment;
+pub mod bare_numeric;
 mod bits;
 mod casts;
 mod coercion;

@@ -29,6 +29,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::assignment::Place;
+use super::bare_numeric::BareColumns;
 use crate::rewrite::is_subquery;
 use crate::time_zone::{Meaning, as_declared, for_columns};
 
@@ -93,7 +94,14 @@ impl Insertion {
     ) -> Result<LogicalPlan> {
         let (mut insert, columns) = self.plan_of_nulls(state, tree, &rows).await?;
         let Insertion { listed_width, written } = self;
-        let rows = match for_columns((rows, &meanings), (&*insert.target, &columns), state)? {
+        let rows = for_columns((rows, &meanings), (&*insert.target, &columns), state)?;
+        let bare = state.config().get_extension::<BareColumns>();
+        let place = |column: FieldRef| {
+            let lacks_scale = bare.as_ref().is_some_and(|it| it.0(&*insert.target, column.name()));
+            Place { column, lacks_scale, row: None }
+        };
+        let columns = Vec::from_iter(columns.into_iter().map(place));
+        let rows = match rows {
             LogicalPlan::Values(cells) if listed_width.is_some() => {
                 of_cells(cells, &written, &columns)
             }
@@ -188,10 +196,10 @@ fn digits(number: &ast::Expr) -> Option<String> {
 fn of_query(
     rows: LogicalPlan,
     written: &[Option<String>],
-    columns: &[FieldRef],
+    columns: &[Place],
 ) -> Result<LogicalPlan> {
     let assign = |(at, value): (usize, Expr)| {
-        let place = Place { column: Arc::clone(&columns[at]), row: None };
+        let place = columns[at].clone();
         Ok(place.assign(value, written.get(at).and_then(Option::as_deref))?.alias(name_of(at)))
     };
     let values = rows.schema().iter().map(Expr::from).enumerate().map(assign);
@@ -199,15 +207,11 @@ fn of_query(
     Ok(LogicalPlan::Projection(Projection::try_new(values, Arc::new(rows))?))
 }
 
-fn of_cells(
-    cells: Values,
-    written: &[Option<String>],
-    columns: &[FieldRef],
-) -> Result<LogicalPlan> {
+fn of_cells(cells: Values, written: &[Option<String>], columns: &[Place]) -> Result<LogicalPlan> {
     let mut rows = vec![Vec::new(); written.len() / columns.len()];
     for (at, (cell, written)) in cells.values.into_iter().flatten().zip(written).enumerate() {
-        let (row, column) = (at / columns.len(), Arc::clone(&columns[at % columns.len()]));
-        rows[row].push(Place { column, row: Some(row + 1) }.assign(cell, written.as_deref())?);
+        let (row, column) = (at / columns.len(), columns[at % columns.len()].clone());
+        rows[row].push(Place { row: Some(row + 1), ..column }.assign(cell, written.as_deref())?);
     }
 
     // DataFusion cannot run a subquery within VALUES.
@@ -223,10 +227,9 @@ fn of_cells(
     }
     if !constants.is_empty() {
         // NOT NULL is checked as the rows are written, where the column has its own name.
-        let fields = columns
-            .iter()
-            .enumerate()
-            .map(|(at, column)| column.as_ref().clone().with_name(name_of(at)).with_nullable(true));
+        let fields = columns.iter().enumerate().map(|(at, place)| {
+            place.column.as_ref().clone().with_name(name_of(at)).with_nullable(true)
+        });
         let schema = DFSchema::from_unqualified_fields(fields.collect(), Default::default())?;
         parts.push(Arc::new(LogicalPlan::Values(Values {
             schema: Arc::new(schema),

@@ -476,6 +476,7 @@ fn create_statement(snapshot: &Snapshot) -> String {
     let column = |field: &Field| {
         let sql_type = match snapshot.definition().has_time_zone(field.name()) {
             true => "TIMESTAMPTZ".into(),
+            false if snapshot.definition().lacks_scale(field.name()) => "NUMERIC".into(),
             false => sql_type(field.data_type()),
         };
         let constraint = if field.is_nullable() { "" } else { " NOT NULL" };

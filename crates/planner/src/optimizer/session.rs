@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use apiary_dialect::time_zone::Declarations;
+use apiary_dialect::workarounds::bare_numeric::BareColumns;
 use datafusion::execution::SessionStateBuilder;
 
 use super::series_order::{
@@ -18,7 +19,11 @@ pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let declarations = Declarations(|table, column| {
         Some(PinnedTable::of_source(table)?.snapshot.definition().has_time_zone(column))
     });
-    builder.config().as_mut().expect("the dialect sets it").set_extension(Arc::new(declarations));
+    let config = builder.config().as_mut().expect("the dialect sets it");
+    config.set_extension(Arc::new(declarations));
+    config.set_extension(Arc::new(BareColumns(|table, column| {
+        PinnedTable::of_source(table).is_some_and(|it| it.snapshot.definition().lacks_scale(column))
+    })));
     // The SQL that a materialized view stands for calls it by name.
     builder.aggregate_functions().get_or_insert_default().push(merged_m2());
     let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;

@@ -185,6 +185,9 @@ impl AlterTable {
                                 "a DATE can become a TIMESTAMP, at midnight in UTC",
                             ));
                         }
+                        _ if now.lacks_scale(name) != apiary_table::lacks_scale(&column) => {
+                            columns.push(ColumnChange::set_type(&column)?)
+                        }
                         (Some(old), _) if old == *new || old.is_string() && new.is_string() => {}
                         _ => columns.push(ColumnChange::set_type(&column)?),
                     }

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use apiary_dialect::workarounds::bare_numeric;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::wire::Held;
-use apiary_table::{TableName, check_length_of_time, declared_with_time_zone};
+use apiary_table::{
+    TableName, check_length_of_time, declared_with_time_zone, declared_without_scale,
+};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement as Tree;
@@ -80,12 +83,21 @@ impl CreateTable {
 impl Columns {
     /// SQL's type names mean what they do in DataFusion.
     pub async fn schema(self, state: SessionState) -> Result<Schema> {
-        let plan = state.statement_to_plan(Tree::Statement(self.0.take()?)).await?;
-        let declared = |field: &FieldRef| {
+        let statement = self.0.take()?;
+        let ast::Statement::CreateTable(create) = &*statement else {
+            unreachable!("it was made as one")
+        };
+        let are_bare =
+            Vec::from_iter(create.columns.iter().map(|it| bare_numeric::is(&it.data_type)));
+        let plan = state.statement_to_plan(Tree::Statement(statement)).await?;
+        let declared = |(field, is_bare): (&FieldRef, bool)| {
+            if is_bare {
+                return declared_without_scale(Field::clone(field));
+            }
             let has_time_zone = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
             declared_with_time_zone(Field::clone(field), has_time_zone)
         };
-        Ok(Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declared))))
+        Ok(Schema::new(Vec::from_iter(plan.schema().fields().iter().zip(are_bare).map(declared))))
     }
 }
 

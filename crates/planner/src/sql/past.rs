@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
+use apiary_dialect::text::parse;
 use apiary_dialect::walk::visit_relations;
 use apiary_exec::error::{Error, Result};
 use apiary_table::{AsOf, TableName, Version};
-use arrow::compute::kernels::cast_utils::string_to_datetime;
-use chrono::Utc;
+use chrono::DateTime;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
@@ -35,7 +35,9 @@ impl Past {
         let Some((table, when)) = name.split_once('@') else { return Ok(None) };
         let as_of = match when.strip_prefix('v') {
             Some(number) => number.parse().ok().map(|number| AsOf::Version(Version(number))),
-            None => string_to_datetime(&Utc, when).ok().map(AsOf::Time),
+            None => {
+                parse::timestamp(when).and_then(DateTime::from_timestamp_micros).map(AsOf::Time)
+            }
         };
         let invalid = || Error::invalid(format!("{when:?} is neither a version nor a time"));
         Ok(Some(Past::Rows(TableName::parse(table)?, as_of.ok_or_else(invalid)?)))

@@ -1,10 +1,10 @@
 //! `RESTORE [TABLE] name TO VERSION [AS OF] 7`, or `... TO TIMESTAMP [AS OF] '2026-06-01 12:00'`, as in Delta Lake.
 
+use apiary_dialect::text::parse;
 use apiary_dialect::workarounds::Grammar;
 use apiary_exec::error::{Error, Result};
 use apiary_table::{AsOf, Version};
-use arrow::compute::kernels::cast_utils::string_to_datetime;
-use chrono::Utc;
+use chrono::DateTime;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -29,7 +29,7 @@ pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<Option<Write>> {
             number.parse().ok().map(Version).map(AsOf::Version)
         }
         (Some(Keyword::TIMESTAMP), Token::SingleQuotedString(time)) => {
-            string_to_datetime(&Utc, &time).ok().map(AsOf::Time)
+            parse::timestamp(&time).and_then(DateTime::from_timestamp_micros).map(AsOf::Time)
         }
         _ => None,
     };

@@ -195,3 +195,10 @@ async fn with_queries_may_come_before_and_within_an_insert() {
     )
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn a_column_of_floats_keeps_its_digits_as_a_bare_numeric() {
+    let sql = "SELECT x::numeric > 0 FROM (VALUES (1e-12)) AS t(x)";
+    assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), ["true"], "a known issue");
+}

@@ -14,7 +14,7 @@ use uuid::Uuid;
 use super::{Definition, LINE_NAMES, PRIMARY_KEY, PROPERTY_PREFIX, TAGS, check_columns};
 use crate::delta::actions::Metadata;
 use crate::delta::schema;
-use crate::{Error, Result};
+use crate::{Error, Result, digits};
 
 /// A change that the table's files do not fit.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -75,7 +75,7 @@ impl Definition {
                 if let [new] = &schema::from_delta(alone)?.fields()[..]
                     && can_convert(old.data_type(), new.data_type()) =>
             {
-                fields[place] = old.with_data_type(new.data_type().clone()).into();
+                fields[place] = Field::clone(new).with_nullable(old.is_nullable()).into();
                 Some(name)
             }
             ColumnChange::SetType(..) => {
@@ -190,7 +190,7 @@ impl Conversion {
     }
 }
 
-/// Every value must come back when it is converted back. So none is rounded, and keys stay distinct.
+/// No value is rounded, so keys stay distinct.
 fn converted(values: &ArrayRef, column: &Field) -> Result<ArrayRef> {
     let (from, to) = (values.data_type(), column.data_type());
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
@@ -199,7 +199,11 @@ fn converted(values: &ArrayRef, column: &Field) -> Result<ArrayRef> {
             || (from, to) == (&DataType::Float32, &DataType::Float64)
             || cast_with_options(new, from, &strictly).is_ok_and(|back| *back == **values)
     };
-    cast_with_options(values, to, &strictly).ok().filter(is_exact).ok_or_else(|| {
+    let new = match from != to && to.is_numeric() && (from.is_decimal() || to.is_decimal()) {
+        true => digits::convert_exactly(values, to).ok(),
+        false => cast_with_options(values, to, &strictly).ok().filter(is_exact),
+    };
+    new.ok_or_else(|| {
         Error::InvalidRows(format!(
             "column {} has a value that the new type cannot hold exactly; nothing was changed",
             column.name()

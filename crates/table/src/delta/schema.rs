@@ -13,6 +13,19 @@ pub(crate) const PLACEHOLDER: &str = r#"{"type":"struct","fields":[{"name":"drop
 /// Delta has one type for `TIMESTAMP` and `TIMESTAMPTZ`. The metadata of a column of the second has this key.
 const WITH_TIME_ZONE: &str = "apiary.withTimeZone";
 
+/// The metadata of a decimal column has this key if nobody chose its scale.
+const WITHOUT_SCALE: &str = "apiary.withoutScale";
+
+/// `column`, marked as a bare `NUMERIC`. Postgres would keep every digit there, so nothing may be rounded to fit it.
+pub fn declared_without_scale(column: Field) -> Field {
+    column.with_metadata([(WITHOUT_SCALE.to_owned(), "true".to_owned())].into())
+}
+
+/// Whether `column` has been [so marked](declared_without_scale).
+pub fn lacks_scale(column: &Field) -> bool {
+    column.metadata().contains_key(WITHOUT_SCALE)
+}
+
 /// `column`, a timestamp, marked as declared `TIMESTAMPTZ`, or with `false` as `TIMESTAMP`.
 /// Both are stored alike, and an unmarked timestamp is a `TIMESTAMP`.
 pub fn declared_with_time_zone(column: Field, has_time_zone: bool) -> Field {
@@ -50,8 +63,9 @@ pub(crate) fn to_delta(schema: &Schema) -> Result<String> {
                  BIGINT, REAL, DOUBLE, DECIMAL (up to 38 digits), VARCHAR, BYTEA, DATE or TIMESTAMP"
             )));
         };
-        let mark = has_time_zone(field).then(|| (WITH_TIME_ZONE.to_owned(), "true".to_owned()));
-        let metadata = mark.into_iter().collect();
+        let mark = has_time_zone(field).then_some(WITH_TIME_ZONE);
+        let mark = mark.or(lacks_scale(field).then_some(WITHOUT_SCALE));
+        let metadata = mark.map(|it| (it.to_owned(), "true".to_owned())).into_iter().collect();
         Ok(Column { name, r#type, nullable: field.is_nullable(), metadata })
     };
     let fields = schema.fields().iter().map(|field| column(field)).collect::<Result<_>>()?;
@@ -62,6 +76,9 @@ pub(crate) fn from_delta(schema_string: &str) -> Result<Schema> {
     let invalid = Error::InvalidDefinition;
     let parsed: Struct = serde_json::from_str(schema_string).map_err(|e| invalid(e.to_string()))?;
     let field = |Column { name, r#type, nullable, metadata }| match data_type(&r#type) {
+        Some(data_type) if metadata.contains_key(WITHOUT_SCALE) => {
+            Ok(declared_without_scale(Field::new(name, data_type, nullable)))
+        }
         Some(data_type) => Ok(declared_with_time_zone(
             Field::new(name, data_type, nullable),
             metadata.contains_key(WITH_TIME_ZONE),

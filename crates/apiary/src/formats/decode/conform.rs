@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use apiary_table::digits;
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BooleanArray, RecordBatch, StringArray, UInt32Array,
     downcast_dictionary_array, new_null_array,
@@ -221,6 +222,8 @@ fn convert(sent: &dyn Array, is_text_view: bool, field: &Field) -> Result<ArrayR
         convert_times(&sent, to)?
     } else if is_plain_number(from) && is_plain_number(to) {
         convert_numbers(&sent, to)?
+    } else if from.is_numeric() {
+        digits::convert_exactly(&sent, to).map_err(|row| Misfit::at(row, &sent))?
     } else if from.is_null() || matches!(to, DataType::Utf8 | DataType::Binary) {
         cast(&sent, to)?
     } else {
@@ -307,7 +310,7 @@ fn convert_times(sent: &ArrayRef, to: &DataType) -> Result<ArrayRef, Misfit> {
     Ok(column)
 }
 
-/// For times in strings, and for decimals, whose digits are their meaning.
+/// For times in strings.
 fn convert_through_text(sent: &ArrayRef, field: &Field) -> Result<ArrayRef, Misfit> {
     let mut column = column::for_field(field);
     for (row, text) in cast(sent, &DataType::Utf8)?.as_string::<i32>().iter().enumerate() {

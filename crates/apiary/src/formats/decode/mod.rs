@@ -24,6 +24,7 @@ mod ipc;
 pub mod lines;
 mod ndjson;
 mod page_checksums;
+mod sample;
 mod scalar;
 #[cfg(test)]
 mod tests;
@@ -39,8 +40,10 @@ use bytes::Bytes;
 
 pub use self::copy::{BINARY_SIGNATURE, CopyDecoder, CopyFormat, CopyOptions, numeric_as_text};
 pub use self::csv::syntax::Syntax;
-pub use self::csv::{CsvOptions, HEADER_SEARCH_BYTES, Header, Inference, infer};
+pub use self::csv::{CsvOptions, Evidence, HEADER_SEARCH_BYTES, Header, Inference, infer};
 pub use self::inflate::Encoding;
+pub use self::ndjson::sample_json;
+pub use self::sample::Sample;
 use crate::media;
 
 /// The most that a body may hold, both as sent and once its `Content-Encoding` is undone.

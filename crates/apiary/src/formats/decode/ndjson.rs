@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 
 use super::column::{Rows, unfit};
-use super::{Error, Flaw, Position, Reader, excerpt, row_text};
+use super::{Error, Flaw, Position, Reader, Sample, excerpt, row_text};
 
 pub(super) struct Ndjson {
     body: Bytes,
@@ -45,6 +45,30 @@ impl Reader for Ndjson {
 }
 
 fn read_row(line: &[u8], rows: &mut Rows, order: &mut Vec<usize>) -> Result<(), Flaw> {
+    each_member(line, |nth, name, scanner| {
+        let column = find_column(rows.table(), name, order, nth)?;
+        store(scanner.value_of(name)?, column, rows)
+    })?;
+    rows.end_row()
+}
+
+/// Adds the numbers in these `lines` to `sample`. A bad line is left for the load to report.
+pub fn sample_json(lines: &[u8], sample: &mut Sample) {
+    for line in lines.split(|it| *it == b'\n') {
+        _ = each_member(line, |_, name, scanner| {
+            if let Value::Number(number) = scanner.value_of(name)? {
+                sample.add(name, number, None);
+            }
+            Ok(())
+        });
+    }
+}
+
+/// Gives `read` the place and the name of each member of an object, and has it take the value.
+fn each_member(
+    line: &[u8],
+    mut read: impl FnMut(usize, &str, &mut Scanner) -> Result<(), Flaw>,
+) -> Result<(), Flaw> {
     let mut scanner = Scanner { rest: row_text(line)? };
     scanner.expect('{', "a JSON object")?;
     let mut nth = 0;
@@ -53,16 +77,13 @@ fn read_row(line: &[u8], rows: &mut Rows, order: &mut Vec<usize>) -> Result<(), 
             scanner.expect(',', "',' or '}'")?;
         }
         let name = scanner.string("a column name in quotes")?;
-        let column = find_column(rows.table(), &name, order, nth)?;
-        scanner.expect(':', "':'").map_err(|flaw| flaw.in_column(&name))?;
-        let value = scanner.value().map_err(|flaw| flaw.in_column(&name))?;
-        store(value, column, rows)?;
+        read(nth, &name, &mut scanner)?;
         nth += 1;
     }
     if !scanner.rest.trim_ascii_start().is_empty() {
         return Err(scanner.unexpected("the end of the line"));
     }
-    rows.end_row()
+    Ok(())
 }
 
 /// The column called `name`, which is the `nth` that its row names.
@@ -164,6 +185,11 @@ impl<'a> Scanner<'a> {
         };
         self.rest = &quoted[strings.byte_offset()..];
         Ok(Cow::Owned(text))
+    }
+
+    /// What follows the `name` of a member.
+    fn value_of(&mut self, name: &str) -> Result<Value<'a>, Flaw> {
+        self.expect(':', "':'").and_then(|()| self.value()).map_err(|flaw| flaw.in_column(name))
     }
 
     fn value(&mut self) -> Result<Value<'a>, Flaw> {

@@ -4,6 +4,7 @@
 use std::str::FromStr;
 
 use apiary_query::parse::{self, Excess};
+use apiary_query::{Showing, Zone};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use chrono::Utc;
@@ -11,6 +12,8 @@ use chrono::Utc;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 /// The Gregorian calendar repeats after 400 years, which are this many days.
 const DAYS_PER_CYCLE: i128 = 146_097;
+/// Each of these is in daily use for two zones or more.
+const VAGUE_ZONES: [&str; 7] = ["AMT", "AST", "BST", "CDT", "CST", "IST", "PST"];
 
 pub(super) fn boolean(text: &str) -> Option<bool> {
     let any_of = |words: [&str; 3]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
@@ -48,13 +51,51 @@ pub(super) fn decimal(text: &str, precision: u8, scale: i8) -> Option<i128> {
     parse::decimal(text, precision, scale, Excess::Refuse)
 }
 
-/// Microseconds since 1970, from ISO 8601. Digits past the microsecond are dropped.
+/// Microseconds since 1970, from ISO 8601. Digits past the microsecond are dropped. A zone may be named,
+/// if its clocks showed that time once.
 pub(super) fn timestamp(text: &str) -> Option<i64> {
-    common_timestamp(text).or_else(|| unusual_timestamp(text))
+    let unnamed = |text| common_timestamp(text).or_else(|| unusual_timestamp(text));
+    if !ends_in_name(text) {
+        return unnamed(text);
+    }
+    let (digits, name) = text.split_at(text.as_bytes().windows(2).position(are_letters)?);
+    let has_offset = digits.split_once(':')?.1.contains(['+', '-', 'Z', 'z']);
+    let wall = unnamed(digits.trim_end()).filter(|_| !has_offset)?;
+    let Showing::Once(time) = zone_after(wall, name, None)?.showing(wall)? else { return None };
+    Some(time)
 }
 
+/// Arrow would take `CET` for a zone that has summer time, so it is given no names.
 pub(super) fn common_timestamp(text: &str) -> Option<i64> {
-    string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())
+    let time = string_to_datetime(&Utc, text).ok().filter(|_| !ends_in_name(text));
+    time.map(|time| time.timestamp_micros())
+}
+
+fn ends_in_name(text: &str) -> bool {
+    text.as_bytes().last_chunk::<2>().is_some_and(|it| are_letters(it))
+}
+
+fn are_letters(bytes: &[u8]) -> bool {
+    bytes.iter().all(u8::is_ascii_alphabetic)
+}
+
+pub(super) fn is_vague_zone(name: &str) -> bool {
+    VAGUE_ZONES.iter().any(|it| it.eq_ignore_ascii_case(name))
+}
+
+/// The zone that SQL takes `name` for after the time `wall`. A name that means several must be that of
+/// the file's `own` zone.
+pub(super) fn zone_after(wall: i64, name: &str, own: Option<Zone>) -> Option<Zone> {
+    let zone = parse::zone_after(wall, name, own.unwrap_or(Zone::UTC))?;
+    if !is_vague_zone(name) {
+        return Some(zone);
+    }
+    let time = zone.instant(wall)?;
+    match own?.showing(wall)? {
+        Showing::Once(only) if only == time => Some(zone),
+        Showing::Twice(earlier, later) if [earlier, later].contains(&time) => Some(zone),
+        _ => None,
+    }
 }
 
 /// ISO 8601 that Arrow does not read: years outside 0 to 9999, and times without seconds.
@@ -154,6 +195,15 @@ mod tests {
         assert_eq!(timestamp("1999-07-01T12:00 Europe/Paris"), timestamp("1999-07-01T10:00:00Z"));
         assert_eq!(timestamp("0001-01-01T00:00"), Some(-62_135_596_800_000_000));
         assert_eq!(timestamp("2026-07-01T12:00.5"), None);
+    }
+
+    #[test]
+    fn a_zone_is_named_as_in_sql() {
+        for zone in ["CET", "EET", "CEST", "UTC", "Europe/Madrid", "Etc/GMT+1"] {
+            let text = format!("2026-07-01 12:00:00 {zone}");
+            assert_eq!(timestamp(&text).unwrap(), parse::timestamp(&text).unwrap(), "{zone}");
+        }
+        assert_eq!(timestamp("2026-07-01 12:00:00+02 CEST"), None);
     }
 
     #[test]

@@ -123,7 +123,7 @@ fn csv_columns_match_by_name_and_empty_fields_are_null() {
         decode(Format::Csv, body, &readings()),
         "2026-07-01T00:00:00Z,1,\"a,\"\"b\"\"\nc\",\n\
          2026-07-02T00:00:00Z,,\"6\"\" pot\",\n\
-         2026-07-03T00:00:00Z,3,,"
+         2026-07-03T00:00:00Z,3,\"\","
     );
     assert_eq!(decode(Format::Csv, "x\n1\n\n3\n", &one_column(DataType::Int8)), "1\n\n3");
 }
@@ -181,6 +181,10 @@ fn arrow_values_that_would_change_are_refused() {
     for error in [
         convert(too_long.clone(), Decimal128(5, 2)),
         convert(too_long, Decimal128(7, 2)),
+        convert(
+            Decimal128Array::from(vec![1, (1 << 53) + 1]).with_data_type(Decimal128(20, 0)),
+            Float64,
+        ),
         convert(Int64Array::from(vec![1, 128]), Int8),
         convert(UInt64Array::from(vec![1, u64::MAX]), Int64),
         convert(Int64Array::from(vec![1, (1 << 53) + 1]), Float64),

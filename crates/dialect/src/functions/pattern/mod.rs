@@ -17,7 +17,7 @@ mod strftime;
 use self::parsing::Reading;
 pub use self::print::{TO_CHAR, TO_CHAR_IN_ZONE};
 pub(super) use self::strftime::Letters;
-use self::strftime::Strftime;
+pub use self::strftime::{Dated, Strftime};
 
 /// A pattern, cut into its parts.
 pub struct Pattern(Vec<Part>);

@@ -11,7 +11,7 @@
 //! as in DuckDB: the year is then 1900.
 
 use chrono::format::{Fixed, Item, Numeric, Parsed, StrftimeItems, parse_and_remainder};
-use chrono::{Datelike, Days, NaiveDate, NaiveTime, Weekday};
+use chrono::{Datelike, Days, NaiveDate, NaiveDateTime, NaiveTime, Weekday};
 
 use super::Reading;
 use crate::functions::zone::Zone;
@@ -23,8 +23,11 @@ pub(crate) enum Letters {
     DuckDb,
 }
 
-pub(crate) struct Strftime(Vec<Step>);
+/// A pattern, cut into its steps.
+#[derive(Clone)]
+pub struct Strftime(Vec<Step>);
 
+#[derive(Clone)]
 enum Step {
     Chrono(Item<'static>),
     /// The fraction of a second, in at most so many digits.
@@ -42,6 +45,57 @@ impl Step {
             }
             item => Step::Chrono(item),
         }
+    }
+
+    fn number(&self) -> Option<&Numeric> {
+        let Step::Chrono(Item::Numeric(number, _)) = self else { return None };
+        Some(number)
+    }
+}
+
+/// What a value of a file says.
+pub enum Dated<'a> {
+    /// A date, and what follows it.
+    Day(NaiveDate, &'a str),
+    /// A time, with its offset in seconds and the name of its zone, where it has them.
+    Time(NaiveDateTime, Option<i32>, Option<&'a str>),
+}
+
+/// What has been read of a text.
+#[derive(Default)]
+struct Scan<'a> {
+    fields: Parsed,
+    zone_name: Option<&'a str>,
+    is_afternoon: Option<bool>,
+    rest: &'a str,
+}
+
+impl Scan<'_> {
+    fn take(&mut self, step: &Step) -> Option<()> {
+        let Scan { fields, rest, .. } = self;
+        match step {
+            Step::Fraction(most) => {
+                let digits = take(rest, *most, |it| it.is_ascii_digit());
+                let scale = 10i64.pow(9 - digits.len() as u32);
+                fields.set_nanosecond(digits.parse::<i64>().ok()? * scale).ok()?;
+            }
+            // chrono would skip the name.
+            Step::Chrono(Item::Fixed(Fixed::TimezoneName)) => {
+                let is_of_name = |it: u8| it.is_ascii_alphanumeric() || b"/_+-:".contains(&it);
+                self.zone_name = Some(take(rest, usize::MAX, is_of_name));
+            }
+            // chrono would refuse `03 PM` for `%H %p`.
+            Step::Chrono(item @ Item::Fixed(Fixed::LowerAmPm | Fixed::UpperAmPm)) => {
+                let mut half = Parsed::new();
+                *rest = parse_and_remainder(&mut half, rest, [item].into_iter()).ok()?;
+                let is_pm = half.hour_div_12() == Some(1);
+                (*self.is_afternoon.get_or_insert(is_pm) == is_pm).then_some(())?;
+            }
+            Step::Chrono(item) => {
+                *rest = parse_and_remainder(fields, rest, [item].into_iter()).ok()?
+            }
+        }
+        Some(())
     }
 }
 
@@ -96,34 +150,61 @@ impl Strftime {
         })
     }
 
-    pub(crate) fn read(&self, text: &str) -> Option<Reading> {
-        let (mut fields, mut text) = (Parsed::new(), text.trim());
-        let (mut zone, mut is_afternoon) = (None, None);
-        for step in &self.0 {
-            match step {
-                Step::Fraction(most) => {
-                    let digits = take(&mut text, *most, |it| it.is_ascii_digit());
-                    let scale = 10i64.pow(9 - digits.len() as u32);
-                    fields.set_nanosecond(digits.parse::<i64>().ok()? * scale).ok()?;
-                }
-                // chrono would skip the name.
-                Step::Chrono(Item::Fixed(Fixed::TimezoneName)) => {
-                    let is_of_name = |it: u8| it.is_ascii_alphanumeric() || b"/_+-:".contains(&it);
-                    zone = Some(Zone::parse(take(&mut text, usize::MAX, is_of_name)).ok()?);
-                }
-                // chrono would refuse `03 PM` for `%H %p`.
-                Step::Chrono(item @ Item::Fixed(Fixed::LowerAmPm | Fixed::UpperAmPm)) => {
-                    let mut half = Parsed::new();
-                    text = parse_and_remainder(&mut half, text, [item].into_iter()).ok()?;
-                    let is_pm = half.hour_div_12() == Some(1);
-                    (*is_afternoon.get_or_insert(is_pm) == is_pm).then_some(())?;
-                }
-                Step::Chrono(item) => {
-                    text = parse_and_remainder(&mut fields, text, [item].into_iter()).ok()?
-                }
+    /// The pattern of a file's times.
+    pub fn for_files(pattern: &str) -> Option<Strftime> {
+        Strftime::new(pattern, Letters::Chrono)
+    }
+
+    /// Reads a value that is to be stored, so nothing is made up for it: it has a whole date, and its digits
+    /// can be parted in one way only. It may end after its date.
+    pub fn read_strictly<'a>(&self, text: &'a str) -> Option<Dated<'a>> {
+        let mut scan = Scan { rest: text, ..Scan::default() };
+        for (at, step) in self.0.iter().enumerate() {
+            let before = scan.rest.trim_start().len();
+            if before == 0 && scan.fields.hour_mod_12().is_none() {
+                break;
             }
+            scan.take(step)?;
+            self.is_certain(at, before.saturating_sub(scan.rest.len()), scan.rest).then_some(())?;
         }
-        text.is_empty().then_some(())?;
+        let Scan { fields, zone_name, is_afternoon, rest } = scan;
+        let (day, offset) = (fields.to_naive_date().ok()?, fields.offset());
+        let zone_name = zone_name.filter(|it| !it.is_empty());
+        if fields.hour_mod_12().is_none() {
+            let has_more = fields.minute().or(fields.second()).or(fields.nanosecond()).is_some()
+                || offset.is_some()
+                || is_afternoon.is_some()
+                || zone_name.is_some();
+            return (!has_more).then_some(Dated::Day(day, rest));
+        }
+        let has_half = fields.hour_div_12().is_some() || is_afternoon.is_some();
+        let wall = day.and_time(time_of_day(&fields, is_afternoon)?);
+        (has_half && rest.is_empty()).then_some(Dated::Time(wall, offset, zone_name))
+    }
+
+    /// Whether the step `at`, which took so many `digits` and left `rest`, has surely taken its own.
+    /// By `%H%M`, `130` is more likely 1:30 than 13:00, and `26` is hardly the year 26.
+    fn is_certain(&self, at: usize, digits: usize, rest: &str) -> bool {
+        use Numeric::*;
+        let number = |at: usize| self.0.get(at).and_then(Step::number);
+        let may_be_short = |at| number(at).is_some_and(|it| !matches!(it, Year | IsoYear));
+        let is_apart = !may_be_short(at.wrapping_sub(1)) && !may_be_short(at + 1);
+        match number(at) {
+            Some(Year | IsoYear) => digits >= 4,
+            Some(YearMod100 | IsoYearMod100) if is_apart => {
+                !rest.starts_with(|it: char| it.is_ascii_digit())
+            }
+            None | Some(Quarter | NumDaysFromSun | WeekdayFromMon) => true,
+            Some(Ordinal) => is_apart || digits == 3,
+            Some(_) => is_apart || digits == 2,
+        }
+    }
+
+    pub(crate) fn read(&self, text: &str) -> Option<Reading> {
+        let mut scan = Scan { rest: text.trim(), ..Scan::default() };
+        self.0.iter().try_for_each(|step| scan.take(step))?;
+        let Scan { mut fields, zone_name, is_afternoon, rest: "" } = scan else { return None };
+        let zone = zone_name.map(Zone::parse).transpose().ok()?;
         let offset = fields.offset().map(|seconds| i64::from(seconds) * 1_000_000);
         if fields.timestamp().is_some() {
             is_afternoon.map_or(Ok(()), |it| fields.set_ampm(it)).ok()?;

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use apiary_query::parse::{self, Excess};
-use apiary_table::MAX_ROW_BYTES;
+use apiary_table::{Definition, MAX_ROW_BYTES};
 use arrow::array::{
     Array, ArrayRef, BinaryArray, BinaryBuilder, BooleanArray, PrimitiveArray, RecordBatch,
     StringArray, new_null_array,
@@ -29,6 +29,8 @@ pub(super) struct Binary {
     table: SchemaRef,
     /// The table's column for each field, and the values of this batch as they were sent.
     fields: Vec<(usize, BinaryBuilder)>,
+    /// For each of the table's columns.
+    excesses: Vec<Excess>,
     expects: Part,
     rows_done: u64,
     rows: usize,
@@ -42,10 +44,13 @@ enum Part {
 }
 
 impl Binary {
-    pub(super) fn new(table: SchemaRef, columns: Vec<usize>) -> Binary {
+    pub(super) fn new(table: &Definition, columns: Vec<usize>) -> Binary {
         let fields =
             columns.into_iter().map(|it| (it, BinaryBuilder::with_capacity(0, 0))).collect();
-        Binary { table, fields, expects: Part::Header, rows_done: 0, rows: 0, bytes: 0 }
+        let excesses =
+            table.schema.fields().iter().map(|it| super::excess(table, it.name())).collect();
+        let table = table.schema.clone();
+        Binary { table, fields, excesses, expects: Part::Header, rows_done: 0, rows: 0, bytes: 0 }
     }
 
     fn position(&self, row: usize) -> Position {
@@ -114,14 +119,19 @@ impl Reader for Binary {
         }
         let mut sent = vec![None; self.table.fields().len()];
         self.fields.iter_mut().for_each(|(column, values)| sent[*column] = Some(values.finish()));
-        let columns = self.table.fields().iter().zip(sent).map(|(field, sent)| {
+        let columns = self.table.fields().iter().zip(sent).zip(&self.excesses);
+        let columns = columns.map(|((field, sent), excess)| {
             let Some(sent) = sent else { return Ok(new_null_array(field.data_type(), self.rows)) };
             if !field.is_nullable() && sent.null_count() > 0 {
                 let row = sent.iter().take_while(Option::is_some).count();
                 return Err(Flaw::missing_value(field).at(self.position(row)));
             }
-            convert(&sent, field.data_type()).map(apiary_query::one_nan).map_err(|row| {
-                let found = format!("another value, of {} bytes", sent.value(row).len());
+            convert(&sent, field.data_type(), *excess).map(apiary_query::one_nan).map_err(|row| {
+                let number = numeric_as_text(&mut sent.value(row))
+                    .filter(|_| field.data_type().is_decimal());
+                let found = number.unwrap_or_else(|| {
+                    format!("another value, of {} bytes", sent.value(row).len())
+                });
                 unfit(field, &found).at(self.position(row))
             })
         });
@@ -133,7 +143,7 @@ impl Reader for Binary {
 }
 
 /// The error is the first row whose value does not fit.
-fn convert(sent: &BinaryArray, to: &DataType) -> Result<ArrayRef, usize> {
+fn convert(sent: &BinaryArray, to: &DataType, excess: Excess) -> Result<ArrayRef, usize> {
     macro_rules! number {
         ($native:ty, $bytes:expr) => {
             $bytes.try_into().ok().map(<$native>::from_be_bytes)
@@ -154,7 +164,7 @@ fn convert(sent: &BinaryArray, to: &DataType) -> Result<ArrayRef, usize> {
         DataType::Decimal128(precision, scale) => {
             primitive::<Decimal128Type>(sent, to, |mut it| {
                 let text = numeric_as_text(&mut it).filter(|_| it.is_empty())?;
-                parse::decimal(&text, precision, scale, Excess::Round)
+                parse::decimal(&text, precision, scale, excess)
             })
         }
         // The least and the greatest number stand for infinities, which no table holds.

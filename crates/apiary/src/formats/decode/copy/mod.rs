@@ -7,6 +7,7 @@ mod binary;
 mod text;
 
 use apiary_query::Zone;
+use apiary_query::parse::Excess;
 use apiary_table::{Definition, MAX_ROW_BYTES};
 use arrow::array::RecordBatch;
 use bytes::{Buf, BytesMut};
@@ -70,7 +71,7 @@ impl CopyDecoder {
         let mut columns = Vec::from_iter((0..sources.len()).filter(|it| sources[*it].is_some()));
         columns.sort_by_key(|column| sources[*column]);
         let reader: Box<dyn Reader> = match options.format {
-            CopyFormat::Binary => Box::new(Binary::new(table.schema.clone(), columns)),
+            CopyFormat::Binary => Box::new(Binary::new(table, columns)),
             _ => Box::new(Text::new(table, columns, options.clone(), zone)),
         };
         Ok(CopyDecoder { unread: BytesMut::new(), reader })
@@ -103,4 +104,9 @@ impl CopyDecoder {
             false => Ok(None),
         }
     }
+}
+
+/// What becomes of the places for which `column` has no room.
+fn excess(table: &Definition, column: &str) -> Excess {
+    if table.lacks_scale(column) { Excess::Refuse } else { Excess::Round }
 }

@@ -34,7 +34,8 @@ impl Text {
         zone: Zone,
     ) -> Text {
         let rows = Rows::of_columns(table.schema.clone(), |field| {
-            column(field, Some(zone).filter(|it| !it.is_utc() && table.has_time_zone(field.name())))
+            let zone = Some(zone).filter(|it| !it.is_utc() && table.has_time_zone(field.name()));
+            column(field, zone, super::excess(table, field.name()))
         });
         Text { options, columns, rows, line: 1, has_ended: false }
     }
@@ -123,13 +124,13 @@ fn read_row<'a>(
     }
 }
 
-fn column(field: &Field, zone: Option<Zone>) -> Box<dyn Column> {
+fn column(field: &Field, zone: Option<Zone>, excess: Excess) -> Box<dyn Column> {
     match (field.data_type(), zone) {
         (DataType::Boolean, _) => column::booleans(scalar::typed_boolean),
         (DataType::Binary, _) => column::binaries(parse::bytes),
         (&DataType::Decimal128(precision, scale), _) => {
             primitive::<Decimal128Type>(field, move |text| {
-                parse::decimal(text, precision, scale, Excess::Round)
+                parse::decimal(text, precision, scale, excess)
             })
         }
         (DataType::Date32, _) => primitive::<Date32Type>(field, parse::date),

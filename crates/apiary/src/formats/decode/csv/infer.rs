@@ -3,10 +3,11 @@
 use arrow::datatypes::{DataType, Field, TimeUnit};
 
 use super::header::plain_name;
+use super::notation::{Evidence, Notation, is_usual_gap};
 use super::numbers::Mark;
 use super::times::Order;
-use super::{CsvOptions, Header, Notation, is_usual_gap, placed};
-use crate::formats::decode::{Error, Position};
+use super::{CsvOptions, Header, placed};
+use crate::formats::decode::{Error, Position, Sample};
 
 /// A double holds every whole number of so many digits.
 const EXACT_DIGITS: usize = 15;
@@ -35,18 +36,14 @@ impl Kind {
     /// option, where a column of text would have hidden the problem.
     fn of(text: &str, notation: &Notation) -> Kind {
         let text = text.trim();
-        let mark = notation.numbers.mark.or_else(|| Mark::shown_by(text)).unwrap_or(Mark::Point);
-        let number = mark
-            .plain(text)
-            .or_else(|| Mark::Comma.plain(text))
-            .or_else(|| Mark::Point.plain(text));
+        let number = notation.numbers.plain(text);
         if ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(text)) {
             Kind::Boolean
         } else if (number.is_none() || notation.times.format.is_some())
             && notation.times.recognises(text)
         {
-            let is_date =
-                !text.contains(':') && (number.is_none() || notation.times.date(text).is_some());
+            let is_date = !text.contains(':')
+                && (notation.times.format.is_none() || notation.times.date(text).is_some());
             if is_date { Kind::Date } else { Kind::Timestamp }
         } else if let Some(number) = number {
             match number.trim_start_matches('-').as_bytes() {
@@ -73,32 +70,47 @@ impl Kind {
     }
 }
 
-/// Looks at every row of `top`, which is the whole of a file or else its beginning.
-pub fn infer(top: &[u8], is_whole: bool, options: &CsvOptions) -> Result<Inference, Error> {
+/// Looks at every row of `top`, which is the whole of a file or else its beginning. Its numbers join `sample`.
+pub fn infer(
+    top: &[u8],
+    is_whole: bool,
+    options: &CsvOptions,
+    sample: &mut Sample,
+) -> Result<Inference, Error> {
     let header = Header::guess(top, options)?;
     let names = header.names(top).map_err(|flaw| placed(flaw, header.position(top)))?;
-    let notation = Notation::of(top, header, options, |_, _| true)?;
+    header.check_guess(top, options)?;
+    let evidence = Evidence::for_places(header, vec![(true, true); names.len()], options)?;
+    let notation = Notation::of(top, header, evidence)?;
     let mut seen = vec![(None, false); names.len()];
+    let names = Vec::from_iter(
+        names.iter().map(|it| options.name_for(it).map(plain_name).unwrap_or_default()),
+    );
     let records = header.syntax.records(&top[header.end..]);
     for record in records.filter(|it| is_whole || header.syntax.record_len(it).is_some()) {
         if header.syntax.readable_fields(record).all(|it| it.trim().is_empty()) {
             continue;
         }
-        for (text, (kind, has_gaps)) in header.syntax.readable_fields(record).zip(&mut seen) {
-            if notation.is_missing(text.trim())
+        let fields = header.syntax.readable_fields(record).zip(&names);
+        for ((text, name), (kind, has_gaps)) in fields.zip(&mut seen) {
+            if text.trim().is_empty()
+                || notation.is_missing(&text)
+                || notation.is_missing_number(&text)
                 || is_usual_gap(&text) && text.parse::<f64>().is_err()
             {
                 *has_gaps = true;
             } else if *kind != Some(Kind::Text) {
                 let own = Kind::of(&text, &notation);
                 *kind = Some(kind.map_or(own, |it: Kind| it.with(own)));
+                if let Some(number) = notation.numbers.plain(&text) {
+                    sample.add(name, &number, Some(text.trim()));
+                }
             }
         }
     }
 
     let mut awaits_epoch = notation.times.epoch.is_some();
-    let column = |(written, (kind, has_gaps)): (&str, _)| {
-        let name = plain_name(options.name_for(written)?);
+    let column = |(name, (kind, has_gaps)): (String, _)| {
         let is_of_time =
             name == "ts" || ["time", "date", "epoch"].iter().any(|it| name.contains(it));
         let timestamp = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
@@ -120,7 +132,7 @@ pub fn infer(top: &[u8], is_whole: bool, options: &CsvOptions) -> Result<Inferen
         };
         (!name.is_empty()).then(|| Field::new(name, data_type, has_gaps))
     };
-    let columns = names.iter().map(|it| &**it).zip(seen).filter_map(column).collect();
+    let columns = names.into_iter().zip(seen).filter_map(column).collect();
     Ok(Inference { columns, notation: in_words(top, header, &notation, options) })
 }
 

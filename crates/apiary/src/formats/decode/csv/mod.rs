@@ -1,41 +1,33 @@
 //! CSV with a header, as programs, spreadsheets and loggers save it.
 //!
-//! The [`header`] shows the delimiter, and the first rows show how [`numbers`] and [`times`] are written.
+//! The [`header`] shows the delimiter, and the rows show how [`numbers`] and [`times`] are written.
 //! Nothing is guessed: a value that could still be read in two ways is refused, and the message names the
 //! one of the [`options`] that would settle it.
 
 mod header;
 mod infer;
+mod notation;
 mod numbers;
 mod options;
 pub(super) mod syntax;
 #[cfg(test)]
 mod tests;
 mod times;
-
-use std::borrow::Cow;
+mod title;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Date32Type, Field, SchemaRef, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 
 use self::header::Target;
 pub use self::header::{HEADER_SEARCH_BYTES, Header};
 pub use self::infer::{Inference, infer};
-use self::numbers::{Mark, Numbers};
+pub use self::notation::Evidence;
+use self::notation::Notation;
 pub use self::options::CsvOptions;
-use self::syntax::{Syntax, record_text};
-use self::times::{Order, Times};
-use super::column::{self, Column, Rows};
+use self::syntax::{Cell, Syntax, record_text};
+use super::column::Rows;
 use super::{Error, Flaw, Position, Reader};
-
-/// So many rows may show the decimal mark, and so many bytes of them the order of a date. A logger
-/// writes many rows before the 13th of a month.
-const SAMPLE_ROWS: usize = 1000;
-const SAMPLE_BYTES: usize = 4 << 20;
-/// What other programs write for a missing value.
-const USUAL_GAPS: [&str; 12] =
-    ["na", "n/a", "#n/a", "#div/0!", "#value!", "nan", "null", "none", "\\n", "-", "--", "?"];
 
 pub(super) struct Csv {
     body: Bytes,
@@ -51,15 +43,6 @@ struct Shape {
     /// For each field of a record.
     targets: Vec<Target>,
     notation: Notation,
-    /// Whether a line of delimiters alone is no row. It is how an export writes a row of NULLs.
-    skips_empty_rows: bool,
-}
-
-/// How the values of a file are written.
-struct Notation {
-    numbers: Numbers,
-    times: Times,
-    missing: Vec<String>,
 }
 
 impl Csv {
@@ -67,16 +50,14 @@ impl Csv {
         let header = Header::find(&body, &table, options)?;
         let targets = header.targets(&body, &table, options);
         let targets = targets.map_err(|flaw| placed(flaw, header.position(&body)))?;
-        let has_type = |place: usize, test: fn(&DataType) -> bool| matches!(targets.get(place), Some(Target::Column(it)) if test(table.field(*it).data_type()));
+        let evidence = Evidence::for_targets(header, &targets, &table, options)?;
         let shape = Shape {
             syntax: header.syntax,
-            notation: Notation::of(&body, header, options, has_type)?,
+            notation: Notation::of(&body, header, evidence)?,
             targets,
-            skips_empty_rows: header.syntax.delimiter != b','
-                || table.fields().iter().any(|field| !field.is_nullable()),
         };
         if options.skip()?.is_none() && !header.is_toa5 {
-            shape.check_title(&body[..header.start], &table)?;
+            shape.check_title(&body, header, &table, options)?;
         }
         let (line, rows) = (1 + header.syntax.lines_in(&body[..header.end]), shape.rows(table));
         Ok(Csv { body, offset: header.end, line, shape, rows })
@@ -109,37 +90,31 @@ impl Shape {
         Rows::of_columns(table, |field| self.notation.column(field))
     }
 
-    /// Fails if a line above the header might be a row, which must not be passed over.
-    fn check_title(&self, title: &[u8], table: &SchemaRef) -> Result<(), Flaw> {
-        let title = title.strip_prefix(super::BOM).unwrap_or(title);
-        for (number, line) in (1..).zip(title.split_inclusive(|it| *it == self.syntax.ending)) {
-            let filled =
-                self.syntax.readable_fields(line).filter(|it| !it.trim().is_empty()).count();
-            let text = record_text(line).map_err(|flaw| placed(flaw, Position::Line(number)))?;
-            let is_row = || self.read_row(text, &mut self.rows(table.clone())).is_ok();
-            if filled >= self.targets.len().max(2) || filled > 0 && is_row() {
-                let problem = "this line is above the header, but could be a row; \
-                    to pass over it, set the option skip to the number of lines above the header";
-                return Err(Flaw::new(problem).at(Position::Line(number)));
-            }
+    /// Whether `record` is no row at all. But an export writes a row of NULLs as delimiters alone, and one of
+    /// a single column as a blank line.
+    fn is_empty(&self, record: &str, table: &Schema) -> bool {
+        let delimiter = self.syntax.delimiter;
+        if self.targets.len() == 1
+            || !record.bytes().all(|it| [b' ', b'"', delimiter].contains(&it))
+        {
+            return false;
+        } else if record.bytes().all(|it| it == b' ' && it != delimiter) {
+            return true;
         }
-        Ok(())
-    }
-
-    fn is_empty(&self, record: &str) -> bool {
-        let is_filler = |byte| {
-            byte == b' ' || self.skips_empty_rows && (byte == self.syntax.delimiter || byte == b'"')
+        let cells = || self.syntax.fields(record);
+        let is_wanting = |(cell, target): (Cell, &Target)| {
+            target
+                .field(table)
+                .is_some_and(|it| !it.is_nullable() && self.value(&cell, it).is_none())
         };
-        let is_blank = |cell: Result<syntax::Cell, _>| cell.is_ok_and(|it| it.text.is_empty());
-        // Where there is only one column, a blank line is how a NULL is written.
-        self.targets.len() > 1
-            && record.bytes().all(is_filler)
-            && (record.trim().is_empty() && !record.contains(char::from(self.syntax.delimiter))
-                || self.syntax.fields(record).all(is_blank))
+        cells().all(|cell| cell.is_ok_and(|it| it.text.is_empty()))
+            && (delimiter != b','
+                || cells().count() != self.targets.len()
+                || cells().flatten().zip(&self.targets).any(is_wanting))
     }
 
     fn read_row(&self, record: &str, rows: &mut Rows) -> Result<(), Flaw> {
-        if self.is_empty(record) {
+        if self.is_empty(record, rows.table()) {
             return Ok(());
         }
         let mut fields = self.syntax.fields(record);
@@ -149,7 +124,7 @@ impl Shape {
             match *target {
                 Target::Column(column) => {
                     let in_column = |flaw: Flaw| flaw.in_column(rows.table().field(column).name());
-                    self.set(column, &cell.unwrap_or_else(ended).map_err(in_column)?.text, rows)?;
+                    self.set(column, &cell.unwrap_or_else(ended).map_err(in_column)?, rows)?;
                 }
                 Target::Ignored => drop(cell.unwrap_or_else(ended)?),
                 Target::Unnamed => {
@@ -164,93 +139,31 @@ impl Shape {
         }
         if fields.next().is_some() {
             let expected = self.targets.len();
+            let advice = "if the file has one column, set the option delimiter to one that it lacks, such as ;";
             return Err(Flaw::new(format!(
                 "the line has more fields than the header's {expected}"
-            )));
+            ))
+            .advising((expected == 1).then_some(advice)));
         }
         rows.end_row()
     }
 
-    fn set(&self, column: usize, text: &str, rows: &mut Rows) -> Result<(), Flaw> {
-        let is_padding = text.starts_with(' ')
-            && text.trim().is_empty()
-            && *rows.table().field(column).data_type() != DataType::Utf8;
-        let value = Some(text).filter(|_| !is_padding && !self.notation.is_missing(text));
+    /// The text of `cell`, or `None` for NULL. As in an export, and in Postgres, `""` is empty text.
+    fn value<'a>(&self, cell: &'a Cell, field: &Field) -> Option<&'a str> {
+        let text = &*cell.text;
+        let is_null = match field.data_type() {
+            DataType::Utf8 | DataType::Binary if text.is_empty() => !cell.is_quoted,
+            DataType::Utf8 => false,
+            _ if text.trim_start().is_empty() => true,
+            other => self.notation.is_missing_number(text) && other.is_numeric(),
+        };
+        (!is_null && !self.notation.is_missing(text)).then_some(text)
+    }
+
+    fn set(&self, column: usize, cell: &Cell, rows: &mut Rows) -> Result<(), Flaw> {
+        let value = self.value(cell, rows.table().field(column));
         rows.set(column, value).map_err(|flaw| {
             flaw.advising(value.and_then(|it| self.notation.advice(rows.table().field(column), it)))
         })
     }
-}
-
-impl Notation {
-    /// `has_type` says whether the field at some place in a record may be of a type that passes a test.
-    fn of(
-        body: &[u8],
-        header: Header,
-        options: &CsvOptions,
-        has_type: impl Fn(usize, fn(&DataType) -> bool) -> bool,
-    ) -> Result<Notation, Flaw> {
-        let (syntax, has_type) = (header.syntax, &has_type);
-        let mut notation = Notation {
-            numbers: Numbers { mark: None, has_semicolons: syntax.delimiter == b';' },
-            times: options.times()?,
-            missing: options.missing.clone(),
-        };
-        notation.missing.extend(header.is_toa5.then(|| "NAN".to_owned()));
-        let sample = |most_rows, test| {
-            let mut bytes = 0;
-            let records = syntax.records(&body[header.end..]).take(most_rows);
-            let records = records.take_while(move |record| {
-                bytes += record.len();
-                bytes <= SAMPLE_BYTES
-            });
-            let fields = records.flat_map(move |it| syntax.readable_fields(it).enumerate());
-            let values = fields.filter(move |(place, _)| has_type(*place, test)).map(|it| it.1);
-            values.filter(|it: &Cow<str>| !notation.is_missing(it))
-        };
-        let mut numbers = sample(SAMPLE_ROWS, DataType::is_numeric as fn(&DataType) -> bool)
-            .filter(|it| it.contains(['.', ',']));
-        let mark = options.decimal()?.or_else(move || numbers.find_map(|it| Mark::shown_by(&it)));
-        let needs_order = sample(16, DataType::is_temporal).any(|it| Order::is_needed_for(&it));
-        let order = sample(if needs_order { usize::MAX } else { 0 }, DataType::is_temporal)
-            .find_map(|it| Order::shown_by(&it));
-        (notation.numbers.mark, notation.times.order) = (mark, order);
-        Ok(notation)
-    }
-
-    fn is_missing(&self, text: &str) -> bool {
-        text.is_empty() || self.missing.iter().any(|it| it == text.trim())
-    }
-
-    fn column(&self, field: &Field) -> Box<dyn Column> {
-        let times = || self.times.clone();
-        match field.data_type() {
-            DataType::Timestamp(..) => {
-                let times = times();
-                column::primitive::<TimestampMicrosecondType>(field, move |it| times.timestamp(it))
-            }
-            DataType::Date32 => {
-                let times = times();
-                column::primitive::<Date32Type>(field, move |it| times.date(it))
-            }
-            DataType::Boolean => column::booleans(super::scalar::typed_boolean),
-            number if number.is_numeric() => self.numbers.around(column::for_field(field)),
-            _ => column::for_field(field),
-        }
-    }
-
-    fn advice(&self, field: &Field, text: &str) -> Option<&'static str> {
-        match field.data_type() {
-            _ if is_usual_gap(text) => {
-                Some("if that stands for a missing value, set the option missing to it")
-            }
-            time if time.is_temporal() => self.times.advice(text),
-            number if number.is_numeric() => self.numbers.advice(text),
-            _ => None,
-        }
-    }
-}
-
-fn is_usual_gap(text: &str) -> bool {
-    USUAL_GAPS.iter().any(|it| it.eq_ignore_ascii_case(text.trim()))
 }

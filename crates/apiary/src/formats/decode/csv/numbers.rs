@@ -45,9 +45,9 @@ impl Mark {
 }
 
 /// How the numbers of one file are written.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Numbers {
-    /// `None` if neither the sender nor the first rows tell.
+    /// `None` if neither the sender nor the rows tell.
     pub(super) mark: Option<Mark>,
     /// Semicolons come from countries where 1.234 can be over a thousand.
     pub(super) has_semicolons: bool,
@@ -59,11 +59,20 @@ impl Numbers {
         Box::new(Respelling { numbers: self, column })
     }
 
+    /// `text` as a program would write it, if it is a number with either mark.
+    pub(super) fn plain(self, text: &str) -> Option<String> {
+        self.mark.into_iter().chain([Mark::Point, Mark::Comma]).find_map(|it| it.plain(text))
+    }
+
+    pub(super) fn value(self, text: &str) -> Option<f64> {
+        self.plain(text)?.parse().ok()
+    }
+
     /// What the sender can do about `text`, which has been refused.
     pub(super) fn advice(self, text: &str) -> Option<&'static str> {
         match (self.mark, Mark::shown_by(text)) {
             (None, shown) if is_ambiguous(text) || shown == Some(Mark::Comma) => Some(
-                "the first rows do not show the decimal mark, so set the option decimal to point or comma",
+                "the rows do not show the decimal mark, so set the option decimal to point or comma",
             ),
             (Some(Mark::Point), Some(Mark::Comma)) => {
                 Some("the file is read with a decimal point (see the option decimal)")
@@ -77,7 +86,7 @@ impl Numbers {
 }
 
 /// Whether `text` is like 1,234, which is one number with each mark.
-fn is_ambiguous(text: &str) -> bool {
+pub(super) fn is_ambiguous(text: &str) -> bool {
     text.contains(['.', ','])
         && Mark::Point.plain(text).is_some()
         && Mark::Comma.plain(text).is_some()

@@ -1,12 +1,11 @@
 //! What a sender can say about a file. The flags of `apiary load` and the parameters of the rows
 //! endpoint are these same options.
 
-use apiary_query::Zone;
-use chrono::format::{Item, StrftimeItems};
+use apiary_query::{Strftime, Zone};
 use encoding_rs::Encoding;
 
 use super::numbers::Mark;
-use super::times::{Epoch, Times};
+use super::times::{Epoch, Order, Times};
 use crate::formats::decode::{Error, Flaw, excerpt};
 
 /// Each list is searched for every name or value.
@@ -20,7 +19,7 @@ pub struct CsvOptions {
     #[arg(long, value_name = "CHARACTER")]
     delimiter: Option<String>,
 
-    /// The decimal mark: point or comma. [default: as in the first rows]
+    /// The decimal mark: point or comma. [default: as the rows show]
     #[arg(long, value_name = "MARK")]
     decimal: Option<String>,
 
@@ -35,6 +34,10 @@ pub struct CsvOptions {
     /// How dates are written, as for strftime: "%d/%m/%Y", or with the time, "%y%m%d %H%M".
     #[arg(long, value_name = "FORMAT")]
     date_format: Option<String>,
+
+    /// What comes first in a date such as 01/07/2026: day or month. [default: as the rows show]
+    #[arg(long, value_name = "FIRST")]
+    date_order: Option<String>,
 
     /// The unit of times that are counted from 1970: s, ms, us or ns. Or excel, for a spreadsheet's days.
     #[arg(long, value_name = "UNIT")]
@@ -94,13 +97,14 @@ impl CsvOptions {
         singles.chain(lists).collect()
     }
 
-    fn by_name(&mut self) -> (Named<'_, Option<String>, 8>, Named<'_, Vec<String>, 3>) {
+    fn by_name(&mut self) -> (Named<'_, Option<String>, 9>, Named<'_, Vec<String>, 3>) {
         let singles = [
             ("delimiter", &mut self.delimiter),
             ("decimal", &mut self.decimal),
             ("zone", &mut self.zone),
             ("repeated-hour", &mut self.repeated_hour),
             ("date-format", &mut self.date_format),
+            ("date-order", &mut self.date_order),
             ("epoch", &mut self.epoch),
             ("encoding", &mut self.encoding),
             ("skip", &mut self.skip),
@@ -157,10 +161,15 @@ impl CsvOptions {
     }
 
     pub(super) fn times(&self) -> Result<Times, Flaw> {
-        let zone = |it: &str| Zone::parse(it).ok();
+        // Most who call their zone one of these do not mean the one that SQL does.
+        let is_misleading = |it: &str| ["AST", "CST", "IST"].contains(&&*it.to_ascii_uppercase());
+        let zone = |it: &str| Zone::parse(it).ok().filter(|_| !is_misleading(it));
         let is_later = |it: &str| matches!(it, "earlier" | "later").then_some(it == "later");
-        let format = |it: &str| -> Option<Vec<Item<'static>>> {
-            StrftimeItems::new(it).parse_to_owned().ok().filter(|_| it.contains('%'))
+        let format = |it: &str| Strftime::for_files(it).filter(|_| it.contains('%'));
+        let order = |it: &str| match it {
+            "day" => Some(Order::DayFirst),
+            "month" => Some(Order::MonthFirst),
+            _ => None,
         };
         let epoch = |it: &str| {
             let unit = ["ns", "us", "ms", "s"].iter().position(|unit| *unit == it);
@@ -182,8 +191,17 @@ impl CsvOptions {
                 format,
             )?,
             epoch: read("epoch", self.epoch.as_ref(), "s, ms, us, ns or excel", epoch)?,
-            order: None,
+            order: read("date-order", self.date_order.as_ref(), "day or month", order)?,
         })
+    }
+
+    /// These options, with a `mark` and an `order` where they give none.
+    pub(super) fn or(mut self, mark: Option<Mark>, order: Option<Order>) -> CsvOptions {
+        let mark = mark.map(|it| if it == Mark::Point { "point" } else { "comma" });
+        let order = order.map(|it| if it == Order::DayFirst { "day" } else { "month" });
+        self.decimal = self.decimal.or(mark.map(str::to_owned));
+        self.date_order = self.date_order.or(order.map(str::to_owned));
+        self
     }
 
     /// The name that a column of the file goes by, unless it is to be left out.

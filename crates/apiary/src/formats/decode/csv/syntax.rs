@@ -12,7 +12,7 @@ use crate::formats::decode::{Flaw, row_text};
 pub struct Syntax {
     /// What stands between fields.
     pub delimiter: u8,
-    /// What ends a record: a line feed, or in the files of Excel for Macintosh a carriage return.
+    /// What ends a record: a line feed, or in the files of Excel for Macintosh a carriage return too.
     pub ending: u8,
     /// Whether a space after a delimiter belongs to it.
     pub has_spaces: bool,
@@ -29,17 +29,18 @@ impl Syntax {
     pub fn record_len(self, text: &[u8]) -> Option<usize> {
         let mut in_quotes = false;
         let mut last_closed = None;
-        for at in memchr::memchr2_iter(self.ending, b'"', text) {
+        for at in memchr::memchr3_iter(self.ending, b'\n', b'"', text) {
             match text[at] {
                 b'"' if in_quotes => (in_quotes, last_closed) = (false, Some(at)),
                 // A quote opens a field, or is the second of a pair. Any other is text, as in 6" pot.
                 b'"' => {
-                    in_quotes = at == 0
+                    in_quotes = matches!(text[..at], [] | [b'\r'])
                         || text[at - 1] == self.delimiter
                         || last_closed == Some(at - 1)
                         || self.has_spaces && text[..at].ends_with(&[self.delimiter, b' '])
                 }
                 _ if in_quotes => {}
+                b'\r' if text.get(at + 1) == Some(&b'\n') => return Some(at + 2),
                 _ => return Some(at + 1),
             }
         }
@@ -48,14 +49,29 @@ impl Syntax {
 
     /// How many lines end in `text`.
     pub fn lines_in(self, text: &[u8]) -> u64 {
-        memchr::memchr_iter(self.ending, text).count() as u64
+        self.line_ends(text).count() as u64
+    }
+
+    /// The lines of `text`, each with its ending, whatever quotes they have.
+    pub(super) fn lines(self, mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
+        std::iter::from_fn(move || {
+            let len = self.line_ends(text).next().unwrap_or(text.len());
+            text.split_off(..len).filter(|line| !line.is_empty())
+        })
+    }
+
+    /// Where each line after the first begins.
+    pub(super) fn line_ends(self, text: &[u8]) -> impl Iterator<Item = usize> {
+        let ends = memchr::memchr2_iter(self.ending, b'\n', text);
+        ends.filter(|at| !text[*at..].starts_with(b"\r\n")).map(|at| at + 1)
     }
 
     /// The records of `text`, each with its line ending.
-    pub(super) fn records(self, mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    pub fn records(self, mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
         std::iter::from_fn(move || {
-            let len = self.record_len(text).unwrap_or(text.len());
-            text.split_off(..len).filter(|record| !record.is_empty())
+            // Lines that end in LF CR leave a CR behind the last.
+            let last = (!matches!(text, [] | [b'\r'])).then_some(text.len());
+            text.split_off(..self.record_len(text).or(last)?)
         })
     }
 
@@ -94,10 +110,18 @@ impl Syntax {
     }
 }
 
-/// A record without its line ending.
+/// A record without its line ending. That may be CR CR LF, as Python writes it on Windows, or LF CR.
 pub(in crate::formats::decode) fn record_text(record: &[u8]) -> Result<&str, Flaw> {
-    let record = record.strip_suffix(b"\n").unwrap_or(record);
-    row_text(record.strip_suffix(b"\r").unwrap_or(record))
+    row_text(without_ending(record))
+}
+
+pub(in crate::formats::decode) fn without_ending(record: &[u8]) -> &[u8] {
+    let mut record = record.strip_prefix(b"\r").unwrap_or(record);
+    record = record.strip_suffix(b"\n").unwrap_or(record);
+    while let [rest @ .., b'\r'] = record {
+        record = rest;
+    }
+    record
 }
 
 /// Splits what follows an opening quote into the field, and what follows its closing quote.

@@ -1,9 +1,8 @@
 //! Dates and times as loggers and spreadsheets write them.
 
 use apiary_query::parse::{self, Excess};
-use apiary_query::{Showing, Zone};
+use apiary_query::{Dated, Showing, Strftime, Zone};
 use arrow::datatypes::DECIMAL128_MAX_PRECISION;
-use chrono::format::{Item, Parsed, parse_and_remainder};
 use chrono::{Month, NaiveDate, NaiveTime};
 
 use crate::formats::decode::scalar;
@@ -36,13 +35,13 @@ impl Order {
 }
 
 /// How the times of one file are written.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Times {
     /// The zone of those that have no offset, unless it is UTC.
     pub(super) zone: Option<Zone>,
     /// Which is meant by a time that the clocks showed twice.
     pub(super) takes_later: Option<bool>,
-    pub(super) format: Option<Vec<Item<'static>>>,
+    pub(super) format: Option<Strftime>,
     pub(super) epoch: Option<Epoch>,
     pub(super) order: Option<Order>,
 }
@@ -71,6 +70,7 @@ impl Epoch {
                     text.replace(',', ".").parse().ok().filter(|it: &f64| DAYS.contains(it))?;
                 Some(Written::WallClock(
                     ((days - DAYS_TO_1970) * 86_400_000.0).round() as i64 * 1000,
+                    None,
                 ))
             }
         }
@@ -80,26 +80,29 @@ impl Epoch {
 /// A time as it is written, in microseconds since 1970.
 enum Written {
     Instant(i64),
-    WallClock(i64),
+    /// With the zone that it names.
+    WallClock(i64, Option<Zone>),
 }
 
 impl Times {
     pub(super) fn timestamp(&self, text: &str) -> Option<i64> {
-        match (self.written(text)?, self.zone) {
-            (Written::Instant(time), _) | (Written::WallClock(time), None) => Some(time),
-            (Written::WallClock(time), Some(zone)) => match zone.showing(time)? {
-                Showing::Once(time) => Some(time),
-                Showing::Twice(earlier, later) => {
-                    Some(if self.takes_later? { later } else { earlier })
+        match self.written(text)? {
+            Written::WallClock(time, zone) if let Some(zone) = zone.or(self.zone) => {
+                match zone.showing(time)? {
+                    Showing::Once(time) => Some(time),
+                    Showing::Twice(earlier, later) => {
+                        Some(if self.takes_later? { later } else { earlier })
+                    }
+                    Showing::Never(..) => None,
                 }
-                Showing::Never(..) => None,
-            },
+            }
+            Written::Instant(time) | Written::WallClock(time, _) => Some(time),
         }
     }
 
     /// A date is the one that is written, whatever the zone.
     pub(super) fn date(&self, text: &str) -> Option<i32> {
-        let (Written::Instant(time) | Written::WallClock(time)) = self.written(text)?;
+        let (Written::Instant(time) | Written::WallClock(time, _)) = self.written(text)?;
         scalar::day_starting_at(time)
     }
 
@@ -111,7 +114,7 @@ impl Times {
     /// What the sender can do about `text`, which has been refused.
     pub(super) fn advice(&self, text: &str) -> Option<&'static str> {
         Some(match self.written(text) {
-            Some(Written::WallClock(time)) => match self.zone?.showing(time)? {
+            Some(Written::WallClock(time, zone)) => match zone.or(self.zone)?.showing(time)? {
                 Showing::Once(_) => return None,
                 Showing::Twice(..) => {
                     "the zone's clocks showed that time twice, so set the option repeated-hour to earlier or later, \
@@ -122,7 +125,13 @@ impl Times {
                 }
             },
             Some(Written::Instant(_)) => return None,
+            None if text.rsplit(' ').next().is_some_and(scalar::is_vague_zone) => {
+                "that abbreviation stands for several zones, so set the option zone, such as to America/Chicago"
+            }
             None if self.format.is_some() => "it does not fit the option date-format",
+            None if text.trim().rfind(' ').is_some_and(|at| is_span(&text.trim()[at..])) => {
+                "that could be a span of hours; if it ends in an offset, set the option date-format, such as to %Y-%m-%d %H:%M%z"
+            }
             None if Order::is_needed_for(text) && self.order.is_some() => {
                 "other rows have the day and the month the other way round (see the option date-format)"
             }
@@ -147,36 +156,65 @@ impl Times {
         if let Some(time) = self.epoch.and_then(|it| it.time(text)) {
             return Some(time);
         }
-        let by_itself = || on_date(leading_date(text, self.order)?);
-        match &self.format {
-            Some(format) => by_format(text, format),
-            None if self.zone.is_some() => by_itself(),
-            None => scalar::timestamp(text).map(Written::Instant).or_else(by_itself),
+        if let Some(format) = &self.format {
+            return self.by_format(text, format);
+        }
+        let date = leading_date(text, self.order);
+        if date.is_some_and(|(_, rest)| is_span(rest)) {
+            return None;
+        }
+        let in_utc = || scalar::timestamp(text).filter(|_| self.zone.is_none());
+        date.and_then(|it| self.on_date(it)).or_else(|| in_utc().map(Written::Instant))
+    }
+
+    /// A format of a date alone may be followed by a time of day, and one with a time also fits a date alone.
+    fn by_format(&self, text: &str, format: &Strftime) -> Option<Written> {
+        let (wall, offset, name) = match format.read_strictly(text)? {
+            Dated::Day(date, rest) => return self.on_date((date, rest)).filter(|_| !is_span(rest)),
+            Dated::Time(wall, offset, name) => (wall.and_utc().timestamp_micros(), offset, name),
+        };
+        match offset {
+            Some(seconds) => Some(Written::Instant(wall - i64::from(seconds) * 1_000_000)),
+            None => self.in_zone(wall, name.unwrap_or_default()),
+        }
+    }
+
+    /// `rest` may have a time of day up to 24:00, AM or PM, and an offset or a zone.
+    fn on_date(&self, (date, rest): (NaiveDate, &str)) -> Option<Written> {
+        let rest = rest.trim_start_matches([' ', ',', 'T', 't']);
+        let after = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
+        let (clock, mut after) = (&rest[..rest.len() - after.len()], after.trim_start());
+        // The digits past a microsecond are dropped, as they are from ISO 8601.
+        let clock = &clock[..clock.find('.').map_or(clock.len(), |at| clock.len().min(at + 7))];
+        let mut micros = if rest.is_empty() { 0 } else { parse::clock(clock)? };
+        let (word, zone) = after.split_once(' ').unwrap_or((after, ""));
+        if let Some(half) = ["am", "pm"].iter().position(|it| it.eq_ignore_ascii_case(word)) {
+            micros = Some(micros).filter(|it| (HOUR_MICROS..13 * HOUR_MICROS).contains(it))?;
+            micros = micros % (12 * HOUR_MICROS) + half as i64 * 12 * HOUR_MICROS;
+            after = zone;
+        }
+        let midnight = date.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
+        self.in_zone(midnight + Some(micros).filter(|it| *it <= 24 * HOUR_MICROS)?, after)
+    }
+
+    /// `zone` is the offset or the name after the time, and may be empty.
+    fn in_zone(&self, wall: i64, zone: &str) -> Option<Written> {
+        if zone.is_empty() {
+            return Some(Written::WallClock(wall, None));
+        }
+        let named = scalar::zone_after(wall, zone, self.zone)?;
+        match zone.starts_with(['+', '-']) {
+            true => named.instant(wall).map(Written::Instant),
+            false => Some(Written::WallClock(wall, Some(named))),
         }
     }
 }
 
-/// A format of a date alone may be followed by a time of day, and one with a time also fits a date alone.
-fn by_format(text: &str, format: &[Item]) -> Option<Written> {
-    let mut parsed = Parsed::new();
-    let rest = parse_and_remainder(&mut parsed, text, format.iter());
-    if parsed.hour_mod_12().is_none() {
-        let rest = match rest {
-            Err(error) if error.kind() == chrono::format::ParseErrorKind::TooShort => "",
-            rest => rest.ok()?,
-        };
-        let has_more = parsed.minute().or(parsed.second()).is_some() || parsed.offset().is_some();
-        return on_date((parsed.to_naive_date().ok().filter(|_| !has_more)?, rest));
-    }
-    if parsed.minute().is_none() {
-        parsed.set_minute(0).ok()?;
-    }
-    let wall = parsed.to_naive_datetime_with_offset(0).ok().filter(|_| rest == Ok(""))?;
-    let wall = wall.and_utc().timestamp_micros();
-    Some(match parsed.offset() {
-        Some(seconds) => Written::Instant(wall - i64::from(seconds) * 1_000_000),
-        None => Written::WallClock(wall),
-    })
+/// Whether what follows a date is like ` 09:00-10:00`, which in a person's sheet is no offset.
+fn is_span(rest: &str) -> bool {
+    let clock = |it: &str| parse::clock(it.trim()).filter(|_| it.matches(':').count() == 1);
+    let ends = rest.split_once('-').and_then(|(from, to)| clock(from).zip(clock(to)));
+    ends.is_some_and(|(from, to)| from < to)
 }
 
 /// The date with which `text` begins, and what follows it. Its year has four digits.
@@ -204,27 +242,4 @@ fn leading_date(text: &str, order: Option<Order>) -> Option<(NaiveDate, &str)> {
     let year = year.parse().ok().filter(|_| year.len() == 4 && !rest.starts_with(':'))?;
     let month = month.parse().ok().or_else(|| named(month))?;
     Some((NaiveDate::from_ymd_opt(year, month, day.parse().ok()?)?, rest))
-}
-
-/// `rest` may have a time of day up to 24:00, AM or PM, and an offset or a zone.
-fn on_date((date, rest): (NaiveDate, &str)) -> Option<Written> {
-    let rest = rest.trim_start_matches([' ', ',', 'T', 't']);
-    let after = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
-    let (clock, after) = (&rest[..rest.len() - after.len()], after.trim_start());
-    // The digits past a microsecond are dropped, as they are from ISO 8601.
-    let clock = &clock[..clock.find('.').map_or(clock.len(), |at| clock.len().min(at + 7))];
-    let mut micros = if rest.is_empty() { 0 } else { parse::clock(clock)? };
-    if let Some(half) = ["am", "pm"].iter().position(|it| it.eq_ignore_ascii_case(after)) {
-        micros = Some(micros).filter(|it| (HOUR_MICROS..13 * HOUR_MICROS).contains(it))?;
-        micros = micros % (12 * HOUR_MICROS) + half as i64 * 12 * HOUR_MICROS;
-    } else if !after.is_empty() {
-        // An abbreviation such as IST or CST means different things in different countries.
-        let is_certain = after.starts_with(['+', '-'])
-            || after.contains('/')
-            || ["z", "utc", "gmt"].iter().any(|it| it.eq_ignore_ascii_case(after));
-        let time = parse::timestamp(&format!("{date} {clock} {after}"));
-        return time.filter(|_| is_certain).map(Written::Instant);
-    }
-    let midnight = date.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
-    (micros <= 24 * HOUR_MICROS).then(|| Written::WallClock(midnight + micros))
 }
