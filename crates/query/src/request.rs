@@ -8,6 +8,7 @@ use apiary_exec::runtime::{Account, Rows};
 use apiary_planner::sql::scope::Scope;
 use apiary_table::{Snapshot, Transaction};
 use arrow::datatypes::SchemaRef;
+use chrono::{DateTime, Utc};
 
 /// One statement to execute.
 #[derive(Debug, Clone, Default)]
@@ -22,6 +23,8 @@ pub struct Request {
     /// If given, the statement reads this transaction's writes, and a write is held in it instead of
     /// being committed. Such a request has no `query_id`: the transaction has one for its commit.
     pub transaction: Option<Transaction>,
+    /// When its sender's transaction began, which is what `now()` returns. Without it the statement has its own time.
+    pub start_time: Option<DateTime<Utc>>,
     /// Outside a transaction, these are read in place of the newest versions of their tables.
     pub snapshots: Vec<Snapshot>,
     /// The statements of a transaction that were joined into this one. They count as its text, so that the

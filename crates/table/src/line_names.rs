@@ -53,7 +53,7 @@ pub struct OlderTable {
 
 /// The rows that a table had before it recorded buckets and spellings, once it has a column for either.
 /// NULL there does not mean the first one, so a line of any bucket or spelling can match such a row.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct OlderRows {
     /// The columns for the bucket and the spelling, which together are a line's origin.
     pub(crate) origins: Vec<String>,

@@ -211,6 +211,9 @@ impl Snapshot {
     /// How this differs from `base`, which may be any snapshot of its table, or from nothing.
     pub fn changes_since(&self, base: Option<&Snapshot>) -> SnapshotChanges {
         let is_defined_alike = base.is_some_and(|it| Arc::ptr_eq(&it.definition, &self.definition));
+        // A file remembers the statistics of its columns by their positions.
+        let base =
+            base.filter(|it| is_defined_alike || it.definition.has_order_of(&self.definition));
         let base = base.map(|base| base.state.files.clone()).unwrap_or_default();
         let description = Description {
             table: self.name().clone(),

@@ -248,25 +248,13 @@ impl Table {
         Some(Closed { write_queue, reach: table.ledger.reach() })
     }
 
-    /// As [`Table::acknowledge`], for a request to the table that had `id`. If that has only had its columns
-    /// changed, the client may try again.
-    pub(crate) async fn acknowledge_for(
+    /// What the client that sent `rows` rows to the table with this `first_id` is told.
+    pub(crate) async fn acknowledge(
         &self,
-        id: Uuid,
+        first_id: Uuid,
         decision: &Decision,
         rows: u64,
     ) -> Result<Ack> {
-        if decision.outcome == Outcome::TableGone
-            && let changed @ Error::ColumnsChanged(_) =
-                Box::pin(self.ledger.latest()).await?.why_not(id)
-        {
-            return Err(changed);
-        }
-        self.acknowledge(decision, rows)
-    }
-
-    /// What the client that sent `rows` rows is told.
-    pub(crate) fn acknowledge(&self, decision: &Decision, rows: u64) -> Result<Ack> {
         match decision.outcome {
             Outcome::Applied => Ok(Ack { version: decision.version, rows }),
             Outcome::Repeated { version, rows } => Ok(Ack { version, rows }),
@@ -276,7 +264,10 @@ impl Table {
                 Err(Error::Conflicted(self.ledger.table.clone()))
             }
             Outcome::Condemned => Err(Error::Condemned(self.ledger.table.clone())),
-            Outcome::TableGone => Err(Error::NotFound(self.ledger.table.clone())),
+            Outcome::TableGone => match Box::pin(self.ledger.latest()).await?.why_not(first_id) {
+                Error::Dropped(name) => Err(Error::NotFound(name)),
+                changed => Err(changed),
+            },
         }
     }
 }

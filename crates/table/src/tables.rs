@@ -440,7 +440,7 @@ impl Tables {
         if let Some(table) = &state.definition {
             self.check_materialized_views(name, table, None).await?;
         }
-        self.define(name, Operation::Drop { table: state.table_id() }, state.table_id(), key).await
+        self.define(name, Operation::Drop { table: state.table_id() }, state.first_id(), key).await
     }
 
     /// Adds columns to the table of which `snapshot` is a version, or changes its options.
@@ -459,28 +459,28 @@ impl Tables {
             return Err(refusal);
         }
         let operation = Operation::Alter { table: definition.id, alteration: alteration.clone() };
-        let outcome = self.define(name, operation, definition.id, key).await;
+        let outcome = self.define(name, operation, definition.first_id(), key).await;
         if let Err(Error::Conflicted(_)) = outcome {
             self.snapshot(name).await?.definition().altered(&alteration)?;
         }
         outcome
     }
 
-    /// Applies `operation` to the table that has the `id`, which is nil if there is none.
+    /// Applies `operation` to the table that has this `first_id`, which is nil if there is none.
     async fn define(
         &self,
         name: &TableName,
         operation: Operation,
-        id: Uuid,
+        first_id: Uuid,
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
         let table = self.table(name);
         self.0.known.lock().make_room_for_columns(self.limit_bytes());
         let is_statement = key.is_some_and(|key| key.is_of_statement());
-        let key = key.map(|key| key.for_changing(name, id)).transpose()?;
+        let key = key.map(|key| key.for_table(name, first_id)).transpose()?;
         let request = Request { is_statement, ..Request::new(key, operation) };
         let decision = table.writer().await?.submit(request).await?;
-        Ok(table.acknowledge_for(id, &decision, 0).await?.version)
+        Ok(table.acknowledge(first_id, &decision, 0).await?.version)
     }
 
     /// Begins a write to the table of which `snapshot` is a version.
@@ -534,7 +534,7 @@ impl Tables {
                     let was_gone = decision
                         .table_when_sent
                         .as_ref()
-                        .is_none_or(|table| !table.continues(last_seen.id));
+                        .is_none_or(|table| table.first_id() != last_seen.first_id());
                     if let Err(Error::ColumnsChanged(_)) = ack {
                         self.snapshot_for_definition(name).await?.definition().clone()
                     } else if decision.outcome == Outcome::Applied || !was_gone {

@@ -74,13 +74,28 @@ class Held(Case):
             with connect(number % 2, autocommit=False) as db:
                 for turn in range(1, 6):
                     db.execute("INSERT INTO k VALUES (0, %s) ON CONFLICT (id) DO UPDATE SET v = k.v + excluded.v", [1])
-                    db.execute("INSERT INTO k VALUES (%s, 1) ON CONFLICT DO NOTHING", [turn])
+                    db.execute("INSERT INTO k VALUES (%s, 1) ON CONFLICT (id) DO UPDATE SET v = 1", [turn])
                     db.commit()
 
         sql("CREATE TABLE k (id INT PRIMARY KEY, v INT)")
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(client, range(4)))
         self.assertEqual(sql("SELECT * FROM k ORDER BY id"), [(0, 20), *((turn, 1) for turn in range(1, 6))])
+
+    def test_now_stands_still_until_a_transaction_ends(self):
+        sql("CREATE TABLE seen (ts TIMESTAMPTZ)")
+        with connect() as db:
+            with db.transaction():
+                began = db.execute("SELECT now()").fetchone()
+                with db.transaction(force_rollback=True):
+                    db.execute("DELETE FROM t")
+                self.assertEqual(db.execute("INSERT INTO seen VALUES (now()) RETURNING current_timestamp").fetchone(), began)
+                self.assertEqual(db.execute("DELETE FROM seen WHERE ts <> now()").rowcount, 0)
+                self.assertEqual(db.execute("UPDATE seen SET ts = NULL WHERE ts <> localtimestamp").rowcount, 0)
+                self.assertEqual(db.execute("SELECT now() FROM pg_catalog.pg_class LIMIT 1").fetchone(), began)
+            db.execute("INSERT INTO seen VALUES (now()); DELETE FROM seen WHERE ts <> now()")
+            [later] = db.execute("SELECT ts FROM seen").fetchall()
+            self.assertNotEqual(later, began)
 
     def test_what_is_never_committed_is_discarded(self):
         subprocess.run([PSQLS[0], "-X", address()], input="BEGIN;\nDELETE FROM t;\n\\q\n", text=True, check=True)

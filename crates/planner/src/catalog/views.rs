@@ -35,6 +35,7 @@ impl Catalog {
         let (mut catalog, mut system) = (catalog?, needs.system.clone());
 
         let mut followed = BTreeSet::new();
+        let mut without_rows = needs.unread.as_ref().filter(|it| needs.held.contains_key(it));
         for _ in 0..=MOST_NESTED_VIEWS {
             let mut more = Needs::default();
             let before = followed.len();
@@ -53,7 +54,8 @@ impl Catalog {
             }
             more.tables.retain(|name, _| {
                 catalog.named.extend(guessed.remove_entry(name.as_str()));
-                !catalog.named.contains_key(name.as_str())
+                without_rows.take_if(|it| *it == name).is_some()
+                    || !catalog.named.contains_key(name.as_str())
             });
             more.past.retain(|name, _| !catalog.named.contains_key(name));
             Box::pin(see_held_writes(&mut more, needs)).await?;

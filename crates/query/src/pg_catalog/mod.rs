@@ -27,6 +27,7 @@ use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Source, Statement, Write};
 use apiary_table::{Tables, Transaction};
 use arrow::datatypes::{Field, Schema, SchemaRef};
+use chrono::{DateTime, Utc};
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement as Tree;
@@ -63,12 +64,13 @@ pub struct Inspector {
     tables: Tables,
     user: User,
     transaction: Option<Transaction>,
+    start_time: Option<DateTime<Utc>>,
 }
 
 impl Inspector {
     /// It costs nothing until it is asked.
     pub fn new(engine: Engine, tables: Tables) -> Inspector {
-        Inspector { engine, tables, user: User::default(), transaction: None }
+        Inspector { engine, tables, user: User::default(), transaction: None, start_time: None }
     }
 
     /// This inspector, with its questions taking their turns as `user`'s.
@@ -76,9 +78,13 @@ impl Inspector {
         Inspector { user, ..self }
     }
 
-    /// From now on it describes the tables as `transaction` sees them.
-    pub fn look_within(&mut self, transaction: Option<Transaction>) {
-        self.transaction = transaction;
+    /// From now on it describes the tables as `transaction` sees them, and `now()` is its `start_time`.
+    pub fn look_within(
+        &mut self,
+        transaction: Option<Transaction>,
+        start_time: Option<DateTime<Utc>>,
+    ) {
+        (self.transaction, self.start_time) = (transaction, start_time);
     }
 
     /// Fails if one of `statements` cannot be parsed. Each comes with whether it is an [`Inspection`].
@@ -156,7 +162,9 @@ impl Inspector {
     }
 
     fn client(&self) -> Client {
-        Client::new(self.engine.worker.clone(), Account::of(self.user.clone()))
+        let client = Client::new(self.engine.worker.clone(), Account::of(self.user.clone()));
+        client.set_now(self.start_time);
+        client
     }
 
     async fn describe(

@@ -10,6 +10,7 @@ use apiary_exec::runtime::rewrites::{Allowed, Rewrites};
 use apiary_exec::runtime::{self, Account, Class, Profile, QueuePosition};
 use apiary_exec::wire::{Held, Message};
 use apiary_planner::sql::{self, Statement};
+use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,7 @@ struct State {
     is_long: bool,
     /// When it arrived, if its worker has died within the time that it may wait. The next worker goes on counting.
     interrupted_wait: Option<Moment>,
+    now: Option<DateTime<Utc>>,
 }
 
 /// Leave to run work in the worker, given up when the last clone is dropped.
@@ -75,6 +77,11 @@ impl Client {
         &self.0.worker
     }
 
+    /// Says what `now()` is in all that the worker plans from here on. Without one, it is the time of each call.
+    pub(crate) fn set_now(&self, now: Option<DateTime<Utc>>) {
+        self.0.state.lock().now = now;
+    }
+
     /// Makes a call that needs no permit.
     pub(crate) async fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
         self.call_with(None, call).await
@@ -102,6 +109,7 @@ impl Client {
             None => Error::worker_lost("it was replaced"),
         };
         let id_of = |object| link.id_of(object).ok_or_else(error);
+        let now = self.0.state.lock().now;
         let header = CallHeader {
             id: link.new_id(),
             name: name.to_owned(),
@@ -110,7 +118,7 @@ impl Client {
             fitting: self.account().fitting(),
             permit: permit.map(id_of).transpose()?,
             held: arguments.held.iter().map(id_of).collect::<Result<_>>()?,
-            store_time: worker.bucket.store_time(),
+            store_time: now.unwrap_or_else(|| worker.bucket.store_time()),
             claimed_bytes: worker.memory.claimed_bytes(),
         };
         worker.was_called.notify_one();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::wire::Json;
 use apiary_planner::sql::{AlterTable, TableChanges};
-use apiary_table::{Ack, Definition, Error as TableError, IdempotencyKey, Snapshot, TableKind};
+use apiary_table::{Ack, Definition, IdempotencyKey, Snapshot, TableKind};
 use serde::{Deserialize, Serialize};
 
 use super::defined;
@@ -21,14 +21,10 @@ impl Engine {
         key: Option<IdempotencyKey>,
         permit: Permit,
     ) -> Result<Option<Ack>> {
-        let (transaction, if_exists) = (request.transaction.as_ref(), alter.if_exists);
+        let transaction = request.transaction.as_ref();
         let snapshot = match transaction {
-            Some(transaction) => transaction.view_of_columns(&alter.table).await,
-            None => self.tables.snapshot(&alter.table).await,
-        };
-        let snapshot = match snapshot {
-            Err(TableError::NotFound(_)) if if_exists => return Ok(None),
-            snapshot => snapshot?,
+            Some(transaction) => transaction.view_of_columns(&alter.table).await?,
+            None => self.tables.snapshot(&alter.table).await?,
         };
         let outcome = if let Some(columns) = &alter.new_key {
             drop(permit);
@@ -50,10 +46,7 @@ impl Engine {
                 None => self.tables.alter(&snapshot, alteration, key).await.map(Some),
             }
         };
-        match outcome {
-            Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => Ok(None),
-            outcome => defined(outcome),
-        }
+        defined(outcome)
     }
 
     async fn change_columns(

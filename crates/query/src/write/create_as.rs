@@ -151,20 +151,13 @@ impl Engine {
         &self,
         held_in: Option<&Transaction>,
         (name, kind): (&TableName, TableKind),
-        if_exists: bool,
         key: Option<IdempotencyKey>,
     ) -> Result<Option<Ack>> {
         let transaction = held_in.cloned().unwrap_or_else(|| self.tables.transaction());
-        let drop = async {
-            transaction.drop_of_kind(name, kind).await?;
-            match held_in {
-                Some(_) => Ok(None),
-                None => transaction.commit_with_key(name, key).await,
-            }
-        };
-        match drop.await {
-            Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => Ok(None),
-            outcome => Ok(outcome?),
+        transaction.drop_of_kind(name, kind).await?;
+        match held_in {
+            Some(_) => Ok(None),
+            None => Ok(transaction.commit_with_key(name, key).await?),
         }
     }
 }

@@ -117,7 +117,8 @@ impl Engine {
         let catalog =
             Catalog::pin(&self.tables, &source.needs, &ReadSnapshot::default(), None).await?;
         permit.write_out_views(&request.sql, source, &catalog).await?;
-        // `now()` is fixed by the next call. It must not be earlier than anything in the catalog was written.
+        // Only now, so that a statement by itself takes nothing in the catalog to be of the future.
+        self.fix_now(request, permit);
         let session = Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
         Ok((catalog, session))
     }

@@ -1,7 +1,7 @@
 //! `DROP TABLE`.
 
 use apiary_exec::error::Result;
-use apiary_table::{Ack, Error as TableError, IdempotencyKey, TableName, Transaction};
+use apiary_table::{Ack, IdempotencyKey, TableName, Transaction};
 
 use super::defined;
 use crate::engine::Engine;
@@ -11,16 +11,11 @@ impl Engine {
         &self,
         transaction: Option<&Transaction>,
         table: &TableName,
-        if_exists: bool,
         key: Option<IdempotencyKey>,
     ) -> Result<Option<Ack>> {
-        let outcome = match transaction {
+        defined(match transaction {
             Some(transaction) => transaction.drop_table(table).await.map(|()| None),
             None => self.tables.drop_table(table, key).await.map(Some),
-        };
-        match outcome {
-            Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => Ok(None),
-            outcome => defined(outcome),
-        }
+        })
     }
 }

@@ -1,12 +1,10 @@
 //! `INSERT`.
 
-use apiary_exec::error::Result;
+use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::Class;
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::sql::{OnConflict, Source};
-use apiary_table::{
-    Ack, Append, Error as TableError, IdempotencyKey, Snapshot, TableName, Workspace,
-};
+use apiary_table::{Ack, Append, IdempotencyKey, Snapshot, TableName, Workspace};
 use arrow::array::{RecordBatch, new_null_array};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -31,6 +29,7 @@ impl Engine {
         permit: Permit,
         report: &mut Report,
     ) -> Result<Ack> {
+        self.fix_now(request, &permit);
         let rule =
             self.plan_conflict_rule(request, table, on_conflict, &source.needs, &permit).await?;
         let returning = Returning::new(source.returning.clone());
@@ -40,6 +39,7 @@ impl Engine {
             self.plan(request, rewrites, source, &permit, None, false)
         );
         let earlier = earlier?;
+        let is_earlier = earlier.is_some();
         let (snapshot, planned) = match planned {
             Ok(planned) => (target(&planned.0, table)?.clone(), Ok(planned)),
             Err(error) if earlier.is_none() => return Err(error),
@@ -52,7 +52,9 @@ impl Engine {
         append.on_match(rule.for_table(table, snapshot.definition())?);
         let Answer { versions, stream, .. } =
             self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
-        let stream = stream.map(|rows| returning.note(in_columns_of(&snapshot, rows?)?)).boxed();
+        let fit =
+            |rows| if is_earlier { in_columns_of(&snapshot, rows, rewrites) } else { Ok(rows) };
+        let stream = stream.map(|rows| returning.note(fit(rows?)?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         report.versions = versions;
         if returning.is_wanted() {
@@ -98,13 +100,18 @@ impl Engine {
 }
 
 /// The rows of a job are laid out for the table as an earlier attempt saw it. The columns that have
-/// been added since are NULL, and if the others differ, it was another table.
-fn in_columns_of(table: &Snapshot, rows: RecordBatch) -> Result<RecordBatch> {
+/// been added since are NULL. If the others differ, the job is given up for another.
+fn in_columns_of(table: &Snapshot, rows: RecordBatch, rewrites: &Rewrites) -> Result<RecordBatch> {
     let (ours, theirs) = (table.definition().schema.fields(), rows.schema_ref().fields());
-    let is_same_table = theirs.len() <= ours.len()
-        && ours.iter().zip(theirs).all(|(ours, theirs)| ours.name() == theirs.name());
-    if !is_same_table {
-        return Err(TableError::Dropped(table.name().clone()).into());
+    let mut pairs = ours.iter().zip(theirs);
+    if theirs.len() > ours.len()
+        || pairs.any(|(a, b)| (a.name(), a.data_type()) != (b.name(), b.data_type()))
+    {
+        rewrites.abandon_versions();
+        return Err(Error::outlasted(format!(
+            "the columns of table {} were changed meanwhile",
+            table.name()
+        )));
     }
     let added =
         ours[theirs.len()..].iter().map(|it| new_null_array(it.data_type(), rows.num_rows()));

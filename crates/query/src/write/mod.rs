@@ -8,6 +8,7 @@ mod create;
 mod create_as;
 mod delete;
 mod drop;
+mod if_exists;
 mod insert;
 mod matches;
 mod materialized_view;
@@ -20,10 +21,12 @@ mod update;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_table::{Ack, Error as TableError, IdempotencyKey, Snapshot, TableName, Version};
+use apiary_table::{
+    Ack, Error as TableError, IdempotencyKey, IfAbsent, Snapshot, TableName, Version,
+};
 use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
 use arrow::datatypes::Schema;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 
 pub(crate) use self::alter::PlanAlteration;
 pub(crate) use self::create::PlanColumns;
@@ -149,18 +152,21 @@ impl Engine {
                         None => restore.await,
                     }
                 }
-                Write::DropView { table, kind, if_exists } => {
+                Write::DropView { table, kind, .. } => {
                     drop(permit);
-                    Box::pin(self.drop_view(transaction, (&table, kind), if_exists, key)).await
+                    Box::pin(self.drop_view(transaction, (&table, kind), key)).await
                 }
-                Write::DropTable { table, if_exists } => {
+                Write::DropTable { table, .. } => {
                     drop(permit);
-                    self.drop_table(transaction, &table, if_exists, key).await
+                    self.drop_table(transaction, &table, key).await
                 }
             }
         };
         // The futures of all the statements would otherwise be on the stack several times.
-        let attempt = |key| Box::pin(run(key));
+        let attempt = |key| match if_absent {
+            IfAbsent::Skip => self.if_exists(transaction, &table, key, run(key).boxed()).boxed(),
+            IfAbsent::Create | IfAbsent::Refuse => run(key).boxed(),
+        };
         let ack = match (transaction, key) {
             (Some(it), _) => transaction::hold(it, request, &table, attempt(None)).await?,
             (None, Some(key)) => {
@@ -178,6 +184,11 @@ impl Engine {
         let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.map_or(0, |ack| ack.rows)]));
         let rows = returned.map_or_else(|| RecordBatch::try_from_iter([("count", count)]), Ok)?;
         Ok(Answer { versions, schema: rows.schema(), stream: stream::iter([Ok(rows)]).boxed() })
+    }
+
+    /// Gives all the parts of a write that are planned from here on the same `now()`.
+    fn fix_now(&self, request: &Request, permit: &Permit) {
+        permit.client().set_now(request.start_time.or_else(|| Some(self.bucket.store_time())));
     }
 }
 

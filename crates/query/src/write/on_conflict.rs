@@ -53,6 +53,7 @@ impl Engine {
             }
         };
         source.needs.held.clone_from(&needs.held);
+        source.needs.unread.clone_from(&needs.unread);
         source.needs.transaction.clone_from(&needs.transaction);
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
         let planned = permit.call(PlanConflictUpdate { session, tree: source.tree }).await?;
@@ -71,7 +72,7 @@ impl ConflictRule {
     /// The rule for a write to `table`. Fails if the clause names a key that the table lacks.
     pub(super) fn for_table(&self, name: &TableName, table: &Definition) -> Result<OnMatch> {
         if self.update.as_ref().is_some_and(|(_, planned_for)| planned_for.id != table.id) {
-            return Err(TableError::Dropped(name.clone()).into());
+            return Err(TableError::Conflicted(name.clone()).into());
         }
         let key = &table.options.primary_key;
         let is_key = match &self.target {
@@ -184,10 +185,13 @@ impl ConflictUpdate {
         stored: &RecordBatch,
         proposed: &RecordBatch,
     ) -> Result<(RecordBatch, ArrayRef)> {
-        // Columns that have been added since come last, and are left out.
-        let width = self.inputs.fields().len() / 2;
-        let pairs =
-            [stored, proposed].into_iter().flat_map(|rows| rows.columns().iter().take(width));
+        // The table may have gained columns since this was planned, and not only at the end.
+        let planned = &self.inputs.fields()[..self.inputs.fields().len() / 2];
+        let places = planned.iter().map(|field| stored.schema_ref().index_of(field.name()));
+        let places = places.collect::<std::result::Result<Vec<_>, _>>()?;
+        let pairs = [stored, proposed]
+            .into_iter()
+            .flat_map(|rows| places.iter().map(|&at| rows.column(at)));
         let seen = pairs
             .zip(self.inputs.fields())
             .map(|(it, field)| cast(it, field.data_type()).map(one_nan));
@@ -206,7 +210,7 @@ impl ConflictUpdate {
         for (at, value) in &self.values {
             let values =
                 value.evaluate_selection(&pairs, &selected)?.into_array(pairs.num_rows())?;
-            columns[*at] = cast(&values, columns[*at].data_type())?;
+            columns[places[*at]] = cast(&values, columns[places[*at]].data_type())?;
         }
         // NOT NULL is checked by the table, for the rows that are applied.
         let names = stored.schema_ref().fields().iter().map(|field| field.name());

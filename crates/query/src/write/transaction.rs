@@ -22,8 +22,8 @@ impl Request {
             needs.held =
                 views(transaction, needs, |name| needs.unread.as_ref() != Some(name)).await?;
             needs.transaction = Some(transaction.clone());
-            // No other query could use a result of rows that are not committed.
-            if !needs.held.is_empty() {
+            // No other query could use a result of rows that are not committed, and any view may read some.
+            if !transaction.written().is_empty() {
                 rewrites.forgo(Rewrite::KeptPartials);
             }
         } else if let Some(source) = statement.source_mut() {

@@ -12,6 +12,7 @@ mod local_ids;
 mod materialized_views;
 mod opening;
 mod ordinary;
+mod races;
 mod series_copies;
 mod series_order;
 mod spill_pool;

@@ -27,6 +27,15 @@ impl Node {
         Ok(rows.iter().map(|row| row.join(" ")).collect())
     }
 
+    /// A transaction that has run `statements`.
+    async fn begin(&self, statements: &[&str]) -> Transaction {
+        let transaction = self.tables.transaction();
+        for sql in statements {
+            self.ask_in(&transaction, sql).await.unwrap();
+        }
+        transaction
+    }
+
     async fn compact_all(&self) {
         self.compact_all_of(&t()).await;
     }
@@ -348,4 +357,161 @@ async fn racing_updates_of_a_key_start_again_by_themselves() {
     };
     join_all((0..6).map(client)).await;
     assert_eq!(node.ask("SELECT id FROM t").await.unwrap(), ["60"]);
+}
+
+#[tokio::test]
+async fn an_insert_sees_the_rows_of_its_own_table_through_a_view() {
+    for (insert, expected) in [
+        ("INSERT INTO t SELECT id + 10, n FROM v", "4 0"),
+        ("INSERT INTO t SELECT id + 10, n FROM nested", "4 0"),
+        (
+            "INSERT INTO t SELECT value, 0 FROM range(1, 4) WHERE value NOT IN (SELECT id FROM v)",
+            "3 0",
+        ),
+        (
+            "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = (SELECT count(*) FROM v)",
+            "2 2",
+        ),
+    ] {
+        let node = Node::start(&store());
+        node.run(&[
+            "CREATE TABLE t (id INT PRIMARY KEY, n INT)",
+            "INSERT INTO t VALUES (1, 0)",
+            "CREATE VIEW v AS SELECT id, n FROM t",
+            "CREATE VIEW nested AS SELECT id, n FROM v",
+        ])
+        .await;
+        let transaction = node.begin(&["INSERT INTO t VALUES (2, 0)", insert]).await;
+        transaction.commit(&t()).await.unwrap();
+        assert_eq!(
+            node.ask("SELECT count(*), sum(n) FROM t").await.unwrap(),
+            [expected],
+            "{insert}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn all_the_parts_of_a_write_have_one_now() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (id INT PRIMARY KEY, ts TIMESTAMP)"]).await;
+    for sql in [
+        "INSERT INTO t VALUES (1, now()) RETURNING ts = now()",
+        "UPDATE t SET ts = now() RETURNING ts = now()",
+    ] {
+        assert_eq!(node.ask(sql).await.unwrap(), ["true"], "{sql}");
+    }
+    node.run(&[
+        "INSERT INTO t VALUES (1, NULL), (2, now()) ON CONFLICT (id) DO UPDATE SET ts = now()",
+    ])
+    .await;
+    assert_eq!(node.ask("SELECT count(DISTINCT ts) FROM t").await.unwrap(), ["1"]);
+}
+
+#[tokio::test]
+async fn a_column_that_a_transaction_has_added_is_not_taken_for_one_that_another_has() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)"]).await;
+    let ours = "SELECT id FROM t WHERE ours = 7";
+    let transaction =
+        node.begin(&["ALTER TABLE t ADD ours INT", "INSERT INTO t VALUES (2, 7)", ours]).await;
+    node.run(&["ALTER TABLE t ADD theirs INT", "UPDATE t SET theirs = 3"]).await;
+    let upsert = "INSERT INTO t (id, ours) VALUES (1, 99) ON CONFLICT (id) DO UPDATE SET ours = excluded.ours";
+    node.ask_in(&transaction, upsert).await.unwrap();
+    let unset = node.ask_in(&transaction, "SELECT id FROM t WHERE theirs IS NULL").await;
+    assert_eq!(unset.unwrap(), ["2"]);
+    transaction.commit(&t()).await.unwrap();
+    let rows = node.ask("SELECT id, ours, theirs FROM t ORDER BY id").await.unwrap();
+    assert_eq!(rows, ["1 99 3", "2 7 NULL"]);
+
+    let transaction =
+        node.begin(&["ALTER TABLE t ADD a INT", "CREATE VIEW v AS SELECT a FROM t"]).await;
+    node.run(&["ALTER TABLE t ADD b INT"]).await;
+    assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
+}
+
+#[tokio::test]
+async fn a_commit_does_not_take_an_equal_row_for_one_that_another_writer_has_changed() {
+    let (delete, insert) = ("DELETE FROM t WHERE x = 2", "INSERT INTO t VALUES (2)");
+    let rivals: [&[&str]; 4] = [
+        &[delete, insert],
+        &["UPDATE t SET x = x + 1"],
+        &["UPDATE t SET x = x"],
+        &["DELETE FROM t", insert],
+    ];
+    for rival in rivals {
+        for (is_one_version, compacts) in [(false, false), (true, false), (false, true)] {
+            let node = Node::start(&store());
+            node.run(&["CREATE TABLE t (x INT)", "INSERT INTO t VALUES (1), (2), (3)"]).await;
+            let transaction = node.begin(&["UPDATE t SET x = 20 WHERE x = 2"]).await;
+            if is_one_version {
+                node.begin(rival).await.commit(&t()).await.unwrap();
+            }
+            for sql in rival.iter().filter(|_| !is_one_version) {
+                if compacts {
+                    node.compact_all().await;
+                }
+                node.run(&[sql]).await;
+            }
+            let outcome = transaction.commit(&t()).await;
+            assert!(matches!(outcome, Err(TableError::RowsChanged(_))), "{rival:?}: {outcome:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn two_deletes_of_one_row_leave_an_equal_row_that_was_merged_with_it() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (x INT)", "INSERT INTO t VALUES (1)"]).await;
+    let (first, second) =
+        (node.begin(&["DELETE FROM t"]).await, node.begin(&["DELETE FROM t"]).await);
+    node.run(&["INSERT INTO t VALUES (1)"]).await;
+    node.compact_all().await;
+    first.commit(&t()).await.unwrap();
+    assert!(matches!(second.commit(&t()).await, Err(TableError::RowsChanged(_))));
+    assert_eq!(node.ask("SELECT x FROM t").await.unwrap(), ["1"]);
+}
+
+#[tokio::test]
+async fn changes_to_other_rows_of_the_same_file_do_not_fail_a_commit() {
+    let node = Node::start(&store());
+    node.run(&[
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT)",
+        "INSERT INTO t SELECT value, 0 FROM range(6)",
+    ])
+    .await;
+    let transaction = node.begin(&["UPDATE t SET n = 1 WHERE id = 0"]).await;
+    let rival = node.begin(&["DELETE FROM t WHERE id = 1", "DELETE FROM t WHERE id = 2"]).await;
+    rival.commit(&t()).await.unwrap();
+    node.run(&["UPDATE t SET n = 2 WHERE id = 3"]).await;
+    node.compact_all().await;
+    node.run(&[
+        "INSERT INTO t VALUES (4, 0) ON CONFLICT (id) DO UPDATE SET n = 3",
+        "DELETE FROM t WHERE id = 5",
+    ])
+    .await;
+    transaction.commit(&t()).await.unwrap();
+    assert_eq!(node.ask("SELECT * FROM t ORDER BY id").await.unwrap(), ["0 1", "3 2", "4 3"]);
+}
+
+#[tokio::test]
+async fn an_upsert_that_is_applied_again_keeps_its_unchanged_rows_and_its_count() {
+    let node = Node::start(&store());
+    node.run(&[
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT)",
+        "INSERT INTO t VALUES (1, 7), (2, 7)",
+    ])
+    .await;
+    let upsert =
+        |rows| format!("INSERT INTO t VALUES {rows} ON CONFLICT (id) DO UPDATE SET n = excluded.n");
+    let transaction = node.begin(&[&upsert("(1, 7), (2, 8)")]).await;
+    node.run(&["UPDATE t SET n = 9 WHERE id = 2"]).await;
+    node.ask_in(&transaction, &upsert("(3, 8)")).await.unwrap();
+    node.run(&["DELETE FROM t WHERE id = 1"]).await;
+    transaction.commit(&t()).await.unwrap();
+    assert_eq!(node.ask("SELECT * FROM t ORDER BY id").await.unwrap(), ["1 7", "2 8", "3 8"]);
+
+    let transaction = node.begin(&["INSERT INTO t VALUES (4, 1) ON CONFLICT DO NOTHING"]).await;
+    node.run(&["INSERT INTO t VALUES (4, 2)"]).await;
+    assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
 }

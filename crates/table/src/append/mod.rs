@@ -71,6 +71,7 @@ struct Keys {
     ranges: KeyRanges,
     /// Whether the ranges of two chunks overlap.
     may_repeat: bool,
+    covers_all_rows: bool,
 }
 
 impl Keys {
@@ -79,12 +80,19 @@ impl Keys {
             key: table.row_key_for(rule)?,
             ranges: KeyRanges::default(),
             may_repeat: false,
+            covers_all_rows: true,
         })
+    }
+
+    fn into_check(self) -> KeyCheck {
+        KeyCheck { covers_all_rows: self.covers_all_rows, ..KeyCheck::new(self.key, self.ranges) }
     }
 
     /// Takes note of `chunk`, and returns it with each key once.
     fn admit(&mut self, rule: &OnMatch, chunk: RecordBatch) -> Result<RecordBatch> {
+        let given = chunk.num_rows();
         let (rows, keys) = collapse(&self.key, rule, chunk)?;
+        self.covers_all_rows &= keys.len() == given;
         let ranges = KeyRanges::of(&keys);
         self.may_repeat |= self.ranges.overlaps(&ranges);
         self.ranges.extend(&ranges);
@@ -256,12 +264,12 @@ impl Append {
         key: Option<IdempotencyKey>,
     ) -> Result<(Decision, Result<Ack>)> {
         let is_statement = key.is_some_and(|key| key.is_of_statement());
-        let key = key.map(|key| key.for_appending(self.name(), &self.definition)).transpose()?;
-        let former_key = self.former_key.map(|key| key.scoped(self.definition.first_id()));
-        let id = self.definition.id;
+        let first_id = self.definition.first_id();
+        let key = key.map(|key| key.for_table(self.name(), first_id)).transpose()?;
+        let former_key = self.former_key.map(|key| key.scoped(first_id));
         let (table, identity) = (self.table.clone(), Identity { key, former_key, is_statement });
         let (decision, rows) = self.finish().await?.commit(identity).await?;
-        let ack = table.acknowledge_for(id, &decision, rows).await.map_err(|error| match error {
+        let ack = table.acknowledge(first_id, &decision, rows).await.map_err(|error| match error {
             Error::NotFound(name) => Error::Dropped(name),
             other => other,
         });
@@ -289,7 +297,7 @@ impl Append {
             self.upload(file).await?;
         }
         let keys = self.keys.filter(|keys| !keys.may_repeat);
-        let check = move || keys.map(|keys| KeyCheck::new(keys.key, keys.ranges));
+        let check = move || keys.map(Keys::into_check);
         let env = self.table.ledger.bucket.env();
         let distinct_keys = if had_files { env.compute(check).await } else { check() };
         Ok(Write {

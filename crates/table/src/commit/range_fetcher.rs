@@ -164,7 +164,7 @@ impl<'a> RangeFetcher<'a> {
         };
         let files = Vec::from_iter(request.files().iter().map(|it| state.table.file_key(&it.path)));
         match (&request.operation, &request.key_check) {
-            (Operation::Append { .. }, Some(check)) => {
+            (Operation::Append { .. }, Some(check)) if check.covers_all_rows => {
                 remember(common, &files, key, check.ranges.clone())
             }
             (Operation::Rewrite { reason: Reason::Compaction, remove, .. }, _) => {

@@ -43,6 +43,9 @@ use crate::delta::actions::Add;
 use crate::delta::stats;
 use crate::{ColumnStats, Definition, Error, Result, TableName};
 
+/// The tag behind [`DataFile::copy_of`].
+pub(crate) const COPY_OF: &str = "apiary.copyOf";
+
 /// A file of a table. It never changes, and its key is never used again.
 #[derive(Debug)]
 pub struct DataFile {
@@ -187,7 +190,14 @@ impl DataFile {
 
     /// The tags for a copy of it that lacks some of its rows.
     pub(crate) fn tags_for_copy(&self, definition: &Definition) -> BTreeMap<String, String> {
-        sorted_layout::inherited(self.tags(), definition)
+        let mut tags = sorted_layout::inherited(self.tags(), definition);
+        tags.insert(COPY_OF.to_owned(), self.path().to_owned());
+        tags
+    }
+
+    /// The path of the file that it was made from by leaving out some rows, if it was.
+    pub(crate) fn copy_of(&self) -> Option<&str> {
+        self.tags().get(COPY_OF)
     }
 
     /// The tags of its `add` action.

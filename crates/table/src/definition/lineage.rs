@@ -89,13 +89,21 @@ impl Definition {
     }
 
     /// The id that the table had before any of its columns was renamed, dropped or given another type.
+    /// Two definitions are of the same table exactly if this is the same.
     pub fn first_id(&self) -> Uuid {
         self.lineage().earlier_ids.first().copied().unwrap_or(self.id)
     }
 
     /// Whether this is the table that had `id`, and has not been dropped since.
-    pub(crate) fn continues(&self, id: Uuid) -> bool {
+    pub(crate) fn has_had_id(&self, id: Uuid) -> bool {
         self.id == id || self.lineage().earlier_ids.contains(&id)
+    }
+
+    /// Whether each position that both have is that of the same column. One that a transaction adds moves if
+    /// somebody else adds one first.
+    pub(crate) fn has_order_of(&self, other: &Definition) -> bool {
+        let mut pairs = self.schema.fields().iter().zip(other.schema.fields());
+        self.id == other.id && pairs.all(|(ours, theirs)| ours.name() == theirs.name())
     }
 
     pub(crate) fn numbered_columns(&self) -> impl Iterator<Item = (u32, &FieldRef)> {

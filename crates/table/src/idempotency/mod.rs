@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 pub use self::sizes::KeySizes;
-use crate::{Definition, Error, Result, TableName, Version};
+use crate::{Error, Result, TableName, Version};
 
 /// The key of a statement is remembered for this long, even if its table's `key_retention` is shorter.
 pub(crate) const STATEMENTS_KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
@@ -33,7 +33,7 @@ pub(crate) const STATEMENTS_KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 6
 pub struct IdempotencyKey {
     key: Key,
     outlives_table: bool,
-    /// The id of the only table that it may change. That is nil if it found none.
+    /// The [first id](crate::Definition::first_id) of the only table that it may change. Nil if it found none.
     meant_for: Option<Uuid>,
 }
 
@@ -60,21 +60,20 @@ impl IdempotencyKey {
         self.outlives_table
     }
 
-    /// The key for a change to the table `name` that has this id, unless it was meant for another.
-    pub(crate) fn for_changing(self, name: &TableName, table: Uuid) -> Result<Key> {
+    /// Whether the first attempt at its statement found no table.
+    pub fn found_no_table(&self) -> bool {
+        self.meant_for.is_some_and(|id| id.is_nil())
+    }
+
+    /// The key for a change to the table `name` that has this `first_id`, unless it was meant for another.
+    pub(crate) fn for_table(self, name: &TableName, first_id: Uuid) -> Result<Key> {
         match self.meant_for {
-            Some(meant_for) if meant_for != table => Err(Error::Dropped(name.clone())),
-            _ => Ok(self.scoped(table)),
+            Some(meant_for) if meant_for != first_id => Err(Error::Dropped(name.clone())),
+            _ => Ok(self.scoped(first_id)),
         }
     }
 
-    /// The key for adding rows to `table`, which is the same whatever has become of its columns.
-    pub(crate) fn for_appending(self, name: &TableName, table: &Definition) -> Result<Key> {
-        let meant_for = self.meant_for.filter(|&id| !table.continues(id));
-        IdempotencyKey { meant_for, ..self }.for_changing(name, table.first_id())
-    }
-
-    /// The key as the ledger knows it, for a change to the table with this id.
+    /// The key as the ledger knows it, for a change to the table with this first id.
     pub(crate) fn scoped(self, table: Uuid) -> Key {
         match self.outlives_table {
             true => self.key,

@@ -98,6 +98,8 @@ struct Record {
     binding: Binding,
     /// The id of the table that the statement is for, unless it creates one. Nil if there was none.
     table: Option<Uuid>,
+    /// The [first id](crate::Definition::first_id) of that table. Earlier builds do not say.
+    first_id: Option<Uuid>,
     /// The version in which it found that table. Format 1 does not say.
     version: Option<Version>,
     /// Leads whoever has only the id to the ledger. Earlier builds do not say.
@@ -212,20 +214,21 @@ impl Tables {
                     notes::leave(&table.ledger.bucket, key.name).await?;
                 }
                 now = state.definition.clone();
-                Some((state.table_id(), state.next.previous()))
+                Some((state.table_id(), state.first_id(), state.next.previous()))
             }
         };
-        let version = found.and_then(|(_, version)| version);
+        let version = found.and_then(|(.., version)| version);
         let has_ledger = version.is_some();
         let ours = Record {
             binding: Binding::new(key, statement.if_absent, has_ledger),
-            table: found.map(|(id, _)| id),
+            table: found.map(|(id, ..)| id),
+            first_id: found.map(|(_, first_id, _)| first_id),
             version,
             name: Some(statement.table.clone()),
             at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
             is_query: false,
         };
-        let Record { binding, table: meant_for, .. } = table.bind(key, ours).await?;
+        let Record { binding, table: id, first_id, .. } = table.bind(key, ours).await?;
         match binding.route(key) {
             Route::Run => {}
             Route::OtherStatement => return Err(Error::KeyReused.into()),
@@ -233,9 +236,8 @@ impl Tables {
             Route::NoTable if has_ledger => return Err(Error::RefusedBefore.into()),
             Route::NoTable => return Err(Error::NotFound(statement.table.clone()).into()),
         }
-        // The table has another id if its columns have been changed since the first attempt.
-        let meant_for =
-            meant_for.map(|id| now.filter(|it| it.continues(id)).map_or(id, |it| it.id));
+        let first_id_of = |id| now.filter(|it| it.has_had_id(id)).map_or(id, |it| it.first_id());
+        let meant_for = first_id.or(id.map(first_id_of));
         let refusal = match attempt(IdempotencyKey { meant_for, ..statement.key }).await {
             Ok(None) => None,
             // Without a ledger this is a CREATE whose own text is at fault, so no attempt can succeed.
@@ -260,7 +262,7 @@ impl Tables {
         let Some(table) = self.known_definition(name).filter(|it| it.first_id() != it.id) else {
             return Ok(None);
         };
-        let key = key.for_appending(name, &table)?;
+        let key = key.for_table(name, table.first_id())?;
         let used = self.table(name).use_of(key).await?.filter(|used| used.key == key);
         Ok(used.map(|UsedKey { version, rows, .. }| Ack { version, rows }))
     }
@@ -280,6 +282,7 @@ impl Tables {
         let ours = Record {
             binding: Binding { text: key.content, may_run: false },
             table: None,
+            first_id: None,
             version: None,
             name: None,
             at_ms: Some(bucket.store_time().timestamp_millis()),
@@ -305,7 +308,10 @@ impl Tables {
         let decision = table.writer().await?.submit(request).await?;
         match decision.outcome {
             Outcome::KeyReused => table.standing(key).await.map(Some),
-            _ => table.acknowledge(&decision, 0).map(|_| Some(Standing::Cancelled)),
+            _ => table
+                .acknowledge(Uuid::nil(), &decision, 0)
+                .await
+                .map(|_| Some(Standing::Cancelled)),
         }
     }
 
@@ -342,7 +348,7 @@ impl Table {
         for verdict in [found, found.opposite()] {
             let decision = self.writer().await?.submit(verdict.request(key)).await?;
             if decision.outcome != Outcome::KeyReused {
-                return Ok((verdict, self.acknowledge(&decision, 0)?));
+                return Ok((verdict, self.acknowledge(Uuid::nil(), &decision, 0).await?));
             }
         }
         match self.standing(key).await? {

@@ -52,7 +52,7 @@ pub(crate) use self::state::State;
 use crate::{Error, Result, TableName};
 
 const CACHED_ENTRIES: usize = 16;
-const MOST_READ_AHEAD: u64 = 64;
+pub(crate) const MOST_READ_AHEAD: u64 = 64;
 
 /// A position in a table's history.
 #[derive(

@@ -98,9 +98,15 @@ impl State {
         self.definition.as_ref().map_or(Uuid::nil(), |table| table.id)
     }
 
-    /// The error for a write to the table that had `id`. It may be sent again if only the columns have changed.
-    pub(crate) fn why_not(&self, id: Uuid) -> Error {
-        match self.definition.as_ref().is_some_and(|table| table.continues(id)) {
+    /// The [first id](Definition::first_id) of the table, which is nil while there is none.
+    pub(crate) fn first_id(&self) -> Uuid {
+        self.definition.as_ref().map_or(Uuid::nil(), |table| table.first_id())
+    }
+
+    /// The error for a write that was made for another id than the table has now, by the `first_id` of
+    /// its table. It may be sent again if only the columns have changed.
+    pub(crate) fn why_not(&self, first_id: Uuid) -> Error {
+        match self.first_id() == first_id {
             true => Error::ColumnsChanged(self.table.clone()),
             false => Error::Dropped(self.table.clone()),
         }

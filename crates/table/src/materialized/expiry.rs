@@ -75,9 +75,10 @@ impl Tables {
         let after = Arc::new(before.with_expiries(&after)?);
         let remove = expired.iter().map(|file| file.path().to_owned()).collect();
         let operation = Operation::Transact(Transact::expiring(before, after, remove));
-        let table = self.table(table.name());
-        let decision = table.writer().await?.submit(Request::new(None, operation)).await?;
-        Ok(table.acknowledge(&decision, rows.rows())?.rows)
+        let open = self.table(table.name());
+        let decision = open.writer().await?.submit(Request::new(None, operation)).await?;
+        let ack = open.acknowledge(table.definition().first_id(), &decision, rows.rows()).await;
+        Ok(ack.map_err(|it| as_conflict(it, table))?.rows)
     }
 
     async fn add_figures(
@@ -110,9 +111,10 @@ impl Tables {
 /// A [`Step`] that has been overtaken fails as any unfit alteration does.
 fn as_conflict(error: Error, table: &Snapshot) -> Error {
     match error {
-        Error::InvalidDefinition(_) | Error::RowsChanged(_) | Error::Dropped(_) => {
-            Error::Conflicted(table.name().clone())
-        }
+        Error::InvalidDefinition(_)
+        | Error::RowsChanged(_)
+        | Error::ColumnsChanged(_)
+        | Error::Dropped(_) => Error::Conflicted(table.name().clone()),
         other => other,
     }
 }

@@ -98,13 +98,14 @@ impl Rewrite<'_> {
     /// Converts the files that are new, and asks for the change. `None` if it must go on.
     async fn round(&mut self) -> Result<Option<Version>> {
         let (name, id) = (self.first.name(), self.first.definition().id);
+        let first_id = self.first.definition().first_id();
         let is_statement = self.key.is_some_and(|key| key.is_of_statement());
-        let key = self.key.map(|key| key.for_changing(name, id)).transpose()?;
+        let key = self.key.map(|key| key.for_table(name, first_id)).transpose()?;
         let snapshot = self.tables.snapshot(name).await?;
         let before = snapshot.definition().clone();
         self.rounds += 1;
         if before.id != id {
-            return Err(snapshot.state().why_not(id));
+            return Err(snapshot.state().why_not(first_id));
         } else if self.rounds > MOST_ROUNDS {
             return Err(Error::Conflicted(name.clone()));
         }
@@ -136,7 +137,7 @@ impl Rewrite<'_> {
         let decision = Upload::offer(copies, &swapper.writer, request).await?;
         match decision.outcome {
             Outcome::Conflicted | Outcome::TableGone => Ok(None),
-            _ => Ok(Some(swapper.table.acknowledge(&decision, 0)?.version)),
+            _ => Ok(Some(swapper.table.acknowledge(first_id, &decision, 0).await?.version)),
         }
     }
 }

@@ -107,7 +107,7 @@ impl Tables {
                 let (newer, replanned) = replan().await?;
                 restarts.fetch_add(1, Ordering::Relaxed);
                 if newer.definition().id != snapshot.definition().id {
-                    return Err(newer.state().why_not(snapshot.definition().id).into());
+                    return Err(newer.state().why_not(snapshot.definition().first_id()).into());
                 }
                 if !Arc::ptr_eq(&replanned, &condition) {
                     condition = replanned;

@@ -171,9 +171,9 @@ impl Swapper {
         uploads: Vec<&mut Upload>,
         key: Option<IdempotencyKey>,
     ) -> Result<Ack> {
-        let table = snapshot.definition().id;
+        let (table, first_id) = (snapshot.definition().id, snapshot.definition().first_id());
         let is_statement = key.is_some_and(|key| key.is_of_statement());
-        let key = key.map(|key| key.for_changing(snapshot.name(), table)).transpose()?;
+        let key = key.map(|key| key.for_table(snapshot.name(), first_id)).transpose()?;
         let remove: BTreeMap<_, _> =
             remove.map(|file| (file.path().to_owned(), file.rows)).collect();
         let rows_added = uploads.iter().map(|it| Ok(it.file()?.rows)).sum::<Result<u64>>()?;
@@ -186,7 +186,7 @@ impl Swapper {
             Ok(Request { is_statement, ..Request::new(key, operation) })
         };
         let decision = Upload::offer(uploads, &self.writer, request).await?;
-        match self.table.acknowledge_for(table, &decision, rows_removed).await {
+        match self.table.acknowledge(first_id, &decision, rows_removed).await {
             Err(Error::ColumnsChanged(name)) => Err(Error::Conflicted(name)),
             outcome => outcome,
         }

@@ -43,7 +43,7 @@ impl Tables {
                 let latest = swapper.table.ledger.latest_checked_thoroughly().await?;
                 let redefinition = self.redefinition_for(&old, &latest).await?;
                 match swapper.restore(&old, &latest, redefinition, &mut copies, key).await {
-                    Err(Error::Conflicted(_) | Error::NotFound(_)) => {}
+                    Err(Error::Conflicted(_) | Error::ColumnsChanged(_) | Error::NotFound(_)) => {}
                     outcome => return outcome,
                 }
             }
@@ -116,7 +116,7 @@ impl Swapper {
 
         let (table, rows) = (latest.table_id(), old.rows());
         let is_statement = key.is_some_and(|key| key.is_of_statement());
-        let key = key.map(|key| key.for_changing(name, table)).transpose()?;
+        let key = key.map(|key| key.for_table(name, latest.first_id())).transpose()?;
         let request = |add| {
             let keep_only = Some(kept.iter().map(|file| file.path().to_owned()).collect());
             let (remove, removes_all, has_new_rows) = (BTreeSet::new(), false, false);
@@ -133,7 +133,7 @@ impl Swapper {
             Ok(Request { is_statement, ..Request::new(key, Operation::Transact(transact)) })
         };
         let decision = Upload::offer(copies.values_mut().collect(), &self.writer, request).await?;
-        self.table.acknowledge(&decision, rows)
+        self.table.acknowledge(latest.first_id(), &decision, rows).await
     }
 
     /// The same bytes under a new name. The copy's rows keep their age.

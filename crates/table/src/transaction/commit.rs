@@ -135,7 +135,7 @@ impl Transaction {
         let key_check = key_check.map(Arc::new);
         let (table, rows) = (self.0.tables.table(&held.name), held.rows());
         let is_statement = key.is_some_and(|key| key.is_of_statement());
-        let key = key.map(|key| key.for_changing(&held.name, held.found)).transpose()?;
+        let key = key.map(|key| key.for_table(&held.name, held.first_id)).transpose()?;
         let request =
             Request { is_statement, key_check, ..Request::new(key, held.operation(latest)?) };
         let writer = table.writer().await?;
@@ -153,7 +153,7 @@ impl Transaction {
         if is_turned_down && !offered.is_empty() {
             self.with_uploads(&held, |paths| paths.extend(offered.into_iter().cloned()));
         }
-        let ack = table.acknowledge_for(held.found, &decision?, rows).await;
+        let ack = table.acknowledge(held.first_id, &decision?, rows).await;
         let ack = ack.map_err(|error| match error {
             Error::NotFound(name) | Error::ColumnsChanged(name) if held.replaces_any => {
                 Error::Conflicted(name)

@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::redo::RedoLog;
 use crate::commit::commit_request::batch_bytes;
-use crate::data_file::conform;
+use crate::data_file::{COPY_OF, conform};
 use crate::delta::actions::Add;
 use crate::ledger::{Change, State};
 use crate::{Alteration, DataFile, Definition, Error, Result, Snapshot, TableName, Version};
@@ -20,8 +20,12 @@ pub(super) struct Held {
     pub(super) name: TableName,
     /// The id of the committed table that the first write found. Nil if there was none.
     pub(super) found: Uuid,
+    /// The [first id](Definition::first_id) of that table.
+    pub(super) first_id: Uuid,
     /// The version that the first write read.
     pub(super) first_read: Version,
+    /// The first version that may have removed a file of `replaced`.
+    pub(super) first_unseen: Version,
     /// The table as the transaction last saw it. `None` if it has been dropped. If it has another id
     /// than `found`, the transaction has created it.
     pub(super) definition: Option<Arc<Definition>>,
@@ -32,6 +36,8 @@ pub(super) struct Held {
     /// If it was made from the rows of the table that it replaces, a version that had just those rows.
     pub(super) rows_read_at: Option<Version>,
     pub(super) alterations: Vec<Alteration>,
+    /// Whether the columns that it adds may no longer be put after those that others add.
+    pub(super) has_fixed_order: bool,
     /// The columns of a primary key that is to be added to the committed table.
     pub(super) new_key: Option<Vec<String>>,
     /// Whether some rows were inserted with `ON CONFLICT`.
@@ -63,12 +69,15 @@ impl Held {
         Held {
             name: state.table.clone(),
             found: state.table_id(),
+            first_id: state.first_id(),
             first_read: state.next.previous().unwrap_or_default(),
+            first_unseen: state.next,
             definition: state.definition.clone(),
             may_adopt: false,
             replaces_any: false,
             rows_read_at: None,
             alterations: Vec::new(),
+            has_fixed_order: false,
             new_key: None,
             has_upserts: false,
             redo_log: None,
@@ -105,7 +114,8 @@ impl Held {
     /// Drops the table with all that was written to it, and puts `definition` in its place.
     pub(super) fn redefine(&mut self, definition: Option<Arc<Definition>>) {
         let blank = Held::of(&State::empty(self.name.clone()));
-        *self = Held { found: self.found, first_read: self.first_read, definition, ..blank };
+        let Held { found, first_id, first_read, .. } = *self;
+        *self = Held { found, first_id, first_read, definition, ..blank };
     }
 
     /// Takes in what others have done to the definition, as of `latest`.
@@ -118,12 +128,13 @@ impl Held {
                 if !(self.may_adopt && is_alike) {
                     return Err(Error::AlreadyExists(name.clone()));
                 }
-                (self.found, self.definition) = (theirs.id, Some(theirs.clone()));
+                (self.found, self.first_id) = (theirs.id, theirs.first_id());
+                self.definition = Some(theirs.clone());
                 self.alterations.clear();
             }
             // It has created a table and dropped it again, which leaves nothing to commit.
             (_, None) if self.found.is_nil() => {}
-            _ => return Err(latest.why_not(self.found)),
+            _ => return Err(latest.why_not(self.first_id)),
         }
         if let (false, Some(live), Some(seen)) =
             (self.is_anew(), &latest.definition, &self.definition)
@@ -137,7 +148,8 @@ impl Held {
                 let now = definition.schema.field_with_name(field.name());
                 now.is_ok_and(|now| now.data_type() == field.data_type())
             };
-            if !seen.schema.fields().iter().all(fits) {
+            let has_moved = self.has_fixed_order && !seen.has_order_of(&definition);
+            if has_moved || !seen.schema.fields().iter().all(fits) {
                 return Err(Error::RowsChanged(name.clone()));
             }
             if definition.options.primary_key != seen.options.primary_key {
@@ -150,11 +162,15 @@ impl Held {
 
     /// Puts `copy` in the place of `file`, which is in the transaction's view. Returns how many rows
     /// that deletes.
-    pub(super) fn replace(&mut self, file: &Arc<DataFile>, copy: Option<Add>) -> Result<u64> {
+    pub(super) fn replace(&mut self, file: &Arc<DataFile>, mut copy: Option<Add>) -> Result<u64> {
         let remaining = copy.clone().map(|copy| DataFile::new(&self.name, copy)).transpose()?;
         let is_file = |add: &Add| add.path == file.path();
         let of_copy = self.replaced.iter().find(|(_, it)| it.copy.as_ref().is_some_and(is_file));
         if let Some((path, Replaced { original, .. })) = of_copy {
+            // No version will name the copy in between.
+            if let Some(copy) = &mut copy {
+                copy.tags.insert(COPY_OF.to_owned(), path.clone());
+            }
             self.replaced.insert(path.clone(), Replaced { original: original.clone(), copy });
         } else if let Some(index) = self.added.iter().position(is_file) {
             self.added.remove(index);

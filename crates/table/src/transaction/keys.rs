@@ -26,6 +26,9 @@ impl Transaction {
     pub async fn add_primary_key(&self, name: &TableName, columns: &[String]) -> Result<()> {
         let view = self.view(name).await?;
         let mut held = self.held_for(&view);
+        if held.new_key.is_some() {
+            return Err(Error::InvalidDefinition("the table already has a primary key".into()));
+        }
         let keyed = view.definition().altered(&Alteration::default().add_primary_key(columns))?;
         let (keyed, files) = (Arc::new(keyed), Vec::from_iter(view.files().cloned()));
         let key = keyed.row_key().ok_or_else(|| Error::internal("a primary key has no columns"))?;

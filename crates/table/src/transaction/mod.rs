@@ -17,6 +17,7 @@
 //! unless they were committed. If the node dies they are collected like any other orphans.
 
 mod commit;
+mod descent;
 mod held;
 mod id;
 mod keys;
@@ -239,10 +240,6 @@ impl Transaction {
         let count = plan.rows;
         held.has_upserts |= !matches!(write.rule, OnMatch::Fail);
         held.redo_log = Insert::of(&write, count)?.and_then(|it| self.log_after(&before, it));
-        // Two clients that both go on to insert the same keys with `DO NOTHING` double no row.
-        if !matches!(write.rule, OnMatch::Ignore) {
-            self.fix_counts_outside(&held.name);
-        }
         self.keep(self.with_rows_of(held, write, plan).await?).map(|()| count)
     }
 
@@ -366,6 +363,7 @@ impl Transaction {
             return Err(Error::Condemned(held.name));
         }
         self.relocate(&mut held, latest).await?;
+        held.first_unseen = latest.next;
         Ok(held)
     }
 
@@ -390,7 +388,6 @@ impl Transaction {
 
     /// Keeps a write that cannot be [applied again](redo), and so neither can those before it.
     fn keep_write(&self, held: Held) -> Result<()> {
-        self.fix_counts_outside(&held.name);
         self.keep(Held { redo_log: None, ..held })
     }
 

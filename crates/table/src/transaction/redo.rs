@@ -5,14 +5,14 @@
 //! conflict it goes back to what it held before them, and applies them to the newest version.
 //!
 //! That is right only while the client cannot have acted on the first outcome. So the log ends when the table
-//! is read or written in any other way, and a statement must keep its count if a write has followed that could
-//! depend on it. Otherwise the transaction fails with [`Error::RowsChanged`].
+//! is read or written in any other way, and each statement must keep the count that its client was told.
+//! Otherwise the transaction fails with [`Error::RowsChanged`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use arrow::array::RecordBatch;
+use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::concat_batches;
 use imbl::Vector;
 
@@ -24,7 +24,7 @@ use crate::ledger::State;
 use crate::upsert::merge::{Meeting, collapse, take};
 use crate::upsert::search::{Searcher, Sought};
 use crate::upsert::write::{Proposed, Write};
-use crate::{DataFile, Definition, Error, OnMatch, Result, TableName};
+use crate::{DataFile, Definition, Error, OnMatch, Resolver, Result};
 
 /// A transaction that holds more than this logs nothing further.
 const MOST_LOGGING_BYTES: usize = 8 << 20;
@@ -40,8 +40,6 @@ pub(super) struct RedoLog {
     /// What was held before them.
     before: Arc<Held>,
     inserts: Vector<Arc<Insert>>,
-    /// So many of the first must keep their counts.
-    fixed_counts: usize,
     /// Shared with savepoints, since a rollback does not make the client forget what it has read.
     is_read: Arc<AtomicBool>,
     pub(super) size_bytes: usize,
@@ -60,6 +58,16 @@ pub(super) struct Insert {
 
 /// Some rows of an insert, and its position in the log.
 type Part = (usize, Arc<Insert>, RecordBatch);
+
+/// Unlike [`OnMatch::Replace`], it also writes a row that equals the stored one, so that it is a conflict if
+/// somebody changes that row before the commit.
+struct Overwrite;
+
+impl Resolver for Overwrite {
+    fn resolve(&self, _: &RecordBatch, rows: &RecordBatch) -> Result<(RecordBatch, BooleanArray)> {
+        Ok((rows.clone(), vec![true; rows.num_rows()].into()))
+    }
+}
 
 impl Insert {
     /// `None` if the rule of `write` cannot be applied later.
@@ -101,30 +109,15 @@ impl Transaction {
             None => RedoLog {
                 before: Arc::new(Held { redo_log: None, ..before.clone() }),
                 inserts: Vector::new(),
-                fixed_counts: 0,
                 is_read: Arc::default(),
                 size_bytes: 0,
             },
         };
-        if matches!(insert.rule, OnMatch::Fail) {
-            log.fixed_counts = log.inserts.len();
-        }
         let added_bytes =
             OVERHEAD_BYTES * (1 + insert.files.len()) + insert.rows.as_ref().map_or(0, batch_bytes);
         log.size_bytes += added_bytes;
         log.inserts.push_back(Arc::new(insert));
         (self.savepoint().size_bytes() + added_bytes <= MOST_LOGGING_BYTES).then_some(log)
-    }
-
-    /// Notes a write to `written` that the client may have made because of a count in another table, as when it
-    /// inserts a message's id with `DO NOTHING`, and the message's rows only if the id was new.
-    pub(super) fn fix_counts_outside(&self, written: &TableName) {
-        let tables = &mut self.0.held.lock().tables;
-        for held in tables.iter_mut().filter(|it| it.name != *written && it.redo_log.is_some()) {
-            if let Some(log) = &mut Arc::make_mut(held).redo_log {
-                log.fixed_counts = log.inserts.len();
-            }
-        }
     }
 
     /// What `held` would be if its logged inserts had been made in `latest`.
@@ -162,15 +155,14 @@ impl Transaction {
         }
         held = self.apply_group(held, latest, &searcher, group, &mut counts).await?;
 
-        let mut fixed = log.inserts.iter().zip(&counts).take(log.fixed_counts);
-        if fixed.any(|(insert, count)| insert.count != *count) {
+        if log.inserts.iter().zip(&counts).any(|(insert, count)| insert.count != *count) {
             return Err(changed);
         }
         held.rows_inserted = inserted_before + counts.iter().sum::<u64>();
         Ok(held)
     }
 
-    /// Reads the rows that have the keys of `group`, applies each part to them, and holds what has changed.
+    /// Reads the rows that have the keys of `group`, applies each part to them, and holds those that are written.
     async fn apply_group(
         &self,
         held: Held,
@@ -190,23 +182,25 @@ impl Transaction {
             let (schema, mut counts) = (table.stored_schema(), Vec::new());
             let stored = concat_batches(schema, hits.iter().map(|it| &it.rows));
             let mut rows = stored.map_err(Error::internal)?;
+            // So many of the first are stored rows that no part has written.
+            let mut untouched = rows.num_rows();
             for (position, insert, proposed) in group {
                 let (proposed, _) = collapse(&key, &insert.rule, proposed)?;
                 let merged = Meeting::new(&key, &table, &proposed, &rows)?
                     .merge(&insert.rule, &insert.sent_for)?;
                 let replaced = BTreeSet::from_iter(merged.replaced);
+                untouched -= replaced.range(..untouched).count();
                 let kept = take(&rows, (0..rows.num_rows()).filter(|it| !replaced.contains(it)))?;
                 rows = concat_batches(schema, [&kept, &merged.rows]).map_err(Error::internal)?;
                 counts.push((position, merged.count));
             }
-            Result::Ok((rows, counts))
+            Result::Ok((rows.slice(untouched, rows.num_rows() - untouched), counts))
         };
         let (rows, of_parts) = env.compute_at_low_priority(apply).await?;
         of_parts.into_iter().for_each(|(position, count)| counts[position] += count);
 
-        // A row that replaces an equal one writes nothing.
         let mut append = self.append(&view).await?;
-        append.on_match(OnMatch::Replace);
+        append.on_match(OnMatch::Update(Arc::new(Overwrite)));
         append.push(rows).await?;
         let write = append.finish().await?;
         let (held, plan) = self.matched(held, &view, &write).await?;

@@ -1,9 +1,9 @@
 //! Finding a transaction's deleted rows again, after their files have been replaced.
 //!
-//! Rows have no ids, but rows with equal values cannot be told apart, so a deleted row is found by its
-//! values. The deleted rows are those that a file has and its copy lacks. Each is struck off against
-//! one equal row of the live files, newest files first, and those files are then copied without them.
-//! Rows that were written since are therefore kept, even if they match the statement's condition.
+//! The deleted rows are those that a file has and its copy lacks. The ledger says which files have
+//! [inherited](super::descent) them. Rows have no ids, so within those files each is struck off against one
+//! equal row, and the files are then copied without them. It does not matter which of two equal rows that is,
+//! as long as both are there. So the transaction fails if another writer has taken any equal row on the way.
 //!
 //! Many rows are sought a part at a time, in their stored order. Neighbours are usually close in time, so
 //! each part is compared with few of the live rows.
@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use apiary_bucket::Env;
+use apiary_bucket::Bucket;
 use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
 use arrow::compute::{cast, max, min};
 use arrow::datatypes::{DataType, Int64Type};
@@ -20,6 +20,7 @@ use arrow::row::{RowConverter, SortField};
 use twox_hash::XxHash64;
 
 use super::Transaction;
+use super::descent::{Cut, Descent};
 use super::held::{Held, Replaced};
 use crate::ledger::State;
 use crate::rewrite::Deletion;
@@ -48,11 +49,13 @@ struct Sought {
 
 struct Search<'a> {
     name: &'a TableName,
-    env: &'a Env,
+    bucket: &'a Bucket,
     deletion: &'a Deletion,
     table: &'a Arc<Definition>,
-    /// The committed files from which the transaction has deleted nothing, newest first.
+    /// The live files that have inherited the rows.
     files: Vec<Arc<DataFile>>,
+    /// Where other writers have taken rows from the files in between.
+    cuts: Vec<Cut>,
     /// By key, the rows of each that have been struck off.
     found: BTreeMap<String, (Arc<DataFile>, BooleanBufferBuilder)>,
     /// The next part is likely to be in the same file.
@@ -72,32 +75,27 @@ impl Transaction {
         let (bucket, env) = (tables.member().bucket(), tables.member().bucket().env());
         let deletion = Deletion::new(tables, &name, usize::MAX).await?;
         let _claim = tables.memory().claim(SOUGHT_BYTES);
-        // A file's name begins with the version at which it was written.
-        let files = Vec::from_iter(latest.files.values()).into_iter().rev();
-        let files = files.filter(|it| !held.replaced.contains_key(it.path())).cloned().collect();
+        let originals = lost.iter().map(|it| it.original.clone()).collect();
+        let ledger = &tables.table(&name).ledger;
+        let descent = Descent::trace(ledger, originals, held.first_unseen, latest).await?;
         let (found, last_read) = Default::default();
         let mut search = Search {
             name: &name,
-            env,
+            bucket,
             deletion: &deletion,
             table: &table,
-            files,
+            files: descent.heirs(),
+            cuts: descent.cuts(),
             found,
             last_read,
         };
 
-        let fetch_pinned = async |file: Arc<DataFile>| {
-            Contents::fetch(bucket, file).await?.ok_or_else(|| Error::Condemned(name.clone()))
-        };
         let (mut sought, mut deleted_count, mut found_rows) = (Sought::default(), 0, 0);
         for Replaced { original, copy } in lost {
             held.replaced.remove(original.path());
-            let copy = match copy {
-                Some(copy) => Some(fetch_pinned(Arc::new(DataFile::new(&name, copy)?)).await?),
-                None => None,
-            };
-            deleted_count += original.rows - copy.as_ref().map_or(0, |it| it.file.rows);
-            let mut deleted = Some(deleted_rows(fetch_pinned(original).await?, copy, &table)?);
+            let copy = copy.map(|copy| DataFile::new(&name, copy).map(Arc::new)).transpose()?;
+            deleted_count += original.rows - copy.as_ref().map_or(0, |it| it.rows);
+            let mut deleted = Some(search.rows_taken((original, copy)).await?);
             while let Some(rows) = deleted {
                 (sought, deleted) = env.compute_at_low_priority(|| sought.fill(rows)).await?;
                 if deleted.is_some() {
@@ -125,8 +123,43 @@ impl Transaction {
 }
 
 impl Search<'_> {
-    /// Fails with [`Error::RowsChanged`] unless all of `sought` are found.
-    async fn find(&mut self, mut sought: Sought) -> Result<()> {
+    /// The rows that a file has and its copy lacks. The transaction's pin keeps both.
+    async fn rows_taken(&self, (original, copy): Cut) -> Result<Deleted> {
+        let fetch = async |file| {
+            let contents = Contents::fetch(self.bucket, file).await?;
+            contents.ok_or_else(|| Error::Condemned(self.name.clone()))
+        };
+        let copy = match copy {
+            Some(copy) => Some(fetch(copy).await?),
+            None => None,
+        };
+        deleted_rows(fetch(original).await?, copy, self.table)
+    }
+
+    /// Fails with [`Error::RowsChanged`] if another writer has taken a row that equals one of `sought`.
+    async fn check_untouched(&mut self, mut sought: Sought) -> Result<Sought> {
+        for cut in &self.cuts {
+            if !sought.may_be_in(&times_of_file(&cut.0, self.table)) {
+                continue;
+            }
+            self.last_read = None;
+            let (taken, name) = (self.rows_taken(cut.clone()).await?, self.name.clone());
+            let compare = move || {
+                for rows in taken {
+                    if rows?.0.iter().any(|row| sought.counts.contains_key(row)) {
+                        return Err(Error::RowsChanged(name));
+                    }
+                }
+                Ok(sought)
+            };
+            sought = self.bucket.env().compute_at_low_priority(compare).await?;
+        }
+        Ok(sought)
+    }
+
+    /// Fails with [`Error::RowsChanged`] unless all of `sought` are found, and nobody else has changed them.
+    async fn find(&mut self, sought: Sought) -> Result<()> {
+        let mut sought = self.check_untouched(sought).await?;
         let is_near = |file: &&Arc<DataFile>| sought.may_be_in(&times_of_file(file, self.table));
         let mut near = Vec::from_iter(self.files.iter().filter(is_near).cloned());
         near.sort_by_key(|file| self.last_read.as_ref().is_none_or(|it| it.file.key != file.key));
@@ -141,7 +174,7 @@ impl Search<'_> {
             self.last_read = Some(contents.clone());
             let (marks, table) = (self.found.remove(&file.key).map(|it| it.1), self.table.clone());
             let strike = move || sought.strike(contents, &table, marks);
-            let (rest, marks) = self.env.compute_at_low_priority(strike).await?;
+            let (rest, marks) = self.bucket.env().compute_at_low_priority(strike).await?;
             self.found.extend(marks.map(|marks| (file.key.clone(), (file, marks))));
             sought = rest;
         }

@@ -38,6 +38,7 @@ impl Transaction {
 
     /// Holds the creation of a view or an alert.
     pub async fn create_view(&self, name: &TableName, view: &View, or_replace: bool) -> Result<()> {
+        self.fix_order_of_columns();
         let definition = Definition::of_view(view, self.0.tables.member().bucket().env())?;
         match or_replace {
             true => self.keep_write(self.replaced_by(name, definition).await?),
@@ -54,6 +55,7 @@ impl Transaction {
         options: &BTreeMap<String, String>,
     ) -> Result<()> {
         let tables = &self.0.tables;
+        self.fix_order_of_columns();
         let definition = Definition::new(figures, options, tables.member().bucket().env())?;
         let table = view.materialized.as_ref().map(|it| &it.table);
         let table = table.ok_or_else(|| Error::internal("the view is not materialized"))?;
@@ -66,6 +68,13 @@ impl Transaction {
             None => tables.register(name, table).await?,
         }
         self.define(name, definition.with_view(view)?, false).await
+    }
+
+    /// A view knows columns by their numbers, so those that the transaction has added must keep theirs.
+    fn fix_order_of_columns(&self) {
+        for held in self.0.held.lock().tables.iter_mut().filter(|it| !it.alterations.is_empty()) {
+            Arc::make_mut(held).has_fixed_order = true;
+        }
     }
 
     /// Fails if a materialized view reads the `table`, unless this transaction has dropped the view.
@@ -98,7 +107,7 @@ impl Transaction {
             if let Some((theirs, ours)) = latest.definition.as_ref().zip(held.definition.as_ref()) {
                 theirs.require(ours.kind(), &held.name)?;
             }
-            held.found = latest.table_id();
+            (held.found, held.first_id) = (latest.table_id(), latest.first_id());
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! so what is needed does not grow with a table's age.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -55,8 +56,7 @@ impl Entries {
 }
 
 fn name(file_key: &str, key: &RowKey) -> (String, u64) {
-    let hash = key.columns().fold(0, |hash, name| XxHash64::oneshot(hash, name.as_bytes()));
-    (file_key.to_owned(), hash ^ key.series.len() as u64)
+    (file_key.to_owned(), BuildHasherDefault::<XxHash64>::default().hash_one(key))
 }
 
 fn entry_bytes(ranges: &KeyRanges) -> usize {

@@ -22,6 +22,9 @@ pub(crate) struct KeyCheck {
     /// This must still be the table's key.
     pub(crate) key: RowKey,
     pub(crate) ranges: Arc<KeyRanges>,
+    /// Whether those ranges have every row of the request. Lines without a timestamp are left out of them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) covers_all_rows: bool,
     pub(crate) times: Times,
     /// The paths of the examined files, as far as their times overlap the request's.
     pub(crate) examined: BTreeSet<String>,
@@ -73,7 +76,8 @@ impl KeyCheck {
     pub(crate) fn new(key: RowKey, mut ranges: KeyRanges) -> KeyCheck {
         ranges.shrink_to(MOST_COMMIT_REQUEST_SPANS);
         let (times, (examined, matched)) = (ranges.times(), Default::default());
-        KeyCheck { key, ranges: Arc::new(ranges), times, examined, matched, rule: None }
+        let (ranges, covers_all_rows) = (Arc::new(ranges), key.is_primary);
+        KeyCheck { key, ranges, covers_all_rows, times, examined, matched, rule: None }
     }
 
     pub(crate) fn with_rule(self, rule: Option<PlainRule>) -> KeyCheck {

@@ -24,7 +24,7 @@ pub const DEFAULT_TIME_COLUMN: &str = "time";
 const LONGEST_SHOWN_CHARS: usize = 200;
 
 /// A table's primary key. In a table that has none and takes lines, the tags and the time.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct RowKey {
     /// Its columns other than the time. NULL equals NULL.
     pub(crate) series: Vec<String>,

@@ -67,7 +67,7 @@ fn identified(key: &RowKey, rows: &RecordBatch) -> Vec<(usize, i16)> {
 }
 
 /// Applies `rule` among a write's own `rows`, so that no two are left with one key. Also gives the
-/// hashes of their keys, in which one may be repeated.
+/// hash of the key of each row that was given, except for lines without a timestamp, which match nothing.
 pub(crate) fn collapse(
     key: &RowKey,
     rule: &OnMatch,
@@ -307,8 +307,12 @@ impl<'a> Meeting<'a> {
         let (stored, updated) =
             (take(&stored, applied.iter().copied())?, take(&updated, applied.iter().copied())?);
         // Columns that the resolver does not know keep their values.
-        let others = stored.columns().iter().skip(sent_for.schema.fields().len());
-        let columns = updated.columns().iter().chain(others).cloned().collect();
+        let names = sent_for.schema.fields().iter().map(|field| field.name());
+        let resolved = HashMap::from_iter(names.zip(updated.columns()));
+        let columns = stored.schema_ref().fields().iter().zip(stored.columns());
+        let columns =
+            columns.map(|(field, kept)| resolved.get(field.name()).copied().unwrap_or(kept));
+        let columns = columns.cloned().collect();
         let updated = RecordBatch::try_new(stored.schema(), columns);
         let updated = updated.map_err(|error| Error::InvalidRows(error.to_string()))?;
         if !self.key.values(&updated)?.iter().eq(self.key.values(&stored)?.iter()) {

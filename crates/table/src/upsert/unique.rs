@@ -114,14 +114,15 @@ impl Conversion<'_> {
     async fn round(&mut self) -> Result<Option<Version>> {
         let Conversion { table, first, .. } = *self;
         let (env, id) = (table.ledger.bucket.env(), first.definition().id);
+        let first_id = first.definition().first_id();
         let (began, snapshot) =
             (env.now(), Snapshot::new(table.ledger.latest_checked_thoroughly().await?)?);
         if snapshot.definition().id != id {
-            return Err(snapshot.state().why_not(id));
+            return Err(snapshot.state().why_not(first_id));
         }
         let operation = Operation::Alter { table: id, alteration: self.alteration.clone() };
         let is_statement = self.key.is_some_and(|key| key.is_of_statement());
-        let key = self.key.map(|key| key.for_changing(first.name(), id)).transpose()?;
+        let key = self.key.map(|key| key.for_table(first.name(), first_id)).transpose()?;
         let mut request = Request { is_statement, ..Request::new(key, operation) };
 
         let keyed = match snapshot.definition().altered(&self.alteration) {
@@ -158,7 +159,7 @@ impl Conversion<'_> {
         let decision = table.writer().await?.submit(request).await?;
         match decision.outcome {
             Outcome::Overlaps | Outcome::Conflicted => Ok(None),
-            _ => Ok(Some(table.acknowledge(&decision, 0)?.version)),
+            _ => Ok(Some(table.acknowledge(first_id, &decision, 0).await?.version)),
         }
     }
 }

@@ -79,8 +79,8 @@ async fn upserts_are_applied_in_order_to_what_another_writer_has_committed() -> 
         let (_, nodes) = farm(Profile::near(), 2, KEYED).await;
         let transaction = nodes[0].tables.transaction();
         transaction.set_id(id);
-        insert(&transaction, OnMatch::Ignore, &[row("w", 1, 1)]).await?;
-        nodes[1].put(&[row("w", 1, 2), row("x", 1, 2)]).await?;
+        insert(&transaction, sum(), &[row("w", 1, 1)]).await?;
+        nodes[1].put(&[row("w", 1, 1), row("x", 1, 2)]).await?;
         transaction.commit(&readings()).await?;
         assert_eq!(nodes[1].rows().await?, [row("w", 1, 2), row("x", 1, 2)]);
 
@@ -94,11 +94,11 @@ async fn upserts_are_applied_in_order_to_what_another_writer_has_committed() -> 
         insert(&transaction, sum(), &[row("w", 1, 10)]).await?;
         insert(&transaction, OnMatch::Fail, &[row("u", 1, 1)]).await?;
         insert(&transaction, OnMatch::Ignore, &[row("y", 1, 7), row("z", 1, 7)]).await?;
-        nodes[1].put(&[row("y", 1, 100), row("z", 1, 100)]).await?;
+        nodes[1].put(&[row("y", 1, 100)]).await?;
         transaction.prepare(&readings()).await?;
         nodes[1].put(&[row("w", 1, 200)]).await?;
         transaction.commit(&readings()).await?;
-        let expected = [("u", 1), ("v", 2), ("w", 220), ("x", 2), ("y", 101), ("z", 100)];
+        let expected = [("u", 1), ("v", 2), ("w", 220), ("x", 2), ("y", 101), ("z", 7)];
         assert_eq!(nodes[1].rows().await?, expected.map(|(sensor, a)| row(sensor, 1, a)));
     }
     Ok(())
@@ -126,15 +126,22 @@ async fn an_upsert_whose_rows_are_in_files_is_applied_again_and_leaves_no_orphan
 async fn racing_transactions_of_upserts_all_commit_and_count_once() -> Result<()> {
     let (_, nodes) = farm(Profile::near(), 4, KEYED).await;
     let client = async |node: &Node| {
-        for turn in 0..4 {
+        let (mut turn, mut told_inserted) = (0, 0);
+        while turn < 4 {
             let transaction = node.tables.transaction();
             insert(&transaction, sum(), &[row("counter", 0, 1)]).await?;
-            insert(&transaction, OnMatch::Ignore, &[row("turn", turn, 1)]).await?;
-            transaction.commit(&readings()).await?;
+            let count = insert(&transaction, OnMatch::Ignore, &[row("turn", turn, 1)]).await?;
+            match transaction.commit(&readings()).await {
+                // Only a count that has become untrue fails it.
+                Err(Error::RowsChanged(_)) if count == 1 => continue,
+                outcome => outcome?,
+            }
+            (turn, told_inserted) = (turn + 1, told_inserted + count);
         }
-        Result::Ok(())
+        Result::Ok(told_inserted)
     };
-    try_join_all(nodes.iter().chain(&nodes).map(client)).await?;
+    let told_inserted = try_join_all(nodes.iter().chain(&nodes).map(client)).await?;
+    assert_eq!(told_inserted.iter().sum::<u64>(), 4);
     let turns = (0..4).map(|turn| row("turn", turn, 1));
     assert_eq!(nodes[0].rows().await?, sorted(turns.chain([row("counter", 0, 32)]).collect()));
     Ok(())

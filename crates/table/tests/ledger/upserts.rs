@@ -559,3 +559,18 @@ async fn a_stream_that_skips_rewrites_gets_every_appended_row() -> Result<()> {
     assert_eq!(streamed, 1 + 8 * 30);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_primary_key_sees_the_lines_that_came_without_timestamps() -> Result<()> {
+    let (_, nodes) = farm(Profile::near(), 1, PLAIN).await;
+    let (node, tables) = (&nodes[0], &nodes[0].tables);
+    node.add_tags(&["sensor"]).await?;
+    // So many go to a file of their own.
+    let rows = grid(0..5_000, 0..1, 1);
+    node.send(OnMatch::MergeFields, batch(&rows, Some(&vec![None; rows.len()])), None).await?;
+    let key = ["sensor".to_owned(), "ts".to_owned()];
+    tables.add_primary_key(&tables.snapshot(&readings()).await?, &key, None).await?;
+    let again = node.send(OnMatch::Fail, batch(&[row(7, 0, 2)], None), None).await;
+    assert!(matches!(again, Err(Error::DuplicateKey(_))), "{again:?}");
+    Ok(())
+}

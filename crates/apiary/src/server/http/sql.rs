@@ -79,6 +79,7 @@ pub(super) async fn run(
         time_zone: Default::default(),
         query_id,
         transaction: None,
+        start_time: None,
         without_summaries: summaries == Some(false),
         without_histograms: histograms == Some(false),
         without_partials: partials == Some(false),

@@ -14,11 +14,12 @@ mod write;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use apiary_bucket::Task;
 use apiary_query::{Inspector, Scope, User};
+use chrono::{DateTime, Utc};
 use futures::channel::mpsc;
 use pgwire::messages::response::ReadyForQuery;
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
@@ -66,6 +67,8 @@ pub(super) struct Session {
     outbox: Outbox,
     inspector: Inspector,
     transaction: Transaction,
+    /// What `now()` is until that transaction ends.
+    start_time: OnceLock<DateTime<Utc>>,
     /// The unnamed one of each is under the empty name.
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
@@ -94,6 +97,7 @@ impl Session {
             standing,
             outbox,
             transaction: Transaction::default(),
+            start_time: OnceLock::new(),
             statements: HashMap::new(),
             portals: HashMap::new(),
             is_last: false,
@@ -196,11 +200,17 @@ impl Session {
         }
     }
 
+    /// Takes the transaction to begin now, unless it has begun.
+    fn fix_start_time(&self) -> DateTime<Utc> {
+        *self.start_time.get_or_init(|| self.login.node.member.bucket().store_time())
+    }
+
     /// Drops what lasts as long as a transaction, unless one is open.
     fn tidy_after_transaction(&mut self) {
         if !self.transaction.is_open() {
             self.portals.clear();
-            self.inspector.look_within(None);
+            self.start_time.take();
+            self.inspector.look_within(None, None);
             self.login.settings.end(Term::Transaction);
         }
     }

@@ -140,7 +140,8 @@ impl Session {
 
     /// The inspector, seeing the tables as the transaction does.
     pub(super) fn inspector(&mut self) -> &mut Inspector {
-        self.inspector.look_within(self.transaction.held().cloned());
+        self.inspector
+            .look_within(self.transaction.held().cloned(), self.start_time.get().copied());
         &mut self.inspector
     }
 
@@ -252,6 +253,9 @@ impl Session {
                 let (id, tag) = (id.map(str::to_owned), self.transaction.take(step)?);
                 self.commit_under(id).await?;
                 self.tidy_after_transaction();
+                if self.transaction.is_open() {
+                    self.fix_start_time();
+                }
                 tag
             }
             Command::CopyIn(target, options) => {
@@ -309,13 +313,27 @@ impl Session {
         let account = Account::of(User::named(self.login.client));
         let time_zone = self.login.settings.time_zone();
         let transaction = self.transaction.held().cloned();
-        Request { sql: sql.into(), transaction, time_zone, scope, account, ..Request::default() }
+        // A write that is a whole transaction may start again, and takes a new time then.
+        let start_time = match transaction {
+            Some(_) => Some(self.fix_start_time()),
+            None => self.start_time.get().copied(),
+        };
+        Request {
+            sql: sql.into(),
+            transaction,
+            start_time,
+            time_zone,
+            scope,
+            account,
+            ..Request::default()
+        }
     }
 
     /// What is not known to be a write gets no leave to be one, whatever the token.
     async fn ask(&mut self, portal: &mut Portal) -> Result<Cursor> {
         self.admit().await?;
         self.settle().await?;
+        self.fix_start_time();
         let Login { node, idle_cursors, .. } = &self.login;
         if Arc::weak_count(idle_cursors) >= MOST_IDLE_CURSORS
             && !node.tables.memory().has_room_for(0)
