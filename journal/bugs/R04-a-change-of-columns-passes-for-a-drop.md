@@ -7,7 +7,7 @@
 **Cause.** A table gets a new id when its columns are changed. Of two functions that compared a statement's table with the present one, and of two that turned the ledger's `TableGone` into an error, one each knew that. Three statements then took the wrong error for success under `IF EXISTS`.
 
 **Fix.** A table is the same if its first id is. There is one `IdempotencyKey::for_table` and one `Table::acknowledge`, and both go by that. The slot of a statement's id records it, so any number of changes may lie between two attempts; the list of earlier ids, which is cut at 32, serves only for the slots of earlier builds.
-`IF EXISTS` is in one place, `write/if_exists.rs`, and looks whether the table was absent before the statement or is absent after it. If it was replaced meanwhile, the client gets 429, or with an id 409.
+`IF EXISTS` is in one place, `write/if_exists.rs`, and looks whether the table was absent before the statement, or its history shows a drop since. If it was replaced in one step, the client gets 429, or with an id 409. Looking only at whether a table is there afterwards failed two tests, in which it is dropped and created again.
 An `INSERT` that joins the job of an earlier attempt, whose rows have other columns, was also told "dropped". It now gives that job up and runs again.
 
 **Test.** `races.rs` in `query/tests/engine`.

@@ -13,6 +13,8 @@
 | the worker's copy of a snapshot, whose files remember their statistics by position | sent anew if a column has moved |
 | a view that is made in the same transaction, which knows columns by number | 40001 if a column then moves |
 
+A second independent test met the third of these as a `WHERE` that missed rows, for every client of that node.
+
 Failing every such transaction with 40001 would have been simpler, but a new field in any line adds a column, and that is promised to fail no write.
 
 **Test.** `a_column_that_a_transaction_has_added_is_not_taken_for_one_that_another_has` in `query/tests/engine`.

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** An independent test of writes sent 2,500 lines without timestamps, and added a primary key. Rows with those keys were then accepted a second time.
+**How it showed.** An independent test of writes sent 2,500 lines without timestamps, and added a primary key. Rows with those keys were then accepted a second time. Another test got the same from a primary key with `_bucket` in it, whose hashes differ from those of lines.
 
 **Cause.** Such lines match no stored row, so a write leaves them out of the ranges that it wants checked. The committer remembered those ranges as the ranges of the write's files. The cache named an entry by the key's columns alone, so the primary key inherited it. The ranges in the files themselves were right.
 

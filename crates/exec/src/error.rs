@@ -231,6 +231,10 @@ impl apiary_table::AttemptError for Error {
         }
     }
 
+    fn denies_applying(&self) -> bool {
+        self.is_refusal() || self.kind == ErrorKind::Overloaded
+    }
+
     fn is_key_reused(&self) -> bool {
         *self == Error::from(apiary_table::Error::KeyReused)
     }

@@ -237,7 +237,7 @@ impl Engine {
         is_first: bool,
         permit: Permit,
     ) -> Result<Answer> {
-        permit.client().set_now(request.start_time);
+        permit.client().set_now(request.now());
         let statement = permit.parse(&request.sql).await?;
         request.scope.require(statement.scope())?;
         let statement = request.in_its_transaction(statement, rewrites).await?;

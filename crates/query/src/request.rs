@@ -43,6 +43,12 @@ pub struct Request {
 }
 
 impl Request {
+    /// What `now()` returns, unless the statement has its own time.
+    pub(crate) fn now(&self) -> Option<DateTime<Utc>> {
+        let began = self.start_time?;
+        Some(self.transaction.as_ref().map_or(began, |it| it.start_time(began)))
+    }
+
     /// What must be the same when its id is sent again. One text means another thing in another zone.
     pub(crate) fn identity(&self) -> Cow<'_, str> {
         self.in_its_zone(&self.sql)

@@ -75,6 +75,14 @@ pub enum Error {
         "could not serialize access to table {0}: another writer changed the same rows; nothing was applied to it"
     )]
     RowsChanged(TableName),
+    /// A transaction has been committed to some of its tables, and cannot be to this one just now.
+    #[error("the transaction is partly committed, and table {table} lacks its writes: {cause}")]
+    PartlyCommitted {
+        /// The table.
+        table: TableName,
+        /// What keeps them from it.
+        cause: String,
+    },
     /// A transaction has written more files than it can keep track of.
     #[error(
         "the transaction is too large: its list of files would exceed {most_mib} MiB; commit it in parts"
@@ -168,6 +176,7 @@ impl Error {
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,
             Error::Internal(_) => ErrorKind::Internal,
             Error::Unconfirmed
+            | Error::PartlyCommitted { .. }
             | Error::LeaseLost(_)
             | Error::Withheld { .. }
             | Error::Bucket(_) => ErrorKind::Unavailable,
@@ -177,6 +186,11 @@ impl Error {
     /// Whether an object in the bucket is at fault.
     pub fn is_damage(&self) -> bool {
         self.kind() == ErrorKind::Damaged
+    }
+
+    /// The other tables of a transaction have its writes, and `cause` keeps them from `table`.
+    pub fn partly_committed(table: &TableName, cause: impl ToString) -> Error {
+        Error::PartlyCommitted { table: table.clone(), cause: cause.to_string() }
     }
 
     pub(crate) fn damaged(key: impl Into<String>, reason: impl ToString) -> Error {

@@ -67,7 +67,7 @@ pub use recovery::{backup, check, repair};
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::{Fold, Snapshot, SnapshotChanges, StoredFold};
 pub use tables::Tables;
-pub use transaction::{Savepoint, Transaction};
+pub use transaction::{Reply, Savepoint, Transaction};
 pub use upgrade::delete_obsolete_objects;
 pub use upsert::key::DEFAULT_TIME_COLUMN;
 pub use upsert::{OnMatch, Resolver};

@@ -528,26 +528,34 @@ impl Tables {
         let last_seen = table.writer().await?.context().last_seen_table();
         let definition = match last_seen.filter(|it| it.view().is_none()) {
             None => self.snapshot_for_definition(name).await?.definition().clone(),
-            Some(last_seen) => match fill(self.begin(name, last_seen.clone()).await?).await {
-                Ok(append) => {
-                    let (decision, ack) = append.decide(key).await?;
-                    let was_gone = decision
-                        .table_when_sent
-                        .as_ref()
-                        .is_none_or(|table| table.first_id() != last_seen.first_id());
-                    if let Err(Error::ColumnsChanged(_)) = ack {
+            Some(last_seen) => {
+                let decided = match fill(self.begin(name, last_seen.clone()).await?).await {
+                    Ok(append) => match append.decide(key).await {
+                        Err(unfit @ Error::InvalidRows(_)) => Err(unfit.into()),
+                        decided => Ok(decided?),
+                    },
+                    Err(unfit) => Err(unfit),
+                };
+                match decided {
+                    Ok((_, Err(Error::ColumnsChanged(_)))) => {
                         self.snapshot_for_definition(name).await?.definition().clone()
-                    } else if decision.outcome == Outcome::Applied || !was_gone {
-                        return Ok((ack?, decision.outcome != Outcome::Applied));
-                    } else {
+                    }
+                    Ok((decision, ack)) => {
+                        let was_gone = decision
+                            .table_when_sent
+                            .as_ref()
+                            .is_none_or(|table| table.first_id() != last_seen.first_id());
+                        if decision.outcome == Outcome::Applied || !was_gone {
+                            return Ok((ack?, decision.outcome != Outcome::Applied));
+                        }
                         decision.table_when_sent.ok_or_else(|| Error::NotFound(name.clone()))?
                     }
+                    Err(unfit) => match self.snapshot_for_definition(name).await?.definition() {
+                        current if *current == last_seen => return Err(unfit),
+                        current => current.clone(),
+                    },
                 }
-                Err(unfit) => match self.snapshot_for_definition(name).await?.definition() {
-                    current if *current == last_seen => return Err(unfit),
-                    current => current.clone(),
-                },
-            },
+            }
         };
         let (decision, ack) = fill(self.begin(name, definition).await?).await?.decide(key).await?;
         Ok((ack?, decision.outcome != Outcome::Applied))

@@ -42,6 +42,11 @@ async fn writes_are_held_until_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_committed_transaction_is_not_refused_when_it_is_sent_again() {
+    run(&start(2, Profile::DIRECT, &[]).await, "resending.Resending").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn held_writes_survive_compaction_and_are_read_by_the_swarm() {
     run(&start(2, Profile::DIRECT, &["--spread", "always"]).await, "transactions.Live").await;
 }

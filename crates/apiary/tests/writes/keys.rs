@@ -76,3 +76,15 @@ async fn keys_outlive_a_checkpoint_and_every_node_that_knew_them() {
     assert!(matches!(refused, Err(ClientError::Refused { .. })), "{refused:?}");
     assert_promises_kept(&rig, &ingest).await;
 }
+
+#[tokio::test]
+async fn a_batch_is_known_again_though_it_would_break_a_key_that_was_added_since() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    client.sql_patiently("CREATE TABLE t (id INT, n INT)").await.unwrap();
+    let batch = Batch { key: Some("once".into()), ..Batch::csv("id,n\n1,1\n,2\n") };
+    let first = client.write("t", &batch).await.unwrap();
+    client.sql_patiently("DELETE FROM t WHERE id IS NULL").await.unwrap();
+    client.sql_patiently("ALTER TABLE t ADD PRIMARY KEY (id)").await.unwrap();
+    assert_eq!(client.write("t", &batch).await.unwrap(), first);
+}

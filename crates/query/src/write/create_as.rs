@@ -37,6 +37,10 @@ struct NewTable<'a> {
     schema: Schema,
     options: BTreeMap<String, String>,
     or_replace: bool,
+    /// Whether the query reads the table that it replaces as it is now, and not only an earlier version.
+    reads_itself: bool,
+    /// The query's own columns, from which those of `schema` were made.
+    described: SchemaRef,
     source: Source,
 }
 
@@ -62,14 +66,23 @@ impl Engine {
         old.iter().try_for_each(|old| old.definition().require(kind, &name))?;
 
         let (catalog, session) = self.pin_for_rewrite(request, &source, &permit).await?;
-        let Columns(columns) =
+        let Columns(described) =
             permit.call(DescribeQuery { session, tree: source.tree.clone() }).await?;
-        let columns = renamed(&columns, &aliases)?;
+        let columns = renamed(&described, &aliases)?;
         let rows = match what {
             Created::Table { options } => {
+                let reads_itself = catalog.snapshot(&name).is_some();
                 drop(catalog);
                 let schema = Schema::new(Vec::from_iter(columns.iter().map(stored_column)));
-                let table = NewTable { name: &name, schema, options, or_replace, source };
+                let table = NewTable {
+                    name: &name,
+                    schema,
+                    options,
+                    or_replace,
+                    reads_itself,
+                    described,
+                    source,
+                };
                 self.hold_table(request, rewrites, &transaction, table, permit, report).await?
             }
             Created::View { query, alert } => {
@@ -119,7 +132,9 @@ impl Engine {
         request: &Request,
         rewrites: &Rewrites,
         transaction: &Transaction,
-        NewTable { name, schema, options, or_replace, source }: NewTable<'_>,
+        NewTable { name, schema, options, or_replace, reads_itself, described, source }: NewTable<
+            '_,
+        >,
         permit: Permit,
         report: &mut Report,
     ) -> Result<apiary_table::Result<u64>> {
@@ -129,9 +144,21 @@ impl Engine {
             self.earlier(request, rewrites),
             self.plan(request, rewrites, source, &permit, None, false)
         );
-        let Answer { versions, stream, .. } =
+        let Answer { versions, schema: found, stream } =
             self.run(request, rewrites, earlier?, planned, permit, async { Ok(()) }).await?;
-        let own_version = versions.get(name.as_str()).copied().map(Version);
+        if !found
+            .fields()
+            .iter()
+            .map(|it| it.name())
+            .eq(described.fields().iter().map(|it| it.name()))
+        {
+            rewrites.abandon_versions();
+            return Err(Error::outlasted(
+                "the query's tables changed their columns meanwhile".into(),
+            ));
+        }
+        let own_version =
+            versions.get(name.as_str()).filter(|_| reads_itself).copied().map(Version);
         let created = match or_replace {
             true => transaction.replace(name, &schema, &options, own_version).await,
             false => transaction.create(name, &schema, &options, false).await,

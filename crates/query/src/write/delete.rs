@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::condition::Where;
 use super::remote::PlannedCondition;
 use super::returning::Returning;
-use super::{Report, target};
+use super::{Report, explained, target};
 use crate::engine::Engine;
 use crate::request::Request;
 use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
@@ -104,7 +104,8 @@ impl Engine {
     ) -> Result<(Catalog, Option<PlannedCondition>)> {
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
         let Source { tree, returning, .. } = source;
-        Ok((catalog, permit.call(PlanCondition { session, tree, returning, earlier }).await?))
+        let plan = permit.call(PlanCondition { session, tree, returning, earlier });
+        explained(&catalog, plan).await.map(|condition| (catalog, condition))
     }
 
     /// The tables of a `DELETE` or an `UPDATE`, and a session in which to plan it.

@@ -8,6 +8,7 @@ mod create;
 mod create_as;
 mod delete;
 mod drop;
+mod hold;
 mod if_exists;
 mod insert;
 mod matches;
@@ -26,7 +27,7 @@ use apiary_table::{
 };
 use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
 use arrow::datatypes::Schema;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 
 pub(crate) use self::alter::PlanAlteration;
 pub(crate) use self::create::PlanColumns;
@@ -46,9 +47,11 @@ use crate::engine::Engine;
 use crate::request::{Answer, Request};
 use crate::worker::Permit;
 
-/// What a write tells its client, apart from what the ledger says.
+/// What a write tells its client.
 #[derive(Default)]
 struct Report {
+    /// How many rows it has written.
+    count: u64,
     /// The version of each table that it has read, by name.
     versions: BTreeMap<String, u64>,
     /// The answer to its `RETURNING`.
@@ -65,7 +68,7 @@ impl Engine {
         permit: Permit,
     ) -> Result<Answer> {
         rewrites.note_write();
-        let (table, if_absent) = (write.table().clone(), write.if_absent());
+        let table = write.table().clone();
         let counts_rows = matches!(
             write,
             Write::Insert { .. }
@@ -74,6 +77,32 @@ impl Engine {
                 | Write::Restore { .. }
                 | Write::CreateAs(CreateAs { what: Created::Table { .. }, .. })
         );
+        let run = Box::pin(self.run_write(request, rewrites, write, permit));
+        let Report { count, versions, returned } = match &request.transaction {
+            Some(transaction) => {
+                let texts = request.identities();
+                let texts = Vec::from_iter(texts.iter().map(|text| &**text));
+                hold::hold(transaction, &table, &texts, run).await?
+            }
+            None => run.await?,
+        };
+        if !counts_rows {
+            let (schema, stream) = (Arc::new(Schema::empty()), stream::empty().boxed());
+            return Ok(Answer { versions, schema, stream });
+        }
+        let count: ArrayRef = Arc::new(UInt64Array::from(vec![count]));
+        let rows = returned.map_or_else(|| RecordBatch::try_from_iter([("count", count)]), Ok)?;
+        Ok(Answer { versions, schema: rows.schema(), stream: stream::iter([Ok(rows)]).boxed() })
+    }
+
+    async fn run_write(
+        &self,
+        request: &Request,
+        rewrites: &Rewrites,
+        write: Write,
+        permit: Permit,
+    ) -> Result<Report> {
+        let (table, if_absent) = (write.table().clone(), write.if_absent());
         let transaction = request.transaction.as_ref();
         let id = request.query_id.as_ref();
         if let Write::Insert { source, .. }
@@ -111,7 +140,7 @@ impl Engine {
                         permit,
                         report,
                     ));
-                    ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
+                    ack.await.map(Some)
                 }
                 Write::Delete { table, source } if source.returning.is_none() => {
                     let delete =
@@ -135,9 +164,7 @@ impl Engine {
                     self.create_table(transaction, create, key, permit).await
                 }
                 Write::CreateAs(create) => {
-                    let ack =
-                        Box::pin(self.create_as(request, rewrites, create, key, permit, report));
-                    ack.await.map_err(|error| rewrites.withhold_refusal(error))
+                    Box::pin(self.create_as(request, rewrites, create, key, permit, report)).await
                 }
                 Write::Restore { .. } if transaction.is_some() => Err(Error::unsupported(
                     "RESTORE cannot run inside a transaction; turn on autocommit",
@@ -167,28 +194,21 @@ impl Engine {
             IfAbsent::Skip => self.if_exists(transaction, &table, key, run(key).boxed()).boxed(),
             IfAbsent::Create | IfAbsent::Refuse => run(key).boxed(),
         };
-        let ack = match (transaction, key) {
-            (Some(it), _) => transaction::hold(it, request, &table, attempt(None)).await?,
-            (None, Some(key)) => {
+        let ack = match key.filter(|_| transaction.is_none()) {
+            Some(key) => {
                 let statement = apiary_table::Statement { table: table.clone(), key, if_absent };
-                self.tables.once(&statement, |key| attempt(Some(key))).await?
+                let attempt = |key| attempt(Some(key)).map_err(|it| rewrites.withhold_refusal(it));
+                self.tables.once(&statement, attempt).await?
             }
-            (None, None) => attempt(None).await?,
+            None => attempt(None).await.map_err(|it| rewrites.withhold_refusal(it))?,
         };
-        let Report { mut versions, returned } = reported;
-        versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
-        if !counts_rows {
-            let (schema, stream) = (Arc::new(Schema::empty()), stream::empty().boxed());
-            return Ok(Answer { versions, schema, stream });
-        }
-        let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.map_or(0, |ack| ack.rows)]));
-        let rows = returned.map_or_else(|| RecordBatch::try_from_iter([("count", count)]), Ok)?;
-        Ok(Answer { versions, schema: rows.schema(), stream: stream::iter([Ok(rows)]).boxed() })
+        reported.versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
+        Ok(Report { count: ack.map_or(0, |ack| ack.rows), ..reported })
     }
 
     /// Gives all the parts of a write that are planned from here on the same `now()`.
     fn fix_now(&self, request: &Request, permit: &Permit) {
-        permit.client().set_now(request.start_time.or_else(|| Some(self.bucket.store_time())));
+        permit.client().set_now(request.now().or_else(|| Some(self.bucket.store_time())));
     }
 }
 
@@ -196,6 +216,14 @@ impl Engine {
 fn target<'a>(catalog: &'a Catalog, table: &TableName) -> Result<&'a Snapshot> {
     let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
     catalog.snapshot(table).ok_or_else(unpinned)
+}
+
+/// Planning a write runs its subqueries, and a file that one misses may have been rightly collected.
+async fn explained<T>(catalog: &Catalog, planning: impl Future<Output = Result<T>>) -> Result<T> {
+    match planning.await {
+        Err(error) => Err(catalog.explain(error).await),
+        planned => planned,
+    }
 }
 
 /// `outcome` has no version if the change is held in a transaction.

@@ -20,7 +20,7 @@ use datafusion::sql::parser::Statement as Tree;
 use serde::{Deserialize, Serialize};
 
 use super::assignments::{Assigned, compile_all};
-use super::target;
+use super::{explained, target};
 use crate::engine::Engine;
 use crate::request::Request;
 use crate::worker::{BlockingCalls, Call, Client, Context, Permit, Session};
@@ -56,7 +56,9 @@ impl Engine {
         source.needs.unread.clone_from(&needs.unread);
         source.needs.transaction.clone_from(&needs.transaction);
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
-        let planned = permit.call(PlanConflictUpdate { session, tree: source.tree }).await?;
+        let planned =
+            explained(&catalog, permit.call(PlanConflictUpdate { session, tree: source.tree }))
+                .await?;
         let resolver = Arc::new(RemoteResolver {
             planned,
             client: permit.client().clone(),

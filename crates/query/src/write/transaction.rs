@@ -1,11 +1,11 @@
-//! Statements within a [`Transaction`]: they read its writes, and add their own to it.
+//! Statements within a [`Transaction`]: they read its writes.
 
 use std::collections::BTreeMap;
 
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_planner::sql::{Needs, Statement};
-use apiary_table::{Ack, AttemptError, Error as TableError, Snapshot, TableName, Transaction};
+use apiary_table::{Error as TableError, Snapshot, TableName, Transaction};
 use futures::future::try_join_all;
 
 use crate::request::Request;
@@ -56,27 +56,4 @@ pub(crate) async fn views(
         if needs.information_schema { transaction.redefined() } else { BTreeMap::new() };
     views.extend(try_join_all(named.into_iter().map(view)).await?);
     Ok(views)
-}
-
-/// Adds `write`, which changes `table`, to `transaction`: wholly, or if it fails not at all.
-pub(super) async fn hold(
-    transaction: &Transaction,
-    request: &Request,
-    table: &TableName,
-    write: impl Future<Output = Result<Option<Ack>>>,
-) -> Result<Option<Ack>> {
-    let before = transaction.savepoint();
-    let outcome = write.await;
-    if outcome.is_err() {
-        transaction.roll_back_to(before);
-    }
-    let ack = match outcome {
-        // A transaction that is sent again meets its own first attempt: the table exists, or the keys do.
-        Err(error) if error.is_refusal() && transaction.excuse_if_committed(table).await? => None,
-        outcome => outcome?,
-    };
-    for identity in request.identities() {
-        transaction.note_statement(table, &identity).await?;
-    }
-    Ok(ack)
 }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::assignments::Assignments;
 use super::remote::PlannedCondition;
 use super::returning::Returning;
-use super::{Report, target};
+use super::{Report, explained, target};
 use crate::engine::Engine;
 use crate::request::Request;
 use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
@@ -105,9 +105,11 @@ impl Engine {
     ) -> Result<apiary_table::Result<Ack>> {
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
         let returning = Returning::new(source.returning.clone());
-        let PlannedUpdate { assignments, condition, assigned } = permit
-            .call(PlanUpdate { session, tree: source.tree, returning: source.returning })
-            .await?;
+        let PlannedUpdate { assignments, condition, assigned } = explained(
+            &catalog,
+            permit.call(PlanUpdate { session, tree: source.tree, returning: source.returning }),
+        )
+        .await?;
         let view = target(&catalog, table)?;
 
         let (deleted, old_rows) = mpsc::channel(0);

@@ -7,6 +7,7 @@ mod buckets;
 mod changes;
 mod deletes;
 mod differences;
+mod interrupted;
 mod layout;
 mod local_ids;
 mod materialized_views;

@@ -1,6 +1,9 @@
 //! Statements whose table is changed while they are under way.
 
+use std::time::Duration;
+
 use apiary_query::{ErrorKind, Request, Result};
+use apiary_table::TableName;
 
 use crate::{Node, store};
 
@@ -70,4 +73,37 @@ async fn if_exists_does_not_excuse_a_statement_whose_table_is_replaced() {
     assert_eq!(node.ask("SELECT * FROM t").await.unwrap_err().kind(), ErrorKind::NotFound);
     let (outcome, _) = overtaken(drop, Some("id"), "statements/", replace).await;
     assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Conflict);
+}
+
+#[tokio::test]
+async fn a_write_that_is_paused_beyond_the_history_of_what_it_reads_starts_again() {
+    for sql in [
+        "UPDATE t SET n = (SELECT sum(n) FROM u)",
+        "DELETE FROM t WHERE n IN (SELECT n FROM u)",
+        "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = (SELECT sum(n) FROM u)",
+    ] {
+        let (store, u) = (store(), TableName::parse("u").unwrap());
+        let (node, rival) = (Node::start(&store), Node::start(&store));
+        rival
+            .run(&[
+                "CREATE TABLE t (id INT PRIMARY KEY, n INT)",
+                "CREATE TABLE u (n INT) WITH (history = '5 seconds')",
+                "INSERT INTO u VALUES (1), (2)",
+            ])
+            .await;
+        let file = rival.tables.snapshot(&u).await.unwrap().files().next().unwrap().key.clone();
+        let mut awaited = Some(file.clone());
+        node.link.pause_before(move |_, key| awaited.take_if(|it| it == key).is_some());
+        let collect = async {
+            node.link.paused().await;
+            for _ in 0..20 {
+                rival.run(&["UPDATE u SET n = n + 1"]).await;
+                store.pass(Duration::from_secs(5));
+                rival.tables.collect(&u).await.unwrap();
+            }
+            assert!(store.contents(&file).is_empty(), "the file was not collected");
+            node.link.resume();
+        };
+        assert_eq!(tokio::join!(node.ask(sql), collect).0.map(drop), Ok(()), "{sql}");
+    }
 }

@@ -22,7 +22,7 @@ fn request(transaction: Option<&Transaction>, sql: &str) -> Request {
 }
 
 impl Node {
-    async fn ask_in(&self, transaction: &Transaction, sql: &str) -> Result<Vec<String>> {
+    pub(crate) async fn ask_in(&self, transaction: &Transaction, sql: &str) -> Result<Vec<String>> {
         let rows = cells(self.engine.execute(request(Some(transaction), sql)).await?).await?;
         Ok(rows.iter().map(|row| row.join(" ")).collect())
     }
@@ -514,4 +514,23 @@ async fn an_upsert_that_is_applied_again_keeps_its_unchanged_rows_and_its_count(
     let transaction = node.begin(&["INSERT INTO t VALUES (4, 1) ON CONFLICT DO NOTHING"]).await;
     node.run(&["INSERT INTO t VALUES (4, 2)"]).await;
     assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
+}
+
+#[tokio::test]
+async fn a_table_can_be_replaced_by_an_earlier_version_of_itself() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (x INT)"]).await;
+    let version = node.execute("INSERT INTO t VALUES (1)").await.unwrap().versions["t"];
+    let replace = format!("CREATE OR REPLACE TABLE t AS SELECT * FROM t VERSION AS OF {version}");
+    node.run(&["INSERT INTO t VALUES (2)", &replace]).await;
+    assert_eq!(node.ask("SELECT x FROM t").await.unwrap(), ["1"]);
+}
+
+#[tokio::test]
+async fn a_transaction_cannot_add_two_primary_keys() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (x INT, y INT)"]).await;
+    let transaction = node.begin(&["ALTER TABLE t ADD PRIMARY KEY (x)"]).await;
+    let error = node.ask_in(&transaction, "ALTER TABLE t ADD PRIMARY KEY (y)").await.unwrap_err();
+    assert!(error.to_string().contains("already has a primary key"), "{error}");
 }

@@ -56,6 +56,9 @@ pub(crate) struct Request {
     /// The key that format 1 gave to the same request. It is looked up, and never recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) former_key: Option<Key>,
+    /// Its [keys in dropped tables](crate::IdempotencyKey::inherited_by). They are only looked up too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) inherited_keys: Vec<(Key, Version)>,
     pub(crate) operation: Operation,
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -140,7 +143,14 @@ impl Operation {
 
 impl Request {
     pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
-        Request { key, former_key: None, operation, is_statement: false, key_check: None }
+        Request {
+            key,
+            former_key: None,
+            inherited_keys: Vec::new(),
+            operation,
+            is_statement: false,
+            key_check: None,
+        }
     }
 
     /// A request that records a statement's `key` and changes nothing, whether or not the table exists.
@@ -150,7 +160,8 @@ impl Request {
 
     /// The names that must be looked up before it can be decided.
     pub(crate) fn key_names(&self) -> impl Iterator<Item = KeyName> {
-        self.key.into_iter().chain(self.former_key).map(|key| key.name)
+        let inherited = self.inherited_keys.iter().map(|(key, _)| *key);
+        self.key.into_iter().chain(self.former_key).chain(inherited).map(|key| key.name)
     }
 
     pub(crate) fn is_append(&self) -> bool {

@@ -322,6 +322,12 @@ impl<'a> Draft<'a> {
         {
             return Outcome::Repeated { version: used.version, rows: used.rows };
         }
+        for &(key, last) in &request.inherited_keys {
+            let is_inherited = |used: &&UsedKey| used.key == key && used.version <= last;
+            if let Some(used) = self.used_keys.get(&key.name).filter(is_inherited) {
+                return Outcome::Repeated { version: used.version, rows: used.rows };
+            }
+        }
         if request.files().iter().any(|file| self.state.is_below_watermark(&file.path)) {
             return Outcome::Condemned;
         }

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::{Definition, new_id};
-use crate::Result;
 use crate::delta::actions::Metadata;
+use crate::{Result, Version};
 
 /// Holds a [`Lineage`] as JSON. A table that has had only one id lacks it.
 const LINEAGE: &str = "apiary-lineage";
@@ -25,6 +25,9 @@ pub(super) struct Lineage {
     origin: Uuid,
     /// The ids that the table has had since it last came to exist: the first, and the most recent.
     earlier_ids: Vec<Uuid>,
+    /// The first id of each dropped table whose rows a `RESTORE` has handed down to it, and their version.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    restored_from: Vec<(Uuid, Version)>,
     /// Columns are numbered in order from 0, leaving out these.
     pub(super) dropped_columns: BTreeSet<u32>,
 }
@@ -111,10 +114,18 @@ impl Definition {
         (0..).filter(move |number| !dropped.contains(number)).zip(self.schema.fields())
     }
 
-    /// Another table that is defined alike.
-    pub(crate) fn anew(&self, env: &Env) -> Result<Definition> {
+    /// The tables whose idempotency keys it has inherited with their rows, by first id, and up to which version.
+    pub(crate) fn restored_from(&self) -> Vec<(Uuid, Version)> {
+        self.lineage().restored_from
+    }
+
+    /// Another table that is defined alike, for the rows that this one had in `version`.
+    pub(crate) fn anew(&self, version: Version, env: &Env) -> Result<Definition> {
         let mut metadata = Metadata { id: new_id(env), ..self.metadata() };
-        Lineage { earlier_ids: Vec::new(), ..self.lineage() }.record_in(&mut metadata);
+        let restored_from = [(self.first_id(), version)].into_iter().chain(self.restored_from());
+        let restored_from = restored_from.take(MOST_EARLIER_IDS).collect();
+        Lineage { earlier_ids: Vec::new(), restored_from, ..self.lineage() }
+            .record_in(&mut metadata);
         Definition::try_from(metadata)
     }
 

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 pub use self::sizes::KeySizes;
-use crate::{Error, Result, TableName, Version};
+use crate::{Definition, Error, Result, TableName, Version};
 
 /// The key of a statement is remembered for this long, even if its table's `key_retention` is shorter.
 pub(crate) const STATEMENTS_KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
@@ -35,6 +35,7 @@ pub struct IdempotencyKey {
     outlives_table: bool,
     /// The [first id](crate::Definition::first_id) of the only table that it may change. Nil if it found none.
     meant_for: Option<Uuid>,
+    found_in: Option<Version>,
 }
 
 impl IdempotencyKey {
@@ -42,7 +43,7 @@ impl IdempotencyKey {
     /// same files can be loaded into it again.
     pub fn for_rows(key: &str, body: &[u8]) -> IdempotencyKey {
         let key = Key { name: digest(&[b"rows", key.as_bytes()]), content: digest(&[body]) };
-        IdempotencyKey { key, outlives_table: false, meant_for: None }
+        IdempotencyKey { key, outlives_table: false, meant_for: None, found_in: None }
     }
 
     /// The key of a statement. It outlives a DROP, or a repeated DROP would hit the next table.
@@ -53,6 +54,7 @@ impl IdempotencyKey {
             key: Key { name, content: digest(&[sql.as_bytes()]) },
             outlives_table: true,
             meant_for: None,
+            found_in: None,
         }
     }
 
@@ -60,9 +62,18 @@ impl IdempotencyKey {
         self.outlives_table
     }
 
+    pub(crate) fn has_text_of(&self, other: Key) -> bool {
+        self.key.content == other.content
+    }
+
     /// Whether the first attempt at its statement found no table.
     pub fn found_no_table(&self) -> bool {
         self.meant_for.is_some_and(|id| id.is_nil())
+    }
+
+    /// The version in which that attempt found its table.
+    pub fn found_in(&self) -> Option<Version> {
+        self.found_in
     }
 
     /// The key for a change to the table `name` that has this `first_id`, unless it was meant for another.
@@ -71,6 +82,12 @@ impl IdempotencyKey {
             Some(meant_for) if meant_for != first_id => Err(Error::Dropped(name.clone())),
             _ => Ok(self.scoped(first_id)),
         }
+    }
+
+    /// The same key in each table from which `table` was restored, and the last version in which it counts.
+    pub(crate) fn inherited_by(self, table: &Definition) -> Vec<(Key, Version)> {
+        let tables = table.restored_from().into_iter().filter(|_| !self.outlives_table);
+        tables.map(|(first_id, last)| (self.scoped(first_id), last)).collect()
     }
 
     /// The key as the ledger knows it, for a change to the table with this first id.

@@ -38,6 +38,7 @@ use crate::commit::commit_request::Request;
 use crate::ledger::Care;
 use crate::ledger::Outcome;
 use crate::table::Table;
+use crate::transaction::Transcript;
 use crate::{Ack, Error, ErrorKind, Result, TableName, Tables, Version};
 
 /// A statement that may change one table, and that its client may send more than once.
@@ -67,6 +68,9 @@ pub trait AttemptError: From<Error> {
     /// Whether it tells the client that nothing was applied, and not to try again.
     fn is_refusal(&self) -> bool;
 
+    /// Whether it tells the client that nothing was applied, be it a refusal or a call to try again.
+    fn denies_applying(&self) -> bool;
+
     /// Whether it was made of [`Error::KeyReused`], which is how an attempt meets an earlier refusal.
     fn is_key_reused(&self) -> bool;
 }
@@ -74,6 +78,10 @@ pub trait AttemptError: From<Error> {
 impl AttemptError for Error {
     fn is_refusal(&self) -> bool {
         matches!(self.kind(), ErrorKind::Invalid | ErrorKind::NotFound | ErrorKind::Conflict)
+    }
+
+    fn denies_applying(&self) -> bool {
+        self.is_refusal() || self.kind() == ErrorKind::Overloaded
     }
 
     fn is_key_reused(&self) -> bool {
@@ -109,6 +117,9 @@ struct Record {
     /// A query took the id. Other queries may share it, since their jobs keep them apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_query: bool,
+    /// Only for the first table of a transaction.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    transcript: Option<Transcript>,
 }
 
 /// Fails if `bytes`, which are in `slot`, give its id to a write. Damage stops only writes.
@@ -204,6 +215,19 @@ impl Tables {
         statement: &Statement,
         attempt: impl FnOnce(IdempotencyKey) -> F,
     ) -> std::result::Result<Option<Ack>, E> {
+        self.once_with(statement, None, attempt).await
+    }
+
+    /// As [`Tables::once`]. If this is the first attempt, `transcript` is kept for the later ones.
+    pub(crate) async fn once_with<
+        E: AttemptError,
+        F: Future<Output = std::result::Result<Option<Ack>, E>>,
+    >(
+        &self,
+        statement: &Statement,
+        transcript: Option<Transcript>,
+        attempt: impl FnOnce(IdempotencyKey) -> F,
+    ) -> std::result::Result<Option<Ack>, E> {
         let (table, key) = (self.table(&statement.table), statement.key.key);
         let mut now = None;
         let found = match statement.if_absent {
@@ -227,8 +251,10 @@ impl Tables {
             name: Some(statement.table.clone()),
             at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
             is_query: false,
+            transcript,
         };
-        let Record { binding, table: id, first_id, .. } = table.bind(key, ours).await?;
+        let Record { binding, table: id, first_id, version: found_in, .. } =
+            table.bind(key, ours).await?;
         match binding.route(key) {
             Route::Run => {}
             Route::OtherStatement => return Err(Error::KeyReused.into()),
@@ -238,10 +264,13 @@ impl Tables {
         }
         let first_id_of = |id| now.filter(|it| it.has_had_id(id)).map_or(id, |it| it.first_id());
         let meant_for = first_id.or(id.map(first_id_of));
-        let refusal = match attempt(IdempotencyKey { meant_for, ..statement.key }).await {
+        let refusal = match attempt(IdempotencyKey { meant_for, found_in, ..statement.key }).await {
             Ok(None) => None,
             // Without a ledger this is a CREATE whose own text is at fault, so no attempt can succeed.
             Err(error) if error.is_refusal() && table.has_ledger().await? => Some(error),
+            Err(error) if error.denies_applying() => {
+                return table.ack_of(key).await?.map(Some).ok_or(error);
+            }
             outcome => return outcome,
         };
         let found = if refusal.is_some() { Verdict::Refused } else { Verdict::Done };
@@ -252,19 +281,18 @@ impl Tables {
         }
     }
 
-    /// What the batch with this `key` was told, if it was committed and the table's columns have been changed
-    /// since. Its rows may then no longer fit, but a refusal would say that it had not been applied.
-    pub async fn ack_under_earlier_columns(
-        &self,
-        name: &TableName,
-        key: IdempotencyKey,
-    ) -> Result<Option<Ack>> {
-        let Some(table) = self.known_definition(name).filter(|it| it.first_id() != it.id) else {
-            return Ok(None);
-        };
-        let key = key.for_table(name, table.first_id())?;
-        let used = self.table(name).use_of(key).await?.filter(|used| used.key == key);
-        Ok(used.map(|UsedKey { version, rows, .. }| Ack { version, rows }))
+    /// What the batch with this `key` was told, if it has been committed. Ask before refusing it: its rows may no
+    /// longer fit the table, but a refusal would say that it had not been applied.
+    pub async fn earlier_ack(&self, name: &TableName, key: IdempotencyKey) -> Result<Option<Ack>> {
+        let table = self.table(name);
+        let state = table.ledger.partial_latest(Care::Thorough).await?;
+        let inherited = state.definition.as_ref().map(|it| key.inherited_by(it));
+        for (key, last) in inherited.unwrap_or_default() {
+            if let Some(ack) = table.ack_of(key).await?.filter(|ack| ack.version <= last) {
+                return Ok(Some(ack));
+            }
+        }
+        table.ack_of(key.for_table(name, state.first_id())?).await
     }
 
     /// Fails if a write has this id.
@@ -287,6 +315,7 @@ impl Tables {
             name: None,
             at_ms: Some(bucket.store_time().timestamp_millis()),
             is_query: true,
+            transcript: None,
         };
         let slot = slot_of(key.name);
         match bucket.claim(&slot, checksum::encode(&slot, &ours)).await? {
@@ -317,12 +346,26 @@ impl Tables {
 
     /// The table and the key of the statement with this id, if it may run.
     async fn bound_to(&self, query_id: &str) -> Result<Option<(TableName, Key)>> {
+        let record = self.record_of(query_id).await?.filter(|(it, _)| it.binding.may_run);
+        Ok(record.and_then(|(record, key)| Some((record.name?, key))))
+    }
+
+    /// The first table of the write with this id, its key, and what its first attempt has left for later ones.
+    pub(crate) async fn first_attempt(
+        &self,
+        query_id: &str,
+    ) -> Result<Option<(TableName, Key, Option<Transcript>)>> {
+        let record = self.record_of(query_id).await?;
+        Ok(record.and_then(|(record, key)| Some((record.name?, key, record.transcript))))
+    }
+
+    async fn record_of(&self, query_id: &str) -> Result<Option<(Record, Key)>> {
         let name = IdempotencyKey::for_statement(query_id, "").key.name;
         let slot = slot_of(name);
         let Some(object) = self.member().bucket().get(&slot).await? else { return Ok(None) };
-        let Record { binding, name: table, .. } = checksum::decode(&slot, &object.bytes)?;
-        let key = Key { name, content: binding.text };
-        Ok(table.filter(|_| binding.may_run).map(|table| (table, key)))
+        let record: Record = checksum::decode(&slot, &object.bytes)?;
+        let key = Key { name, content: record.binding.text };
+        Ok(Some((record, key)))
     }
 }
 
@@ -375,6 +418,12 @@ impl Table {
             }
         };
         Ok(used.get(&key.name).copied())
+    }
+
+    /// What the request with `key` was told, if it has been applied.
+    async fn ack_of(&self, key: Key) -> Result<Option<Ack>> {
+        let used = Box::pin(self.use_of(key)).await?.filter(|used| used.key == key);
+        Ok(used.map(|UsedKey { version, rows, .. }| Ack { version, rows }))
     }
 
     async fn standing(&self, key: Key) -> Result<Standing> {

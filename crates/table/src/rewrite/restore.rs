@@ -29,7 +29,7 @@ impl Tables {
     ///
     /// A table that has existed ever since keeps its idempotency keys, and its present columns and options unless
     /// a column has been [changed](crate::ColumnChange). One that has been dropped or replaced is made anew, as it
-    /// was defined then.
+    /// was defined then, with the keys that had been used by then.
     pub async fn restore(
         &self,
         name: &TableName,
@@ -70,7 +70,7 @@ impl Tables {
                 now.require(then.kind(), name)?;
                 self.check_materialized_views(name, now, None).await?;
             }
-            return Ok(Redefinition::Replace(Some(Arc::new(then.anew(env)?))));
+            return Ok(Redefinition::Replace(Some(Arc::new(then.anew(old.version(), env)?))));
         };
         let primary_key = &now.options.primary_key;
         let after = if let Some(Materialized { table, .. }) = now.materialized() {

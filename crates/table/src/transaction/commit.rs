@@ -11,7 +11,8 @@ use crate::commit::transact::{Redefinition, Transact};
 use crate::ledger::{Outcome, State};
 use crate::rewrite::Party;
 use crate::{
-    Ack, Definition, Error, IdempotencyKey, IfAbsent, Result, Statement, TableKind, TableName,
+    Ack, AttemptError, Definition, Error, IdempotencyKey, IfAbsent, Result, Statement, TableKind,
+    TableName,
 };
 
 /// A commit that has been overtaken so often fails, and its client is told to try again later.
@@ -21,8 +22,15 @@ impl Transaction {
     /// Does all that a commit of `name` must do before its request, and so fails where that would
     /// fail now. Call it for each of several tables before the first is committed.
     pub async fn prepare(&self, name: &TableName) -> Result<()> {
+        match self.check(name).await {
+            Err(error) if error.denies_applying() => self.unless_committed(name, error).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn check(&self, name: &TableName) -> Result<()> {
         let held = self.written_to(name)?;
-        if held.comes_to_nothing() {
+        if held.comes_to_nothing() || self.is_known_committed(name) {
             return Ok(());
         }
         let (held, latest) = self.brought_up_to_date(&held).await?;
@@ -36,16 +44,41 @@ impl Transaction {
 
     /// Makes all the writes to `name` visible in one version, at most once under the transaction's id.
     pub async fn commit(&self, name: &TableName) -> Result<()> {
-        let Some(key) = self.key_for(name)? else {
+        let Some(key) = self.key_for(name) else {
             return self.commit_with_key(name, None).await.map(drop);
         };
+        if !self.is_due(name, key).await? {
+            return Ok(());
+        }
         let if_absent = match self.written_to(name)? {
             held if held.comes_to_nothing() => IfAbsent::Skip,
             held if held.is_anew() => IfAbsent::Create,
             _ => IfAbsent::Refuse,
         };
         let statement = Statement { table: name.clone(), key, if_absent };
-        self.0.tables.once(&statement, |key| self.commit_with_key(name, Some(key))).await.map(drop)
+        let written = self.written();
+        let is_first = written.first() == Some(name);
+        let attempt = |key| async move {
+            match self.commit_with_key(name, Some(key)).await {
+                // A refusal would be recorded, and no later attempt could then complete the transaction.
+                Err(error) if !is_first && error.is_refusal() && !error.is_key_reused() => {
+                    self.unless_committed(name, error).await.map(|()| None)
+                }
+                outcome => outcome,
+            }
+        };
+        let transcript = is_first.then(|| self.transcript());
+        self.0.has_applied.store(false, Ordering::Relaxed);
+        self.0.tables.once_with(&statement, transcript, attempt).await?;
+        // If another attempt got in first, the remaining tables must go with what that one wrote.
+        if !self.0.has_applied.load(Ordering::Relaxed)
+            && if_absent != IfAbsent::Skip
+            && written.last() != Some(name)
+        {
+            self.ask_again();
+            self.is_committed(name).await?;
+        }
+        Ok(())
     }
 
     /// As [`Transaction::commit`], for one attempt of [`Tables::once`](crate::Tables::once). Returns
@@ -61,6 +94,7 @@ impl Transaction {
         } else if let Some(columns) = &held.new_key {
             let version =
                 self.0.tables.add_primary_key(&held.without_rows()?, columns, key).await?;
+            self.0.has_applied.store(true, Ordering::Relaxed);
             return Ok(Some(Ack { version, rows: 0 }));
         } else if held.only_inserts() && held.added.is_empty() {
             match self.append_inline(&held, key).await {
@@ -103,7 +137,9 @@ impl Transaction {
         if let Some(rows) = held.inline_rows()? {
             append.push(rows).await?;
         }
-        append.commit(key).await.map_err(|error| held.blame(error))
+        let (decision, ack) = append.decide(key).await.map_err(|error| held.blame(error))?;
+        self.0.has_applied.store(decision.outcome == Outcome::Applied, Ordering::Relaxed);
+        ack
     }
 
     async fn submit_up_to_date(
@@ -150,6 +186,7 @@ impl Transaction {
             Ok(decision) => decision.outcome != Outcome::Applied,
             Err(error) => matches!(error, Error::Overloaded(_)),
         };
+        self.0.has_applied.store(!is_turned_down, Ordering::Relaxed);
         if is_turned_down && !offered.is_empty() {
             self.with_uploads(&held, |paths| paths.extend(offered.into_iter().cloned()));
         }

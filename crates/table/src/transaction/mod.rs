@@ -24,9 +24,11 @@ mod keys;
 mod redo;
 mod relocate;
 mod replace;
+mod transcript;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -36,7 +38,10 @@ use futures::channel::mpsc::Sender;
 use parking_lot::Mutex;
 
 use self::held::Held;
+use self::id::Attempts;
 use self::redo::Insert;
+pub use self::transcript::Reply;
+pub(crate) use self::transcript::Transcript;
 use crate::append::MOST_INLINE_BYTES;
 use crate::commit::commit_request::batch_bytes;
 use crate::data_file::FileBuilder;
@@ -46,8 +51,8 @@ use crate::rewrite::{Deletion, Upload};
 use crate::upsert::plan::Plan;
 use crate::upsert::write::{Copies, Proposed, Write};
 use crate::{
-    Alteration, Append, Condition, Definition, Error, OnMatch, Pin, Result, Snapshot, TableKind,
-    TableName, Tables,
+    Alteration, Append, AttemptError, Condition, Definition, Error, ErrorKind, OnMatch, Pin,
+    Result, Snapshot, TableKind, TableName, Tables,
 };
 
 /// The most that a transaction keeps in memory. It is nearly all descriptions of files, and those of
@@ -62,7 +67,9 @@ pub struct Transaction(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     tables: Tables,
-    id: Mutex<Option<String>>,
+    attempts: Mutex<Attempts>,
+    /// Whether it was this attempt that committed the last table, and not another with its id.
+    has_applied: AtomicBool,
     held: Mutex<Savepoint>,
     uploads: Mutex<BTreeMap<TableName, Uploads>>,
 }
@@ -76,8 +83,6 @@ pub struct Savepoint {
     statements: u64,
     /// Stands for the texts of those statements.
     text: Option<Arc<str>>,
-    /// The id under which a statement that failed was passed over, if one was.
-    excused_under: Option<String>,
 }
 
 /// The files that a transaction has uploaded for one table. Those that it has replaced again stay
@@ -105,8 +110,8 @@ impl Savepoint {
 impl Tables {
     /// Begins a transaction, which costs nothing until it is written to.
     pub fn transaction(&self) -> Transaction {
-        let (id, held, uploads) = Default::default();
-        Transaction(Arc::new(Shared { tables: self.clone(), id, held, uploads }))
+        let (attempts, has_applied, held, uploads) = Default::default();
+        Transaction(Arc::new(Shared { tables: self.clone(), attempts, has_applied, held, uploads }))
     }
 }
 
@@ -135,6 +140,18 @@ impl Transaction {
     /// The newest version of a table, with this transaction's writes applied. It never has two rows
     /// with one primary key.
     pub async fn view(&self, name: &TableName) -> Result<Snapshot> {
+        if !self.is_known_committed(name) {
+            match self.with_held_writes(name).await {
+                Err(error) if error.kind() != ErrorKind::NotFound && error.denies_applying() => {
+                    self.unless_committed(name, error).await?;
+                }
+                view => return view,
+            }
+        }
+        self.0.tables.snapshot(name).await
+    }
+
+    async fn with_held_writes(&self, name: &TableName) -> Result<Snapshot> {
         loop {
             let Some(held) = self.held(name) else { return self.0.tables.snapshot(name).await };
             let (held, latest) = self.brought_up_to_date(&held).await?;

@@ -24,7 +24,7 @@ use crate::idempotency::Key;
 use crate::ledger::{Care, Outcome};
 use crate::rewrite::{Condition, Deletion, Party, Upload, rewriting_bytes};
 use crate::table::Table;
-use crate::{DataFile, Definition, Error, Result, Snapshot};
+use crate::{DataFile, Definition, Error, Result, Snapshot, Version};
 
 const MOST_REMEMBERED_BYTES: usize = 32 << 10;
 const QUIET_ATTEMPTS: usize = 4;
@@ -59,10 +59,10 @@ pub(crate) enum Proposed {
 }
 
 /// The idempotency key of a write, as the ledger knows it.
-#[derive(Clone, Copy)]
 pub(crate) struct Identity {
     pub(crate) key: Option<Key>,
     pub(crate) former_key: Option<Key>,
+    pub(crate) inherited_keys: Vec<(Key, Version)>,
     pub(crate) is_statement: bool,
 }
 
@@ -93,8 +93,15 @@ impl Write {
         self.distinct_keys.as_ref().is_some_and(|check| check.key == *key)
     }
 
+    /// Whether its rows are what they would be if they had been sent to `table`. Those that it has merged with
+    /// each other cannot be told apart again if a primary key has been dropped or added.
+    fn fits(&self, table: &Definition) -> bool {
+        let has_same_key = table.options.primary_key == self.definition.options.primary_key;
+        table.id == self.definition.id && (has_same_key || self.rows_distinct == self.rows_sent)
+    }
+
     /// What the ledger said in the end, and how many rows that counts as.
-    pub(crate) async fn commit(mut self, identity: Identity) -> Result<(Decision, u64)> {
+    pub(crate) async fn commit(mut self, identity: &Identity) -> Result<(Decision, u64)> {
         let is_keyed = self.definition.row_key_for(&self.rule).is_some();
         // The committer matches rows that come in a commit request, if their rule allows it.
         let rule = PlainRule::of(&self.rule).filter(|_| self.files.is_empty());
@@ -122,7 +129,7 @@ impl Write {
         !is_overlap && !matches!(self.rule, OnMatch::KeepPoints)
     }
 
-    async fn persist(&mut self, identity: Identity) -> Result<(Decision, u64)> {
+    async fn persist(&mut self, identity: &Identity) -> Result<(Decision, u64)> {
         let (table, mut progress) = (self.table.clone(), Progress::default());
         // A write that has little to redo, and seldom loses for long, does not hold others up at once.
         for _ in 0..QUIET_ATTEMPTS {
@@ -156,13 +163,13 @@ impl Write {
     async fn attempt(
         &mut self,
         progress: &mut Progress,
-        identity: Identity,
+        identity: &Identity,
     ) -> Result<Option<(Decision, u64)>> {
         let state = self.table.ledger.partial_latest(Care::Thorough).await?;
         let (version, table_when_sent) =
             (state.next.previous().unwrap_or_default(), state.definition.clone());
         let unsent = |outcome| Decision { version, outcome, table_when_sent };
-        if state.table_id() != self.definition.id {
+        if !state.definition.as_ref().is_some_and(|table| self.fits(table)) {
             return Ok(Some((unsent(Outcome::TableGone), 0)));
         }
         let snapshot = Snapshot::new(state)?;
@@ -242,7 +249,7 @@ impl Write {
         &mut self,
         plan: &mut Plan,
         copies: &mut Copies,
-        identity: Identity,
+        identity: &Identity,
     ) -> Result<Decision> {
         let (table, remove) = (self.definition.id, BTreeSet::from_iter(copies.keys().cloned()));
         let own = self.files.iter_mut().filter(|_| plan.adds_own_files);
@@ -273,6 +280,7 @@ impl Write {
                 key_check,
                 is_statement,
                 former_key: identity.former_key,
+                inherited_keys: identity.inherited_keys.clone(),
                 ..Request::new(identity.key, operation)
             })
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::check::{self, Depth};
-use apiary_table::{Error, Result, Transaction};
+use apiary_table::{Error, Reply, Result, Transaction};
 use tokio::time::{sleep, timeout};
 
 use crate::collection::{batches, farm};
@@ -17,13 +17,13 @@ async fn insert(transaction: &Transaction, batch: i64) -> Result<()> {
     let mut append = transaction.append(&view).await?;
     append.push(rows(batch)).await?;
     transaction.insert(&view, append).await?;
-    transaction.note_statement(&readings(), &format!("insert {batch}")).await
+    transaction.note(&readings(), &[&format!("insert {batch}")], &[], Reply::Count(1)).await
 }
 
 async fn delete(transaction: &Transaction, batch: i64) -> Result<()> {
     let view = transaction.view(&readings()).await?;
     transaction.delete(&view, Arc::new(IsBatch(batch)), 1 << 20, None).await?;
-    transaction.note_statement(&readings(), &format!("delete {batch}")).await
+    transaction.note(&readings(), &[&format!("delete {batch}")], &[], Reply::Count(1)).await
 }
 
 async fn assert_sound(store: &SimStore) -> Result<()> {

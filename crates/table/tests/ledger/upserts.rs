@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Event, Profile, SimStore};
 use apiary_table::{
-    Ack, Alteration, Append, Error, IdempotencyKey, Memory, NANOS_COLUMN, OnMatch, Resolver,
+    Ack, Alteration, Append, AsOf, Error, IdempotencyKey, Memory, NANOS_COLUMN, OnMatch, Resolver,
     Result, Snapshot, SortedFile,
 };
 use arrow::array::{
@@ -572,5 +572,36 @@ async fn a_primary_key_sees_the_lines_that_came_without_timestamps() -> Result<(
     tables.add_primary_key(&tables.snapshot(&readings()).await?, &key, None).await?;
     let again = node.send(OnMatch::Fail, batch(&[row(7, 0, 2)], None), None).await;
     assert!(matches!(again, Err(Error::DuplicateKey(_))), "{again:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_table_that_is_restored_has_the_keys_of_just_its_restored_rows() -> Result<()> {
+    let (_, nodes) = farm(Profile::near(), 1, PLAIN).await;
+    let (node, tables) = (&nodes[0], &nodes[0].tables);
+    let send = |key| node.send(OnMatch::Replace, batch(&[row(key, 0, 1)], None), Some(key));
+    let first = send("restored").await?;
+    let mut version = first.version;
+    for _ in 0..2 {
+        send("later").await?;
+        tables.drop_table(&readings(), None).await?;
+        version = tables.restore(&readings(), AsOf::Version(version), None).await?.version;
+        assert_eq!(send("restored").await?, first);
+        send("later").await?;
+        assert_eq!(node.rows().await?, [row("later", 0, 1), row("restored", 0, 1)]);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_are_not_merged_by_a_key_that_another_node_has_dropped() -> Result<()> {
+    let (_, nodes) = farm(Profile::near(), 2, KEYED).await;
+    nodes[1].put(&[row("w", 0, 0)]).await?;
+    sleep(seconds(60)).await;
+    let (tables, no_key) =
+        (&nodes[0].tables, Alteration::default().set_option("primary_key", None));
+    tables.alter(&tables.snapshot(&readings()).await?, no_key, None).await?;
+    nodes[1].put(&[row("w", 1, 1), row("w", 1, 2)]).await?;
+    assert_eq!(nodes[0].rows().await?, [row("w", 0, 0), row("w", 1, 1), row("w", 1, 2)]);
     Ok(())
 }

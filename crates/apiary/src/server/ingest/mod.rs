@@ -15,7 +15,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::{Env, Task};
 use apiary_query::Compute;
-use apiary_table::{Ack, Append, Definition, IdempotencyKey, TableName, Tables, Workspace};
+use apiary_table::{
+    Ack, Append, AttemptError, Definition, IdempotencyKey, TableName, Tables, Workspace,
+};
 use apiary_upkeep::{Load, Merger};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -56,6 +58,12 @@ pub(super) enum Error {
     Table(#[from] apiary_table::Error),
     #[error("some of the body's tables may have their lines; send it again, because {0}")]
     Unfinished(String),
+}
+
+impl Error {
+    fn is_refusal(&self) -> bool {
+        matches!(self, Error::Rows(_)) || matches!(self, Error::Table(error) if error.is_refusal())
+    }
 }
 
 /// The memory that a write keeps until its commit is decided.
@@ -154,8 +162,8 @@ impl Ingest {
         let (source, reservation) =
             (Source::Body(format, csv.into(), body), Mutex::new(reservation));
         let ack = match (self.append(table, &source, |_| {}, key, &reservation).await, key) {
-            (Err(unfit @ Error::Rows(_)), Some(key)) => {
-                self.tables.ack_under_earlier_columns(table, key).await?.ok_or(unfit)?
+            (Err(unfit), Some(key)) if unfit.is_refusal() => {
+                self.tables.earlier_ack(table, key).await?.ok_or(unfit)?
             }
             (outcome, _) => outcome?.0,
         };

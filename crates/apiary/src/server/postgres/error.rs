@@ -218,6 +218,9 @@ impl From<apiary_query::Error> for Error {
                 State::SERIALIZATION_FAILURE
             }
             ErrorKind::Overloaded => State::INSUFFICIENT_RESOURCES,
+            ErrorKind::Unavailable if message.starts_with("the transaction is partly") => {
+                State::STATEMENT_COMPLETION_UNKNOWN
+            }
             ErrorKind::Unavailable => State::IO_ERROR,
             ErrorKind::Damaged => State::DATA_CORRUPTED,
             ErrorKind::Internal => State::INTERNAL_ERROR,

@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use apiary_query::Scope;
-use apiary_table::AttemptError;
+use apiary_query::{Engine, Scope};
 use arrow::array::RecordBatch;
 use bytes::BytesMut;
 use futures::channel::{mpsc, oneshot};
@@ -51,14 +50,24 @@ impl Session {
     pub(super) async fn copy_in(&mut self, target: &Target, options: &CopyOptions) -> Result<u64> {
         self.admit_write().await?.require(Scope::Write)?;
         let held = self.held_writes()?;
-        let view = held.view_of_columns(&target.table).await?;
-        let (table, zone) = (view.definition(), self.login.settings.time_zone());
-        let names = match &target.columns[..] {
-            [] => Vec::from_iter(table.schema.fields().iter().map(|it| it.name().as_str())),
-            listed => listed.iter().map(String::as_str).collect(),
+        // If an earlier attempt has committed the table, the data is only hashed. It may no longer fit.
+        let view = match held.is_committed(&target.table).await? {
+            true => None,
+            false => Some(held.view_of_columns(&target.table).await?),
         };
-        let decoder = CopyDecoder::new(table, &names, options, zone.zone())?;
-        let mut append = held.append(&view).await?;
+        let names = match &target.columns[..] {
+            [] => held.columns_to_copy(&target.table, view.as_ref()).await?,
+            listed => listed.to_vec(),
+        };
+        let (names, zone) =
+            (Vec::from_iter(names.iter().map(String::as_str)), self.login.settings.time_zone());
+        let (decoder, mut append) = match &view {
+            Some(view) => {
+                let decoder = CopyDecoder::new(view.definition(), &names, options, zone.zone())?;
+                (Some(decoder), Some(held.append(view).await?))
+            }
+            None => (None, None),
+        };
 
         let format = i8::from(options.format == CopyFormat::Binary);
         let formats = vec![format.into(); names.len()];
@@ -80,13 +89,17 @@ impl Session {
         let (sender, batches) = mpsc::channel(0);
         let (node, memory) = (self.login.node.clone(), self.hold(0)?);
         let decode = decode(&node, self.demands.clone(), (decoder, identity), memory, sender);
-        let fill = async { Ok(node.engine.fill(&mut append, batches.map(Ok).boxed()).await?) };
-        let (_workspace, hash) = tokio::try_join!(biased; fill, decode)?;
-        let rows = match held.insert(&view, append).await.map_err(apiary_query::Error::from) {
-            Err(error) if error.is_refusal() && held.excuse_if_committed(&target.table).await? => 0,
-            rows => rows?,
+        let fill = async {
+            let Some(append) = &mut append else { return Ok(None) };
+            Ok(node.engine.fill(append, batches.map(Ok).boxed()).await?)
         };
-        held.note_statement(&target.table, &format!("COPY {} {hash}", target.table)).await?;
+        let (_workspace, hash) = tokio::try_join!(biased; fill, decode)?;
+        let insert = async {
+            let Some((view, append)) = view.zip(append) else { return Ok(0) };
+            held.insert(&view, append).await
+        };
+        let text = format!("COPY {} {hash}", target.table);
+        let rows = Engine::hold_copy(&held, &target.table, &text, Box::pin(insert)).await?;
         self.transaction.account()?;
         // A client shows the count as soon as it has it, so a lone `COPY` is committed first.
         if self.is_last {
@@ -100,7 +113,7 @@ impl Session {
 async fn decode(
     node: &Node,
     demands: mpsc::UnboundedSender<Demand>,
-    mut state: (CopyDecoder, blake3::Hasher),
+    mut state: (Option<CopyDecoder>, blake3::Hasher),
     mut memory: Reservation,
     mut batches: mpsc::Sender<RecordBatch>,
 ) -> Result<blake3::Hash> {
@@ -117,16 +130,19 @@ async fn decode(
             }
         };
         let is_all = piece.len() < PIECE_BYTES;
-        memory.grow_to(COPIES_OF_A_PIECE * piece.len() + 3 * state.0.unread_bytes())?;
+        let unread_bytes = state.0.as_ref().map_or(0, CopyDecoder::unread_bytes);
+        memory.grow_to(COPIES_OF_A_PIECE * piece.len() + 3 * unread_bytes)?;
         let mut piece = Some(piece);
         loop {
             let piece = piece.take();
             let work = move || {
                 if let Some(piece) = piece {
                     state.1.update(&piece);
-                    state.0.push(piece);
+                    if let Some(decoder) = &mut state.0 {
+                        decoder.push(piece);
+                    }
                 }
-                (state.0.next_batch(is_all), state)
+                (state.0.as_mut().map_or(Ok(None), |decoder| decoder.next_batch(is_all)), state)
             };
             let batch;
             (batch, state) = node.ingest.run(work).await;

@@ -1,0 +1,53 @@
+"""Transactions that are sent again under their ids, after they have been committed."""
+
+from psycopg import errors
+
+from cluster import sql
+from postgres import connect
+from transactions import Case, values
+
+
+def begin(node, query_id):
+    db = connect(node, autocommit=False)
+    db.execute(f"SET LOCAL apiary.query_id = '{query_id}'")
+    return db
+
+
+class Resending(Case):
+    def test_a_program_is_told_what_it_was_told_the_first_time(self):
+        sql("CREATE TABLE k (id INT PRIMARY KEY, v INT)")
+        sql("INSERT INTO k VALUES (1, 0)")
+        for node in (0, 1):
+            with begin(node, "branches") as db:
+                with self.assertRaises(errors.UniqueViolation), db.transaction():
+                    db.execute("INSERT INTO k VALUES (1, 0)")
+                self.assertEqual(db.execute("DELETE FROM t WHERE x > 1 RETURNING x * 0").fetchall(), [(0,), (0,)])
+                self.assertEqual(db.execute("UPDATE k SET v = 5 WHERE id = 2").rowcount, 0)
+                self.assertEqual(db.execute("INSERT INTO k VALUES (2, 5)").rowcount, 1)
+                db.execute("INSERT INTO t VALUES (4)")
+                self.assertEqual(db.execute("SELECT sum(x) FROM t").fetchone(), (5,))
+        self.assertEqual((values(), sql("SELECT * FROM k ORDER BY id")), ([1, 4], [(1, 0), (2, 5)]))
+
+    def test_an_attempt_that_is_overtaken_by_the_first_succeeds(self):
+        sql("CREATE TABLE a (x INT PRIMARY KEY)")
+        sql("CREATE TABLE b (x INT PRIMARY KEY)")
+        for x, last in enumerate(["SELECT 1", "SELECT * FROM a", "UPDATE b SET x = x"]):
+            with begin(0, f"overtaken {x}") as first, begin(1, f"overtaken {x}") as second:
+                for db in (first, second):
+                    db.execute(f"INSERT INTO a VALUES ({x}); INSERT INTO b VALUES ({x})")
+                for db in (first, second):
+                    db.execute(last)
+                    db.commit()
+        self.assertEqual((values("a"), values("b")), ([0, 1, 2], [0, 1, 2]))
+
+    def test_a_copy_is_known_again_though_the_columns_have_changed(self):
+        sql("CREATE TABLE c (x INT, moistrue INT)")
+        for change in ["RENAME COLUMN moistrue TO moisture", "ADD COLUMN more INT", "DROP COLUMN more"]:
+            with begin(0, "copies") as db:
+                for columns in ["", "(x, moistrue)"]:
+                    cursor = db.cursor()
+                    with cursor.copy(f"COPY c {columns} FROM STDIN") as copy:
+                        copy.write("1\t5\n2\t5\n")
+                    self.assertEqual(cursor.rowcount, 2)
+            sql(f"ALTER TABLE c {change}")
+        self.assertEqual(values("c"), [1, 1, 2, 2])

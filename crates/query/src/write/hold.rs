@@ -1,0 +1,79 @@
+//! Adding a write to a [`Transaction`], unless an earlier attempt under the same id has settled it.
+
+use apiary_exec::error::{Error, ErrorKind, Result};
+use apiary_table::{AttemptError, Error as TableError, Reply, TableName, Transaction};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+
+use super::Report;
+use crate::engine::Engine;
+
+impl Engine {
+    /// Adds a `COPY`, for which `text` stands, to `transaction`. `insert` holds its rows and counts them.
+    pub async fn hold_copy(
+        transaction: &Transaction,
+        table: &TableName,
+        text: &str,
+        insert: impl Future<Output = apiary_table::Result<u64>>,
+    ) -> Result<u64> {
+        let write = async { Ok(Report { count: insert.await?, ..Report::default() }) };
+        Ok(hold(transaction, table, &[text], write).await?.count)
+    }
+}
+
+/// Adds `write`, which changes `table`, to `transaction`: wholly, or if it fails not at all.
+pub(super) async fn hold(
+    transaction: &Transaction,
+    table: &TableName,
+    texts: &[&str],
+    write: impl Future<Output = Result<Report>>,
+) -> Result<Report> {
+    let outcome = match transaction.recall(table, texts).await? {
+        Some(reply) => outcome_of(reply),
+        None => {
+            let before = transaction.savepoint();
+            match write.await.inspect_err(|_| transaction.roll_back_to(before)) {
+                Err(error) if error.denies_applying() => {
+                    transaction.ask_again();
+                    match transaction.recall(table, texts).await? {
+                        Some(reply) => outcome_of(reply),
+                        None if error.is_refusal() && transaction.is_completing(table) => {
+                            Err(TableError::partly_committed(table, error).into())
+                        }
+                        None => Err(error),
+                    }
+                }
+                outcome => outcome,
+            }
+        }
+    };
+    let read = Vec::from_iter(outcome.iter().flat_map(|it| it.versions.keys().cloned()));
+    transaction.note(table, texts, &read, reply_to(&outcome)?).await?;
+    outcome
+}
+
+fn reply_to(outcome: &Result<Report>) -> Result<Reply> {
+    Ok(match outcome {
+        Ok(Report { count, returned: None, .. }) => Reply::Count(*count),
+        Ok(Report { count, returned: Some(rows), .. }) => {
+            let mut stream = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
+            stream.write(rows)?;
+            Reply::Rows(*count, BASE64_STANDARD.encode(stream.into_inner()?))
+        }
+        Err(error) => Reply::Failure(error.code(), error.to_string()),
+    })
+}
+
+fn outcome_of(reply: Reply) -> Result<Report> {
+    let (count, returned) = match reply {
+        Reply::Count(count) => (count, None),
+        Reply::Rows(count, rows) => {
+            let unreadable = |_| Error::new(ErrorKind::Damaged, "the kept rows cannot be read");
+            let stream = BASE64_STANDARD.decode(rows).map_err(unreadable)?;
+            (count, StreamReader::try_new(&stream[..], None)?.next().transpose()?)
+        }
+        Reply::Failure(code, message) => return Err(Error::from_code(&code, &message)),
+    };
+    Ok(Report { count, returned, ..Report::default() })
+}

@@ -1,0 +1,26 @@
+# R11: a write that was applied is told "not applied" when it is sent again
+
+**Status:** fixed, within the limits below
+
+**How it showed.** Independent tests of writes, clients and histories sent committed writes again under their ids, and got:
+
+| resend | answer |
+| --- | --- |
+| a transaction on two tables, whose first attempt landed just before its `COMMIT` | 23505 for its own rows, or 40001 |
+| a `COPY`, after a column was renamed | 42703 |
+| a transaction that catches 23505 with a savepoint | 55000, "different content" |
+| a batch with a NULL, after that column became a primary key | 400 |
+
+**Cause.** Each door asked the id after some of its failures only. A transaction also ran its statements again and guessed that any refusal was due to its first attempt, so a program could take another branch than it had the first time.
+
+**Fix.** A transaction asks before its first write, and again before any error that says "not applied": in `write/hold.rs` for statements and `COPY` alike, and in `Transaction::unless_committed` for reads and the `COMMIT`. A write to a committed table is not run at all.
+It gets the reply of the first attempt, from a transcript in the slot of the id: counts, returned rows, errors, and the columns that a `COPY` meant. `Tables::once` asks before it passes on a call to try again, and the rows endpoint before any refusal.
+
+Keeping the errors alone would not do. "`UPDATE`, and `INSERT` if that changed nothing" takes another branch by a count.
+
+**Limits.** The transcript has at most 256 KiB, and b51c7532 kept none. Beyond it a count is 0, and a program that branches on it can still get 55000. So can one that catches a `COPY` whose data could not be decoded.
+The transcript is that of the first attempt to reach its `COMMIT`. If that one failed and a second committed, a third is given the first one's counts.
+
+**Test.** `resending.py` in `tests/clients`; `a_batch_is_known_again_though_it_would_break_a_key_that_was_added_since` in `tests/writes`.
+
+**Cost.** One more request for a transaction that has an id, and a read of the ledger before a write with an id or a key is turned down.
