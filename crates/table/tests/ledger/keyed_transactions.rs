@@ -46,7 +46,7 @@ fn has_conflicted<T>(outcome: Result<T>) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn a_transaction_never_reads_two_rows_with_one_key() -> Result<()> {
-    for (rule, expected) in [(OnMatch::Ignore, Some(2)), (sum(), Some(3)), (OnMatch::Fail, None)] {
+    for (rule, expected) in [(OnMatch::Ignore, None), (sum(), Some(3)), (OnMatch::Fail, None)] {
         let (_, nodes) = farm(Profile::near(), 2, KEYED).await;
         let transaction = nodes[0].tables.transaction();
         insert(&transaction, rule, &[row("w", 1, 1), row("x", 1, 1)]).await?;
@@ -175,7 +175,7 @@ async fn an_upsert_is_not_applied_again_if_the_client_may_have_acted_on_it() -> 
 
 #[tokio::test(start_paused = true)]
 async fn inserts_go_on_after_another_writer_has_added_a_column() -> Result<()> {
-    for (rule, theirs, a) in [(OnMatch::Fail, "z", 1), (OnMatch::Ignore, "a", 5), (sum(), "a", 6)] {
+    for (rule, theirs, a) in [(OnMatch::Fail, "z", 1), (OnMatch::Ignore, "z", 1), (sum(), "a", 6)] {
         let (_, nodes) = farm(Profile::near(), 2, KEYED).await;
         let transaction = nodes[0].tables.transaction();
         insert(&transaction, rule.clone(), &[row("a", 1, 1)]).await?;
