@@ -106,7 +106,7 @@ impl State {
     /// The error for a write that was made for another id than the table has now, by the `first_id` of
     /// its table. It may be sent again if only the columns have changed.
     pub(crate) fn why_not(&self, first_id: Uuid) -> Error {
-        match self.first_id() == first_id {
+        match self.definition.as_ref().is_some_and(|table| table.first_id() == first_id) {
             true => Error::ColumnsChanged(self.table.clone()),
             false => Error::Dropped(self.table.clone()),
         }
