@@ -397,7 +397,7 @@ def an_epoch_number_is_not_stored_as_a_time_in_1970(s, t):
 
     674a16c takes them as microseconds, although its own `CAST(1782907200 AS TIMESTAMP)` is noon on 2026-07-01. Every reading lands in January 1970.
     """
-    noon = datetime.datetime(2026, 7, 1, 12, tzinfo=datetime.timezone.utc)
+    noon = datetime.datetime(2026, 7, 1, 12)
     return {}, misstored(s, t, "TIMESTAMP", {"'2026-07-01T12:00:00Z'": noon, "1782907200": noon, "1782907200.0": noon, "1782907200000": noon})
 
 

@@ -778,8 +778,16 @@ impl Session {
     }
 
     async fn send(&mut self, kind: &[u8], body: &[u8]) -> Option<String> {
-        let message = [kind, &(5 + body.len() as u32).to_be_bytes(), body, b"\0"].concat();
+        self.write(kind, &[body, b"\0"].concat()).await;
+        self.until_ready().await
+    }
+
+    async fn write(&mut self, kind: &[u8], body: &[u8]) {
+        let message = [kind, &(4 + body.len() as u32).to_be_bytes(), body].concat();
         self.0.write_all(&message).await.expect("it is taken");
+    }
+
+    async fn until_ready(&mut self) -> Option<String> {
         let mut error = None;
         while let Ok(kind) = self.0.read_u8().await {
             let mut body = vec![0; self.0.read_u32().await.expect("a length") as usize - 4];
@@ -805,6 +813,40 @@ async fn long_scripts_at_the_postgres_door_are_split_within_memory() {
     let insert = format!("INSERT INTO t VALUES {rows}");
     assert_eq!(Session::open(&target).await.ask(&insert).await, None);
     target.assert_unharmed(2_000).await;
+}
+
+#[tokio::test]
+async fn answers_that_nobody_reads_do_not_make_anothers_query_too_large() {
+    let target = Target::start().await;
+    let question = "SELECT count(DISTINCT repeat('x', 100) || value) FROM range(200000)";
+    let mut sessions = Vec::new();
+    for _ in 0..30 {
+        let mut session = Session::open(&target).await;
+        session.write(b"Q", b"SELECT repeat('x', 6000000 + value) FROM range(3)\0").await;
+        session.0.read_u8().await.expect("its rows begin, or are refused");
+        sessions.push(session);
+    }
+    let error = Session::open(&target).await.ask(question).await;
+    assert!(error.as_ref().is_none_or(|it| it.contains("C53000")), "{error:?}");
+}
+
+#[tokio::test]
+async fn returned_rows_that_nobody_reads_have_only_a_share_of_the_node() {
+    let target = Target::start().await;
+    let mut session = Session::open(&target).await;
+    assert_eq!(session.ask("BEGIN").await, None);
+    let insert =
+        b"s\0INSERT INTO t (n) SELECT value FROM range(3000) RETURNING repeat('x', 1000)\0\0\0";
+    session.write(b"P", insert).await;
+    for portal in b'a'..b'p' {
+        session.write(b"B", &[portal, 0, b's', 0, 0, 0, 0, 0, 0, 0]).await;
+        session.write(b"E", &[portal, 0, 0, 0, 0, 1]).await;
+    }
+    session.write(b"S", b"").await;
+    let error = session.until_ready().await.expect("45 MB of rows were kept");
+    assert!(error.contains("C53000"), "{error}");
+    assert_eq!(session.ask("ROLLBACK").await, None);
+    target.assert_unharmed(0).await;
 }
 
 #[tokio::test]

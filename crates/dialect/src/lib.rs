@@ -9,6 +9,7 @@
 pub mod functions;
 mod hidden_columns;
 pub mod limits;
+mod number_kinds;
 pub mod parameters;
 pub mod passes;
 mod rewrite;

@@ -18,8 +18,8 @@ use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::{InSubquery, Placeholder, SetComparison};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast};
 
+use crate::number_kinds::{Inputs, Kind, Outer, kinds, outer_kinds};
 use crate::workarounds::common_type;
-use crate::workarounds::quotients::{Inputs, Kind, Outer, kinds, outer_kinds};
 
 /// A placeholder whose name ends so is compared with an item of the array that it stands for,
 pub const ITEM: &str = " item";
@@ -63,7 +63,7 @@ impl Parameters {
 
     /// Must be given the plan as it was written, with no casts but its own.
     pub(crate) fn learn_from(&mut self, plan: &LogicalPlan, to: Destination) -> Result<()> {
-        self.outer.extend(outer_kinds(plan)?);
+        self.outer.extend(outer_kinds(plan, |_| true)?);
         self.of_query(plan, to)
     }
 

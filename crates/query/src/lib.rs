@@ -30,7 +30,7 @@ mod write;
 pub use apiary_dialect::functions::pattern::{Dated, Strftime};
 pub use apiary_dialect::functions::zone::{Showing, Zone};
 pub use apiary_dialect::session;
-pub use apiary_dialect::text::parse;
+pub use apiary_dialect::text::{parse, print};
 pub use apiary_dialect::time_zone::TimeZone;
 pub use apiary_exec::buffers::Buffer;
 pub use apiary_exec::error::{Error, ErrorKind, Result};

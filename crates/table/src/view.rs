@@ -66,6 +66,9 @@ pub struct View {
     pub alert: Option<Alert>,
     /// Present if it is materialized.
     pub materialized: Option<Materialized>,
+    /// The names of the columns that come from one which was declared `TIMESTAMP`.
+    #[serde(default)]
+    pub without_time_zone: Vec<String>,
 }
 
 /// When a view is evaluated, and who is told if it has rows.

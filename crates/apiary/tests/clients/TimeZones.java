@@ -46,11 +46,11 @@ public class TimeZones {
                 same(rows, 4);
             }
 
-            // A Timestamp is an instant, and a TIMESTAMP column keeps that instant.
+            // As in Postgres, a TIMESTAMP column keeps the digits that a Timestamp has on this machine.
             PreparedStatement update = db.prepareStatement("UPDATE t SET ts = ?");
             update.setTimestamp(1, Timestamp.from(LOCAL));
             update.execute();
-            ResultSet kept = plain.executeQuery("SELECT ts FROM t WHERE ts = at");
+            ResultSet kept = plain.executeQuery("SELECT ts FROM t WHERE ts = '2026-07-01 00:30'");
             same(kept.next(), true);
             same(kept.getTimestamp(1), Timestamp.valueOf(WALL));
             plain.execute("DROP TABLE t");

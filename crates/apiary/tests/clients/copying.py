@@ -3,7 +3,7 @@
 import asyncio
 import io
 import unittest
-from datetime import UTC, datetime
+from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
 
@@ -81,7 +81,7 @@ class Copy(Connected):
         self.db.execute("CREATE TABLE t (at TIMESTAMPTZ, ts TIMESTAMP, price DECIMAL(5, 2), ok BOOLEAN)")
         self.db.execute("SELECT set_config('TimeZone', 'Europe/Madrid', false)")
         self.send("COPY t FROM STDIN CSV", b"2026-07-01 14:00,2026-07-01 14:00, 1.005 ,yes\n\\.\n")
-        stored = (NOON, datetime(2026, 7, 1, 14, tzinfo=UTC), Decimal("1.01"), True)
+        stored = (NOON, datetime(2026, 7, 1, 14), Decimal("1.01"), True)
         self.assertEqual(self.db.execute("SELECT * FROM t").fetchall(), [stored])
 
     def test_nothing_is_rounded_to_fit_a_bare_numeric(self) -> None:

@@ -4,11 +4,17 @@ import asyncio
 import math
 import os
 import random
+import subprocess
 import unittest
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
+from time import tzset
+from unittest.mock import patch
+from zoneinfo import ZoneInfo
 
 import asyncpg
+import psycopg
+import sqlalchemy
 
 from postgres import address
 
@@ -44,7 +50,7 @@ STATEMENTS = """
     SELECT i FROM rain WHERE extract(hour FROM at) / 3 + extract(minute FROM at) / 60 >= $1
     SELECT i FROM rain WHERE extract(epoch FROM at - TIMESTAMPTZ '2026-07-01 06:09:58Z') >= $1
     SELECT round(i) * $1, r * 2 > $2, r > $3 FROM rain
-    SELECT round($1, $2), sqrt($3), floor($4)
+    SELECT round($1, $2), sqrt($3), floor($4), 2 ^ $5
     SELECT $1 IN (SELECT round(i) FROM rain)
     SELECT sum(b) FROM rain UNION ALL SELECT $1
     SELECT * FROM (VALUES (1), (1.5), ($1)) v
@@ -121,3 +127,113 @@ class Parameters(unittest.TestCase):
                 await db.close()
 
         asyncio.run(compare())
+
+
+READINGS = """SELECT ts, at, ts + INTERVAL '1 day', date_trunc('day', ts), date_trunc('day', at), ts::date, ARRAY[ts], ARRAY[at],
+    max(ts) OVER (), (SELECT min(ts) FROM times), coalesce(NULL, ts), ts AT TIME ZONE 'UTC', ts - TIMESTAMP '2026-01-01'
+    FROM (SELECT * FROM times UNION ALL SELECT * FROM seen) t WHERE ts >= {0} AND at >= {1} ORDER BY n"""
+
+
+def by_psycopg(server, zone, times):
+    with psycopg.connect(server, autocommit=True, options=f"-c timezone={zone}") as db:
+        for n, time in enumerate(times):
+            aware = time.replace(tzinfo=ZoneInfo(zone))
+            rows = [(time, time), (time, aware), (str(time), str(time)), (str(aware), str(aware))]
+            db.cursor().executemany("INSERT INTO times VALUES (%s, %s, %s)", [(4 * n + at, *it) for at, it in enumerate(rows)])
+        for binary in (False, True):
+            answer = db.execute(READINGS.format("%s", "%s"), [times[0]] * 2, binary=binary)
+            yield [it.type_code for it in answer.description], answer.fetchall()
+        yield db.execute("SELECT count(*) FROM times WHERE ts = ANY(%s)", [f"{{{aware},NULL}}"]).fetchall()
+        yield db.execute("SELECT data_type FROM information_schema.columns WHERE table_name IN ('times', 'seen') ORDER BY column_name").fetchall()
+
+
+def by_asyncpg(server, zone, times):
+    async def talk():
+        db, told = await asyncpg.connect(server, server_settings={"timezone": zone}), []
+        for statement, rows in [
+            ("INSERT INTO times VALUES ($1, $2, $3) RETURNING *", [(n, it, it) for n, it in enumerate(times)]),
+            ("UPDATE times SET ts = $1 WHERE ts = $2 RETURNING ts, n > $3", [(times[0], times[1], 2)]),
+            (READINGS.format("$1", "$2"), [[times[0]] * 2]),
+        ]:
+            prepared = await db.prepare(statement)
+            told += [it.name for it in prepared.get_parameters()] + [it.type.name for it in prepared.get_attributes()]
+            told += [list(map(tuple, await prepared.fetch(*it))) for it in rows]
+        await db.close()
+        return told
+
+    return asyncio.run(talk())
+
+
+def by_jdbc(server, zone, times):
+    """It cannot reach the Unix socket of Postgres, and so goes through a relay."""
+
+    async def carry(source, sink):
+        while data := await source.read(1 << 16):
+            sink.write(data)
+        sink.close()
+
+    async def relay(reader, writer):
+        from_server, to_server = await asyncio.open_unix_connection(f"{os.environ['POSTGRES']}/.s.PGSQL.5432")
+        await asyncio.gather(carry(reader, to_server), carry(from_server, writer))
+
+    async def talk():
+        async with await asyncio.start_server(relay, "127.0.0.1", 0) as listener:
+            place = f"127.0.0.1:{listener.sockets[0].getsockname()[1]}/postgres" if server == SERVERS[1] else server.split("@")[1]
+            command = ["java", f"-Duser.timezone={zone}", "-cp", os.environ["JDBC"], "Times.java", f"jdbc:postgresql://{place}"]
+            return await asyncio.to_thread(subprocess.check_output, command + [it.isoformat() for it in times], text=True)
+
+    return asyncio.run(talk()).splitlines()
+
+
+class Values(unittest.TestCase):
+    maxDiff = None
+
+    def setUp(self):
+        self.both = [self.enterContext(psycopg.connect(it, autocommit=True, prepare_threshold=None)) for it in SERVERS]
+
+    def test_times_are_described_and_stored_alike_in_any_zone(self):
+        def outcome(db, server, program, *arguments):
+            db.execute("CREATE TABLE times (n INT, ts TIMESTAMP, at TIMESTAMPTZ); CREATE VIEW seen AS SELECT * FROM times")
+            try:
+                return [*program(server, *arguments), *db.execute("SELECT * FROM times ORDER BY n")]
+            finally:
+                db.execute("DROP VIEW seen; DROP TABLE times")
+
+        chance = random.Random(SEED)
+        self.addCleanup(tzset)
+        self.enterContext(patch.dict(os.environ))
+        others = ["UTC", "Asia/Kathmandu", "Australia/Lord_Howe", "Pacific/Kiritimati", "America/St_Johns", "Europe/London"]
+        for zone in ["Europe/Madrid", "America/Los_Angeles", *chance.choices(others, k=ROUNDS)]:
+            os.environ["TZ"] = zone
+            tzset()
+            for program in (by_psycopg, by_asyncpg, by_jdbc):
+                times = [datetime(2026, 1, 1) + timedelta(days=chance.uniform(0, 365)) for _ in range(3)]
+                with self.subTest(program.__name__, zone=zone, seed=SEED):
+                    self.assertEqual(*(outcome(*it, program, zone, times) for it in zip(self.both, SERVERS)))
+
+    def test_a_parameter_without_a_type_keeps_its_fraction(self):
+        rows = "(VALUES (CAST(31 AS BIGINT), CAST(0.5 AS REAL), TIME '06:10')) t(b, r, t)"
+        for formula in ["sum(b) * %s", "sum(b) / %s", "extract(hour FROM max(t)) - 6 < %s", "least(sum(b), %s)", "max(r * 2) > %s"]:
+            answers = [db.execute(f"SELECT {formula} FROM {rows}", ["0.99999999"]).fetchone() for db in self.both]
+            self.assertTrue(are_alike(*answers), f"{formula}: {answers}")
+
+    def test_odd_values_have_the_text_that_drivers_expect(self):
+        values = [f"'{it}'::{kind}" for it in ("Infinity", "-Infinity", "NaN", "-0", "1.5") for kind in ("real", "float8")]
+        values += [f"DATE '2026-03-15' + {days}" for days in (0, 3_652_425, -739_700, -800_000)]
+        values += [f"{kind} '2026-03-15 12:00' + INTERVAL '{years} years'" for kind in ("TIMESTAMP", "TIMESTAMPTZ") for years in (0, 10_000, -2026, -3000)]
+        values += ["INTERVAL '1 year 2 days 3 hours'", "INTERVAL '-1 day 0.5 seconds'", "INTERVAL '0 days'"]
+        values += [f"TIMESTAMP '2026-03-15 12:00' - TIMESTAMP '2026-03-{day} 06:00'" for day in (13, 15, 18)]
+        for zone in ("UTC", "UTC-3"):
+            for value in values:
+                answers = [db.execute(f"SET TIME ZONE '{zone}'") and db.execute(f"SELECT {value} AS a, ARRAY[{value}, NULL] AS b") for db in self.both]
+                with self.subTest(value, zone=zone):
+                    self.assertEqual(*([it.pgresult.get_value(0, at) for at in (0, 1)] for it in answers))
+
+    def test_sqlalchemy_lists_schemas_and_escapes_patterns(self):
+        for driver in ("psycopg", "psycopg2"):
+            engine = sqlalchemy.create_engine(address().replace("://", f"+{driver}://"))
+            self.assertEqual(sqlalchemy.inspect(engine).get_schema_names(), ["public"])
+            with engine.connect() as db:
+                tests = [sqlalchemy.literal(it).contains("5%/_", autoescape=True) for it in ("a5%/_b", "a50/xb")]
+                self.assertEqual(db.execute(sqlalchemy.select(*tests)).one(), (True, False))
+            engine.dispose()

@@ -110,6 +110,11 @@ async fn a_postgres_session_keeps_what_it_should_and_no_more() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_pipeline_that_is_short_of_memory_holds_each_row_once() {
+    run(&start(1, Profile::DIRECT, &["--memory", "256MiB"]).await, "busy").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn copy_moves_rows_in_and_out_wholly_or_not_at_all() {
     run(&start(1, Profile::DIRECT, &[]).await, "copying").await;
 }

@@ -64,7 +64,7 @@ class Psql(unittest.TestCase):
         for program in PSQLS:
             self.assertEqual(psql(program, r"\dt")[2:-1], [f"public|{it}|table|apiary" for it in ("fields", "readings")])
             self.assertEqual(psql(program, r"\d")[2:], psql(program, r"\dt")[2:])
-            columns = ["ts|timestamp with time zone||not null|", "field|integer|||", "sensor|text|||"]
+            columns = ["ts|timestamp without time zone||not null|", "field|integer|||", "sensor|text|||"]
             self.assertEqual(psql(program, r"\d readings")[2:], [*columns, "moisture|double precision|||"])
             self.assertIn("sensor|text|||", psql(program, r"\dt+", r"\d+ readings")[9])
             self.assertEqual(psql(program, r"\dn")[2:-1], ["public|apiary"])

@@ -1,8 +1,12 @@
 """What a Postgres connection keeps from one statement to the next."""
 
+import socket
+import struct
+import time
 import unittest
 from pathlib import Path
 
+import psycopg
 from psycopg import errors
 
 from cluster import NODES, sql
@@ -19,6 +23,81 @@ def heap_mib():
     workers = [Path(f"/proc/{pid}") for it in node.glob("task/*/children") for pid in it.read_text().split()]
     assert workers
     return sum(int((it / "status").read_text().split("RssAnon:")[1].split()[0]) for it in [node, *workers]) >> 10
+
+
+class Wire:
+    """A client that reads only when it is told to."""
+
+    def __init__(self, test):
+        self.socket = test.enterContext(socket.socket())
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        host, port = NODES[0]["postgres"].split(":")
+        self.socket.connect((host, int(port)))
+        self.replies = test.enterContext(self.socket.makefile("rb"))
+        self.send(b"", b"\0\3\0\0user\0me\0\0")
+        self.key = dict(self.read_until(b"Z"))[b"K"]
+
+    def send(self, kind, body=b""):
+        self.socket.sendall(kind + struct.pack("!i", 4 + len(body)) + body)
+
+    def read_until(self, last):
+        messages = []
+        while not messages or messages[-1][0] not in last:
+            kind, length = struct.unpack("!ci", self.replies.read(5))
+            messages.append((kind, self.replies.read(length - 4)))
+        return messages
+
+    def cancel(self):
+        with socket.create_connection(self.socket.getpeername()) as other:
+            other.sendall(struct.pack("!ii", 16, 80877102) + self.key)
+            other.recv(1)
+
+
+class Returning(unittest.TestCase):
+    def test_a_cancel_does_not_fail_a_write_that_is_committed(self):
+        sql("CREATE TABLE emptied AS SELECT value AS n FROM range(1000)")
+        wire = Wire(self)
+        # As text these rows are more than the sockets hold.
+        wire.send(b"Q", b"DELETE FROM emptied RETURNING CAST(repeat('x', 4000) AS BYTEA)\0")
+        wire.read_until(b"DE")
+        wire.cancel()
+        time.sleep(0.2)
+        self.assertEqual(wire.read_until(b"Z")[-2], (b"C", b"DELETE 1000\0"))
+
+    def test_rows_that_cannot_be_sent_do_not_hide_the_commit(self):
+        sql("CREATE TABLE remote (n BIGINT)")
+        with connect() as db, self.assertRaisesRegex(errors.StatementCompletionUnknown, "was committed"):
+            db.execute("INSERT INTO remote VALUES (9e18) RETURNING to_timestamp_micros(n)", binary=True)
+        self.assertEqual(values("remote"), [9 * 10**18])
+
+
+class Settings(unittest.TestCase):
+    def test_one_means_the_same_on_connecting_as_by_set(self):
+        for name, taken, refused in [
+            ("default_transaction_isolation", ["read committed"], ["serializable", "repeatable read"]),
+            ("TimeZone", ["Europe/Madrid"], ["Europe/Madird"]),
+            ("search_path", ['"$user", public', "mine,public"], ["staging"]),
+            ("statement_timeout", ["5 min"], ["soon"]),
+            ("standard_conforming_strings", ["on"], ["off"]),
+            ("DateStyle", ["ISO,MDY"], ["German"]),
+            ("apiary.query_id", ["shed 3"], ["x" * 300]),
+            ("default_transaction_readonly", [], ["on"]),
+        ]:
+
+            def on_connecting(value):
+                with connect(options=f"-c {name}=" + value.replace(" ", "\\ ")) as db:
+                    return db.execute(f"SHOW {name}").fetchone()
+
+            def by_set(value):
+                with connect() as db:
+                    db.execute(f"SET {name} = '{value}'")
+                    return db.execute(f"SHOW {name}").fetchone()
+
+            with self.subTest(name):
+                self.assertEqual(list(map(on_connecting, taken)), list(map(by_set, taken)))
+                for value in refused:
+                    self.assertRaises(psycopg.Error, by_set, value)
+                    self.assertRaisesRegex(psycopg.OperationalError, name, on_connecting, value)
 
 
 class Ids(unittest.TestCase):
@@ -81,3 +160,14 @@ class Memory(unittest.TestCase):
 
             before = ask(5)
             self.assertLess(ask(40) - before, 64)
+
+    def test_savepoints_of_one_name_do_not_add_up(self):
+        with connect(autocommit=False, prepare_threshold=None) as db:
+
+            def set_thousands(count):
+                for _ in range(count):
+                    db.execute(f"SAVEPOINT {'s' * 250};" * 1000)
+                return heap_mib()
+
+            before = set_thousands(5)
+            self.assertLess(set_thousands(150) - before, 32)

@@ -30,7 +30,7 @@ class Zones(unittest.TestCase):
         sql("CREATE TABLE a (at TIMESTAMPTZ, ts TIMESTAMP)")
         insert = "INSERT INTO a VALUES ('2026-07-01 14:00', '2026-07-01 14:00')"
         query = "SELECT at, ts, extract(epoch FROM at)::bigint, ARRAY[at, NULL], ts AT TIME ZONE 'UTC' AS u FROM a"
-        shown = '2026-07-01 14:00:00+02|2026-07-01 14:00:00+00|1782907200|{"2026-07-01 14:00:00+02",NULL}|2026-07-01 16:00:00+02'
+        shown = '2026-07-01 14:00:00+02|2026-07-01 14:00:00|1782907200|{"2026-07-01 14:00:00+02",NULL}|2026-07-01 16:00:00+02'
         self.assertEqual(psql(insert, query, PGTZ="Europe/Madrid"), [shown])
         self.assertEqual(psql(query, PGOPTIONS="-c timezone=europe/madrid"), [shown])
         self.assertEqual(sql("SELECT * FROM a"), [("2026-07-01T12:00:00Z", "2026-07-01T14:00:00Z")])
@@ -90,7 +90,7 @@ class Zones(unittest.TestCase):
             for binary in (False, True):
                 query = "SELECT DISTINCT at, ts FROM b WHERE at = %s AND at = ANY(%s) AND ts = %s AND at >= %s"
                 [(at, ts)] = db.execute(query, [wall, [wall], wall, date(2026, 7, 1)], binary=binary).fetchall()
-                self.assertEqual((at, at.tzinfo, ts), (NOON, MADRID, wall.replace(tzinfo=UTC)))
+                self.assertEqual((at, at.tzinfo, ts), (NOON, MADRID, wall))
         self.assertEqual(sql("SELECT count(*) FROM b GROUP BY at, ts"), [(5,)])
 
         async def described_first():
@@ -105,13 +105,11 @@ class Zones(unittest.TestCase):
         asyncio.run(described_first())
 
     def test_a_timestamp_keeps_its_day_west_of_greenwich(self) -> None:
-        """A known issue, so this is expected to fail: the column is described as a timestamptz."""
         sql("CREATE TABLE midnight (ts TIMESTAMP)")
         sql("INSERT INTO midnight VALUES ('2026-07-01 00:00')")
         with connect(options="-c TimeZone=America/New_York") as db:
             [(ts,)] = db.execute("SELECT ts FROM midnight").fetchall()
-        with self.assertRaises(AssertionError):
-            self.assertEqual(ts.date(), date(2026, 7, 1))
+        self.assertEqual(ts.date(), date(2026, 7, 1))
 
     def test_other_nodes_work_in_the_zone_of_the_connection(self):
         sql("CREATE TABLE c (at TIMESTAMPTZ)")

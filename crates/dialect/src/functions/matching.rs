@@ -25,7 +25,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
 use arrow::datatypes::DataType::{self, Utf8};
 use arrow::datatypes::Int64Type;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err};
 use datafusion::functions::regex::{compile_regex, regexp_instr};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs};
 
@@ -34,6 +34,26 @@ use super::own::{Call, Last, Own, Types, is_text};
 /// `text SIMILAR TO pattern` is planned as `text ~ similar_to_escape(pattern)`, as in Postgres.
 pub(super) const SIMILAR_TO_ESCAPE: Own =
     Own::new("similar_to_escape", "a pattern", types, similar_to_escape);
+
+/// `text LIKE pattern ESCAPE e` is planned as `text LIKE with_backslashes(pattern, e)`.
+pub(super) const WITH_BACKSLASHES: Own = Own::new(
+    "with_backslashes",
+    "a pattern and its escape",
+    |given| (given.len() == 2 && given.iter().all(is_text)).then(|| (vec![Utf8; 2], Utf8)),
+    |call| {
+        let (patterns, escapes) = (call.array(0)?, call.array(1)?);
+        let respelled = |(pattern, escape)| {
+            with_backslashes(pattern, escape).ok_or_else(|| {
+                exec_datafusion_err!(
+                    "the ESCAPE of a LIKE is one character, which cannot end the pattern"
+                )
+            })
+        };
+        let rows = patterns.as_string::<i32>().iter().zip(escapes.as_string::<i32>());
+        let rows = rows.map(|(pattern, escape)| pattern.zip(escape).map(respelled).transpose());
+        Ok(Arc::new(rows.collect::<Result<StringArray>>()?))
+    },
+);
 
 pub(super) const REGEXP_SPLIT_TO_ARRAY: Own = Own::new(
     "regexp_split_to_array",
@@ -85,6 +105,21 @@ pub(super) fn start_at_the_match(call: &mut ScalarFunctionArgs) -> Result<()> {
 
 fn types(given: &[DataType]) -> Option<Types> {
     matches!(given, [pattern] if is_text(pattern)).then(|| (vec![Utf8], Utf8))
+}
+
+/// `pattern` with a backslash for its `escape`, which is one character or none, unless it is malformed.
+pub(crate) fn with_backslashes(pattern: &str, escape: &str) -> Option<String> {
+    (escape.chars().count() <= 1).then_some(())?;
+    let (mut letters, mut respelled) = (pattern.chars(), String::new());
+    while let Some(letter) = letters.next() {
+        let is_escape = escape.starts_with(letter);
+        let letter = if is_escape { letters.next()? } else { letter };
+        if letter == '\\' || is_escape && matches!(letter, '%' | '_') {
+            respelled.push('\\');
+        }
+        respelled.push(letter);
+    }
+    Some(respelled)
 }
 
 fn similar_to_escape(call: &Call) -> Result<ArrayRef> {

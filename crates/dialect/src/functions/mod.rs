@@ -18,7 +18,7 @@ pub(crate) mod grouping_sets;
 pub mod instants;
 mod json;
 mod letters;
-mod matching;
+pub(crate) mod matching;
 mod math;
 mod nested_nulls;
 pub mod own;
@@ -68,7 +68,7 @@ pub fn named(name: &str) -> Arc<ScalarUDF> {
     Arc::clone(ALL.iter().find(|it| it.name() == name).expect("there is such a function"))
 }
 
-const OWN: [Own; 21] = [
+const OWN: [Own; 22] = [
     elapsed::DATE_DIFF,
     elapsed::EPOCH_MS,
     elapsed::EPOCH_US,
@@ -83,6 +83,7 @@ const OWN: [Own; 21] = [
     instants::ROUND_TIME,
     instants::SERIES_BOUND,
     matching::SIMILAR_TO_ESCAPE,
+    matching::WITH_BACKSLASHES,
     matching::REGEXP_SPLIT_TO_ARRAY,
     json::EXTRACT_PATH,
     json::EXTRACT_PATH_TEXT,

@@ -3,4 +3,4 @@
 //! This is for casts within a query. An answer's columns are written as ISO 8601 elsewhere.
 
 pub mod parse;
-pub(super) mod print;
+pub mod print;

@@ -72,6 +72,11 @@ pub(crate) fn lacks_zone(text: &str) -> bool {
     split_zone(text).is_some_and(|(_, zone)| zone.is_empty())
 }
 
+/// The date and the time of day of `text`, if it is a time whose zone makes it another than those in UTC.
+pub fn without_offset(text: &str) -> Option<&str> {
+    Some(split_zone(text)?.0).filter(|_| is_away_from_utc(text))
+}
+
 /// Whether `text` is a time with an offset or a zone that makes it another than its digits in UTC.
 pub(crate) fn is_away_from_utc(text: &str) -> bool {
     let Some((digits, zone)) = split_zone(text) else { return false };

@@ -53,7 +53,7 @@ pub(crate) fn clock(micros: i64, out: &mut String) -> Option<()> {
 }
 
 /// `1 year 2 mons 3 days 04:05:06`, which is Postgres's way where the two differ.
-pub(crate) fn interval(span: IntervalMonthDayNano, out: &mut String) -> Option<()> {
+pub fn interval(span: IntervalMonthDayNano, out: &mut String) -> Option<()> {
     let (start, mut follows_negative) = (out.len(), false);
     let mut begin_part = |out: &mut String, amount: i64| {
         out.push_str(if out.len() > start { " " } else { "" });

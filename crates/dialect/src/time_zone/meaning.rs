@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::common::utils::base_type;
 use datafusion::logical_expr::Expr;
 
-use super::{SHOWN_IN, TimeZone};
+use super::{SHOWN_AS_DECLARED, SHOWN_IN, TimeZone};
 
 /// How a value stands to the session's zone. That of a list or a struct is that of the times in it.
 /// Values that meet, as in a `UNION`, take the greatest of their kinds.
@@ -79,14 +79,19 @@ impl Meaning {
     }
 }
 
-/// The `columns` of an answer, with the session's `zone` noted on those whose `meanings` follow it.
+/// The `columns` of an answer, with the session's `zone` noted on those whose `meanings` follow it,
+/// and a mark on those that come from a `TIMESTAMP` column.
 pub fn with_zones(columns: SchemaRef, meanings: &[Meaning], zone: &TimeZone) -> SchemaRef {
-    let Some(zone) = &zone.argument else { return columns };
+    if !zone.is_set() {
+        return columns;
+    }
     let note = |(at, column): (usize, &FieldRef)| {
         let mut column = Field::clone(column);
-        if meanings.get(at).is_some_and(|it| it.kind == Kind::Zoned) {
-            column.metadata_mut().insert(SHOWN_IN.to_owned(), zone.clone());
-        }
+        column.metadata_mut().extend(match meanings.get(at).map(|it| it.kind) {
+            Some(Kind::Zoned) => zone.argument.clone().map(|zone| (SHOWN_IN.to_owned(), zone)),
+            Some(Kind::Utc) => Some((SHOWN_AS_DECLARED.to_owned(), "true".to_owned())),
+            _ => None,
+        });
         column
     };
     Arc::new(Schema::new(Vec::from_iter(columns.fields().iter().enumerate().map(note))))

@@ -42,6 +42,8 @@ use super::text::{parse, print};
 
 /// The key, in the metadata of an answer's column, of the zone in which a Postgres client is shown it.
 const SHOWN_IN: &str = "apiary.time_zone";
+/// The key that marks instead the values of a `TIMESTAMP` column, which such a client is shown without a zone.
+const SHOWN_AS_DECLARED: &str = "apiary.without_time_zone";
 
 /// An extension of a session that says whether a column of a table was declared `TIMESTAMPTZ`. It gives
 /// `None` for what is not a stored table, such as a series.
@@ -103,6 +105,16 @@ impl TimeZone {
     /// Whether its clocks always show UTC.
     pub fn is_utc(&self) -> bool {
         self.argument.is_none()
+    }
+
+    /// Whether it has been set, as that of a Postgres connection always has, if only to UTC.
+    fn is_set(&self) -> bool {
+        self.name.is_some()
+    }
+
+    /// Whether an answer's `column` comes from one that was declared `TIMESTAMP`.
+    pub fn is_left_out_of(column: &Field) -> bool {
+        column.metadata().contains_key(SHOWN_AS_DECLARED)
     }
 
     /// Writes the instants of an answer's `column` as Postgres does, from microseconds since 1970,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::utils::base_type;
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::merge_schema;
@@ -36,7 +37,15 @@ pub fn localize(
         })
     };
     if zone.is_utc() && plan.apply_with_subqueries(is_affected)? != TreeNodeRecursion::Stop {
-        return Ok((Transformed::no(plan), Vec::new()));
+        // The plan stays as it is, but a connection must be told which of its times have no zone.
+        let mut types = plan.schema().fields().iter().map(|it| base_type(it.data_type()));
+        let meanings = match zone.is_set() && types.any(|it| it.is_temporal() || it.is_null()) {
+            true => {
+                Localizer::of(zone).with_tables_of(state).plan(plan.clone(), &Scope::default())?.1
+            }
+            false => Vec::new(),
+        };
+        return Ok((Transformed::no(plan), meanings));
     }
     let (plan, meanings) =
         Localizer::of(zone).with_tables_of(state).plan(plan, &Scope::default())?;

@@ -186,6 +186,13 @@ fn mark_guesses(operands: [&mut Expr; 2], are_guesses: [bool; 2]) {
     }
 }
 
+pub(super) fn without_guesses(operand: &Expr) -> &Expr {
+    match operand {
+        Expr::Cast(cast) if cast.field.name() == GUESS => without_guesses(&cast.expr),
+        _ => operand,
+    }
+}
+
 /// Undoes the planner's guesses, and gives quoted text the type that the other operand has in the end.
 pub(super) fn retype_text(
     BinaryExpr { left, op, right }: &mut BinaryExpr,

@@ -26,7 +26,7 @@ use std::any::TypeId;
 
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator, Value};
 use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, PostgreSqlDialect, Precedence};
-use datafusion::sql::sqlparser::keywords::Keyword::{DISTINCT, FROM, IN, IS, NOT};
+use datafusion::sql::sqlparser::keywords::Keyword::{DISTINCT, FROM, IN, INTERVAL, IS, NOT};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
@@ -51,6 +51,19 @@ fn null_test(parser: &Parser) -> Option<fn(Box<Expr>) -> Expr> {
     let Token::Word(word) = &parser.peek_token_ref().token else { return None };
     let is = |name| word.quote_style.is_none() && word.value.eq_ignore_ascii_case(name);
     is("isnull").then_some(Expr::IsNull as _).or(is("notnull").then_some(Expr::IsNotNull as _))
+}
+
+/// Whether `interval - 1` or the like comes next. The parser would take it for a span, though it has no unit.
+fn is_column_called_interval(parser: &mut Parser) -> bool {
+    if !parser.peek_keyword(INTERVAL)
+        || !matches!(parser.peek_nth_token_ref(1).token, Token::Plus | Token::Minus)
+    {
+        return false;
+    }
+    (0..3).for_each(|_| parser.advance_token());
+    let has_unit = parser.next_token_is_temporal_unit();
+    (0..3).for_each(|_| parser.prev_token());
+    !has_unit
 }
 
 /// Takes `IN (` or `NOT IN (` if another bracket follows, and returns whether it was the latter.
@@ -127,6 +140,9 @@ impl Dialect for Grammar {
     /// A sign binds more tightly than `^` and `AT TIME ZONE`.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         parsing::step();
+        if is_column_called_interval(parser) {
+            return Some(parser.parse_identifier().map(Expr::Identifier));
+        }
         // DataFusion has no `~n`, which is `n # -1`.
         if parser.consume_token(&Token::Tilde) {
             let ones = Box::new(Expr::value(Value::Number("-1".to_owned(), false)));

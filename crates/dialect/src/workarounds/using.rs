@@ -419,7 +419,7 @@ fn only(columns: &[Column], name: &str) -> Result<Expr> {
     }
 }
 
-pub(super) fn is_merged(column: &Column) -> bool {
+pub(crate) fn is_merged(column: &Column) -> bool {
     column.relation.as_ref().is_some_and(|it| it.table() == MERGED)
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use apiary_exec::wire::Columns;
 use apiary_table::{Snapshot, TableName};
+use arrow::datatypes::DataType::Timestamp;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
@@ -19,6 +20,8 @@ use super::create_statement;
 pub struct Listed {
     pub name: TableName,
     pub columns: Columns,
+    /// The names of those that were declared `TIMESTAMPTZ`.
+    pub with_time_zone: Vec<String>,
     pub primary_key: Vec<String>,
     pub create_statement: Box<str>,
     /// Its query, if it is a view.
@@ -27,9 +30,18 @@ pub struct Listed {
 
 impl Listed {
     pub(super) fn new(snapshot: Snapshot) -> Listed {
+        let columns = snapshot.definition().visible_schema();
+        let instants =
+            columns.fields().iter().filter(|it| matches!(it.data_type(), Timestamp(_, Some(_))));
+        let names = instants.map(|it| it.name());
+        let has_time_zone = |name: &&String| match snapshot.definition().view() {
+            Some(view) => !view.without_time_zone.contains(name),
+            None => snapshot.definition().has_time_zone(name),
+        };
         Listed {
+            with_time_zone: names.filter(has_time_zone).cloned().collect(),
             name: snapshot.name().clone(),
-            columns: Columns(snapshot.definition().visible_schema()),
+            columns: Columns(columns),
             view: snapshot.definition().view().map(|view| view.query.as_str().into()),
             primary_key: snapshot.definition().options.primary_key.clone(),
             create_statement: create_statement(&snapshot).into(),

@@ -16,9 +16,9 @@ mod tables;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_dialect::passes::statement_to_plan;
+use apiary_dialect::passes::plan_with_meanings;
 use apiary_dialect::session::PG_CATALOG;
-use apiary_dialect::time_zone::TimeZone;
+use apiary_dialect::time_zone::{TimeZone, with_zones};
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::{Account, User};
 use apiary_exec::wire::{Columns, Held};
@@ -63,6 +63,8 @@ pub struct Inspector {
     engine: Engine,
     tables: Tables,
     user: User,
+    /// The connection's.
+    pub time_zone: TimeZone,
     transaction: Option<Transaction>,
     start_time: Option<DateTime<Utc>>,
 }
@@ -70,7 +72,14 @@ pub struct Inspector {
 impl Inspector {
     /// It costs nothing until it is asked.
     pub fn new(engine: Engine, tables: Tables) -> Inspector {
-        Inspector { engine, tables, user: User::default(), transaction: None, start_time: None }
+        Inspector {
+            engine,
+            tables,
+            user: User::default(),
+            time_zone: TimeZone::default(),
+            transaction: None,
+            start_time: None,
+        }
     }
 
     /// This inspector, with its questions taking their turns as `user`'s.
@@ -238,7 +247,8 @@ impl Inspector {
         };
         *seen.0.lock() = catalog.read_snapshot(None);
         permit.write_out_views(sql, &source, &catalog).await?;
-        let zone = about.as_ref().and_then(|it| TimeZone::parse(it.settings.get("TimeZone")?));
+        // A zone changes the type of no parameter, and its conversions would hide what each meets.
+        let zone = matches!(aspect, Aspect::Columns).then(|| self.time_zone.clone());
         let session = Session::with(&catalog, zone.unwrap_or_default(), permit.client()).await?;
         let parts = match (aspect, source.returning) {
             (Aspect::Columns, returning) => vec![(returning.unwrap_or(source.tree), false)],
@@ -357,11 +367,11 @@ impl Call for Describe {
         let describe = async move {
             Ok(Columns(match self.aspect {
                 Aspect::Columns => {
-                    let plan = statement_to_plan(&state, parts.remove(0).0).await?;
+                    let (plan, meanings) = plan_with_meanings(&state, parts.remove(0).0).await?;
                     sql::check_expansion(&plan)?;
                     let options = state.config_options();
                     let plan = state.analyzer().execute_and_check(plan, options, |_, _| {})?;
-                    Arc::clone(plan.schema().inner())
+                    with_zones(Arc::clone(plan.schema().inner()), &meanings, &TimeZone::of(options))
                 }
                 Aspect::Parameters => {
                     let types = parameters::types(&state, parts).await?.into_iter();

@@ -210,6 +210,9 @@ impl VisitorMut for Preparer<'_> {
                     *expr = cast_as(expr.clone(), ast::DataType::DoublePrecision);
                 }
             }
+            ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } => [left, right]
+                .into_iter()
+                .for_each(|it| cast_if_open(it, ast::DataType::DoublePrecision)),
             ast::Expr::Floor { expr, .. } | ast::Expr::Ceil { expr, .. } => {
                 cast_if_open(expr, ast::DataType::DoublePrecision)
             }

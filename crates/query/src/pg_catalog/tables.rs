@@ -119,7 +119,10 @@ impl Column<'_> {
             DataType::Decimal128(..) => (1700, "numeric", "numeric", -1),
             DataType::Binary => (17, "bytea", "bytea", -1),
             DataType::Date32 => (1082, "date", "date", 4),
-            DataType::Timestamp(..) => (1184, "timestamptz", "timestamp with time zone", 8),
+            DataType::Timestamp(..) if self.of.table.with_time_zone.contains(self.field.name()) => {
+                (1184, "timestamptz", "timestamp with time zone", 8)
+            }
+            DataType::Timestamp(..) => (1114, "timestamp", "timestamp without time zone", 8),
             _ => (25, "text", "text", -1),
         };
         Type { oid, short_name, name, bytes }

@@ -213,6 +213,11 @@ fn view_of(
         aliases,
         alert: None,
         materialized: None,
+        without_time_zone: columns
+            .iter()
+            .filter(|it| TimeZone::is_left_out_of(it))
+            .map(|it| it.name().clone())
+            .collect(),
     }
 }
 

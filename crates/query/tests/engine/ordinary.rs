@@ -210,6 +210,9 @@ answered! {
         "SELECT coalesce(m, r) - '0.1' = 0, '1e-1' - coalesce(m, r) = 0, coalesce(m, r) / '0.1' = 1
             FROM (VALUES (0.1::decimal(6, 2), 1::real)) t(m, r)",
         ["true true true"];
+    a_column_may_be_called_interval:
+        "SELECT interval - 1, interval + k, INTERVAL -1 DAY = INTERVAL '-1 day' FROM (SELECT 10 AS \"interval\", 2 AS k) t",
+        ["9 12 true"];
     quoted_text_that_is_taken_from_a_date_or_a_time_keeps_its_hour:
         "SELECT CAST(v - '2026-01-01 10:00' AS INTERVAL) = INTERVAL '14 hours'
             FROM (SELECT DATE '2026-01-02' AS v UNION ALL SELECT TIMESTAMP '2026-01-02 00:00:00') t",

@@ -83,8 +83,16 @@ async fn a_view_costs_next_to_nothing_and_a_table_that_takes_its_name_is_tidied(
     sleep(seconds(DAY / 6)).await;
     let without = usage_over(&store, DAY / 4).await;
     let (query, aliases, reads, columns, column_names) = Default::default();
-    let view =
-        View { query, aliases, reads, columns, column_names, alert: None, materialized: None };
+    let view = View {
+        query,
+        aliases,
+        reads,
+        columns,
+        column_names,
+        alert: None,
+        materialized: None,
+        without_time_zone: Vec::new(),
+    };
     for table in 1..4 {
         let transaction = nodes[0].tables.transaction();
         transaction.create_view(&name(table), &view, false).await.unwrap();

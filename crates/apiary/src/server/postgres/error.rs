@@ -59,8 +59,8 @@ impl State {
     pub(super) const NOT_IN_PREREQUISITE_STATE: State = State("55000");
     pub(super) const QUERY_CANCELED: State = State("57014");
     pub(super) const ADMIN_SHUTDOWN: State = State("57P01");
+    /// Also while the store is away. Agents take an I/O error for a broken disk, and drop their batch.
     pub(super) const CANNOT_CONNECT_NOW: State = State("57P03");
-    pub(super) const IO_ERROR: State = State("58030");
     pub(super) const INTERNAL_ERROR: State = State("XX000");
     pub(super) const DATA_CORRUPTED: State = State("XX001");
 }
@@ -150,10 +150,19 @@ impl Error {
         Error { state: State::STATEMENT_COMPLETION_UNKNOWN, message, ..self }
     }
 
+    /// This error, if it came when a write had been committed.
+    pub(super) fn after_commit(self) -> Error {
+        let message = format!("the statement was committed, but its rows cannot be sent: {self}");
+        Error { state: State::STATEMENT_COMPLETION_UNKNOWN, message, routine: None, ..self }
+    }
+
     fn leaves_a_write_open(&self) -> bool {
         matches!(
             self.state,
-            State::QUERY_CANCELED | State::IO_ERROR | State::INTERNAL_ERROR | State::DATA_CORRUPTED
+            State::QUERY_CANCELED
+                | State::CANNOT_CONNECT_NOW
+                | State::INTERNAL_ERROR
+                | State::DATA_CORRUPTED
         )
     }
 
@@ -221,7 +230,7 @@ impl From<apiary_query::Error> for Error {
             ErrorKind::Unavailable if message.starts_with("the transaction is partly") => {
                 State::STATEMENT_COMPLETION_UNKNOWN
             }
-            ErrorKind::Unavailable => State::IO_ERROR,
+            ErrorKind::Unavailable => State::CANNOT_CONNECT_NOW,
             ErrorKind::Damaged => State::DATA_CORRUPTED,
             ErrorKind::Internal => State::INTERNAL_ERROR,
         };
@@ -239,7 +248,7 @@ impl From<Denial> for Error {
     fn from(denial: Denial) -> Error {
         match denial {
             Denial::NoToken | Denial::UnknownToken => Error::fatal(State::INVALID_PASSWORD, denial),
-            Denial::Store(_) => Error::new(State::IO_ERROR, denial),
+            Denial::Store(_) => Error::new(State::CANNOT_CONNECT_NOW, denial),
         }
     }
 }
@@ -265,5 +274,17 @@ impl From<ArrowError> for Error {
 impl From<PgWireError> for Error {
     fn from(error: PgWireError) -> Error {
         Error::new(State::DATA_EXCEPTION, format!("Postgres cannot carry this answer: {error}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_has_a_code_on_which_agents_try_again() {
+        let error = Error::from(apiary_query::Error::new(ErrorKind::Unavailable, "it is away"));
+        assert_eq!(error.state, State("57P03"));
+        assert!(error.during_write().is_of_unknown_outcome());
     }
 }

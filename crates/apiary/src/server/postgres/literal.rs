@@ -6,6 +6,7 @@
 
 use std::fmt::Write;
 
+use apiary_query::parse;
 use bytes::Buf;
 use chrono::{DateTime, NaiveDateTime, TimeDelta};
 use pgwire::api::Type;
@@ -48,6 +49,21 @@ pub(super) fn specimen(kind: &Type) -> String {
         (_, None) => "CAST(NULL AS VARCHAR)".to_owned(),
         (_, Some(_)) => null(kind),
     }
+}
+
+/// `text` with its digits alone, if it is a time that is not in UTC, or an array with one.
+pub(super) fn without_offsets(text: &str) -> Option<String> {
+    let Some(times) = text_array(text.as_bytes()) else {
+        return parse::without_offset(text).map(str::to_owned);
+    };
+    times.iter().flatten().find_map(|it| parse::without_offset(it))?;
+    let item = |time: &Option<String>| match time {
+        Some(time) => {
+            parse::timestamp(time).map(|_| parse::without_offset(time).unwrap_or(time).to_owned())
+        }
+        None => Some("NULL".to_owned()),
+    };
+    Some(format!("{{{}}}", times.iter().map(item).collect::<Option<Vec<_>>>()?.join(",")))
 }
 
 fn null(kind: &Type) -> String {
@@ -98,6 +114,7 @@ fn scalar(kind: &Type, text: &str) -> Option<String> {
         }
         Type::FLOAT4 if overflows(text, text.trim().parse::<f32>().ok()?.into()) => return None,
         Type::FLOAT8 if overflows(text, text.trim().parse().ok()?) => return None,
+        Type::TIMESTAMP => cast(parse::without_offset(text).unwrap_or(text), sql_type(kind)?),
         Type::INTERVAL => cast(&without_clock(text)?, "INTERVAL"),
         _ => sql_type(kind).map_or_else(|| quoted(text), |name| cast(text, name)),
     })
@@ -219,5 +236,5 @@ fn binary_array(mut sent: &[u8]) -> Option<Vec<Option<&[u8]>>> {
 fn text_array(sent: &[u8]) -> Option<Vec<Option<String>>> {
     // Counted first, since an element takes more memory than its text.
     let is_short = memchr::memchr_iter(b',', sent).count() < MOST_ELEMENTS;
-    apiary_query::parse::list(str::from_utf8(sent).ok().filter(|_| is_short)?)
+    parse::list(str::from_utf8(sent).ok().filter(|_| is_short)?)
 }

@@ -8,11 +8,13 @@
 //!
 //! [`wire`] frames messages, [`startup`] lets a client in, and a [`session`] answers it from then on.
 
+mod backlog;
 mod cancel;
 mod columns;
 mod error;
 mod literal;
 mod numeric;
+mod savepoints;
 mod session;
 mod settings;
 mod startup;
@@ -29,6 +31,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+use self::backlog::Backlog;
 use self::cancel::Sessions;
 use self::unsettled::Unsettled;
 use super::Readiness;
@@ -49,6 +52,7 @@ struct Door {
     tls: Option<TlsAcceptor>,
     sessions: Sessions,
     unsettled: Unsettled,
+    backlog: Backlog,
     /// Each cursor that is left part read has a weak reference to this.
     idle_cursors: Arc<()>,
     env: Env,
@@ -63,8 +67,17 @@ pub(super) async fn serve(
     env: Env,
     draining: CancellationToken,
 ) {
-    let (sessions, unsettled, idle_cursors) = Default::default();
-    let door = Arc::new(Door { readiness, tls, sessions, unsettled, idle_cursors, env, draining });
+    let (sessions, unsettled, backlog, idle_cursors) = Default::default();
+    let door = Arc::new(Door {
+        readiness,
+        tls,
+        sessions,
+        unsettled,
+        backlog,
+        idle_cursors,
+        env,
+        draining,
+    });
     let talk = |socket, standing| talk(socket, standing, door.clone());
     server::accept(listener, MOST_CONNECTIONS, &door.env, &door.draining, talk).await;
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use apiary_query::TimeZone;
 
 use super::error::{Error, Result, State};
+use super::savepoints::Savepoints;
 use super::transaction::Step;
 
 /// Drivers choose their SQL for `pg_catalog` by this.
@@ -21,6 +22,8 @@ enum Rule {
     Fixed(&'static [&'static str]),
     /// Any value will do.
     Free,
+    /// It cannot be changed, but any list of schemas that has the only one means the same.
+    Path,
     Timeout,
     Zone,
 }
@@ -42,7 +45,7 @@ const fn reported(name: &'static str, default: &'static str, rule: Rule) -> Sett
 }
 
 const SETTINGS: &[Setting] = {
-    use Rule::{Fixed, Free, Timeout, Zone};
+    use Rule::{Fixed, Free, Path, Timeout, Zone};
     &[
         reported("application_name", "", Free),
         reported("client_encoding", "UTF8", Fixed(&["UTF-8", "UNICODE"])),
@@ -57,7 +60,7 @@ const SETTINGS: &[Setting] = {
         setting("bytea_output", "hex", Fixed(&[])),
         setting("client_min_messages", "notice", Free),
         setting("default_table_access_method", "heap", Fixed(&[])),
-        setting("default_transaction_isolation", "read committed", Fixed(&[])),
+        setting("default_transaction_isolation", "read committed", Fixed(&["read uncommitted"])),
         setting(READ_ONLY, "off", Free),
         setting("extra_float_digits", "1", Free),
         setting("idle_in_transaction_session_timeout", "0", Free),
@@ -65,10 +68,12 @@ const SETTINGS: &[Setting] = {
         setting("lock_timeout", "0", Free),
         setting("max_identifier_length", "63", Fixed(&[])),
         setting("max_index_keys", "32", Fixed(&[])),
-        setting("search_path", "public", Fixed(&["$user, public", "public, pg_catalog"])),
+        setting("search_path", "public", Path),
         setting("server_version_num", "160000", Fixed(&[])),
         setting("statement_timeout", "0", Timeout),
-        setting("transaction_isolation", "read committed", Fixed(&[])),
+        setting("synchronous_commit", "on", Free),
+        setting("transaction_isolation", "read committed", Fixed(&["read uncommitted"])),
+        setting("work_mem", "4MB", Free),
     ]
 };
 
@@ -80,30 +85,45 @@ pub(super) enum Term {
     Transaction,
 }
 
+/// The zone that holds until it is reset, and that which holds for the transaction.
+type Zones = [Option<String>; 2];
+
 #[derive(Default)]
 pub(super) struct Settings {
     values: BTreeMap<(&'static str, Term), String>,
     /// The zone that had been set when the open transaction began, and then at each of its savepoints.
-    earlier_zones: Vec<(Option<String>, [Option<String>; 2])>,
+    earlier_zones: Option<(Zones, Savepoints<Zones>)>,
     /// What the client was last told.
     told: BTreeMap<&'static str, String>,
 }
 
 impl Settings {
-    /// Drivers send settings unasked. For one that cannot be had they are told ours, not turned away.
-    /// As in Postgres, a parameter of its own overrides one among the `options`.
-    pub(super) fn at_startup(parameters: &BTreeMap<String, String>) -> Settings {
-        let options = parameters.get("options").into_iter().flat_map(|it| it.split_whitespace());
-        let options = options.filter_map(|option| {
-            option.trim_start_matches("-c").trim_start_matches("--").split_once('=')
+    /// Refuses what `SET` would. As in Postgres, a parameter of its own overrides one among the `options`.
+    pub(super) fn at_startup(parameters: &BTreeMap<String, String>) -> Result<Settings> {
+        let options = words_of(parameters.get("options").map_or("", String::as_str));
+        let options = options.iter().filter(|it| *it != "-c").map(|option| {
+            let setting = option.strip_prefix("-c").or(option.strip_prefix("--")).unwrap_or(option);
+            let malformed = || format!("expected -c name=value among the options, not {option:?}");
+            setting.split_once('=').ok_or_else(|| Error::new(State::SYNTAX_ERROR, malformed()))
         });
+        let is_setting = |name: &str| {
+            !matches!(name, "user" | "database" | "options" | "replication")
+                && !name.starts_with("_pq_.")
+        };
+        let own = parameters.iter().filter(|(name, _)| is_setting(name));
         let mut settings = Settings::default();
-        for (name, value) in options.chain(parameters.iter().map(|(k, v)| (&**k, &**v))) {
-            let name = name.replace('-', "_").to_lowercase();
-            let name = if name == "transaction_read_only" { READ_ONLY } else { &name };
-            let _ = settings.set(name, Some(value), Term::Connection);
+        for setting in options.chain(own.map(|(name, value)| Ok((&**name, &**value)))) {
+            let (name, value) = setting?;
+            match &*name.replace('-', "_").to_lowercase() {
+                // psql offers that of its terminal unasked. It is told ours, and goes by that.
+                "client_encoding" => {}
+                "transaction_read_only" => {
+                    settings.set(READ_ONLY, Some(value), Term::Connection)?
+                }
+                name => settings.set(name, Some(value), Term::Connection)?,
+            }
         }
-        settings
+        Ok(settings)
     }
 
     /// Sets a value, or with `None` puts it back to what it was at the start.
@@ -112,11 +132,20 @@ impl Settings {
         let at_start = self.values.get(&(*name, Term::Connection)).map_or(*default, String::as_str);
         let mut value = value.unwrap_or(at_start).to_owned();
         let is_sane = value.len() <= MAX_VALUE_BYTES && !value.contains('\0');
+        let is_value =
+            |it: &&str| it.replace(", ", ",").eq_ignore_ascii_case(&value.replace(", ", ","));
         match rule {
-            Rule::Fixed(spellings) => {
-                if spellings.iter().chain([default]).any(|it| it.eq_ignore_ascii_case(&value)) {
-                    return Ok(());
-                }
+            Rule::Fixed(spellings) if spellings.iter().chain([default]).any(is_value) => {
+                return Ok(());
+            }
+            Rule::Path
+                if value
+                    .split(',')
+                    .any(|it| it.trim_matches([' ', '"']).eq_ignore_ascii_case(default)) =>
+            {
+                return Ok(());
+            }
+            Rule::Fixed(_) | Rule::Path => {
                 return Err(Error::unsupported(format!("{name} is always {default:?} here")));
             }
             Rule::Timeout if parse_timeout(&value).is_some() => {}
@@ -152,21 +181,18 @@ impl Settings {
     pub(super) fn follow(&mut self, step: &Step, is_kept: bool) {
         let keys = [Term::UntilReset, Term::Transaction].map(|term| (TIME_ZONE, term));
         let present = keys.map(|key| self.values.get(&key).cloned());
-        let zones = &mut self.earlier_zones;
-        let find = |name: &String| zones.iter().rposition(|(it, _)| it.as_ref() == Some(name));
-        let restored = match step {
-            Step::Begin { .. } if zones.is_empty() => return zones.push((None, present)),
-            Step::Begin { .. } => return,
-            Step::Savepoint(_) if zones.is_empty() => return,
-            Step::Savepoint(name) => return zones.push((Some(name.clone()), present)),
-            Step::Release(name) => return zones.truncate(find(name).unwrap_or(zones.len())),
-            Step::RollbackTo(name) => {
-                zones.truncate(find(name).map_or(0, |at| at + 1));
-                zones.last().map(|(_, it)| it.clone())
+        let restored = match (step, &mut self.earlier_zones) {
+            (Step::Begin { .. }, zones) => {
+                zones.get_or_insert((present, Savepoints::default()));
+                None
             }
-            Step::Commit | Step::Rollback => {
-                let first = std::mem::take(zones).into_iter().next();
-                first.filter(|_| !is_kept).map(|(_, [until_reset, _])| [until_reset, None])
+            (_, None) => return,
+            // The transaction has taken the same step, so these cannot fail.
+            (Step::Savepoint(name), Some((_, later))) => return drop(later.add(name, present)),
+            (Step::Release(name), Some((_, later))) => return drop(later.release(name)),
+            (Step::RollbackTo(name), Some((_, later))) => later.return_to(name).ok().cloned(),
+            (Step::Commit | Step::Rollback, zones) => {
+                zones.take().filter(|_| !is_kept).map(|([until_reset, _], _)| [until_reset, None])
             }
         };
         for (key, zone) in keys.into_iter().zip(restored.into_iter().flatten()) {
@@ -219,6 +245,19 @@ impl Settings {
         let value = self.values.iter().rfind(|((name, _), _)| *name == setting.name);
         (setting.name, value.map_or(setting.default, |(_, value)| value))
     }
+}
+
+/// The words of a connection's `options`, in which a backslash keeps a space from ending one.
+fn words_of(options: &str) -> Vec<String> {
+    let (mut words, mut word, mut letters) = (Vec::new(), String::new(), options.chars());
+    while let Some(letter) = letters.next() {
+        match letter {
+            '\\' => word.extend(letters.next()),
+            _ if letter.is_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(letter),
+        }
+    }
+    words.into_iter().chain([word]).filter(|it| !it.is_empty()).collect()
 }
 
 fn find(name: &str) -> Result<&'static Setting> {

@@ -10,12 +10,11 @@ use apiary_table::Savepoint;
 use pgwire::messages::response::TransactionStatus;
 
 use super::error::{Error, Result, State};
+use super::savepoints::Savepoints;
 use crate::server::memory::Reservation;
 
 /// A savepoint shares all that it holds with the transaction, but for rows that are in no file yet.
 const SAVEPOINT_BYTES: usize = 64 << 10;
-const MOST_SAVEPOINTS: usize = 64;
-const MAX_NAME_BYTES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Step {
@@ -45,7 +44,7 @@ pub(super) struct Transaction {
 struct Block {
     is_read_only: bool,
     has_failed: bool,
-    savepoints: Vec<(String, Savepoint)>,
+    savepoints: Savepoints<Savepoint>,
 }
 
 /// Writes that have not been committed. Dropping them discards them, and logs that.
@@ -192,32 +191,13 @@ impl Transaction {
             }
             Step::Savepoint(name) => {
                 let savepoint = self.held().map(|held| held.savepoint()).unwrap_or_default();
-                let block = self.block()?;
-                // JDBC's `autosave` sets one name before each statement, and never releases it.
-                if block.savepoints.len() >= MOST_SAVEPOINTS
-                    && let Some(oldest) = block.savepoints.iter().position(|(it, _)| *it == name)
-                {
-                    block.savepoints.remove(oldest);
-                }
-                if block.savepoints.len() >= MOST_SAVEPOINTS {
-                    return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too many savepoints"));
-                } else if name.len() > MAX_NAME_BYTES {
-                    return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "the name is too long"));
-                }
-                block.savepoints.push((name, savepoint));
-                Ok("SAVEPOINT")
+                self.block()?.savepoints.add(&name, savepoint).map(|()| "SAVEPOINT")
             }
-            Step::Release(name) => {
-                let block = self.block()?;
-                block.savepoints.truncate(block.find(&name)?);
-                Ok("RELEASE")
-            }
+            Step::Release(name) => self.block()?.savepoints.release(&name).map(|()| "RELEASE"),
             Step::RollbackTo(name) => {
                 let block = self.block()?;
-                let index = block.find(&name)?;
-                block.savepoints.truncate(index + 1);
+                let savepoint = block.savepoints.return_to(&name)?.clone();
                 block.has_failed = false;
-                let savepoint = block.savepoints[index].1.clone();
                 if let Some(writes) = &self.writes {
                     writes.log_discarded_since(&savepoint, "ROLLBACK TO SAVEPOINT");
                     writes.held.roll_back_to(savepoint);
@@ -236,12 +216,5 @@ impl Transaction {
     fn block(&mut self) -> Result<&mut Block> {
         let idle = || Error::new(State::NO_ACTIVE_TRANSACTION, "savepoints need a transaction");
         self.block.as_mut().ok_or_else(idle)
-    }
-}
-
-impl Block {
-    fn find(&self, name: &str) -> Result<usize> {
-        let unknown = || Error::new(State::INVALID_SAVEPOINT, format!("no savepoint {name:?}"));
-        self.savepoints.iter().rposition(|(it, _)| it == name).ok_or_else(unknown)
     }
 }

@@ -16,6 +16,7 @@ use pgwire::messages::{
 use pgwire::tokio::server::MaybeTls;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
+use super::backlog::Unread;
 use super::error::{Error, Result, State};
 use crate::server::memory::{Memory, Reservation};
 
@@ -31,7 +32,7 @@ pub(super) fn split(socket: MaybeTls, unread: BytesMut) -> (Inbox, Outbox) {
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
     context.awaiting_frontend_ssl = false;
     let inbox = Inbox { reader, buffer: unread, context, memory: None, held: None, copy_bytes: 0 };
-    (inbox, Outbox { writer, buffer: BytesMut::new() })
+    (inbox, Outbox { writer, buffer: BytesMut::new(), unread: None })
 }
 
 pub(super) struct Inbox {
@@ -167,6 +168,8 @@ impl Inbox {
 pub(super) struct Outbox {
     writer: WriteHalf<MaybeTls>,
     buffer: BytesMut,
+    /// Counts the last rows that were pushed, until they have gone.
+    pub(super) unread: Option<Unread>,
 }
 
 impl Outbox {
@@ -197,8 +200,15 @@ impl Outbox {
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {
+        while let Some(unread) = self.unread.as_ref().filter(|_| !self.buffer.is_empty()) {
+            tokio::select! {
+                biased;
+                sent = self.writer.write_buf(&mut self.buffer) => if sent? == 0 { break },
+                error = unread.until_evicted() => return Err(error),
+            }
+        }
         self.writer.write_all_buf(&mut self.buffer).await?;
-        self.buffer = BytesMut::new();
+        (self.buffer, self.unread) = (BytesMut::new(), None);
         Ok(self.writer.flush().await?)
     }
 }

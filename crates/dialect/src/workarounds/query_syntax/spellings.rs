@@ -50,7 +50,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::rows::{filled, put_members};
+use crate::functions::matching::with_backslashes;
 use crate::walk::visit_expressions;
+use crate::workarounds::syntax;
 
 pub(super) fn of_select(select: &mut Select) {
     if select.flavor == SelectFlavor::FromFirstNoSelect {
@@ -95,25 +97,13 @@ pub(super) fn of_expr(expr: &mut Expr) {
                 && let Some(respelled) = with_backslashes(text, escape)
             {
                 (*text, *escape_char) = (respelled, None);
+            } else if let Some(escape) = escape_char.take_if(|it| it.value.to_string() != r"'\'") {
+                let arguments = vec![Expr::clone(pattern), Expr::Value(escape)];
+                **pattern = syntax::call("with_backslashes", arguments);
             }
         }
         _ => {}
     }
-}
-
-/// `pattern` with a backslash for its `escape`, which is one character or none, unless it is malformed.
-fn with_backslashes(pattern: &str, escape: &str) -> Option<String> {
-    (escape.chars().count() <= 1).then_some(())?;
-    let (mut letters, mut respelled) = (pattern.chars(), String::new());
-    while let Some(letter) = letters.next() {
-        let is_escape = escape.starts_with(letter);
-        let letter = if is_escape { letters.next()? } else { letter };
-        if letter == '\\' || is_escape && matches!(letter, '%' | '_') {
-            respelled.push('\\');
-        }
-        respelled.push(letter);
-    }
-    Some(respelled)
 }
 
 pub(super) fn fetch_as_limit(query: &mut Query) {

@@ -42,9 +42,7 @@ impl Session {
                 (columns.clone(), options.clone(), std::mem::take(&mut prefix));
             let bytes = 2 * bytes_to_write(&batch);
             let encode = move || Ok(reframe(&columns.encode(&batch)?, &prefix, &options));
-            let messages = self.compute(bytes, encode).await?;
-            self.outbox.push_encoded(messages);
-            self.outbox.flush_if_full().await?;
+            self.send_piece(bytes, encode).await?;
         }
         if is_binary {
             let mut trailer = BytesMut::new();

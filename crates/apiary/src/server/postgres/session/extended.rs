@@ -1,9 +1,12 @@
 //! The messages of the extended protocol.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_query::TablesSeen;
-use arrow::datatypes::SchemaRef;
+use apiary_query::{ErrorKind, TablesSeen};
+use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
+use datafusion::common::utils::base_type;
 use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Reply;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -15,9 +18,9 @@ use pgwire::messages::extendedquery::{
 use super::run::Portal;
 use super::{Session, asyncpg};
 use crate::server::memory::Reservation;
-use crate::server::postgres::columns::{Columns, Formats, parameter_type};
+use crate::server::postgres::columns::{Columns, Formats, Shape, parameter_type};
 use crate::server::postgres::error::{Error, Result, State};
-use crate::server::postgres::literal::{literal, specimen};
+use crate::server::postgres::literal::{literal, specimen, without_offsets};
 use crate::server::postgres::statement::{Command, Hole, Statement};
 
 /// Drivers keep a hundred or so. They are held in the memory that requests share.
@@ -30,11 +33,29 @@ pub(super) struct Prepared {
     statement: Arc<Statement>,
     /// Of each parameter, if the client has said or been told.
     types: Vec<Option<Type>>,
+    /// Of each that has no type, whether it would be a `timestamp`, if that has mattered.
+    are_wall_clocks: Vec<Option<bool>>,
     /// Its columns, if the client has been told. It will decode and name values by these.
-    promised: Option<Columns>,
+    promised: Option<Shape>,
     /// Those of the last of its portals to be described. JDBC goes by these, and asks no more.
-    last_described: Option<Columns>,
+    last_described: Option<Shape>,
     held: Reservation,
+}
+
+impl Prepared {
+    /// Puts the shape of some `columns` in one of its two places for that.
+    fn note(
+        &mut self,
+        place: fn(&mut Prepared) -> &mut Option<Shape>,
+        columns: &Option<Columns>,
+    ) -> Result<()> {
+        let shape = columns.as_ref().map(Columns::shape);
+        let [old_bytes, new_bytes] =
+            [&*place(self), &shape].map(|it| it.as_ref().map_or(0, Shape::size_bytes));
+        self.held.resize(self.held.bytes() - old_bytes + new_bytes)?;
+        *place(self) = shape;
+        Ok(())
+    }
 }
 
 impl Session {
@@ -53,7 +74,8 @@ impl Session {
         let mut types: Vec<_> = parse.type_oids.iter().map(known).collect();
         types.resize(types.len().max(statement.parameters()), None);
 
-        let bytes = name.len() + statement.size_bytes() + size_of_val(&types[..]);
+        let bytes = name.len() + statement.size_bytes() + size_of_val(&types[..]) + types.len();
+        let are_wall_clocks = vec![None; types.len()];
         let held_bytes: usize = self.statements.values().map(|it| it.held.bytes()).sum();
         if !name.is_empty()
             && (self.statements.len() >= MOST_STATEMENTS || held_bytes + bytes > MAX_PREPARED_BYTES)
@@ -63,7 +85,14 @@ impl Session {
         let (statement, held) = (Arc::new(statement), self.hold(bytes)?);
         self.statements.insert(
             name,
-            Prepared { statement, types, promised: None, last_described: None, held },
+            Prepared {
+                statement,
+                types,
+                are_wall_clocks,
+                promised: None,
+                last_described: None,
+                held,
+            },
         );
         self.outbox.push(Reply::ParseComplete(ParseComplete::new()));
         Ok(())
@@ -71,7 +100,7 @@ impl Session {
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.statement_name.unwrap_or_default();
-        let (values, formats) = (bind.parameters, Formats(bind.parameter_format_codes));
+        let (mut values, formats) = (bind.parameters, Formats(bind.parameter_format_codes));
         let types = &self.prepared(&name)?.types;
         if values.len() != types.len() {
             let message = format!("expected {} parameters, not {}", types.len(), values.len());
@@ -83,6 +112,7 @@ impl Session {
         {
             self.infer_types(&name, &TablesSeen::default()).await?;
         }
+        self.drop_offsets(&name, &mut values, &formats).await?;
 
         let Prepared { statement, types, promised, last_described, .. } = self.prepared(&name)?;
         let promised = promised.clone().or_else(|| last_described.clone());
@@ -122,7 +152,7 @@ impl Session {
             }
             let columns = self.open(&mut portal).await?;
             if let Some(source) = self.source_of(&portal) {
-                source.last_described.clone_from(&columns);
+                source.note(|it| &mut it.last_described, &columns)?;
             }
             self.portals.insert(name, portal);
             columns
@@ -158,7 +188,7 @@ impl Session {
         let types = self.infer_types(name, &seen).await?;
         let statement = self.prepared(name)?.statement.clone();
         let schema = match &statement.command {
-            Command::Query => {
+            command if *command == Command::Query || statement.returns_rows => {
                 let sql = statement.sql(|hole| Ok(specimen(&types[hole.parameter])))?;
                 self.admit().await?;
                 let inspection = self.inspection(&statement);
@@ -168,7 +198,7 @@ impl Session {
         };
         let columns = |schema: SchemaRef| Columns::new(&schema, &Formats::default());
         let columns = schema.map(columns).transpose()?;
-        self.prepared(name)?.promised.clone_from(&columns);
+        self.prepared(name)?.note(|it| &mut it.promised, &columns)?;
         let oids = types.iter().map(Type::oid).collect();
         self.outbox.push(Reply::ParameterDescription(ParameterDescription::new(oids)));
         Ok(columns)
@@ -180,14 +210,14 @@ impl Session {
         let (statement, mut types) = (statement.clone(), types.clone());
         if statement.holes.iter().any(|hole| types[hole.parameter].is_none()) {
             let sql = statement.sql(|hole| {
-                let open = || format!("${}", hole.parameter + 1);
+                let open = || placeholder(hole.parameter);
                 Ok(types[hole.parameter].as_ref().map_or_else(open, specimen))
             })?;
             self.admit().await?;
             let inspection = self.inspection(&statement);
             let inferred = self.inspector().parameters(sql, inspection, seen).await?;
             for hole in &statement.holes {
-                let inferred = inferred.get(&format!("${}", hole.parameter + 1));
+                let inferred = inferred.get(&placeholder(hole.parameter));
                 let inferred = inferred.map(parameter_type).transpose()?;
                 types[hole.parameter].get_or_insert(inferred.unwrap_or_else(|| untyped(hole)));
             }
@@ -195,6 +225,56 @@ impl Session {
         let types: Vec<_> = types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT)).collect();
         self.prepared(name)?.types = types.iter().cloned().map(Some).collect();
         Ok(types)
+    }
+
+    /// Takes the offset from each time among `values` that has no type and stands for a `timestamp`, as Postgres
+    /// does. JDBC sends every time so. Among the words of a statement, it would name an instant.
+    async fn drop_offsets(
+        &mut self,
+        name: &str,
+        values: &mut [Option<Bytes>],
+        formats: &Formats,
+    ) -> Result<()> {
+        let Prepared { statement, types, are_wall_clocks, .. } = self.prepared(name)?;
+        let digits = |at: usize| {
+            let sent = values[at].as_ref().filter(|_| types[at].is_none())?;
+            Some((at, Bytes::from(without_offsets(str::from_utf8(sent).ok()?)?)))
+        };
+        let times = BTreeMap::from_iter((0..values.len()).filter_map(digits));
+        if times.keys().any(|&at| are_wall_clocks[at].is_none()) {
+            let sql = statement.sql(|hole| match hole.parameter {
+                at if times.contains_key(&at) => Ok(placeholder(at)),
+                at => {
+                    let kind = types[at].clone().unwrap_or_else(|| untyped(hole));
+                    literal(&kind, values[at].as_deref(), formats.is_binary(at))
+                }
+            })?;
+            let statement = statement.clone();
+            let inspection = self.inspection(&statement);
+            let inferred =
+                match self.inspector().parameters(sql, inspection, &TablesSeen::default()).await {
+                    // Some places, such as `AS OF`, take only a constant. Any other mistake shows when the statement is run.
+                    Err(error)
+                        if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::Unsupported) =>
+                    {
+                        return Ok(());
+                    }
+                    inferred => inferred?,
+                };
+            for &at in times.keys() {
+                let is_one = matches!(
+                    inferred.get(&placeholder(at)).map(base_type),
+                    Some(DataType::Timestamp(_, None))
+                );
+                self.prepared(name)?.are_wall_clocks[at] = Some(is_one);
+            }
+        }
+        for (at, digits) in times {
+            if self.prepared(name)?.are_wall_clocks[at] == Some(true) {
+                values[at] = Some(digits);
+            }
+        }
+        Ok(())
     }
 
     fn source_of(&mut self, portal: &Portal) -> Option<&mut Prepared> {
@@ -206,6 +286,10 @@ impl Session {
             || Error::new(State::INVALID_STATEMENT_NAME, format!("no statement {name:?}"));
         self.statements.get_mut(name).ok_or_else(unknown)
     }
+}
+
+fn placeholder(parameter: usize) -> String {
+    format!("${}", parameter + 1)
 }
 
 fn untyped(hole: &Hole) -> Type {

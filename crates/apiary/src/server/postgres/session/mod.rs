@@ -14,6 +14,7 @@ mod write;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ use self::copy_in::Demand;
 use self::extended::Prepared;
 use self::run::Portal;
 use self::write::Committing;
+use super::backlog::Backlog;
 use super::cancel::Seat;
 use super::error::{Error, Result, State};
 use super::settings::{Settings, Term};
@@ -58,6 +60,7 @@ pub(super) struct Login {
     pub(super) settings: Settings,
     pub(super) client: IpAddr,
     pub(super) unsettled: Unsettled,
+    pub(super) backlog: Backlog,
     pub(super) idle_cursors: Arc<()>,
 }
 
@@ -74,6 +77,8 @@ pub(super) struct Session {
     portals: HashMap<String, Portal>,
     /// Whether the statement in hand is the last of its `Query`, or is followed by a `Sync`.
     is_last: bool,
+    /// Whether that statement has been committed, so that only its answer remains to be sent.
+    has_committed: Arc<AtomicBool>,
     batch: Option<Batch>,
     /// How the statement in hand asks for the data of a `COPY`.
     demands: mpsc::UnboundedSender<Demand>,
@@ -101,6 +106,7 @@ impl Session {
             statements: HashMap::new(),
             portals: HashMap::new(),
             is_last: false,
+            has_committed: Arc::default(),
             batch: None,
             demands: mpsc::unbounded().0,
             committing: None,
@@ -234,16 +240,30 @@ impl Session {
         (self.demands, demands) = mpsc::unbounded();
         let hung_up =
             async { (copy_in::supply(inbox, demands).await, drop(uninterrupted.lock().await)).0 };
-        let stopped = |why| Err(Error::new(State::QUERY_CANCELED, why));
+        let has_committed = self.has_committed.clone();
+        let stopped = async {
+            let why = tokio::select! {
+                biased;
+                () = cancelled => "the statement was cancelled",
+                () = env.sleep(limit.unwrap_or_default()), if limit.is_some() => {
+                    "the statement was cancelled by statement_timeout"
+                }
+            };
+            // It is too late to undo the write, and its rows could not be had again.
+            if has_committed.load(Relaxed) {
+                std::future::pending().await
+            }
+            Error::new(State::QUERY_CANCELED, why)
+        };
         let outcome = tokio::select! {
             biased;
             outcome = self.answer(message) => outcome,
-            () = cancelled => stopped("the statement was cancelled"),
-            () = env.sleep(limit.unwrap_or_default()), if limit.is_some() => {
-                stopped("the statement was cancelled by statement_timeout")
-            }
+            error = stopped => Err(error),
             error = hung_up => Err(error),
         };
+        if has_committed.swap(false, Relaxed) {
+            return outcome.map_err(Error::after_commit);
+        }
         let was_writing = self.committing.is_some();
         let outcome = match self.committing.take() {
             Some(it) => outcome.map_err(|error| error.during_commit(&it.tables, it.committed)),
@@ -275,7 +295,10 @@ impl Session {
         let Login { node, client, unsettled, .. } = &self.login;
         let settled = unsettled.settle(*client, node.tables.until_abandoned_writes_are_decided());
         node.env().timeout(SETTLE_LIMIT, settled).await.ok_or_else(|| {
-            Error::new(State::IO_ERROR, "an earlier write may yet be committed; try again")
+            Error::new(
+                State::CANNOT_CONNECT_NOW,
+                "an earlier write may yet be committed; try again",
+            )
         })
     }
 

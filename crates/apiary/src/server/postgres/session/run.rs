@@ -5,14 +5,17 @@ use std::sync::{Arc, Weak};
 use apiary_query::{Account, Inspection, Inspector, Request, Rows, Scope, User};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
+use bytes::BytesMut;
 use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::messages::PgWireBackendMessage as Reply;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 
 use super::{Login, Session};
+use crate::formats::encode::bytes_to_write;
 use crate::server::memory::Reservation;
-use crate::server::postgres::columns::{Columns, Formats};
+use crate::server::postgres::backlog::Unread;
+use crate::server::postgres::columns::{Columns, Formats, Shape};
 use crate::server::postgres::error::{Error, Result, State, notice};
 use crate::server::postgres::settings::Term;
 use crate::server::postgres::statement::{Command, Names, SET_CONFIG, Statement};
@@ -36,7 +39,7 @@ pub(super) struct Portal {
     /// The prepared statement that it was made from.
     pub(super) source: Weak<Statement>,
     /// The columns by which the client will read its rows.
-    pub(super) promised: Option<Columns>,
+    pub(super) promised: Option<Shape>,
     cursor: Option<Cursor>,
     held: Reservation,
 }
@@ -60,11 +63,19 @@ pub(super) struct Cursor {
     batches: Rows,
     /// Counts it among the node's, while it has rows that nobody has asked for.
     idle: Option<Weak<()>>,
+    /// Counts the rows of a `RETURNING`, which are all in memory.
+    _returned: Option<Unread>,
 }
 
 impl Cursor {
     fn new(schema: SchemaRef, batches: Rows) -> Cursor {
-        Cursor { schema, rest_of_batch: None, batches: batches.fuse().boxed(), idle: None }
+        Cursor {
+            schema,
+            rest_of_batch: None,
+            batches: batches.fuse().boxed(),
+            idle: None,
+            _returned: None,
+        }
     }
 
     fn of(rows: RecordBatch) -> Cursor {
@@ -142,6 +153,7 @@ impl Session {
     pub(super) fn inspector(&mut self) -> &mut Inspector {
         self.inspector
             .look_within(self.transaction.held().cloned(), self.start_time.get().copied());
+        self.inspector.time_zone = self.login.settings.time_zone();
         &mut self.inspector
     }
 
@@ -188,7 +200,7 @@ impl Session {
         };
         let columns = schema.map(|schema| Columns::new(&schema, &portal.formats)).transpose()?;
         if let Some(told) = &portal.promised
-            && !columns.as_ref().is_some_and(|columns| columns.are_as(told))
+            && !columns.as_ref().is_some_and(|columns| columns.shape().is_as(told))
         {
             return Err(Error::stale_statement());
         }
@@ -203,12 +215,21 @@ impl Session {
             portal.finish();
             let answer = Box::pin(self.answer_write(&portal.sql, Vec::new())).await?;
             let (schema, formats) = (portal.names.apply(answer.schema), &portal.formats);
-            if !Columns::new(&schema, formats)?.are_as(&Columns::new(&described, formats)?) {
+            if !Columns::new(&schema, formats)?
+                .shape()
+                .is_as(&Columns::new(&described, formats)?.shape())
+            {
                 let why = "the write has run, but its rows cannot be returned, since the table has changed";
                 return Err(Error::new(State::STATEMENT_COMPLETION_UNKNOWN, why));
             }
-            portal.cursor =
-                Some(Cursor::new(schema, crate::formats::encode::in_pieces(answer.stream)));
+            let rows: Vec<_> = answer.stream.try_collect().await?;
+            let is_kept = rows.iter().map(RecordBatch::num_rows).sum::<usize>() >= most_rows
+                && !self.is_alone();
+            let bytes = rows.iter().map(bytes_to_write).sum();
+            let _returned =
+                is_kept.then(|| self.login.backlog.keep(&self.login.node, bytes)).transpose()?;
+            let rows = crate::formats::encode::in_pieces(stream::iter(rows).map(Ok).boxed());
+            portal.cursor = Some(Cursor { _returned, ..Cursor::new(schema, rows) });
         }
         let tag = if let Some(cursor) = &mut portal.cursor {
             let rows = self.send(cursor, &portal.formats, most_rows).await?;
@@ -386,16 +407,23 @@ impl Session {
         {
             rows += batch.num_rows();
             let columns = columns.clone();
-            let messages = self
-                .compute(crate::formats::encode::bytes_to_write(&batch), move || {
-                    columns.encode(&batch)
-                })
-                .await?;
-            self.outbox.push_encoded(messages);
-            self.outbox.flush_if_full().await?;
+            self.send_piece(bytes_to_write(&batch), move || columns.encode(&batch)).await?;
         }
         cursor.idle = idle.filter(|_| rows == most);
         Ok(rows)
+    }
+
+    /// Sends the messages that `encode` makes. They and their rows take up to `bytes`.
+    pub(super) async fn send_piece(
+        &mut self,
+        bytes: usize,
+        encode: impl FnOnce() -> Result<BytesMut> + Send + 'static,
+    ) -> Result<()> {
+        let unread = self.login.backlog.send(&self.login.node, bytes)?;
+        let messages = self.compute(bytes, encode).await?;
+        self.outbox.push_encoded(messages);
+        self.outbox.unread = Some(unread);
+        self.outbox.flush_if_full().await
     }
 }
 

@@ -1,5 +1,7 @@
 //! Writes, and the commit of those that a transaction holds.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use apiary_query::{Answer, Request, Scope};
 use apiary_table::TableName;
 use arrow::array::AsArray;
@@ -62,6 +64,7 @@ impl Session {
             Request { stands_for, ..self.request(sql, scope) }
         };
         let answer = self.login.node.engine.execute(request).await?;
+        self.has_committed.store(self.is_alone(), Relaxed);
         self.committing = None;
         self.transaction.account()?;
         Ok(answer)

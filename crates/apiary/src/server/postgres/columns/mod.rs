@@ -2,17 +2,19 @@
 //!
 //! arrow-pg encodes the values, but is kept from those that it gets wrong. It would make zero of a
 //! NULL interval and NULL of a time beyond its calendar, drop the minutes of a zone's offset and the
-//! sign of a zero, and stop at 28 digits. It is also slow to write a time as text.
+//! sign of a zero, and stop at 28 digits. Its [`texts`] of times and of infinity are not Postgres's.
+
+mod texts;
 
 use std::sync::Arc;
 
 use apiary_query::TimeZone;
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, StringArray, StringBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::TimeUnit::Microsecond;
 use arrow::datatypes::{
-    DataType, Date32Type, Field, Float32Type, Float64Type, IntervalUnit, Schema, SchemaRef,
-    TimestampMicrosecondType,
+    DataType, Date32Type, DurationMicrosecondType, Field, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, Schema, SchemaRef, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
 use arrow_pg::datatypes::field_into_pg_type;
@@ -21,14 +23,11 @@ use bytes::BytesMut;
 use datafusion::common::utils::base_type;
 use pgwire::api::Type;
 use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo};
-use pgwire::error::PgWireError;
 use pgwire::messages::data::RowDescription;
 use pgwire::messages::{Message, PgWireBackendMessage};
-use pgwire::types::ToSqlText;
 
 use super::error::{Error, Result, State};
 use super::numeric::Numeric;
-use crate::formats::encode::Cells;
 
 /// Which of some parameters or columns are in binary: none, all alike, or each as it says.
 #[derive(Clone, Default)]
@@ -49,6 +48,24 @@ impl Formats {
     }
 }
 
+/// What a client that has been told of some columns reads them by: the oid of each, and a hash of its name if that is plain.
+#[derive(Clone)]
+pub(super) struct Shape(Arc<[(u32, Option<[u8; 7]>)]>);
+
+impl Shape {
+    /// Whether a client that was `told` of those columns will read these rightly.
+    pub(super) fn is_as(&self, told: &Shape) -> bool {
+        self.0.len() == told.0.len()
+            && self.0.iter().zip(&*told.0).all(|(ours, told)| {
+                ours.0 == told.0 && ours.1.zip(told.1).is_none_or(|(ours, told)| ours == told)
+            })
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Columns {
     /// The types in which they go to the encoder.
@@ -62,22 +79,21 @@ impl Columns {
         let (mut carried, mut fields) = (Vec::new(), Vec::new());
         for (index, field) in schema.fields().iter().enumerate() {
             let mut field = Field::clone(field).with_data_type(committer(field.data_type()));
+            if TimeZone::is_left_out_of(&field)
+                && matches!(base_type(field.data_type()), DataType::Timestamp(..))
+            {
+                field.set_data_type(with_items(
+                    field.data_type(),
+                    DataType::Timestamp(Microsecond, None),
+                ));
+            }
             let kind = field_into_pg_type(&Arc::new(field.clone()))?;
             let is_binary = formats.is_binary(index);
-            match kind {
-                Type::NUMERIC => field.set_data_type(DataType::Utf8),
-                Type::NUMERIC_ARRAY => {
-                    field.set_data_type(DataType::new_list(DataType::Utf8, true))
-                }
-                Type::TIMESTAMP | Type::TIMESTAMPTZ if !is_binary => {
-                    field.set_data_type(DataType::Utf8)
-                }
-                Type::TIMESTAMPTZ_ARRAY
-                    if !is_binary && TimeZone::printer_for(&field).is_some() =>
-                {
-                    field.set_data_type(DataType::new_list(DataType::Utf8, true))
-                }
-                _ => {}
+            let item = base_type(field.data_type());
+            let is_time =
+                matches!(item, DataType::Date32 | DataType::Timestamp(..) | DataType::Interval(_));
+            if item.is_decimal() || is_time && !is_binary {
+                field.set_data_type(with_items(field.data_type(), DataType::Utf8));
             }
             let format = if is_binary { FieldFormat::Binary } else { FieldFormat::Text };
             fields.push(FieldInfo::new(field.name().replace('\0', ""), None, None, kind, format));
@@ -86,19 +102,21 @@ impl Columns {
         Ok(Columns { carried: Arc::new(Schema::new(carried)), fields: Arc::new(fields) })
     }
 
-    /// Whether a client that was `told` of those columns will read these rightly. Computed columns
-    /// are named after the values of their parameters, so only plain names are compared. The kind of
-    /// timestamp that `AT TIME ZONE $1` gives depends on the value too, and both kinds are read alike.
-    pub(super) fn are_as(&self, told: &Columns) -> bool {
-        let is_plain = |field: &FieldInfo| !field.name().contains(['(', ' ']);
-        let is_timestamp =
-            |it: &FieldInfo| matches!(*it.datatype(), Type::TIMESTAMP | Type::TIMESTAMPTZ);
-        let is_alike = |(ours, told): (&FieldInfo, &FieldInfo)| {
-            (ours.datatype() == told.datatype() || is_timestamp(ours) && is_timestamp(told))
-                && (ours.name() == told.name() || !is_plain(ours) || !is_plain(told))
+    pub(super) fn shape(&self) -> Shape {
+        let column = |field: &FieldInfo| {
+            // The kind of timestamp that `AT TIME ZONE $1` gives depends on the value, and both are read alike.
+            let kind = match field.datatype() {
+                &Type::TIMESTAMP => &Type::TIMESTAMPTZ,
+                other => other,
+            };
+            // Computed columns are named after the values of their parameters.
+            let name = Some(field.name()).filter(|it| !it.contains(['(', ' ']));
+            (
+                kind.oid(),
+                name.and_then(|it| blake3::hash(it.as_bytes()).as_bytes().first_chunk().copied()),
+            )
         };
-        self.fields.len() == told.fields.len()
-            && self.fields.iter().zip(&*told.fields).all(is_alike)
+        Shape(self.fields.iter().map(column).collect())
     }
 
     pub(super) fn description(&self) -> PgWireBackendMessage {
@@ -109,10 +127,8 @@ impl Columns {
     /// A message for each row.
     pub(super) fn encode(&self, batch: &RecordBatch) -> Result<BytesMut> {
         let columns = batch.columns().iter().zip(self.carried.fields());
-        let columns = columns.map(|(column, field)| match TimeZone::printer_for(field) {
-            Some(print) if base_type(field.data_type()) == DataType::Utf8 => {
-                in_zone(column, &print)
-            }
+        let columns = columns.map(|(column, field)| match base_type(field.data_type()) {
+            DataType::Utf8 => texts::of(column, field),
             _ => carry(column, field.data_type()),
         });
         let columns = columns.collect::<Result<Vec<_>>>()?;
@@ -132,15 +148,17 @@ impl Columns {
                         encoder.encode_field(&Vec::from_iter(items))?;
                     }
                     Type::FLOAT4 | Type::FLOAT8
-                        if field.format() == FieldFormat::Text && is_minus_zero(column, row) =>
+                        if field.format() == FieldFormat::Text
+                            && let Some(text) = texts::of_odd_float(column, row) =>
                     {
-                        encoder.encode_field(&"-0")?
+                        encoder.encode_field(&text)?
                     }
                     Type::FLOAT4_ARRAY | Type::FLOAT8_ARRAY
                         if field.format() == FieldFormat::Text =>
                     {
                         let items = column.as_list::<i32>().value(row);
-                        let texts = (0..items.len()).map(|index| float_text(&items, index, field));
+                        let texts =
+                            (0..items.len()).map(|index| texts::of_float(&items, index, field));
                         encoder.encode_field(&texts.collect::<Result<Vec<_>>>()?)?;
                     }
                     _ => encode_value(&mut encoder, column, row, carried, field)?,
@@ -172,8 +190,7 @@ fn committer(data_type: &DataType) -> DataType {
         Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => Binary,
         Timestamp(_, zone) => Timestamp(Microsecond, zone.as_ref().map(|_| "+00:00".into())),
         Time32(_) | Time64(_) => Time64(Microsecond),
-        Interval(_) => Interval(IntervalUnit::MonthDayNano),
-        Duration(_) => Duration(Microsecond),
+        Interval(_) | Duration(_) => Interval(IntervalUnit::MonthDayNano),
         Dictionary(_, values) => committer(values),
         List(item) | LargeList(item) | FixedSizeList(item, _) if !item.data_type().is_nested() => {
             DataType::new_list(committer(item.data_type()), true)
@@ -183,14 +200,14 @@ fn committer(data_type: &DataType) -> DataType {
 }
 
 fn carry(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let column = match (column.data_type(), to) {
-        (from @ DataType::Timestamp(..), DataType::Utf8) => {
-            let times = cast_with_options(column, &committer(from), &strictly)?;
-            return texts(&times, from_iso_8601);
+        (DataType::Duration(_), DataType::Interval(_)) => {
+            let lengths = cast_strictly(column, &DataType::Duration(Microsecond))?;
+            let lengths = lengths.as_primitive::<DurationMicrosecondType>();
+            Arc::new(lengths.unary::<_, IntervalMonthDayNanoType>(in_days))
         }
-        (from, DataType::Utf8) if from.is_nested() => return texts(column, |_| {}),
-        _ => cast_with_options(column, to, &strictly)?,
+        (_, DataType::List(item)) => map_items(column, |items| carry(items, item.data_type()))?,
+        _ => cast_strictly(column, to)?,
     };
     if !is_encodable(&column) {
         let message = "a time is too large to be sent as one; cast it to VARCHAR";
@@ -199,73 +216,30 @@ fn carry(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     Ok(column)
 }
 
-/// The text of instants, or of lists of them, in the session's zone.
-fn in_zone(column: &ArrayRef, print: &impl Fn(i64) -> Option<String>) -> Result<ArrayRef> {
-    match committer(column.data_type()) {
-        instants @ DataType::Timestamp(..) => {
-            let times = carry(column, &instants)?;
-            let times = times.as_primitive::<TimestampMicrosecondType>().iter();
-            let beyond = || Error::new(State::DATA_EXCEPTION, "a time is beyond the calendar");
-            let texts = times.map(|time| time.map(|it| print(it).ok_or_else(beyond)).transpose());
-            Ok(Arc::new(texts.collect::<Result<StringArray>>()?))
-        }
-        lists @ DataType::List(_) => {
-            let (_, offsets, items, nulls) = carry(column, &lists)?.as_list().clone().into_parts();
-            let item = Field::new_list_field(DataType::Utf8, true).into();
-            Ok(Arc::new(ListArray::try_new(item, offsets, in_zone(&items, print)?, nulls)?))
-        }
-        _ => carry(column, &DataType::Utf8),
-    }
+fn cast_strictly(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    Ok(cast_with_options(column, to, &CastOptions { safe: false, ..CastOptions::default() })?)
 }
 
-/// Each value as HTTP would give it, and then amended.
-fn texts(column: &ArrayRef, amend: fn(&mut String)) -> Result<ArrayRef> {
-    let (cells, mut texts, mut text) = (Cells::new(column)?, StringBuilder::new(), String::new());
-    for row in 0..column.len() {
-        if cells.is_null(row) {
-            texts.append_null();
-        } else {
-            text.clear();
-            cells.write(row, &mut text)?;
-            amend(&mut text);
-            texts.append_value(&text);
-        }
-    }
-    Ok(Arc::new(texts.finish()))
+/// As in Postgres, a difference of times is whole days and a remainder.
+fn in_days(micros: i64) -> IntervalMonthDayNano {
+    const DAY_MICROS: i64 = 86_400_000_000;
+    IntervalMonthDayNano::new(0, (micros / DAY_MICROS) as i32, micros % DAY_MICROS * 1000)
 }
 
-/// From `2026-07-01T12:00:00Z` to `2026-07-01 12:00:00+00`.
-fn from_iso_8601(time: &mut String) {
-    let at = time.find('T').expect("it has a time of day");
-    time.replace_range(at..=at, " ");
-    if time.ends_with('Z') {
-        time.replace_range(time.len() - 1.., "+00");
-    }
-    if time.starts_with('+') {
-        time.remove(0);
-    }
+/// `item`, or a list of that if `like` is a list.
+fn with_items(like: &DataType, item: DataType) -> DataType {
+    if like.is_nested() { DataType::new_list(item, true) } else { item }
 }
 
-fn is_minus_zero(floats: &ArrayRef, row: usize) -> bool {
-    let float = match floats.as_primitive_opt::<Float64Type>() {
-        Some(doubles) => doubles.value(row),
-        None => floats.as_primitive::<Float32Type>().value(row).into(),
-    };
-    float == 0.0 && float.is_sign_negative()
-}
-
-fn float_text(floats: &ArrayRef, row: usize, field: &FieldInfo) -> Result<Option<String>> {
-    let (kind, options, mut text) = (field.datatype(), field.format_options(), BytesMut::new());
-    let written = match floats.as_primitive_opt::<Float64Type>() {
-        _ if floats.is_null(row) => return Ok(None),
-        _ if is_minus_zero(floats, row) => return Ok(Some("-0".to_owned())),
-        Some(doubles) => doubles.value(row).to_sql_text(kind, &mut text, options),
-        None => {
-            floats.as_primitive::<Float32Type>().value(row).to_sql_text(kind, &mut text, options)
-        }
-    };
-    written.map_err(PgWireError::ApiError)?;
-    Ok(Some(String::from_utf8_lossy(&text).into_owned()))
+fn map_items(
+    lists: &ArrayRef,
+    map: impl FnOnce(&ArrayRef) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    let lists = cast_strictly(lists, &DataType::new_list(base_type(lists.data_type()), true))?;
+    let (_, offsets, items, nulls) = lists.as_list().clone().into_parts();
+    let items = map(&items)?;
+    let item = Field::new_list_field(items.data_type().clone(), true);
+    Ok(Arc::new(ListArray::try_new(item.into(), offsets, items, nulls)?))
 }
 
 fn is_encodable(column: &ArrayRef) -> bool {

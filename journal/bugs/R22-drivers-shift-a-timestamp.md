@@ -1,0 +1,17 @@
+# R22: drivers outside UTC store a `TIMESTAMP` shifted by hours
+
+**Status:** fixed. It was a known issue; an independent reading of the manual showed it again with asyncpg in Madrid, which stored 14:00 as 12:00.
+
+**Cause.** Both kinds of column have one Arrow type, so both were described as `timestamptz`, and drivers converted from their own zone.
+
+**Fix.** Planning already traces which values come from a `TIMESTAMP` column. It now does so for every Postgres session, and those are `timestamp` as parameters, as columns and in `pg_catalog`.
+A new view records which of its columns they are. An older one answers rightly, but is listed as `timestamptz` until it is replaced.
+
+That did not mend JDBC, which never asks: `setTimestamp` sends text with an offset and no type. So when such text arrives, the statement is asked once what that parameter stands for, and for a `timestamp` the offset is dropped, as in Postgres.
+
+**What stays different.** A value that is itself an instant (`now()`, a `TIMESTAMPTZ`, an aware time from psycopg, JDBC's `OffsetDateTime`) meets a `TIMESTAMP` column in UTC, where Postgres goes by the session's clock.
+Following Postgres there would make `ts > now() - INTERVAL '1 hour'` wrong for every table that is fed in UTC and read from another zone. R still needs `PGTZ` for a `TIMESTAMPTZ`, as it does with a Postgres whose zone is not its own.
+
+**Test.** `drivers.Values` runs psycopg, asyncpg and JDBC in several zones against Apiary and a real Postgres, and compares the described types, the answers and the stored rows. R was not run.
+
+**Cost.** Programs see another type; the changelog has the step. A statement that is given a time with an offset and no type is planned once more.
