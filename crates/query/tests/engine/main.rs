@@ -14,6 +14,7 @@ mod materialized_views;
 mod opening;
 mod ordinary;
 mod races;
+mod repairs;
 mod series_copies;
 mod series_order;
 mod spill_pool;

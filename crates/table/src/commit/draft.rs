@@ -48,6 +48,8 @@ pub(crate) struct Draft<'a> {
     inline: Vec<RecordBatch>,
     /// The paths of the files that this version has removed so far.
     removed: BTreeSet<String>,
+    /// Becomes [`Entry::kept`].
+    kept: Option<BTreeSet<String>>,
     /// The files that may have the keys of the offered commit requests. Without it, every key check fails.
     nearby: Option<Nearby>,
     /// The key checks of the requests that this version has applied so far.
@@ -117,6 +119,7 @@ impl<'a> Draft<'a> {
             changes: Vec::new(),
             inline: Vec::new(),
             removed: BTreeSet::new(),
+            kept: None,
             nearby: None,
             checked: Vec::new(),
             unique_key: None,
@@ -387,6 +390,7 @@ impl<'a> Draft<'a> {
             }
             Operation::Transact(transact) => {
                 self.changes.extend(transact.changes(self.state, self.floor, self.stamp.at_ms));
+                self.kept.clone_from(&transact.keep_only);
                 (transact.operation_name(), transact.rows)
             }
             Operation::Nothing => (OperationName::Housekeeping, 0),
@@ -489,7 +493,15 @@ impl<'a> Draft<'a> {
         }
         let (operation_name, commit_results) = (self.operation_name, self.commit_results);
         (
-            Entry { version, stamp, follows: state.stamp, operation_name, commit_results, changes },
+            Entry {
+                version,
+                stamp,
+                follows: state.stamp,
+                operation_name,
+                commit_results,
+                kept: self.kept,
+                changes,
+            },
             self.inline,
         )
     }

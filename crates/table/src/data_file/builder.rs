@@ -239,7 +239,7 @@ impl Encoded {
         self.action(bucket, TableName::new_file_path(origin, bucket.env().random_u64()))
     }
 
-    fn action(&self, bucket: &Bucket, path: String) -> Add {
+    pub(crate) fn action(&self, bucket: &Bucket, path: String) -> Add {
         Add {
             path,
             partition_values: BTreeMap::new(),

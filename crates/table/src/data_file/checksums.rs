@@ -19,7 +19,7 @@ use twox_hash::XxHash64;
 use super::PageFilters;
 use super::tail::pages_of;
 
-pub(super) const FILE_TAG: &str = "apiary.xxh64";
+pub(crate) const FILE_TAG: &str = "apiary.xxh64";
 /// `whole:tail:length,` in hexadecimal for a file and each of its summaries, if large.
 const TAILS_TAG: &str = "apiary.xxh64.tails";
 const FOOTER_KEY: &str = "apiary.xxh64";

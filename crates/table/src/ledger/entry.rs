@@ -1,5 +1,7 @@
 //! One version of the ledger.
 
+use std::collections::BTreeSet;
+
 use apiary_bucket::{Slot, checksum};
 use apiary_swarm::NodeId;
 use bytes::Bytes;
@@ -18,6 +20,8 @@ pub(crate) struct Entry {
     pub(crate) follows: Option<Stamp>,
     pub(crate) operation_name: OperationName,
     pub(crate) commit_results: Vec<CommitResult>,
+    /// The paths of the files that a `RESTORE` left in the table, so that a repair needs no version before it.
+    pub(crate) kept: Option<BTreeSet<String>>,
     pub(crate) changes: Vec<Change>,
 }
 
@@ -129,6 +133,8 @@ struct Note {
     follows: Option<Stamp>,
     #[serde(rename = "receipts")]
     commit_results: Vec<CommitResult>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kept: Option<BTreeSet<String>>,
 }
 
 /// All that a writer needs of a version, unless that defines the table, fences a write queue or reports damage.
@@ -162,6 +168,7 @@ impl Entry {
             follows: None,
             operation_name,
             commit_results: commit_results.collect(),
+            kept: None,
             changes,
         })
     }
@@ -195,6 +202,7 @@ impl Entry {
                 committer: self.stamp.committer,
                 follows: self.follows,
                 commit_results: self.commit_results.clone(),
+                kept: self.kept.clone(),
             },
         };
         let mut lines = serde_json::to_vec(&FirstLine { commit_info }).expect("it is plain data");
@@ -224,6 +232,7 @@ impl Entry {
             follows: apiary.follows,
             operation_name: operation,
             commit_results: apiary.commit_results,
+            kept: apiary.kept,
             changes: changes.collect::<Result<_>>()?,
         })
     }

@@ -75,6 +75,7 @@ impl Ledger {
             follows: None,
             operation_name: OperationName::Housekeeping,
             commit_results: Vec::new(),
+            kept: None,
             changes: vec![Change::Begin, Change::Define(state.definition.clone())],
         };
         self.claim(&Arc::new(entry)).await?;

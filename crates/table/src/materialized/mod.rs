@@ -16,6 +16,7 @@
 //! instant, and an attempt that stops before it has changed no answer. The two snapshots are read side by side, so
 //! the query first checks that the view's [has all those figures](Snapshot::check_figures_for).
 
+mod doubt;
 pub(crate) mod expiry;
 
 use std::collections::BTreeMap;

@@ -3,5 +3,6 @@
 pub mod backup;
 pub(crate) mod bulk;
 pub mod check;
+pub(crate) mod columns;
 pub(crate) mod needed;
 pub mod repair;

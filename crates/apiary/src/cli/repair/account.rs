@@ -93,6 +93,19 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
     if report.is_rebuilt_from_files {
         writeln!(out, "  The list of files is made from the bucket, so deleted rows may be back.")?;
     }
+    if report.has_inferred_columns {
+        writeln!(
+            out,
+            "  A lost version gave the table other columns. They are taken from its newest file."
+        )?;
+    }
+    if report.doubts_figures {
+        writeln!(
+            out,
+            "  IN DOUBT: the figures of expired rows. The materialized views that need them refuse to be read \
+             until what is lost is back, or until ALTER MATERIALIZED VIEW ... SET (missing_rows = 'ignore')."
+        )?;
+    }
     if report.has_lost_options {
         writeln!(
             out,
@@ -110,7 +123,11 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
             Overlap::None => writeln!(out, "  NOT IN THE TABLE, set aside: {}.", file(stray))?,
             Overlap::Some => writeln!(out, "  Set aside: {}, some also elsewhere.", file(stray))?,
             Overlap::All => writeln!(out, "  Set aside: {}, all also elsewhere.", file(stray))?,
-            Overlap::Unknown => writeln!(out, "  Set aside: {}, which is unreadable.", stray.key)?,
+            Overlap::Unknown => writeln!(
+                out,
+                "  Set aside: {}, which is unreadable or does not fit the table.",
+                stray.key
+            )?,
         }
     }
     for LostKeys { count: keys, versions: used_in, are_applied } in &report.lost_keys {
@@ -128,12 +145,15 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
     for version in &report.undone_writes {
         writeln!(
             out,
-            "  LOST: the UPDATE, upsert or transaction in version {version}, with its new rows. \
+            "  LOST: the UPDATE, upsert, transaction or RESTORE in version {version}, with its new rows. \
              Send it again under a new key or id."
         )?;
     }
     for version in &report.undone_deletes {
-        writeln!(out, "  UNDONE: the DELETE in version {version}. Run it again, with a new id.")?;
+        writeln!(
+            out,
+            "  UNDONE: the DELETE in version {version}, or whatever else removed rows there. Delete them again, with a new id."
+        )?;
     }
     Ok(())
 }

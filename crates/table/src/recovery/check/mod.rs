@@ -5,7 +5,9 @@
 //! what is missing counts as damage only if the table still needs it afterwards.
 
 mod catalog;
+pub(crate) mod effect;
 pub(crate) mod log;
+mod past_a_loss;
 pub(crate) mod replay;
 mod statements;
 

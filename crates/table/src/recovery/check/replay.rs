@@ -2,11 +2,7 @@
 //!
 //! Up to the first loss every version is applied under the ledger's own rules, and each checkpoint
 //! is compared with the result. A sound checkpoint after a loss makes the replay exact again.
-//!
-//! Without one, later versions are applied as if their requests were being decided anew. Appends
-//! always succeed. A rewrite succeeds only if all of its inputs are live, which is the ledger's own
-//! conflict rule. So if a lost version had compacted A and B into C, and a later one rewrites C into
-//! D, the table keeps A and B and never gets D. No row can be in it twice.
+//! Without one, later versions are [decided anew](super::past_a_loss).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -14,16 +10,19 @@ use std::sync::Arc;
 
 use apiary_bucket::Findings;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
+use super::effect::{Kind, Rewrite, RowChange};
 use super::floor_now;
 use super::log::{Log, Step};
+use super::past_a_loss::Gap;
+use crate::data_file::checksums::FILE_TAG;
 use crate::delta::actions::Add;
 use crate::delta::checkpoint::MISPLACED;
 use crate::idempotency::UsedKey;
-use crate::ledger::{Change, Entry, OperationName, State};
+use crate::ledger::{Change, Entry, State};
 use crate::name::leading_version;
-use crate::{DataFile, Definition, Error, Result, Version};
+use crate::recovery::columns::Columns;
+use crate::{DataFile, Error, Result, Version};
 
 const READ_AHEAD: u64 = 64;
 /// How often in a row the collector may overtake a replay.
@@ -40,6 +39,12 @@ pub(crate) struct Aids {
     pub(crate) gathers_keys: bool,
 }
 
+impl Aids {
+    pub(super) fn rules_out(&self, rewrite: &Rewrite) -> bool {
+        rewrite.outputs.iter().any(|add| self.unwanted.contains(add.path.as_str()))
+    }
+}
+
 /// What the versions say of one file.
 #[derive(Debug, Clone)]
 pub(crate) struct Named {
@@ -47,6 +52,8 @@ pub(crate) struct Named {
     pub(crate) removed_in: Option<Version>,
     /// The paths of the files that it was rewritten from.
     pub(crate) inputs: Arc<[String]>,
+    /// The path of the file with the same rows that a `RESTORE` or a change of columns copied.
+    pub(crate) original: Option<String>,
 }
 
 /// The outcome of a replay.
@@ -74,8 +81,24 @@ pub(crate) struct Replay {
     pub(crate) left_out: Vec<RowChange>,
     /// The changes that took rows out of the table while an earlier repair's loss was on record.
     pub(crate) removals: Vec<RowChange>,
-    /// The last version that created or dropped a table after a loss. Earlier losses were another table's.
-    pub(crate) table_since: Version,
+    /// By path, the outputs of the rewrites that were left out.
+    pub(super) never_added: BTreeMap<String, Add>,
+    /// The paths of live files that `state` lacks, because lost versions added them. A `RESTORE` named them.
+    pub(crate) vouched_for: BTreeSet<String>,
+    /// The paths of the files that were taken out because lost versions made the table anew.
+    pub(crate) let_go: BTreeSet<String>,
+    /// The last version after a loss that accounts for every file. Earlier losses cost no row.
+    pub(crate) whole_since: Version,
+    /// The last version after which a row that it removed may count in another form: with other values or
+    /// columns, or in the figures of a materialized view.
+    pub(crate) last_transformation: Version,
+    pub(crate) columns: Columns,
+    /// Present while the table's definition is not known for sure.
+    pub(crate) gap: Option<Gap>,
+    /// The paths of the files that were added between two losses of one gap, and so for any definition.
+    pub(crate) between_losses: BTreeSet<String>,
+    /// Whether lost versions have moved rows between a table and the figures of its materialized views.
+    pub(crate) doubts_figures: bool,
     /// What should be under the keys of the checkpoints that are damaged or missing.
     pub(crate) recomputed: BTreeMap<String, Bytes>,
     /// The idempotency keys that were met in versions and checkpoints, some more than once.
@@ -124,7 +147,15 @@ impl Replay {
             deleted_unseen: BTreeSet::new(),
             left_out: Vec::new(),
             removals: Vec::new(),
-            table_since: Version(0),
+            never_added: BTreeMap::new(),
+            vouched_for: BTreeSet::new(),
+            let_go: BTreeSet::new(),
+            whole_since: Version(0),
+            last_transformation: Version(0),
+            columns: Columns::default(),
+            gap: None,
+            between_losses: BTreeSet::new(),
+            doubts_figures: false,
             recomputed: BTreeMap::new(),
             keys: Vec::new(),
             is_exact: true,
@@ -151,6 +182,7 @@ impl Replay {
                     Step::Read(entry) => {
                         replay.compare_with_report(log, &entry);
                         replay.apply(&entry, aids);
+                        replay.meet_head_hint(log, first);
                     }
                     Step::Lost(versions, error) => replay.lose(log, versions, &error),
                 }
@@ -174,6 +206,11 @@ impl Replay {
     /// The last version whose original content is not known.
     pub(crate) fn last_loss(&self) -> Option<Version> {
         self.lost.last().map(|lost| *lost.end()).max(self.replaced.last().copied())
+    }
+
+    /// The same, unless a later version makes up for it.
+    pub(crate) fn last_costly_loss(&self) -> Option<Version> {
+        self.last_loss().filter(|&it| it >= self.whole_since)
     }
 
     async fn start_at_floor(&mut self, log: &Log) -> Result<()> {
@@ -208,12 +245,20 @@ impl Replay {
     fn adopt(&mut self, state: &State) {
         self.state = state.clone();
         (self.is_exact, self.lost) = (true, Vec::new());
+        self.forget_what_was_left_out();
+        self.replaced.clear();
+        self.named.retain(|_, named| named.removed_in.is_some());
+        self.columns.learn(&state.definition);
+        state.files.values().for_each(|file| self.name(file.clone(), Arc::default(), None));
+    }
+
+    pub(super) fn forget_what_was_left_out(&mut self) {
         self.undone_deletes.clear();
         self.undone_writes.clear();
         self.left_out.clear();
-        self.replaced.clear();
-        self.named.retain(|_, named| named.removed_in.is_some());
-        state.files.values().for_each(|file| self.name(file.clone(), Arc::default()));
+        self.vouched_for.clear();
+        self.let_go.clear();
+        (self.gap, self.doubts_figures) = (None, false);
     }
 
     fn gather_recent_keys(&mut self, aids: &Aids) {
@@ -221,8 +266,21 @@ impl Replay {
         self.keys.extend(recent.flat_map(|keys| keys.iter()));
     }
 
-    fn name(&mut self, file: Arc<DataFile>, inputs: Arc<[String]>) {
-        self.named.insert(file.path().into(), Named { file, removed_in: None, inputs });
+    pub(super) fn name(
+        &mut self,
+        file: Arc<DataFile>,
+        inputs: Arc<[String]>,
+        original: Option<String>,
+    ) {
+        self.note_columns_of(file.path());
+        self.named.insert(file.path().into(), Named { file, removed_in: None, inputs, original });
+    }
+
+    pub(super) fn note_columns_of(&mut self, path: &str) {
+        self.columns.note(path);
+        if let Some(gap) = &mut self.gap {
+            gap.added.insert(path.to_owned());
+        }
     }
 
     fn lose(&mut self, log: &Log, versions: RangeInclusive<Version>, error: &Error) {
@@ -240,12 +298,25 @@ impl Replay {
         }
         self.lost.push(follows.map_or(first, |earlier| *earlier.start())..=last);
         (self.state.next, self.is_exact, self.is_broken) = (last.next(), false, true);
-        // They may have created or altered the table, and the head hint repeats the definition.
-        if let Some(head_hint) = &log.head_hint
-            && head_hint.definition.is_some()
-            && (head_hint.next > first || self.state.definition.is_none())
+        self.open_gap(first);
+        self.meet_head_hint(log, first);
+    }
+
+    fn open_gap(&mut self, since: Version) {
+        let gap = self.gap.get_or_insert_with(|| Gap { since, added: BTreeSet::new() });
+        self.between_losses.extend(gap.added.iter().cloned());
+    }
+
+    /// The head hint repeats the definition, so it ends a gap once the versions from `first` on have reached it.
+    fn meet_head_hint(&mut self, log: &Log, first: Version) {
+        if let Some(hint) = log.head_hint.as_ref().filter(|it| it.definition.is_some())
+            && self.gap.is_some()
+            && (first.next()..=self.state.next).contains(&hint.next)
         {
-            self.define(head_hint.definition.clone());
+            self.define(hint.definition.clone(), false);
+            if hint.next < self.state.next {
+                self.open_gap(hint.next);
+            }
         }
     }
 
@@ -312,13 +383,12 @@ impl Replay {
             }
         }
         let rewrites = Rewrite::all_in(entry);
-        let is_unwanted = |add: &Add| aids.unwanted.contains(add.path.as_str());
-        let has_unwanted = rewrites.iter().any(|it| it.outputs.iter().copied().any(is_unwanted));
-        if self.is_exact && !has_unwanted {
+        if self.is_exact && !rewrites.iter().any(|it| aids.rules_out(it)) {
             match self.state.after(entry) {
                 Ok(state) => {
                     self.state = state;
-                    rewrites.iter().for_each(|rewrite| self.track(rewrite, entry));
+                    self.columns.learn(&self.state.definition);
+                    rewrites.iter().for_each(|rewrite| self.track(rewrite));
                     return;
                 }
                 Err(error) => {
@@ -332,180 +402,55 @@ impl Replay {
             }
         }
         (self.state.next, self.is_exact) = (entry.version.next(), false);
-        // A change of columns also leaves none of the earlier files. Only it defines the table after its removals.
-        let ends_removals =
-            |pair: &[Change]| matches!(pair, [Change::RemoveFile { .. }, Change::Define(_)]);
-        let changes_columns = entry.operation_name >= OperationName::Restore
-            && entry.changes.windows(2).any(ends_removals);
-        if entry.operation_name >= OperationName::Create || changes_columns {
-            self.table_since = entry.version;
-        }
-        for change in &entry.changes {
-            match change {
-                Change::AddFile(_) | Change::RemoveFile { .. } => {}
-                Change::Define(definition) => self.define(definition.clone()),
-                // Write queues and keys may have moved in the lost versions, so a refusal means nothing.
-                change => drop(self.state.apply(change.clone())),
-            }
-        }
-        for rewrite in &rewrites {
-            let is_live = |path: &&str| self.state.files.contains_key(path);
-            let is_admitted = rewrite.inputs.is_empty()
-                || rewrite.outputs.is_empty()
-                || rewrite.inputs.iter().all(is_live)
-                    && !rewrite.outputs.iter().copied().any(is_unwanted);
-            self.decide_anew(rewrite, is_admitted, entry);
-        }
+        self.apply_anew(entry, &rewrites, aids);
     }
 
-    fn decide_anew(&mut self, rewrite: &Rewrite, is_admitted: bool, entry: &Entry) {
-        let is_delete = matches!(
-            entry.operation_name,
-            OperationName::Delete | OperationName::Update | OperationName::Alter
-        ) && rewrite.changes_rows
-            && self.table_since != entry.version;
-        let mut left_out = RowChange::of(rewrite, entry);
-        let has_new_rows = rewrite.changes_rows && left_out.has_new_rows;
-        left_out.inputs.retain(|path| !is_admitted || !self.state.files.contains_key(path));
-        if rewrite.changes_rows && !left_out.inputs.is_empty() {
-            self.left_out.push(left_out);
-        }
-        if is_admitted {
-            for &path in &rewrite.inputs {
-                if self.state.files.remove(path).is_none()
-                    && entry.operation_name != OperationName::Drop
-                {
-                    // Its rows may still be in the table, in files that it was to replace.
-                    self.undone_deletes.extend(is_delete.then_some(entry.version));
-                    self.deleted_unseen.insert(path.to_owned());
-                }
+    /// Records what became of the files of `rewrite`, which has been applied.
+    pub(super) fn track(&mut self, rewrite: &Rewrite) {
+        let inputs: Arc<[String]> = rewrite.inputs.iter().map(|&path| path.to_owned()).collect();
+        let removes_rows = rewrite.changes_rows && !inputs.is_empty();
+        let has_views = self.state.definition.as_ref().is_some_and(|it| it.expiries().is_some());
+        let (inputs, originals, transforms) = match rewrite.kind {
+            Kind::Append | Kind::Deletion => (inputs, Vec::new(), false),
+            Kind::Expiry => (inputs, Vec::new(), has_views),
+            Kind::Update => (inputs, Vec::new(), true),
+            Kind::Replacement => (Arc::default(), Vec::new(), self.state.definition.is_some()),
+            Kind::Restore => (Arc::default(), self.with_the_bytes_of(&rewrite.outputs), true),
+            // The copies are listed in the order of their originals.
+            Kind::ColumnChange => {
+                (Arc::default(), inputs.iter().cloned().map(Some).collect(), true)
             }
-            for &add in &rewrite.outputs {
-                self.state.apply(Change::AddFile(add.clone())).ok();
-            }
-            return self.track(rewrite, entry);
+        };
+        if removes_rows && transforms {
+            self.last_transformation = rewrite.version;
         }
-        match has_new_rows {
-            true => self.undone_writes.extend([entry.version]),
-            false => self.undone_deletes.extend(is_delete.then_some(entry.version)),
-        }
-    }
-
-    /// A table that is made anew has none of its predecessor's files.
-    fn define(&mut self, definition: Option<Arc<Definition>>) {
-        let id = |definition: &Option<Arc<Definition>>| definition.as_ref().map(|it| it.id);
-        if self.state.definition.is_some() && id(&self.state.definition) != id(&definition) {
-            self.state.files.clear();
-            self.state.given_up = None;
-        }
-        self.state.definition = definition;
-    }
-
-    fn track(&mut self, rewrite: &Rewrite, entry: &Entry) {
-        if self.state.given_up.is_some()
-            && rewrite.changes_rows
-            && !rewrite.inputs.is_empty()
-            && (OperationName::Expire..=OperationName::Update).contains(&entry.operation_name)
-        {
-            self.removals.push(RowChange::of(rewrite, entry));
+        if removes_rows && !inputs.is_empty() && self.state.given_up.is_some() {
+            self.removals.push(RowChange::of(rewrite));
         }
         for &path in &rewrite.inputs {
             if let Some(named) = self.named.get_mut(path) {
-                named.removed_in = Some(entry.version);
+                named.removed_in = Some(rewrite.version);
             }
         }
-        let inputs: Arc<[String]> = rewrite.inputs.iter().map(|&path| path.to_owned()).collect();
-        for add in &rewrite.outputs {
+        let originals = originals.into_iter().chain(std::iter::repeat(None));
+        for (add, original) in rewrite.outputs.iter().zip(originals) {
             if let Some(file) = self.state.files.get(add.path.as_str()) {
-                self.name(file.clone(), inputs.clone());
+                self.name(file.clone(), inputs.clone(), original);
             }
         }
+    }
+
+    /// For each of `copies`, the path of a file that has its checksum, size and statistics. None is given twice.
+    fn with_the_bytes_of(&self, copies: &[&Add]) -> Vec<Option<String>> {
+        let identity = |add: &Add| (add.tags.get(FILE_TAG).cloned(), add.size, add.stats.clone());
+        let mut paths = BTreeMap::from_iter(copies.iter().map(|add| (identity(add), Vec::new())));
+        for add in self.named.values().rev().map(|named| named.file.add()) {
+            paths.entry(identity(&add)).and_modify(|paths| paths.push(add.path));
+        }
+        copies.iter().map(|add| paths.get_mut(&identity(add))?.pop()).collect()
     }
 }
 
 fn missing(log: &Log, version: Version) -> Error {
     Error::damaged(log.ledger.table.version_key(version), "it is missing")
-}
-
-/// A [`Rewrite`] that is no compaction, apart from its version.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct RowChange {
-    pub(crate) version: Version,
-    pub(crate) is_delete: bool,
-    /// Whether its outputs may have rows that its inputs lack, as those of an update or an upsert do.
-    #[serde(default)]
-    pub(crate) has_new_rows: bool,
-    pub(crate) inputs: Vec<String>,
-    pub(crate) outputs: Vec<Add>,
-}
-
-impl RowChange {
-    pub(crate) fn all_in(entry: &Entry) -> Vec<RowChange> {
-        let rewrites = Rewrite::all_in(entry).into_iter().filter(|it| it.changes_rows);
-        rewrites.map(|it| RowChange::of(&it, entry)).collect()
-    }
-
-    fn of(rewrite: &Rewrite, entry: &Entry) -> RowChange {
-        RowChange {
-            version: entry.version,
-            is_delete: !matches!(entry.operation_name, OperationName::Expire | OperationName::Drop),
-            has_new_rows: entry.operation_name >= OperationName::Update
-                && !rewrite.outputs.is_empty(),
-            inputs: rewrite.inputs.iter().map(|&path| path.to_owned()).collect(),
-            outputs: rewrite.outputs.iter().map(|&add| add.clone()).collect(),
-        }
-    }
-}
-
-/// The changes to files that one request made. An append has no inputs.
-#[derive(Default)]
-struct Rewrite<'a> {
-    inputs: Vec<&'a str>,
-    outputs: Vec<&'a Add>,
-    /// False for a compaction.
-    changes_rows: bool,
-}
-
-impl<'a> Rewrite<'a> {
-    /// A version lists each request's removals and then its additions, with nothing between two
-    /// requests. They are told apart by that order, by `dataChange`, and by who wrote the files.
-    fn all_in(entry: &'a Entry) -> Vec<Rewrite<'a>> {
-        let writer = |add: &'a Add| add.path.split('-').nth(1);
-        let mut all = Vec::new();
-        let mut open: Option<Rewrite> = None;
-        for change in &entry.changes {
-            let (changes_rows, continues) = match (change, &open) {
-                (Change::RemoveFile { data_change, .. }, open) => {
-                    (*data_change, open.as_ref().is_some_and(|it| it.outputs.is_empty()))
-                }
-                (Change::AddFile(add), Some(open)) => {
-                    let is_same_writer = open.outputs.iter().all(|&it| writer(it) == writer(add));
-                    let can_add = !add.data_change || entry.operation_name >= OperationName::Delete;
-                    // Above a DELETE, the version is one transaction's.
-                    let has_room = entry.operation_name > OperationName::Delete
-                        || open.outputs.len() < open.most_outputs();
-                    (add.data_change, is_same_writer && can_add && has_room)
-                }
-                (Change::AddFile(add), None) => (add.data_change, false),
-                _ => {
-                    all.extend(open.take());
-                    continue;
-                }
-            };
-            all.extend(open.take_if(|open| !continues || open.changes_rows != changes_rows));
-            let open = open.get_or_insert_with(|| Rewrite { changes_rows, ..Rewrite::default() });
-            match change {
-                Change::RemoveFile { path, .. } => open.inputs.push(path),
-                Change::AddFile(add) => open.outputs.push(add),
-                _ => unreachable!("other changes were passed over"),
-            }
-        }
-        all.extend(open);
-        all
-    }
-
-    /// A DELETE writes at most one file for each that it removes.
-    fn most_outputs(&self) -> usize {
-        if self.changes_rows { self.inputs.len() } else { usize::MAX }
-    }
 }

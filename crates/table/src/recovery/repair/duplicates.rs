@@ -29,7 +29,10 @@ impl Plan {
         let searcher = Searcher { ledger, common: Arc::default(), definition, key };
 
         let origin = Origin { node: NodeId::random(bucket.env()), base_version: version };
-        let files = Vec::from_iter(self.state.files.values().cloned());
+        let mut files = Vec::from_iter(self.state.files.values().cloned());
+        files.sort_by_cached_key(|it| {
+            self.converted.get(&it.key).map_or(&it.key, |it| &it.1).clone()
+        });
         for (path, is_kept) in superseded(&searcher, &files).await? {
             let file = self.state.files.remove(path.as_str()).expect("it is one of the state's");
             let kept_rows = is_kept.iter().filter(|&&it| it).count() as u64;

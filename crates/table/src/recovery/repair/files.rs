@@ -8,13 +8,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::refit::Recipe;
 use super::{Options, Source, unflip};
 use crate::data_file::checksums;
 use crate::recovery::bulk::{map_within_memory, unless_damaged};
 use crate::recovery::check::Check;
 use crate::recovery::needed::{Needed, Role};
 use crate::series_copy::SeriesCopy;
-use crate::{Contents, Definition, Error, Result};
+use crate::{Contents, DataFile, Definition, Error, Result};
 
 /// The condition of one object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,6 +45,8 @@ pub(super) struct Inspector {
     verdicts: Mutex<BTreeMap<String, Verdict>>,
     /// The keys of objects that count as sound whatever has become of them.
     excused: Mutex<BTreeSet<String>>,
+    /// By key, the converted files that plans name.
+    recipes: Mutex<BTreeMap<String, Arc<Recipe>>>,
 }
 
 impl Inspector {
@@ -55,12 +58,26 @@ impl Inspector {
             options,
             verdicts: Mutex::new(sound.collect()),
             excused: Mutex::default(),
+            recipes: Mutex::default(),
         }
     }
 
     /// Has these objects count as sound, in place of any that did so far.
     pub(super) fn excuse(&self, keys: BTreeSet<String>) {
         *self.excused.lock() = keys;
+    }
+
+    pub(super) fn learn_recipe(&self, file: &DataFile, recipe: Recipe) {
+        self.recipes.lock().insert(file.key.clone(), Arc::new(recipe));
+    }
+
+    pub(super) async fn contents(&self, file: &Arc<DataFile>) -> Result<Option<Contents>> {
+        let bytes = self.bytes(&Needed::rows(file)).await?;
+        bytes.map(|bytes| Contents::check(file.clone(), bytes)).transpose()
+    }
+
+    pub(super) async fn is_lost(&self, file: &Arc<DataFile>) -> Result<bool> {
+        Ok(self.verdict(&Needed::rows(file)).await? == Verdict::Lost)
     }
 
     pub(super) async fn verdicts(
@@ -120,6 +137,10 @@ impl Inspector {
 
     /// The bytes of a file or a run of keys if it is sound, or else its original bytes if they can be had.
     pub(super) async fn bytes(&self, object: &Needed) -> Result<Option<Bytes>> {
+        let recipe = self.recipes.lock().get(&object.key).cloned();
+        if let Some(recipe) = recipe {
+            return Box::pin(recipe.bytes(self)).await;
+        }
         match object.read(&self.bucket, &object.key).await? {
             Ok(bytes) => Ok(Some(bytes)),
             Err(_) => Ok(self.original(object, None).await?.map(|(bytes, _)| bytes)),

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Listed, checksum};
 use serde::{Deserialize, Serialize};
@@ -16,9 +17,10 @@ use crate::delta::actions::Add;
 use crate::ledger::{Entry, Ledger, State};
 use crate::name::leading_version;
 use crate::recovery::bulk::map_within_memory;
+use crate::recovery::check::effect::RowChange;
 use crate::recovery::check::log::Log;
-use crate::recovery::check::replay::RowChange;
-use crate::{Contents, DataFile, Error, Result, TableName, Version};
+use crate::recovery::columns::Columns;
+use crate::{Contents, DataFile, Definition, Error, Result, TableName, Version};
 
 /// Names a record. Each is written once, before the state that names it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,15 @@ pub(crate) struct Loss {
     pub(super) has_adopted: bool,
     /// If the list of files was lost too, the last version that may have added a file that nothing names.
     pub(super) unnamed_up_to: Option<Version>,
+    /// What its files were written for. Earlier releases did not record that.
+    #[serde(default)]
+    pub(super) columns: Columns,
+    /// A hash of the path of each file that left the table because a lost version had removed it.
+    #[serde(default)]
+    pub(super) let_go: BTreeSet<u64>,
+    /// The table before this loss put figures in doubt, as long as nothing else has.
+    #[serde(default)]
+    pub(super) undoubted: Option<Arc<Definition>>,
 }
 
 /// What has come back of one [`Loss`].
@@ -73,7 +84,7 @@ impl Returned {
     }
 }
 
-pub(super) fn path_hash(path: &str) -> u64 {
+pub(crate) fn path_hash(path: &str) -> u64 {
     XxHash64::oneshot(0, path.as_bytes())
 }
 
@@ -201,7 +212,7 @@ impl Loss {
 
     /// The file `add`, from its own key or from where the repair set it aside. `None` if neither is sound.
     pub(super) async fn contents(&self, ledger: &Ledger, add: &Add) -> Result<Option<Contents>> {
-        let file = std::sync::Arc::new(DataFile::new(&ledger.table, add.clone())?);
+        let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);
         for key in [file.key.clone(), ledger.table.evidence_key(self.repaired_in, &file.key)] {
             let object = ledger.bucket.reading_twice().get(&key).await?;
             if let Some(Ok(contents)) = object.map(|it| Contents::check(file.clone(), it.bytes)) {

@@ -44,6 +44,7 @@ impl Keys {
         returned: &[UsedKey],
     ) -> Result<Keys> {
         let state = &replay.state;
+        let is_applied = |version: Version| keeps_lost_rows || version < replay.whole_since;
         let mut lost_runs = Vec::new();
         for (index, run) in state.key_runs.iter().enumerate() {
             if inspector.verdict(&Needed::keys(state, run)).await? == Verdict::Lost {
@@ -83,7 +84,7 @@ impl Keys {
         let sealed_before = sealed_before.unwrap_or_default();
         for versions in &replay.lost {
             let (first, last) = (*versions.start(), *versions.end());
-            if !keeps_lost_rows {
+            if !is_applied(last) {
                 let count = (last < sealed_before).then(|| within(versions).len() as u64);
                 let lost = LostKeys { count, versions: versions.into(), are_applied: false };
                 keys.lost.extend((count != Some(0)).then_some(lost));
@@ -94,14 +95,16 @@ impl Keys {
         }
         for &version in &replay.replaced {
             let versions = Versions { first: version, last: version };
-            keys.lost.push(LostKeys { count: None, versions, are_applied: keeps_lost_rows });
+            keys.lost.push(LostKeys { count: None, versions, are_applied: is_applied(version) });
         }
         if !are_runs_whole || replay.last_loss().is_some() || !returned.is_empty() {
             let is_lost = |used: &UsedKey| {
                 replay.lost.iter().any(|it| it.contains(&used.version))
                     || replay.replaced.contains(&used.version) && !replay.keys.contains(used)
             };
-            known.retain(|used| used.version < state.next && (keeps_lost_rows || !is_lost(used)));
+            known.retain(|used| {
+                used.version < state.next && (is_applied(used.version) || !is_lost(used))
+            });
             known.extend(returned);
             keys.rebuilt = Some(latest_uses(known));
         }

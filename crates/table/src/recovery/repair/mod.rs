@@ -22,6 +22,8 @@ pub(crate) mod given_up;
 mod keys;
 mod old_rows;
 mod plan;
+mod redo;
+mod refit;
 mod report;
 mod row_groups;
 mod steps;
@@ -102,6 +104,7 @@ impl Repair {
         }
         plan.put_back(&inspector).await?;
         plan.write_keys(version).await?;
+        plan.write_conversions(&inspector).await?;
         plan.write_remains(version).await?;
         plan.drop_superseded_rows(version).await?;
         plan.take_back.write(&plan.log.ledger, &mut plan.state, version).await?;

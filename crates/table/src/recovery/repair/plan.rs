@@ -18,7 +18,7 @@ use crate::ledger::{Entry, Ledger, State};
 use crate::name::leading_version;
 use crate::recovery::bulk::{map_within_memory, unless_damaged};
 use crate::recovery::check::log::Log;
-use crate::recovery::check::replay::{Aids, Replay};
+use crate::recovery::check::replay::{Aids, Named, Replay};
 use crate::recovery::check::{Check, floor_now, state_now};
 use crate::recovery::needed::{Needed, Role};
 use crate::{DataFile, Definition, Result, TableName, Version};
@@ -38,6 +38,8 @@ pub(super) struct Plan {
     pub(super) rebuilt_keys: Option<Vec<UsedKey>>,
     /// The damaged files that have sound row groups. They are not in `state`.
     pub(super) partly_lost: Vec<Arc<DataFile>>,
+    /// By key, the files that are yet to be converted, each with the key of its original.
+    pub(super) converted: BTreeMap<String, (Arc<DataFile>, String)>,
     /// What this repair gives up.
     pub(super) loss: Loss,
     pub(super) take_back: TakeBack,
@@ -73,6 +75,7 @@ impl Plan {
             replaceable,
             rebuilt_keys,
             partly_lost,
+            converted: BTreeMap::new(),
             loss,
             take_back,
         }
@@ -107,11 +110,14 @@ impl Plan {
             || plan.findings.damage.keys().any(|key| key.starts_with(&table.write_queues_prefix()));
         plan.plan_small_objects(&replay);
         plan.plan_files(inspector, &mut replay).await?;
-        if !replay.lost.is_empty() {
-            strays::restore_columns(inspector, &mut replay).await?;
-        }
-        let keeps_lost_rows = inspector.options.adopts_files || replay.has_lost_its_base(&plan.log);
-        if replay.last_loss().is_some() || !plan.report.lost_files.is_empty() {
+        plan.plan_vouched_files(&mut replay).await?;
+        replay.doubts_figures |= replay.may_have_expired(replay.state.files.keys());
+        plan.infer_columns(inspector, &mut replay).await?;
+        plan.plan_conversions(inspector, &mut replay).await?;
+        let keeps_lost_rows = inspector.options.adopts_files
+            || replay.has_lost_its_base(&plan.log)
+            || plan.report.has_inferred_columns;
+        if replay.last_costly_loss().is_some() || !plan.report.lost_files.is_empty() {
             // A table that was restored from another bucket's backup has its files and its definition.
             let has_its_files = |backup: &Arc<State>| {
                 let keys = BTreeSet::from_iter(backup.files.values().map(|file| &file.key));
@@ -145,14 +151,51 @@ impl Plan {
         plan.report.rows += plan.report.taken_back.iter().map(|it| it.rows).sum::<u64>();
         plan.report.rows += plan.take_back.remaining_rows;
         plan.state = replay.state;
+        plan.plan_figures(replay.doubts_figures)?;
         Ok(plan)
+    }
+
+    /// Stops the materialized views that may now miscount, or lets them go on if their loss has been made good.
+    fn plan_figures(&mut self, is_in_doubt: bool) -> Result<()> {
+        let Some(table) = self.state.definition.clone() else { return Ok(()) };
+        let Report { lost_files, undone_deletes, undone_writes, .. } = &self.report;
+        let has_all_rows =
+            lost_files.is_empty() && undone_deletes.is_empty() && undone_writes.is_empty();
+        let redefined = if is_in_doubt || table.materialized().is_some() && !has_all_rows {
+            self.take_back.losses.iter_mut().for_each(|loss| loss.undoubted = None);
+            let doubted = table.with_figures_in_doubt()?;
+            self.report.doubts_figures = doubted.is_some();
+            let is_for_this_loss = doubted.is_some() && !self.take_back.has_returns;
+            self.loss.undoubted = is_for_this_loss.then(|| table.clone());
+            doubted
+        } else if let Some(before) = &self.take_back.undoubted {
+            table.with_figures_as(before)?
+        } else {
+            None
+        };
+        self.state.definition = Some(redefined.map_or(table, Arc::new));
+        Ok(())
+    }
+
+    /// Puts into the table the files that lost versions added, and that a `RESTORE` has kept.
+    async fn plan_vouched_files(&mut self, replay: &mut Replay) -> Result<()> {
+        for path in &replay.vouched_for {
+            match strays::describe(&self.log, &replay.columns, path).await? {
+                Some(file) => drop(replay.state.files.insert(file)),
+                None => {
+                    let key = replay.state.table.file_key(path);
+                    self.report.lost_files.push(LostFile { key, rows: 0, times: None });
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Completes the description of what is given up, which has the lost files so far.
     fn plan_loss(&mut self, replay: &Replay, unwanted: &BTreeSet<Arc<str>>) {
         // What versions up to the floor added may have been compacted long ago.
         let floor = if self.log.floor > Version(0) { self.log.floor.next() } else { Version(0) };
-        let first = floor.max(replay.table_since);
+        let first = floor.max(replay.whole_since);
         let versions = replay.lost.iter().map(|lost| first.max(*lost.start())..=*lost.end());
         let listed = self.log.files.iter().filter_map(|line| TableName::file_path_of(&line.key));
         let named = replay.named.keys().map(|path| path_hash(path));
@@ -164,7 +207,11 @@ impl Plan {
             left_out: replay.left_out.clone(),
             seen: listed.map(|path| path_hash(&path)).chain(named).collect(),
             has_adopted: !self.report.adopted.is_empty(),
-            unnamed_up_to: replay.last_loss().filter(|_| replay.has_lost_its_base(&self.log)),
+            columns: replay.columns.for_the_record(),
+            let_go: replay.let_go.iter().map(|path| path_hash(path)).collect(),
+            unnamed_up_to: replay
+                .last_costly_loss()
+                .filter(|_| replay.has_lost_its_base(&self.log)),
             ..std::mem::take(&mut self.loss)
         };
     }
@@ -206,7 +253,14 @@ impl Plan {
         let replaced = replay.named.values().filter(|it| it.removed_in.is_some());
         let replaced =
             replaced.filter(|it| is_found(&it.file.key)).map(|it| Needed::rows(&it.file));
-        let objects: Vec<_> = Needed::by(&replay.state).into_iter().chain(replaced).collect();
+        // Replaced files come first, since one may then go back into the table for its copy.
+        let mut objects: Vec<_> = replaced.chain(Needed::by(&replay.state)).collect();
+        objects.retain(|it| match &it.role {
+            Role::Summary(file, _) | Role::Copy(file, _) => {
+                !replay.columns.is_outdated(file.path())
+            }
+            Role::Keys(_) | Role::Rows(_) => true,
+        });
         let verdicts = inspector.verdicts(&objects, definition.as_deref()).await?;
         for (object, verdict) in objects.into_iter().zip(verdicts) {
             match (verdict, &object.role) {
@@ -216,8 +270,15 @@ impl Plan {
                 }
                 (Verdict::Lost, Role::Rows(file)) => {
                     self.report.begins_anew = true;
-                    if replay.state.files.remove(file.path()).is_some() {
-                        let remains = self.remains(file, &definition).await?;
+                    if replay.state.files.remove(file.path()).is_none() {
+                        continue;
+                    }
+                    if let Some(original) = sound_original(inspector, replay, file.path()).await? {
+                        replay.state.files.insert(original);
+                    } else {
+                        let its_own =
+                            definition.clone().filter(|_| !replay.columns.is_outdated(file.path()));
+                        let remains = self.remains(file, &its_own).await?;
                         self.partly_lost.extend(remains.is_some().then(|| file.clone()));
                         self.loss.files.extend(remains.is_none().then(|| file.add()));
                         let whole = || LostFile::of(file, definition.as_deref());
@@ -263,15 +324,17 @@ impl Plan {
                 replay.state.definition = strays::infer_definition(inspector, &newest).await?;
                 self.report.has_lost_options = replay.state.definition.is_some();
             }
+            replay.define(replay.state.definition.clone(), false);
+            replay.doubts_figures = true;
         }
         for stray in strays::judge(inspector, replay, &lines).await? {
             let is_wanted = adopts
                 && stray.overlap == Overlap::None
                 // The sound rows of a damaged file have not been compared with it.
-                && self.partly_lost.is_empty()
-                && strays::may_have_been_added(&stray.description.key, replay);
-            match stray.file.filter(|_| is_wanted) {
+                && self.partly_lost.is_empty();
+            match stray.file.filter(|it| is_wanted && strays::may_have_been_appended(it, replay)) {
                 Some(file) => {
+                    replay.doubts_figures |= replay.may_have_expired([file.path()].into_iter());
                     replay.state.files.insert(file);
                     self.report.adopted.push(stray.description);
                 }
@@ -324,10 +387,29 @@ async fn excuse_what_is_collected(inspector: &Inspector, log: &Log, state: &Stat
     Ok(())
 }
 
+/// A file that can stand in for the one at `path`, which is a copy of it, or of a copy of it.
+async fn sound_original(
+    inspector: &Inspector,
+    replay: &Replay,
+    path: &str,
+) -> Result<Option<Arc<DataFile>>> {
+    let original = |copy: &&Named| {
+        replay.named.get(copy.original.as_deref()?).filter(|it| it.file.rows == copy.file.rows)
+    };
+    for Named { file, .. } in std::iter::successors(replay.named.get(path), original).skip(1) {
+        if !replay.state.files.contains_key(file.path())
+            && inspector.verdict(&Needed::rows(file)).await? == Verdict::Sound
+        {
+            return Ok(Some(file.clone()));
+        }
+    }
+    Ok(None)
+}
+
 /// A lost file that a rewrite made is not needed, if what it was made from is still there. Adds
 /// such files to `aids`, and says whether there were any.
 async fn avoid_lost_files(inspector: &Inspector, replay: &Replay, aids: &mut Aids) -> Result<bool> {
-    let is_lost = async |file| Ok(inspector.verdict(&Needed::rows(file)).await? == Verdict::Lost);
+    let is_lost = async |file| inspector.is_lost(file).await;
     let live = replay.state.files.values();
     let verdicts = map_within_memory(live, |file| file.size_bytes, &is_lost).await?;
     let before = aids.unwanted.len();

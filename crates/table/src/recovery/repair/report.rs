@@ -37,6 +37,10 @@ pub struct Report {
     pub is_rebuilt_from_files: bool,
     /// Whether the table's definition was lost too. Its columns are those of its newest file.
     pub has_lost_options: bool,
+    /// Whether a lost version gave the table other columns, of which only its newest file tells.
+    pub has_inferred_columns: bool,
+    /// Whether this materialized view, or those of this table, may miscount expired rows, and so refuse to be read.
+    pub doubts_figures: bool,
     /// The files whose rows are gone. Of one that could be saved in part, only the lost rows count.
     pub lost_files: Vec<LostFile>,
     /// The files that no readable version names, and that were put into the table.
@@ -176,6 +180,8 @@ impl Report {
             lost_versions: Vec::new(),
             is_rebuilt_from_files: false,
             has_lost_options: false,
+            has_inferred_columns: false,
+            doubts_figures: false,
             lost_files: Vec::new(),
             adopted: Vec::new(),
             set_aside: Vec::new(),
@@ -198,6 +204,8 @@ impl Report {
         !(self.lost_versions.is_empty()
             && self.lost_files.is_empty()
             && self.lost_keys.is_empty()
+            && self.set_aside.iter().all(|it| it.overlap != Overlap::Unknown)
+            && !self.doubts_figures
             && self.undone_writes.is_empty()
             && self.undone_deletes.is_empty())
     }

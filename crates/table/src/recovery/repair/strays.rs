@@ -15,29 +15,26 @@ use std::sync::Arc;
 
 use apiary_bucket::Listed;
 use arrow::array::RecordBatch;
-use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use super::files::Inspector;
 use super::{LostFile, Overlap};
+use crate::data_file::checksums::FILE_TAG;
 use crate::data_file::{checksums, row_hashes};
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::name::leading_version;
 use crate::recovery::check::log::Log;
-use crate::recovery::check::replay::Replay;
-use crate::recovery::needed::Needed;
+use crate::recovery::check::replay::{Named, Replay};
+use crate::recovery::columns::{Columns, begin_alike, visible_schema};
 use crate::{
-    Alteration, Contents, DEFAULT_TIME_COLUMN, DataFile, Definition, Error, NANOS_COLUMN, Result,
-    TableName, Version,
+    Contents, DEFAULT_TIME_COLUMN, DataFile, Definition, Error, Result, TableName, Version,
 };
 
 /// Up to this many rows of strays are all looked for. Of more, a sample of each file is.
 const MOST_SOUGHT_ROWS: usize = 8 << 20;
 const LEAST_SAMPLE_ROWS: usize = 64;
-/// How many live files are looked at for columns that the table has lost.
-const NEWEST_FILES: usize = 8;
 
 /// A stray, and what was found out about it.
 #[derive(Debug)]
@@ -50,11 +47,12 @@ pub(super) struct Stray {
 
 /// The strays of the table, in the order in which they are to be judged.
 pub(super) fn candidates<'a>(log: &'a Log, replay: &Replay) -> Vec<&'a Listed> {
-    let (table, last_lost) = (&log.ledger.table, replay.last_loss());
+    let (table, last_lost) = (&log.ledger.table, replay.last_costly_loss());
     let is_stray = |line: &&Listed| {
         let Some(path) = TableName::file_path_of(&line.key) else { return false };
         line.key == table.file_key(&path)
             && !replay.named.contains_key(path.as_str())
+            && !replay.vouched_for.contains(&path)
             && !replay.deleted_unseen.contains(&path)
             // No lost version can have added a file from before the watermark.
             && (replay.has_lost_its_base(log)
@@ -66,10 +64,30 @@ pub(super) fn candidates<'a>(log: &'a Log, replay: &Replay) -> Vec<&'a Listed> {
     strays
 }
 
-/// Whether one of the lost versions could have added the file at `key`.
-pub(super) fn may_have_been_added(key: &str, replay: &Replay) -> bool {
-    let base_version = leading_version(key).unwrap_or(Version(u64::MAX));
-    replay.last_loss().is_some_and(|last| base_version <= last)
+/// Whether one of the lost versions could have added `stray` for the sake of new rows.
+pub(super) fn may_have_been_appended(stray: &DataFile, replay: &Replay) -> bool {
+    let base_version = leading_version(&stray.key).unwrap_or(Version(u64::MAX));
+    // A `RESTORE` makes such a copy, and takes out what has become of the rows since.
+    let has_its_bytes = |named: &Named| {
+        named.removed_in.is_some_and(|it| it <= replay.last_transformation)
+            && named.file.size_bytes == stray.size_bytes
+            && named.file.tags().get(FILE_TAG) == stray.tags().get(FILE_TAG)
+    };
+    let schema = replay.state.definition.as_ref().map(|table| &table.schema);
+    let is_its_original = |file: &Arc<DataFile>| {
+        file.rows == stray.rows && schema.is_some_and(|it| lacks_only_last_columns(stray, file, it))
+    };
+    replay.last_costly_loss().is_some_and(|last| base_version <= last)
+        && !replay.named.values().any(has_its_bytes)
+        && !replay.state.files.values().any(is_its_original)
+}
+
+/// Whether the statistics of `copy` are what dropping its last columns would leave of those of `original`.
+fn lacks_only_last_columns(copy: &DataFile, original: &DataFile, schema: &SchemaRef) -> bool {
+    let is_alike = |&it: &usize| copy.column_stats(schema, it) == original.column_stats(schema, it);
+    let mut rest = (0..schema.fields().len()).skip_while(is_alike).peekable();
+    rest.peek().is_some_and(|&first| first > 0)
+        && rest.all(|column| copy.column_stats(schema, column).null_count == Some(copy.rows))
 }
 
 /// A table with the columns of the first of `strays` that is sound.
@@ -79,7 +97,7 @@ pub(super) async fn infer_definition(
 ) -> Result<Option<Arc<Definition>>> {
     for line in strays {
         let Some(object) = inspector.bucket.get(&line.key).await? else { continue };
-        if let Some(schema) = visible_schema(object.bytes)
+        if let Some(schema) = verified_schema(object.bytes)
             && let Ok(table) = Definition::new(&schema, &BTreeMap::new(), inspector.bucket.env())
         {
             return Ok(Some(Arc::new(table)));
@@ -88,37 +106,10 @@ pub(super) async fn infer_definition(
     Ok(None)
 }
 
-/// Gives the table the columns that its newest files have and it lacks, which lost versions must have added.
-/// Otherwise a column of that name could be added again with another type, and those files be unreadable.
-pub(super) async fn restore_columns(inspector: &Inspector, replay: &mut Replay) -> Result<()> {
-    let first_lost = replay.lost.first().map(|lost| *lost.start());
-    let is_later = |file: &&Arc<DataFile>| leading_version(&file.key) > first_lost;
-    for file in Vec::from_iter(replay.state.files.values())
-        .into_iter()
-        .rev()
-        .take(NEWEST_FILES)
-        .filter(is_later)
-    {
-        let Some(table) = &mut replay.state.definition else { break };
-        let bytes = inspector.bytes(&Needed::rows(file)).await?;
-        let Some(stored) = bytes.and_then(visible_schema) else { continue };
-        let is_new = |field: &&FieldRef| table.schema.index_of(field.name()).is_err();
-        let new = Vec::from_iter(stored.fields().iter().filter(is_new));
-        let alteration =
-            new.iter().try_fold(Alteration::default(), |it, field| it.add_column(field));
-        if !new.is_empty()
-            && let Ok(wider) = alteration.and_then(|it| table.altered(&it))
-        {
-            *table = Arc::new(wider);
-        }
-    }
-    Ok(())
-}
-
-/// The file at `path`, as a version would add it. `None` if it is gone, or cannot be read as a file of `table`.
+/// The file at `path`, as a version would add it. `None` if it is gone, or fits none of `columns`.
 pub(super) async fn describe(
     log: &Log,
-    table: &Definition,
+    columns: &Columns,
     path: &str,
 ) -> Result<Option<Arc<DataFile>>> {
     let key = log.ledger.table.file_key(path);
@@ -126,7 +117,8 @@ pub(super) async fn describe(
     let Some((line, object)) = line.zip(log.ledger.bucket.get(&key).await?) else {
         return Ok(None);
     };
-    Ok(read_stray(&log.ledger.table, line, table, object.bytes).map(|(file, _)| file))
+    let read = |it: &Arc<Definition>| read_stray(&log.ledger.table, line, it, object.bytes.clone());
+    Ok(columns.candidates(path).find_map(read).map(|(file, _)| file))
 }
 
 /// Looks for the rows of each of `strays` in the files of `replay`.
@@ -232,8 +224,8 @@ impl Search {
         file: &Arc<DataFile>,
         schema: &SchemaRef,
     ) -> Result<()> {
-        let Some(bytes) = inspector.bytes(&Needed::rows(file)).await? else { return Ok(()) };
-        for batch in Contents::check(file.clone(), bytes)?.batches(schema.clone())? {
+        let Some(contents) = inspector.contents(file).await? else { return Ok(()) };
+        for batch in contents.batches(schema.clone())? {
             let mut hashes = Hashes::default();
             hashes.push(&batch?, &self.key)?;
             self.rows.find(hashes.rows);
@@ -279,14 +271,8 @@ impl Sought {
     }
 }
 
-/// The columns of a file that its table shows.
-fn visible_schema(bytes: Bytes) -> Option<SchemaRef> {
-    if !checksums::matches_its_footer(&bytes) {
-        return None;
-    }
-    let stored = ParquetRecordBatchReaderBuilder::try_new(bytes).ok()?.schema().clone();
-    let visible = stored.fields().iter().filter(|field| field.name() != NANOS_COLUMN);
-    Some(Arc::new(Schema::new(Vec::from_iter(visible.cloned()))))
+fn verified_schema(bytes: Bytes) -> Option<SchemaRef> {
+    checksums::matches_its_footer(&bytes).then(|| visible_schema(bytes))?
 }
 
 /// The file as a version would add it, and the hashes of its rows.
@@ -298,9 +284,8 @@ fn read_stray(
 ) -> Option<(Arc<DataFile>, Hashes)> {
     let schema = &definition.schema;
     // Columns are only ever added at the end.
-    let stored = visible_schema(bytes.clone())?;
-    let mut pairs = stored.fields().iter().zip(schema.fields());
-    if stored.fields().len() > schema.fields().len() || pairs.any(|(a, b)| a.name() != b.name()) {
+    let stored = verified_schema(bytes.clone())?;
+    if stored.fields().len() > schema.fields().len() || !begin_alike(&stored, schema) {
         return None;
     }
     let mut stats = Collector::new(schema.clone());

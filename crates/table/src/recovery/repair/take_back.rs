@@ -1,11 +1,11 @@
 //! Taking back the rows that an earlier repair [gave up](super::given_up), once their objects have returned.
 //!
-//! The returned versions are applied in order, as far as they changed rows. What they added, and the files that
+//! The returned versions are [applied](super::redo) in order, as far as they changed rows. What they added, and the files that
 //! have returned, become new files of the table. Clients were told to send lost rows again, so each row is first
 //! looked for among those written since, and is left out if it is there, or was until the table's history
 //! shows it to have been updated or deleted.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use apiary_swarm::NodeId;
@@ -17,23 +17,21 @@ use twox_hash::XxHash64;
 use super::files::Inspector;
 use super::given_up::{self, Loss, Returned, path_hash};
 use super::old_rows::OldRows;
-use super::{LostFile, Overlap, Report, SetAside, strays};
+use super::{LostFile, Overlap, Report, SetAside, redo, strays};
 use crate::data_file::{FileBuilder, row_hashes};
 use crate::delta::actions::Add;
 use crate::idempotency::UsedKey;
-use crate::ledger::{Change, Entry, Ledger, OperationName, State};
+use crate::ledger::{Change, Ledger, State};
 use crate::name::{Origin, leading_version};
 use crate::recovery::bulk::unless_damaged;
+use crate::recovery::check::effect::Kind;
 use crate::recovery::check::log::Log;
-use crate::recovery::check::replay::{Replay, RowChange};
-use crate::recovery::needed::Needed;
+use crate::recovery::check::replay::Replay;
 use crate::upsert::key::RowKey;
 use crate::{Contents, DataFile, Definition, Error, NANOS_COLUMN, Result, Version};
 
 /// The hashes of this many rows are in memory at a time, unless one file has more.
 const MOST_SOUGHT_ROWS: u64 = 4 << 20;
-/// Updates are applied [row by row](super::old_rows) only if the files that they replaced have no more rows than this.
-const MOST_OLD_ROWS: u64 = 32 << 20;
 
 /// What a repair takes back.
 #[derive(Debug, Default)]
@@ -44,6 +42,10 @@ pub(super) struct TakeBack {
     pub(super) keys: Vec<UsedKey>,
     /// The rows of the table that move to new files, because other rows of their files are replaced.
     pub(super) remaining_rows: u64,
+    /// Whether anything has come back.
+    pub(super) has_returns: bool,
+    /// The table before a loss that has now been made good put figures in doubt.
+    pub(super) undoubted: Option<Arc<Definition>>,
     pieces: Vec<Piece>,
     /// By path, which rows count of the files, returned or live, that have [old rows](OldRows).
     is_kept: BTreeMap<String, Vec<bool>>,
@@ -52,8 +54,8 @@ pub(super) struct TakeBack {
 /// Some rows of a file that is back, or of a live one whose other rows are replaced.
 #[derive(Debug)]
 struct Piece {
-    /// The index of the loss whose repair may have set the file aside.
-    loss: usize,
+    /// The index of the loss that the file is of, unless it is live.
+    loss: Option<usize>,
     add: Add,
     is_wanted: BooleanArray,
 }
@@ -74,15 +76,29 @@ impl TakeBack {
             if returned.keys(&log.ledger.table).next().is_some()
                 && replay.state.definition.is_some()
             {
-                report.begins_anew = true;
-                let (files, inputs) =
-                    plan.apply(log, &mut loss, &returned, &mut replay.state, report).await?;
-                let files = fitting(&log.ledger, &loss, files, &replay.state, report).await?;
-                plan.strike_out_old_rows(&log.ledger, &loss, &inputs, &files, &replay.state)
-                    .await?;
+                (report.begins_anew, plan.has_returns) = (true, true);
+                loss.columns.allow_for(replay.columns.all());
+                let redo::Redone { files, moved_inputs, keys, doubts_figures } =
+                    redo::apply(log, &mut loss, &returned, &mut replay.state, report).await?;
+                plan.keys.extend(keys);
+                let lacks_an_expiry = loss.left_out.iter().any(|it| it.kind == Some(Kind::Expiry));
+                replay.doubts_figures |=
+                    doubts_figures || lacks_an_expiry && loss.undoubted.is_none();
+                plan.strike_out_old_rows(
+                    inspector,
+                    log,
+                    &loss,
+                    &moved_inputs,
+                    &files,
+                    &replay.state,
+                )
+                .await?;
                 let files =
                     [files, adopt(inspector, &mut loss, &returned, replay, report).await?].concat();
                 plan.choose_rows(inspector, log, (index, &loss), files, replay, report).await?;
+                if loss.is_made_good() && loss.left_out.is_empty() {
+                    plan.undoubted = plan.undoubted.or(loss.undoubted.take());
+                }
             }
             plan.losses.push(loss);
         }
@@ -91,7 +107,7 @@ impl TakeBack {
             let is_wanted = BooleanArray::from(is_kept);
             plan.remaining_rows += is_wanted.true_count() as u64;
             if is_wanted.true_count() > 0 {
-                plan.pieces.push(Piece { loss: 0, add: file.add(), is_wanted });
+                plan.pieces.push(Piece { loss: None, add: file.add(), is_wanted });
             }
         }
         Ok(plan)
@@ -100,20 +116,26 @@ impl TakeBack {
     /// Finds each row of `inputs` among the returned `files`, or else in the table, and has it left out.
     async fn strike_out_old_rows(
         &mut self,
-        ledger: &Ledger,
+        inspector: &Inspector,
+        Log { ledger, .. }: &Log,
         loss: &Loss,
         inputs: &[Arc<DataFile>],
         files: &[Add],
         state: &State,
     ) -> Result<()> {
-        let table = state.definition.as_deref().expect("a table that has losses exists");
+        let table = state.definition.as_ref().expect("a table that has losses exists");
         let mut old_rows = OldRows::default();
         for input in inputs {
-            old_rows.add(contents_again(loss, ledger, &input.add()).await?, table)?;
+            old_rows.add(contents_again(loss, ledger, &input.add(), table).await?, table)?;
         }
         for add in &Vec::from_iter(files.iter().cloned().chain(state.files.adds())) {
             if old_rows.may_be_in(&DataFile::new(&ledger.table, add.clone())?, table) {
-                let contents = contents_again(loss, ledger, add).await?;
+                let contents = match state.files.get(&add.path) {
+                    Some(live) => {
+                        inspector.contents(live).await?.ok_or_else(|| gone(ledger, add))?
+                    }
+                    None => contents_again(loss, ledger, add, table).await?,
+                };
                 let all = || vec![true; contents.file.rows as usize];
                 let mut is_kept = self.is_kept.remove(&add.path).unwrap_or_else(all);
                 old_rows.strike_out(contents, table, &mut is_kept)?;
@@ -121,116 +143,6 @@ impl TakeBack {
             }
         }
         Ok(())
-    }
-
-    /// Applies what the `returned` versions did to rows. Returns the files that the table is to gain, and
-    /// those that updates replaced and whose rows have since moved to other files.
-    async fn apply(
-        &mut self,
-        log: &Log,
-        loss: &mut Loss,
-        returned: &Returned,
-        state: &mut State,
-        report: &mut Report,
-    ) -> Result<(Vec<Add>, Vec<Arc<DataFile>>)> {
-        let (ledger, table) =
-            (&log.ledger, state.definition.clone().expect("a table that has losses exists"));
-        // Whatever came before a table was created or dropped is of another table.
-        let is_new_table = |entry: &Entry| entry.operation_name >= OperationName::Create;
-        let entries =
-            &returned.versions[returned.versions.iter().rposition(is_new_table).unwrap_or(0)..];
-        let mut changes = Vec::from_iter(entries.iter().flat_map(RowChange::all_in));
-        changes.extend(loss.left_out.clone());
-        changes.sort_by_key(|change| change.version);
-
-        // A file that is still missing is awaited, and a later change can remove it from either list.
-        let (mut files, mut incomplete, mut newly_awaited) =
-            (returned.files.clone(), BTreeSet::new(), Vec::new());
-        loss.files.retain(|add| !files.contains(add));
-        loss.outputs.clear();
-        let mut moved_inputs: Vec<Arc<DataFile>> = Vec::new();
-        for change in changes {
-            let is_here = |path: &String| {
-                state.files.contains_key(path)
-                    || files.iter().chain(&loss.files).any(|it| it.path == *path)
-            };
-            let mut missing = Vec::new();
-            for add in &change.outputs {
-                if loss.contents(ledger, add).await?.is_none() {
-                    missing.push(add.clone());
-                }
-            }
-            // A rewrite whose outputs are missing would lose the rows that it meant to keep.
-            let moved = Vec::from_iter(change.inputs.iter().filter(|path| !is_here(path)));
-            let mut is_whole = missing.is_empty() || change.inputs.is_empty();
-            if is_whole && !moved.is_empty() {
-                // An input that is not here has been rewritten, unless its rows have yet to come back.
-                let has_its_rows =
-                    incomplete.is_empty() && !loss.lacks_any_before(change.version, returned);
-                let mut found = Vec::new();
-                for path in moved.iter().filter(|_| change.has_new_rows && has_its_rows) {
-                    found.extend(strays::describe(log, &table, path).await?);
-                }
-                let rows: u64 = moved_inputs.iter().chain(&found).map(|file| file.rows).sum();
-                is_whole = found.len() == moved.len() && rows <= MOST_OLD_ROWS;
-                moved_inputs.extend(found.into_iter().filter(|_| is_whole));
-            }
-            if is_whole || change.outputs.is_empty() {
-                change.inputs.iter().for_each(|path| drop(state.files.remove(path)));
-                files.retain(|add| !change.inputs.contains(&add.path));
-                loss.files.retain(|add| !change.inputs.contains(&add.path));
-                files.extend(change.outputs.iter().filter(|add| !missing.contains(add)).cloned());
-                loss.files.extend(missing.iter().cloned());
-                newly_awaited.extend(missing.drain(..).map(|add| (change.version, add)));
-            }
-            if is_whole {
-                loss.left_out.retain(|it| *it != change);
-            } else {
-                incomplete.insert(change.version);
-                match change.has_new_rows {
-                    true => report.undone_writes.push(change.version),
-                    false => {
-                        report.undone_deletes.extend(change.is_delete.then_some(change.version))
-                    }
-                }
-                // The next repair that takes anything back tries it again.
-                loss.outputs.extend(missing);
-                if !loss.left_out.contains(&change) {
-                    loss.left_out.push(change);
-                }
-            }
-        }
-        // The keys of a version must stay forgotten while any of its effects is.
-        for (version, add) in newly_awaited.into_iter().filter(|(_, add)| loss.files.contains(add))
-        {
-            let file = DataFile::new(&ledger.table, add)?;
-            report.lost_files.push(LostFile::of(&file, state.definition.as_deref()));
-            incomplete.insert(version);
-        }
-
-        for entry in entries {
-            for change in &entry.changes {
-                match change {
-                    Change::UseKeys(_, keys) if !incomplete.contains(&entry.version) => {
-                        self.keys.extend(keys.iter())
-                    }
-                    Change::Define(Some(table)) if has_more_columns(table, state) => {
-                        state.definition = Some(table.clone())
-                    }
-                    _ => {}
-                }
-            }
-        }
-        for entry in &returned.versions {
-            loss.taken_back.insert(entry.version);
-            report.returned_versions.push(entry.version);
-            loss.seen.extend(entry.changes.iter().filter_map(|change| match change {
-                Change::AddFile(add) => Some(path_hash(&add.path)),
-                _ => None,
-            }));
-        }
-        loss.seen.extend(files.iter().map(|add| path_hash(&add.path)));
-        Ok((files, moved_inputs))
     }
 
     /// Decides which rows of `files` the table does not have yet. A row of the table stands for one equal row, or for all
@@ -245,12 +157,12 @@ impl TakeBack {
         report: &mut Report,
     ) -> Result<()> {
         let state = &replay.state;
-        let table = state.definition.as_deref().expect("a table that has losses exists");
+        let table = state.definition.as_ref().expect("a table that has losses exists");
         let mut files = files.into_iter().peekable();
         while files.peek().is_some() {
             let (mut group, mut rows) = (Vec::new(), 0);
             while let Some(add) = files.next_if(|_| rows < MOST_SOUGHT_ROWS) {
-                let contents = contents_again(loss, &log.ledger, &add).await?;
+                let contents = contents_again(loss, &log.ledger, &add, table).await?;
                 rows += contents.file.rows;
                 group.push((
                     LostFile::of(&contents.file, Some(table)),
@@ -269,7 +181,7 @@ impl TakeBack {
                     && group.iter().any(|(other, ..)| own.may_overlap(other))
             };
             for file in state.files.values().filter(may_have_copies) {
-                let Some(contents) = contents_of(inspector, file).await? else { continue };
+                let Some(contents) = inspector.contents(file).await? else { continue };
                 let hashes = row_ids(contents, table)?;
                 let hashes = hashes.into_iter().zip(self.kept_rows(&file.add()));
                 for (hash, _) in hashes.filter(|&(_, is_kept)| is_kept) {
@@ -281,7 +193,7 @@ impl TakeBack {
                 let inputs = change.inputs.iter().filter_map(named).filter(may_have_copies);
                 let outputs = change.outputs.iter().filter_map(|add| named(&add.path));
                 let (inputs, outputs) = (Vec::from_iter(inputs), Vec::from_iter(outputs));
-                count_removed(inspector, table, (&inputs, &outputs), &mut copies).await?;
+                count_removed(inspector, log, replay, (&inputs, &outputs), &mut copies).await?;
             }
 
             for (whole, hashes, add) in group {
@@ -301,7 +213,7 @@ impl TakeBack {
                 report.rows_sent_again += whole.rows - copied_rows - rows;
                 if rows > 0 {
                     report.taken_back.push(LostFile { rows, ..whole });
-                    self.pieces.push(Piece { loss: index, add, is_wanted });
+                    self.pieces.push(Piece { loss: Some(index), add, is_wanted });
                 }
             }
         }
@@ -323,7 +235,13 @@ impl TakeBack {
         let origin = Origin { node: NodeId::random(ledger.bucket.env()), base_version: version };
         let Some(table) = state.definition.clone() else { return Ok(()) };
         for Piece { loss, add, is_wanted } in &self.pieces {
-            let contents = contents_again(&self.losses[*loss], ledger, add).await?;
+            let contents = match loss {
+                Some(loss) => contents_again(&self.losses[*loss], ledger, add, &table).await?,
+                None => {
+                    let live = Arc::new(DataFile::new(&ledger.table, add.clone())?);
+                    Contents::fetch(&ledger.bucket, live).await?.ok_or_else(|| gone(ledger, add))?
+                }
+            };
             let (age, mut copy) = (contents.file.age_tags(), FileBuilder::for_table(&table)?);
             let mut done = 0;
             for batch in contents.batches(table.stored_schema().clone())? {
@@ -345,13 +263,18 @@ impl TakeBack {
 /// Adds to `copies` the rows that a change took out of the table: those of its `inputs` that its `outputs` lack.
 async fn count_removed(
     inspector: &Inspector,
-    table: &Definition,
+    log: &Log,
+    Replay { state, columns, .. }: &Replay,
     (inputs, outputs): (&[&Arc<DataFile>], &[&Arc<DataFile>]),
     copies: &mut HashMap<RowId, u64>,
 ) -> Result<()> {
-    // A file from before a change of columns may no longer be readable as rows of the table.
+    let table = state.definition.as_ref().expect("a table that has losses exists");
     let ids_of = async |file| {
-        Result::Ok(contents_of(inspector, file).await?.and_then(|it| row_ids(it, table).ok()))
+        let contents = inspector.contents(file).await?;
+        contents
+            .and_then(|it| columns.fit(it, table, &log.ledger))
+            .map(|it| row_ids(it, table))
+            .transpose()
     };
     let mut removed = HashMap::<RowId, u64>::new();
     for &input in inputs {
@@ -372,38 +295,6 @@ async fn count_removed(
         *copies.entry(id).or_default() += count;
     }
     Ok(())
-}
-
-async fn contents_of(inspector: &Inspector, file: &Arc<DataFile>) -> Result<Option<Contents>> {
-    let bytes = inspector.bytes(&Needed::rows(file)).await?;
-    bytes.map(|bytes| Contents::check(file.clone(), bytes)).transpose()
-}
-
-/// Those of `files` that can be read with the table's columns. The others are set aside: since they were given
-/// up, the table has gained a column with the name of one of theirs and another type, or has had its columns changed.
-async fn fitting(
-    ledger: &Ledger,
-    loss: &Loss,
-    files: Vec<Add>,
-    state: &State,
-    report: &mut Report,
-) -> Result<Vec<Add>> {
-    let table = state.definition.as_deref().expect("a table that has losses exists");
-    let mut fitting = Vec::new();
-    for add in files {
-        let contents = contents_again(loss, ledger, &add).await?;
-        let file = LostFile::of(&contents.file, None);
-        let names = contents.footer().map(|it| it.file_metadata().schema_descr_ptr());
-        let names = names.iter().flat_map(|it| it.columns()).map(|column| column.name());
-        let mut names = names.filter(|&name| name != crate::NANOS_COLUMN).enumerate();
-        let has_its_names = table.first_id() == table.id
-            || names.all(|(place, name)| table.schema.index_of(name).ok() == Some(place));
-        match contents.batches(table.stored_schema().clone())?.next() {
-            None | Some(Ok(_)) if has_its_names => fitting.push(add),
-            _ => report.set_aside.push(SetAside { file, overlap: Overlap::Unknown }),
-        }
-    }
-    Ok(fitting)
 }
 
 /// Those of the `returned` files that nothing names whose rows are nowhere else. The others are set aside.
@@ -429,18 +320,19 @@ async fn adopt(
     Ok(files)
 }
 
-/// Whether `table` is the table of `state`, with columns that only lost versions had added.
-fn has_more_columns(table: &Definition, state: &State) -> bool {
-    state.definition.as_ref().is_some_and(|now| {
-        let (old, new) = (now.schema.fields(), table.schema.fields());
-        now.id == table.id && new.len() > old.len() && new.starts_with(old)
-    })
+/// A file of `loss` that has been found to be back, with the columns of `table`.
+async fn contents_again(
+    loss: &Loss,
+    ledger: &Ledger,
+    add: &Add,
+    table: &Arc<Definition>,
+) -> Result<Contents> {
+    let contents = loss.contents(ledger, add).await?;
+    contents.and_then(|it| loss.columns.fit(it, table, ledger)).ok_or_else(|| gone(ledger, add))
 }
 
-async fn contents_again(loss: &Loss, ledger: &Ledger, add: &Add) -> Result<Contents> {
-    let gone =
-        || Error::damaged(ledger.table.file_key(&add.path), "it has gone again during the repair");
-    loss.contents(ledger, add).await?.ok_or_else(gone)
+fn gone(ledger: &Ledger, add: &Add) -> Error {
+    Error::damaged(ledger.table.file_key(&add.path), "it has gone again during the repair")
 }
 
 /// What a row is known by.

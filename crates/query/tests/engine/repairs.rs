@@ -1,0 +1,361 @@
+//! A table goes through every kind of change. Then each of its objects is lost in turn, and later comes back.
+//! After either repair each row must be there once, with a value that it has had, or the report must name a loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use apiary_bucket::sim::SimStore;
+use apiary_table::TableName;
+use apiary_table::check::{self, Depth};
+use apiary_table::repair::{Options, Repair, Report};
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+
+use self::Step::*;
+use crate::{Node, store};
+
+/// A trial mostly waits for the store.
+const TRIALS_AT_ONCE: usize = 16;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Step {
+    Insert,
+    Compact,
+    Delete,
+    Truncate,
+    Update,
+    Expire,
+    AddColumn,
+    DropColumn,
+    Rename,
+    RenameKey,
+    Widen,
+    Replace,
+    /// To what the table was so many steps ago.
+    Restore(usize),
+    DropAndRestore,
+}
+
+/// By the row's id, its value.
+type Rows = BTreeMap<u32, String>;
+
+struct History {
+    steps: Vec<Step>,
+    objects: BTreeMap<String, Bytes>,
+    rows: Rows,
+    past_rows: BTreeSet<(u32, String)>,
+    /// The ids that the materialized view has the figures of, if there is one.
+    expired: Option<BTreeSet<u32>>,
+    /// The last version that accounts for every file of the table.
+    whole_since: u64,
+}
+
+fn name(table: &str) -> TableName {
+    TableName::parse(table).unwrap()
+}
+
+async fn run(node: &Node, sql: &str) -> Vec<String> {
+    node.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"))
+}
+
+/// The first is the id, and the second the value.
+async fn columns(node: &Node) -> Vec<String> {
+    let table = node.tables.snapshot(&name("r")).await.unwrap();
+    table.definition().schema.fields().iter().map(|it| it.name().clone()).collect()
+}
+
+async fn rows(node: &Node, context: &str) -> Rows {
+    if node.tables.snapshot(&name("r")).await.is_err() {
+        return Rows::new();
+    }
+    let mut rows = Rows::new();
+    for line in run(node, "SELECT * FROM r").await {
+        let cells = Vec::from_iter(line.split(' '));
+        let twin = rows.insert(cells[0].parse().unwrap(), cells[1].trim_end_matches(".0").into());
+        assert_eq!(twin, None, "the row {line} is there twice {context}");
+    }
+    rows
+}
+
+async fn expire_all(node: &Node) {
+    node.compact_all_of(&name("r")).await;
+    // The store's dates are whole seconds, and it takes two versions to show that they have passed.
+    node.bucket.env().sleep(Duration::from_millis(2_100)).await;
+    for _ in 0..2 {
+        run(node, "ALTER TABLE r SET (retention = '1ms')").await;
+    }
+    let aged = node.tables.snapshot(&name("r")).await.unwrap();
+    node.tables.expire_with(&aged, Some(&node.engine)).await.unwrap();
+}
+
+impl History {
+    async fn of(steps: &[Step], has_key: bool) -> History {
+        let node = &Node::start(&store());
+        let key = if has_key { "PRIMARY KEY" } else { "" };
+        run(node, &format!("CREATE TABLE r (id BIGINT {key}, v INT, note VARCHAR)")).await;
+        let mut expired = steps.contains(&Expire).then(BTreeSet::new);
+        if expired.is_some() {
+            run(node, "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM r").await;
+        }
+        let version = async || node.tables.snapshot(&name("r")).await.unwrap().version().0;
+        let (mut past, mut past_rows, mut whole_since) = (Vec::new(), BTreeSet::new(), 0);
+        for (at, &step) in steps.iter().enumerate() {
+            past.push((version().await, expired.clone()));
+            let (before, names) = (rows(node, "").await, columns(node).await);
+            let (id, value, last) = (&names[0], &names[1], &names[names.len() - 1]);
+            let some_id = before.keys().nth(at * 7 % before.len().max(1)).unwrap_or(&0);
+            let sql = match step {
+                Insert => {
+                    let is_wide = run(node, "DESCRIBE r").await[1].contains("DOUBLE");
+                    let (fraction, notes) =
+                        (if is_wide { 0.75 } else { 0.0 }, ", 'x'".repeat(names.len() - 2));
+                    format!(
+                        "INSERT INTO r SELECT value + {at}0, value + {fraction} {notes} FROM range(3)"
+                    )
+                }
+                Compact | Expire if before.is_empty() => continue,
+                Compact => {
+                    node.compact_all_of(&name("r")).await;
+                    continue;
+                }
+                Expire => {
+                    expire_all(node).await;
+                    expired.as_mut().unwrap().extend(before.keys());
+                    continue;
+                }
+                Delete => format!("DELETE FROM r WHERE {id} = {some_id}"),
+                Truncate => "DELETE FROM r".into(),
+                Update => format!("UPDATE r SET {value} = {at}00 WHERE {id} = {some_id}"),
+                AddColumn => format!("ALTER TABLE r ADD COLUMN note{at} VARCHAR"),
+                DropColumn if names.len() == 2 => continue,
+                DropColumn => format!("ALTER TABLE r DROP COLUMN {last}"),
+                Rename => format!("ALTER TABLE r RENAME {value} TO v{at}"),
+                RenameKey => format!("ALTER TABLE r RENAME {id} TO id{at}"),
+                Widen => format!("ALTER TABLE r ALTER {value} TYPE DOUBLE"),
+                Replace => "CREATE OR REPLACE TABLE r AS SELECT * FROM r".into(),
+                Restore(back) => {
+                    let (version, expired_then) = past[at.saturating_sub(back)].clone();
+                    expired = expired_then;
+                    format!("RESTORE TABLE r TO VERSION {version}")
+                }
+                DropAndRestore => {
+                    run(node, "DROP TABLE r").await;
+                    format!("RESTORE TABLE r TO VERSION {}", past[at].0)
+                }
+            };
+            run(node, &sql).await;
+            past_rows.extend(rows(node, "").await);
+            if matches!(step, Replace | Restore(_) | DropAndRestore)
+                || matches!(step, Rename | RenameKey | DropColumn) && !before.is_empty()
+            {
+                whole_since = version().await;
+            }
+        }
+        let rows = rows(node, "").await;
+        node.tables.member().leave().await;
+        History {
+            steps: steps.into(),
+            objects: node.store.contents(""),
+            rows,
+            past_rows,
+            expired,
+            whole_since,
+        }
+    }
+
+    /// Nothing need show the loss of a ledger's last version, so that is left out.
+    fn losable(&self) -> Vec<&String> {
+        let under = |prefix: String| {
+            Vec::from_iter(self.objects.keys().filter(|it| it.starts_with(&prefix)))
+        };
+        let of_table = |table| {
+            let mut versions = under(format!("tables/{table}/_delta_log/0"));
+            versions.pop();
+            [versions, under(format!("tables/{table}/data/"))].concat()
+        };
+        ["r", "total"].map(of_table).concat()
+    }
+
+    /// Loses each object in the ways that `choose` gives.
+    async fn lose_each(&self, mut choose: impl FnMut() -> Vec<Way>) {
+        let ways = |key| choose().into_iter().map(move |way| (key, way));
+        let lose = async |(key, way): (&String, _)| drop(self.lose(key, way).await);
+        stream::iter(self.losable().into_iter().flat_map(ways))
+            .for_each_concurrent(TRIALS_AT_ONCE, lose)
+            .await;
+    }
+
+    /// Returns the rows after each of the two repairs.
+    async fn lose(&self, key: &str, way: Way) -> [Rows; 2] {
+        let store = store();
+        let (bucket, _) = store.connect();
+        for (other, bytes) in &self.objects {
+            if other != key && (way.has_hints || !other.starts_with("hints/")) {
+                bucket.put(other, bytes.clone()).await.unwrap();
+            }
+        }
+        let context = format!("after {:?} and the loss of {key}, {way:?}", self.steps);
+        let first = self.repair(&store, way.adopts_files, &context).await;
+        let log = "tables/r/_delta_log/";
+        if key.starts_with(log) && *key < *format!("{log}{:020}", self.whole_since) {
+            assert_eq!(first, self.rows, "a later version has every file {context}");
+        }
+
+        let node = Node::start(&store);
+        if !first.is_empty() && way.changes_meanwhile {
+            let value = &columns(&node).await[1];
+            run(&node, &format!("ALTER TABLE r RENAME {value} TO later, ALTER later TYPE DOUBLE"))
+                .await;
+        }
+        node.tables.member().leave().await;
+        bucket.put(key, self.objects[key].clone()).await.unwrap();
+        let second = self.repair(&store, false, &format!("{context}, and its return")).await;
+        let has_every_id = self.rows.keys().all(|id| second.contains_key(id));
+        assert!(
+            way.changes_meanwhile || has_every_id,
+            "all is back, yet the rows are {second:?} {context}"
+        );
+        [first, second]
+    }
+
+    async fn repair(&self, store: &SimStore, adopts_files: bool, context: &str) -> Rows {
+        let ((bucket, _), mut reports) = (store.connect(), Vec::<Report>::new());
+        for table in ["r", "total"].map(name) {
+            let options = Options { adopts_files, ..Options::default() };
+            let repair = async { Repair::plan(&bucket, &table, options).await?.apply().await };
+            reports.push(repair.await.unwrap_or_else(|error| panic!("{error} {context}")));
+            let damage = check::table(&bucket, &table, Depth::Contents).await.unwrap().damage;
+            assert!(damage.is_empty(), "{damage:?} {context}");
+        }
+        let (node, context) = (Node::start(store), format!("{context}: {reports:#?}"));
+        let rows = rows(&node, &context).await;
+        assert_eq!(rows.len() as u64, reports[0].rows, "{context}");
+        assert!(
+            rows.clone().into_iter().all(|it| self.past_rows.contains(&it)),
+            "{rows:?} {context}"
+        );
+        assert!(
+            rows == self.rows || reports[0].has_losses(),
+            "{rows:?}, not {:?} {context}",
+            self.rows
+        );
+        if let Some(expired) = &self.expired {
+            match node.ask("SELECT * FROM total").await {
+                Ok(count) => {
+                    let ids = BTreeSet::from_iter(expired.iter().chain(rows.keys()));
+                    assert_eq!(count, [ids.len().to_string()], "the view miscounts {context}");
+                }
+                Err(error) => assert!(reports.iter().any(Report::has_losses), "{error} {context}"),
+            }
+        }
+        rows
+    }
+
+    /// The key of the last version with this operation.
+    fn version_of(&self, operation: &str) -> &str {
+        let is_it = |(key, bytes): &(&String, &Bytes)| {
+            key.starts_with("tables/r/_delta_log/")
+                && String::from_utf8_lossy(bytes).contains(&format!(r#""operation":"{operation}""#))
+        };
+        self.objects.iter().rfind(is_it).unwrap().0
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Way {
+    has_hints: bool,
+    adopts_files: bool,
+    /// Whether a column is renamed and widened between the two repairs.
+    changes_meanwhile: bool,
+}
+
+impl Way {
+    fn numbered(bits: u64) -> Way {
+        Way {
+            has_hints: bits & 1 == 0,
+            adopts_files: bits & 2 > 0,
+            changes_meanwhile: bits & 4 > 0,
+        }
+    }
+
+    fn all() -> Vec<Way> {
+        (0..8).map(Way::numbered).collect()
+    }
+}
+
+#[tokio::test]
+async fn a_change_of_columns_or_a_restore_makes_up_for_any_version_before_it() {
+    for last in [Rename, Replace, Restore(2), Restore(3)] {
+        let history =
+            History::of(&[Insert, Insert, Compact, Truncate, Insert, last, Insert], false).await;
+        history.lose_each(|| vec![Way::numbered(0)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lost_change_of_columns_costs_no_row() {
+    for (change, has_key) in
+        [(Rename, false), (Widen, false), (RenameKey, true), (DropColumn, false)]
+    {
+        for last in [Insert, AddColumn] {
+            let history = History::of(&[Insert, change], has_key).await;
+            let lost = history.version_of("ALTER TABLE");
+            let history = History::of(&[Insert, change, Insert, last], has_key).await;
+            let outcomes =
+                join_all(Way::all().into_iter().map(|way| history.lose(lost, way))).await;
+            for (way, rows) in Way::all().into_iter().zip(outcomes) {
+                assert_eq!(
+                    rows,
+                    [history.rows.clone(), history.rows.clone()],
+                    "{change:?} {last:?} {way:?}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_original_stands_in_for_a_lost_copy() {
+    for steps in
+        [&[Insert, Rename][..], &[Insert, Widen, DropColumn], &[Insert, Truncate, Restore(1)]]
+    {
+        let history = History::of(steps, false).await;
+        let [rows, _] = history.lose(history.losable().last().unwrap(), Way::numbered(0)).await;
+        assert_eq!(rows, history.rows, "{steps:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_returns_after_a_change_of_columns_is_converted() {
+    let history = History::of(&[Insert, Insert], false).await;
+    let [first, second] = history.lose(history.losable().last().unwrap(), Way::numbered(4)).await;
+    assert_eq!((first.len(), second), (3, history.rows));
+}
+
+#[tokio::test]
+async fn a_materialized_view_counts_each_row_once_or_refuses() {
+    let history = History::of(&[Insert, Expire, Insert, Expire, Insert], false).await;
+    history.lose_each(|| [0, 7].map(Way::numbered).into()).await;
+}
+
+/// `APIARY_REPAIR_SEEDS=100..200` plays others.
+#[tokio::test]
+async fn whatever_is_lost_of_any_history_each_row_is_there_once_or_reported() {
+    let seeds = std::env::var("APIARY_REPAIR_SEEDS").unwrap_or("0..4".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let env = apiary_bucket::Env::simulated(seed);
+        let below = |end: usize| env.random_u64() as usize % end;
+        let mut choices =
+            vec![Insert, Insert, Insert, Compact, Compact, Delete, Truncate, Update, Update];
+        choices.extend([AddColumn, DropColumn, Rename, RenameKey, Widen, Restore(1), Restore(3)]);
+        let has_view = seed % 4 == 3;
+        choices.extend(if has_view { [Expire, Expire] } else { [Replace, DropAndRestore] });
+        let middle = (0..8).map(|_| choices[below(choices.len())]);
+        let steps = Vec::from_iter([Insert].into_iter().chain(middle).chain([Insert]));
+        println!("seed {seed}: {steps:?}");
+        let history = History::of(&steps, below(3) == 0).await;
+        history.lose_each(|| vec![Way::numbered(env.random_u64())]).await;
+    }
+}

@@ -1,0 +1,235 @@
+//! Applying the versions that have [come back](super::take_back), and what was left out for want of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::given_up::{Loss, Returned, path_hash};
+use super::{LostFile, Overlap, Report, SetAside, strays};
+use crate::delta::actions::Add;
+use crate::idempotency::UsedKey;
+use crate::ledger::{Change, Entry, State};
+use crate::recovery::check::effect::{Kind, RowChange, definition_in};
+use crate::recovery::check::log::Log;
+use crate::{DataFile, Definition, Result, Version};
+
+/// Updates are applied [row by row](super::old_rows) only if the files that they replaced have no more rows than this.
+const MOST_OLD_ROWS: u64 = 32 << 20;
+
+/// What is left to do once whole files have been dealt with.
+#[derive(Default)]
+pub(super) struct Redone {
+    /// The files that the table is to gain. Each fits it.
+    pub(super) files: Vec<Add>,
+    /// The files that updates replaced, and whose rows have since moved to other files.
+    pub(super) moved_inputs: Vec<Arc<DataFile>>,
+    /// The idempotency keys of the versions that are back whole.
+    pub(super) keys: Vec<UsedKey>,
+    pub(super) doubts_figures: bool,
+}
+
+struct Redo<'a> {
+    log: &'a Log,
+    loss: &'a mut Loss,
+    returned: &'a Returned,
+    state: &'a mut State,
+    report: &'a mut Report,
+    done: Redone,
+    /// The versions of which some effect is still missing.
+    incomplete: BTreeSet<Version>,
+    /// The missing files that returned versions added. A later change may yet remove them.
+    newly_awaited: Vec<(Version, Add)>,
+    /// The files that are back, and cannot be converted. The same goes for them.
+    unfit: Vec<Add>,
+}
+
+/// Takes out of `state` what the `returned` versions removed, and out of `loss` what is no longer lost.
+pub(super) async fn apply(
+    log: &Log,
+    loss: &mut Loss,
+    returned: &Returned,
+    state: &mut State,
+    report: &mut Report,
+) -> Result<Redone> {
+    let (done, incomplete, newly_awaited, unfit) = Default::default();
+    let mut redo =
+        Redo { log, loss, returned, state, report, done, incomplete, newly_awaited, unfit };
+    // Whatever came before a table was created or dropped is of another table.
+    let last_new_table = returned.versions.iter().rposition(|it| Kind::of(it) == Kind::Replacement);
+    let entries = &returned.versions[last_new_table.unwrap_or(0)..];
+    let mut changes = Vec::from_iter(entries.iter().flat_map(|entry| redo.read(entry)));
+    changes.extend(redo.loss.left_out.clone());
+    changes.sort_by_key(|change| change.version);
+
+    redo.look_for(&returned.files).await?;
+    redo.done.files = returned.files.clone();
+    redo.loss.files.retain(|add| !returned.files.contains(add));
+    redo.loss.outputs.clear();
+    for change in changes {
+        redo.apply(change).await?;
+    }
+    redo.finish(entries)
+}
+
+impl Redo<'_> {
+    /// Learns how `entry` defined the table, and returns what is to be applied of it.
+    fn read(&mut self, entry: &Entry) -> Vec<RowChange> {
+        let (Some(Some(defined)), Some(known)) =
+            (definition_in(entry), self.loss.columns.current().cloned())
+        else {
+            return RowChange::all_in(entry);
+        };
+        if let Some(now) = &mut self.state.definition
+            && **now == *known
+            && has_more_columns(defined, now)
+            && defined.last_expiry() == now.last_expiry()
+        {
+            *now = defined.clone();
+        }
+        // The number of a column that was added with it may since have been given to another.
+        if defined.schema.fields().len() <= known.schema.fields().len() {
+            self.loss.columns.allow_for([defined.clone()]);
+        }
+        let is_news = defined.last_expiry() > known.last_expiry();
+        match Kind::of(entry) {
+            // No view counts its figures, so its rows have to stay until they expire again.
+            Kind::Expiry if is_news => return Vec::new(),
+            Kind::Restore => {
+                let is_known =
+                    self.loss.undoubted.is_some() && defined.last_expiry() == known.last_expiry();
+                self.done.doubts_figures |= known.last_expiry() > 0 && !is_known || is_news;
+            }
+            Kind::Update => self.done.doubts_figures |= is_news && defined.materialized().is_some(),
+            Kind::Append
+            | Kind::Expiry
+            | Kind::Deletion
+            | Kind::ColumnChange
+            | Kind::Replacement => {}
+        }
+        RowChange::all_in(entry)
+    }
+
+    /// Notes which of `files` do not fit the table, and returns those that are missing.
+    async fn look_for(&mut self, files: &[Add]) -> Result<Vec<Add>> {
+        let table = self.state.definition.as_mut().expect("a table that has losses exists");
+        let (ledger, mut missing) = (&self.log.ledger, Vec::new());
+        for add in files {
+            let Some(contents) = self.loss.contents(ledger, add).await? else {
+                missing.push(add.clone());
+                continue;
+            };
+            self.loss.columns.widen(table, &contents);
+            if self.loss.columns.fit(contents, table, ledger).is_none() {
+                self.unfit.push(add.clone());
+            }
+        }
+        Ok(missing)
+    }
+
+    /// Whether the rows of the file at `path` can be in no other.
+    fn is_in_place(&self, path: &str) -> bool {
+        self.state.files.contains_key(path)
+            || self.loss.let_go.contains(&path_hash(path))
+            || self.done.files.iter().chain(&self.loss.files).any(|it| it.path == path)
+    }
+
+    /// Whether the rows of each input of `change` can be taken out of the table. If so, notes those that have moved.
+    async fn find_inputs(&mut self, change: &RowChange) -> Result<bool> {
+        let moved = Vec::from_iter(change.inputs.iter().filter(|path| !self.is_in_place(path)));
+        // An input that is not in place has been rewritten, unless its rows have yet to come back.
+        let has_its_past = self.incomplete.is_empty()
+            && !self.loss.lacks_any_before(change.version, self.returned);
+        if moved.is_empty() {
+            // The rows that a `RESTORE` adds are those that earlier versions removed.
+            return Ok(has_its_past || change.kind != Some(Kind::Restore));
+        }
+        let mut found = Vec::new();
+        // A `DELETE` may have been run again since, and the same rows loaded anew.
+        let is_by_row = change.has_new_rows || change.kind == Some(Kind::Expiry);
+        for path in moved.iter().filter(|_| is_by_row && has_its_past) {
+            found.extend(strays::describe(self.log, &self.loss.columns, path).await?);
+        }
+        let adds = Vec::from_iter(found.iter().map(|file| file.add()));
+        self.look_for(&adds).await?;
+        let rows: u64 = self.done.moved_inputs.iter().chain(&found).map(|file| file.rows).sum();
+        let are_found = found.len() == moved.len()
+            && rows <= MOST_OLD_ROWS
+            && !adds.iter().any(|add| self.unfit.contains(add));
+        self.done.moved_inputs.extend(found.into_iter().filter(|_| are_found));
+        Ok(are_found)
+    }
+
+    async fn apply(&mut self, change: RowChange) -> Result<()> {
+        let missing = self.look_for(&change.outputs).await?;
+        // A rewrite without all its outputs would lose the rows that it meant to keep.
+        let has_outputs =
+            missing.is_empty() && !change.outputs.iter().any(|it| self.unfit.contains(it));
+        let is_whole =
+            (has_outputs || change.inputs.is_empty()) && self.find_inputs(&change).await?;
+        if is_whole || change.outputs.is_empty() {
+            change.inputs.iter().for_each(|path| drop(self.state.files.remove(path)));
+            self.done.files.retain(|add| !change.inputs.contains(&add.path));
+            self.loss.files.retain(|add| !change.inputs.contains(&add.path));
+        }
+        if is_whole {
+            self.loss.left_out.retain(|it| *it != change);
+            self.done.files.extend(change.outputs.into_iter().filter(|add| !missing.contains(add)));
+            self.loss.files.extend(missing.iter().cloned());
+            self.newly_awaited.extend(missing.into_iter().map(|add| (change.version, add)));
+        } else if change.kind != Some(Kind::ColumnChange) || !self.loss.let_go.is_empty() {
+            // Any other change of columns has only copies of rows that the table has kept.
+            self.incomplete.insert(change.version);
+            if change.has_new_rows {
+                self.report.undone_writes.push(change.version);
+            } else if change.is_delete {
+                self.report.undone_deletes.push(change.version);
+            }
+            // The next repair that takes anything back tries it again.
+            self.loss.outputs.extend(missing);
+            if !self.loss.left_out.contains(&change) {
+                self.loss.left_out.push(change);
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self, entries: &[Entry]) -> Result<Redone> {
+        let describe = |add| {
+            let file = DataFile::new(&self.state.table, add)?;
+            Result::Ok(LostFile::of(&file, self.state.definition.as_deref()))
+        };
+        for (version, add) in self.newly_awaited {
+            if self.loss.files.contains(&add) {
+                self.report.lost_files.push(describe(add)?);
+                self.incomplete.insert(version);
+            }
+        }
+        self.loss.seen.extend(self.done.files.iter().map(|add| path_hash(&add.path)));
+        for add in self.done.files.extract_if(.., |add| self.unfit.contains(add)) {
+            self.report
+                .set_aside
+                .push(SetAside { file: describe(add)?, overlap: Overlap::Unknown });
+        }
+        // The keys of a version must stay forgotten while any of its effects is.
+        let whole = entries.iter().filter(|entry| !self.incomplete.contains(&entry.version));
+        for change in whole.flat_map(|entry| &entry.changes) {
+            if let Change::UseKeys(_, keys) = change {
+                self.done.keys.extend(keys.iter());
+            }
+        }
+        for entry in &self.returned.versions {
+            self.loss.taken_back.insert(entry.version);
+            self.report.returned_versions.push(entry.version);
+            self.loss.seen.extend(entry.changes.iter().filter_map(|change| match change {
+                Change::AddFile(add) => Some(path_hash(&add.path)),
+                _ => None,
+            }));
+        }
+        Ok(self.done)
+    }
+}
+
+/// Whether `table` is what `now` would be with columns that only lost versions had added.
+fn has_more_columns(table: &Definition, now: &Definition) -> bool {
+    let (old, new) = (now.schema.fields(), table.schema.fields());
+    now.id == table.id && new.len() > old.len() && new.starts_with(old)
+}
