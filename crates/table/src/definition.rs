@@ -1,6 +1,7 @@
 //! What a table is: its columns and options.
 
 mod column_changes;
+mod former_names;
 mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -466,6 +467,10 @@ impl Definition {
         }
         if let Some(more) = &alteration.more_line_names {
             let names = self.line_names().map_or_else(|| Ok(more.clone()), |it| it.with(more))?;
+            metadata.configuration.insert(LINE_NAMES.to_owned(), names.encode());
+        } else if let Some(mut names) = self.line_names() {
+            let added = &schema.fields()[self.schema.fields().len()..];
+            added.iter().for_each(|column| names.free_old_name(column.name()));
             metadata.configuration.insert(LINE_NAMES.to_owned(), names.encode());
         }
         if let Some(key) = &alteration.primary_key {

@@ -129,6 +129,19 @@ impl LineNames {
         }
     }
 
+    /// Takes the field called `name` from a column that has been renamed, since a new column is to have it.
+    pub(crate) fn free_old_name(&mut self, name: &str) {
+        let is_it =
+            |key: &LineKey| matches!(key, LineKey::Field(it) if it.eq_ignore_ascii_case(name));
+        self.aliases.retain(|(_, key)| !is_it(key));
+        for (column, key) in self.columns.iter_mut().filter(|(_, key)| is_it(key)) {
+            if let Some(newest) = self.aliases.iter().rposition(|(of, _)| of == column) {
+                *key = self.aliases.remove(newest).1;
+            }
+        }
+        self.columns.retain(|_, key| !is_it(key));
+    }
+
     /// Forgets the column that has this name and `place`. A line that still has its key makes it again.
     pub(crate) fn drop_column(&mut self, name: &str, place: usize) {
         self.columns.remove(name);

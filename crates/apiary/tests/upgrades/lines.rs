@@ -128,3 +128,47 @@ async fn a_line_of_a_second_bucket_or_spelling_matches_an_older_row_and_keeps_it
     assert_eq!(soil, "0.0 1.5:soil.temp 2.0 3.0:soil.temp 9.0");
     check_is_sound(&rig)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn older_text_columns_go_on_taking_every_spelling() -> Result<()> {
+    let (rig, _) = upgraded().await?;
+    let client = &rig.add_node(NodeConfig::default()).await?.client();
+    let before = rain(client).await?;
+    for line in [
+        "rain mm=6,gauge=\"f\" 4000",
+        "rain,Gauge=b mm=50 1000",
+        "rain,gauge=b mm=50 1000\nrain,GAUGE=e mm=4,Note=\"wet\" 3000",
+    ] {
+        send(client, "farm", None, line).await?;
+        assert_eq!(rain(client).await?, before, "{line}");
+    }
+    assert_eq!(client.sql("SELECT count(*) FROM rain").await?.lines(), ["11"]);
+    // Format 1 refused such a line.
+    send(client, "farm", None, "rain,gauge=x,Gauge=y mm=1 9000").await?;
+    assert_eq!(client.sql("SELECT \"Gauge_2\" FROM rain WHERE gauge = 'x'").await?.lines(), ["y"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn columns_that_are_renamed_before_any_line_has_named_them_take_both_names() -> Result<()> {
+    let (rig, requests) = upgraded().await?;
+    let client = &rig.add_node(NodeConfig::default()).await?.client();
+    ensure!(
+        client.sql("ALTER TABLE rain DROP gauge").await.is_err_and(|it| it.status() == Some(400))
+    );
+    client.sql_patiently("ALTER TABLE rain RENAME gauge TO probe, RENAME mm TO depth").await?;
+    send(client, "farm", None, "rain,probe=z mm=1 9000").await?;
+    resend(client, &requests).await?;
+    send(client, "farm", None, "rain,gauge=z depth=2 9000").await?;
+    let totals = "SELECT count(*), count(probe), round(sum(depth), 1) FROM rain";
+    assert_eq!(client.sql(totals).await?.lines(), ["12,12,82.4"]);
+
+    client.sql("CREATE TABLE valve (time TIMESTAMP, shed VARCHAR, state VARCHAR)").await?;
+    client.sql("ALTER TABLE valve RENAME time TO ts, RENAME state TO words").await?;
+    send(client, "farm", None, "valve,shed=a state=\"open\" 1000").await?;
+    // A new column takes its name from the one that has lost it.
+    client.sql("ALTER TABLE valve ADD COLUMN state DOUBLE").await?;
+    send(client, "farm", None, "valve,shed=a state=2 1000").await?;
+    assert_eq!(client.sql("SELECT * EXCEPT (ts) FROM valve").await?.lines(), ["a,open,2.0"]);
+    Ok(())
+}

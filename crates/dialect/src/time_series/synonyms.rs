@@ -34,8 +34,6 @@ const MEANINGS: &[(&str, &str)] = &[
     ("isodow", "date_part('isodow', $1)"),
     ("isoyear", "date_part('isoyear', $1)"),
     ("last_day", "CAST(date_trunc('month', $1) + INTERVAL '1 month' - INTERVAL '1 day' AS DATE)"),
-    ("localtime", "CAST(now() AS TIME)"),
-    ("localtimestamp", "CAST(now() AS TIMESTAMP)"),
     (
         "make_interval",
         "($1 * INTERVAL '1 year' + $2 * INTERVAL '1 month' + $3 * INTERVAL '7 days' + $4 * INTERVAL '1 day' \
@@ -65,6 +63,10 @@ const MEANINGS: &[(&str, &str)] = &[
     ("weekofyear", "date_part('week', $1)"),
     ("year", "date_part('year', $1)"),
 ];
+
+/// Without parentheses these may also name a column, and so are left to the planning.
+pub(crate) const CLOCK_WORDS: [(&str, &str); 2] =
+    [("localtime", "CAST(now() AS TIME)"), ("localtimestamp", "CAST(now() AS TIMESTAMP)")];
 
 /// What `expr` means, if it is a synonym.
 pub(super) fn meaning(expr: &Expr) -> Result<Option<Expr>> {
@@ -119,7 +121,9 @@ pub(super) fn meaning(expr: &Expr) -> Result<Option<Expr>> {
     let is_it = |(known, meaning): &&(&str, &str)| {
         *known == name && meaning.matches('$').count() == arguments.len()
     };
-    MEANINGS.iter().find(is_it).map(|(_, meaning)| written_out(meaning, &arguments)).transpose()
+    let is_bare = matches!(expr, Expr::Function(call) if call.args == FunctionArguments::None);
+    let mut meanings = MEANINGS.iter().chain(CLOCK_WORDS.iter().filter(|_| !is_bare));
+    meanings.find(is_it).map(|(_, meaning)| written_out(meaning, &arguments)).transpose()
 }
 
 /// InfluxDB's `date_bin_wallclock(width, tz(time, 'zone') [, origin])`, whose origin is a local time.

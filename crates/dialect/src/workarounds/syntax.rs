@@ -55,6 +55,10 @@ pub fn respell(tree: &mut Tree) -> Result<()> {
     }
 }
 
+pub(super) fn respell_expression(expr: &mut Expr) -> Result<()> {
+    expr.visit(&mut Respell::default()).break_value().map_or(Ok(()), Err)
+}
+
 #[derive(Default)]
 struct Respell {
     /// How many table functions enclose the place being visited.

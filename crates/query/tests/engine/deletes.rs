@@ -253,3 +253,34 @@ async fn any_end_of_a_line_ends_a_comment() {
         assert_eq!(node.ask(&query).await.unwrap(), [format!("3 --{end}")]);
     }
 }
+
+#[tokio::test]
+async fn a_column_with_the_name_of_a_clock_is_read_in_its_place() {
+    let node = Node::start(&store());
+    for (sql, answer) in [
+        ("CREATE TABLE w (id INT PRIMARY KEY, localtime VARCHAR, localtimestamp TIMESTAMP)", ""),
+        ("INSERT INTO w VALUES (1, 'six', '2020-07-01'), (2, 'ten', localtimestamp)", "2"),
+        (
+            "SELECT LocalTime FROM w WHERE localtimestamp < localtimestamp() GROUP BY localtime ORDER BY localtime",
+            "six,ten",
+        ),
+        ("SELECT id AS localtime FROM (SELECT id FROM w) ORDER BY localtime DESC", "2,1"),
+        (
+            "SELECT count(*) FROM generate_series(localtimestamp, localtimestamp, INTERVAL '1 day')",
+            "1",
+        ),
+        ("DELETE FROM w WHERE localtimestamp > '2021-01-01' RETURNING localtime", "ten"),
+        ("UPDATE w SET localtime = localtime || '!' WHERE localtimestamp < '2021-01-01'", "1"),
+        (
+            "INSERT INTO w VALUES (1, 'x', NULL) ON CONFLICT (id) DO UPDATE SET localtime = w.localtime || excluded.localtime",
+            "1",
+        ),
+        ("CREATE VIEW v AS SELECT localtime FROM w", ""),
+        ("CREATE MATERIALIZED VIEW m AS SELECT localtime, count(*) FROM w GROUP BY localtime", ""),
+        ("ALTER TABLE w RENAME localtime TO said", ""),
+        ("SELECT * FROM v, m", "six!x six!x 1"),
+    ] {
+        let rows = node.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
+        assert_eq!(rows.join(","), answer, "{sql}");
+    }
+}

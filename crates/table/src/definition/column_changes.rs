@@ -49,6 +49,9 @@ impl Definition {
     ) -> Result<Definition> {
         let (mut table, mut lineage) = (self.clone(), self.next_lineage());
         for change in changes {
+            if let ColumnChange::Rename(name, _) = change {
+                table = table.remembering(name)?;
+            }
             let mut metadata = Metadata { id, ..table.metadata_after(change)? };
             if let ColumnChange::Drop(name) = change {
                 let dropped = table.numbered_columns().filter(|(_, it)| it.name() == name);
@@ -85,8 +88,12 @@ impl Definition {
                 )));
             }
             ColumnChange::Drop(_) => {
-                if let Some(key) = key.as_ref().filter(|key| key.columns().any(|it| it == name)) {
-                    return Err(invalid(match key.is_primary {
+                // Format 1 recorded its tags only as the series.
+                let is_tag = self.has_inferred_series()
+                    && self.options.primary_key.is_empty()
+                    && self.options.series.contains(name);
+                if is_tag || key.iter().flat_map(|key| key.columns()).any(|it| it == name) {
+                    return Err(invalid(match self.options.primary_key.contains(name) {
                         true => {
                             format!("column {name} is part of the primary key; drop that first")
                         }

@@ -273,7 +273,7 @@ impl Ingest {
             }
         };
         let (_, is_repeat) = self.append(table, &source, prepare, key, reservation).await?;
-        if !is_repeat {
+        if !is_repeat || self.may_be_stored_otherwise(table, points).await? {
             return Ok(());
         }
         let mut again = points.clone();
@@ -286,6 +286,21 @@ impl Ingest {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Whether format 1 may have put `points` into other columns, so that the table would only seem to lack them.
+    async fn may_be_stored_otherwise(
+        &self,
+        table: &TableName,
+        points: &Points,
+    ) -> Result<bool, Error> {
+        let Some(table) = self.tables.last_seen(table).await? else { return Ok(false) };
+        let older =
+            table.line_names().and_then(|it| it.older).filter(|it| it.last_micros.is_some());
+        Ok(older.is_some_and(|older| {
+            may_have_format_1_keys(&table, points.received_micros() / 1_000)
+                && lines::Layout::of(Some(&table)).is_ok_and(|it| it.splits_any_of(older.columns))
+        }))
     }
 }
 

@@ -38,6 +38,7 @@
 //! and then with other names for its [casts].
 
 mod casts;
+mod clock_words;
 mod outputs;
 mod sorting;
 
@@ -56,7 +57,8 @@ pub use self::casts::PlanNamedCasts;
 use super::{ambiguous_names, as_cast, outer_names, using};
 use crate::walk::VisitMut;
 
-pub(crate) async fn plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
+pub(crate) async fn plan(state: &SessionState, mut tree: Tree) -> Result<LogicalPlan> {
+    clock_words::settle(state, &mut tree).await?;
     outputs::restore_names(plan_renamed(state, tree).await?)
 }
 

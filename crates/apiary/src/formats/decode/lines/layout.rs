@@ -3,6 +3,9 @@
 //! A key keeps the column that it was first given, and no other key may use that. Its bucket and the spelling
 //! of its measurement count as two more tags of a line, but they get columns only when a table meets a second
 //! bucket or spelling. The rows of the first have NULL there, so most tables never have those columns.
+//!
+//! There are two exceptions, both so that a sensor's readings go on to the column that has its earlier ones. A renamed
+//! column takes a key for each name that it has had. A text column that format 1 made takes every spelling, as it did then.
 
 use std::collections::BTreeMap;
 
@@ -30,8 +33,10 @@ pub struct Layout {
     existing: usize,
     time: usize,
     by_folded_name: ByName<usize>,
-    /// For each column, whether a key has it.
-    is_taken: Vec<bool>,
+    /// The names that columns have lost, folded. Each has its column, and how it was spelt.
+    by_former_name: ByName<(usize, String)>,
+    /// For each column, the key that has it.
+    owners: Vec<Option<LineKey>>,
     tags: ByName<usize>,
     fields: ByName<usize>,
     /// For the bucket, and for the measurement.
@@ -40,6 +45,8 @@ pub struct Layout {
     new_keys: Vec<(LineKey, usize)>,
     /// The columns before this one were made by lines whose spelling only their names record.
     self_named: usize,
+    /// Those of them that were made for tags.
+    older_tags: Vec<String>,
     primary_key: Vec<String>,
     lacks_tags: bool,
     /// Whether the times go to a column such as `"Time"`, which the table has to be told.
@@ -83,10 +90,14 @@ impl Layout {
         let names = names.unwrap_or_default();
         let time_option = table.and_then(|table| table.options.time_column.as_deref());
         let primary_key = table.map(|table| table.options.primary_key.clone()).unwrap_or_default();
-        let is_inferred = table.is_some_and(Definition::has_inferred_series);
+        let of_format_1 = table.filter(|it| it.has_inferred_series() && older_columns > 0);
+        let former_names = table.into_iter().flat_map(Definition::former_names);
         let mut layout = Layout {
             by_folded_name: columns.iter().map(|it| folded(it.name()).into()).zip(0..).collect(),
-            is_taken: vec![false; existing],
+            by_former_name: former_names
+                .map(|(name, at)| (folded(&name).into(), (at, name)))
+                .collect(),
+            owners: vec![None; existing],
             columns,
             existing,
             time: 0,
@@ -95,7 +106,8 @@ impl Layout {
             origins: [names.bucket, names.measurement]
                 .map(|first| Origin { first, ..Origin::default() }),
             new_keys: Vec::new(),
-            self_named: if is_inferred { older_columns } else { 0 },
+            self_named: of_format_1.map_or(0, |_| older_columns),
+            older_tags: of_format_1.map(|it| it.options.series.clone()).unwrap_or_default(),
             lacks_tags: table.is_none_or(|table| table.tags().is_none()),
             lacks_time_option: false,
             primary_key,
@@ -107,14 +119,15 @@ impl Layout {
 
         let time_column = time_option.unwrap_or(DEFAULT_TIME_COLUMN);
         let micros = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
-        layout.time = match layout.by_folded_name.get(&*folded(time_column)) {
+        let renamed = layout.by_former_name.get(time_column).map(|(column, _)| column);
+        let renamed = renamed.filter(|&&it| *layout.columns[it].data_type() == micros);
+        layout.time = match layout.by_folded_name.get(&*folded(time_column)).or(renamed) {
             Some(&column) => column,
             None => layout.add_column(Field::new(time_column, micros, table.is_some()))?,
         };
         if !matches!(layout.columns[layout.time].data_type(), DataType::Timestamp(..)) {
             return Err(Flaw::new("the times of points need a TIMESTAMP").in_column(time_column));
         }
-        layout.is_taken[layout.time] = true;
         layout.lacks_time_option =
             layout.primary_key.is_empty() && layout.columns[layout.time].name() != time_column;
         Ok(layout)
@@ -126,6 +139,13 @@ impl Layout {
             && self.new_keys.is_empty()
             && !(self.lacks_tags || self.lacks_time_option)
             && !self.origins.iter().any(|origin| origin.is_first_new)
+    }
+
+    /// Whether some key has a column of its own that format 1 would have put into one of the first `older` ones.
+    pub fn splits_any_of(&self, older: usize) -> bool {
+        self.tags.iter().chain(&self.fields).any(|(key, &own)| {
+            own >= older && self.column_called(key).is_some_and(|(shared, _)| shared < older)
+        })
     }
 
     /// The columns that the table will have.
@@ -208,13 +228,15 @@ impl Layout {
         for (key, _) in &line.tags {
             places.tags.push(match self.tags.get(&**key) {
                 Some(&column) => column,
-                None => self.add_key(LineKey::Tag(key.to_string()), key, DataType::Utf8)?,
+                None => self.place_key(LineKey::Tag(key.to_string()), key, DataType::Utf8, line)?,
             });
         }
         for (key, value) in &line.fields {
             places.fields.push(match self.fields.get(&**key) {
                 Some(&column) => column,
-                None => self.add_key(LineKey::Field(key.to_string()), key, type_of(value))?,
+                None => {
+                    self.place_key(LineKey::Field(key.to_string()), key, type_of(value), line)?
+                }
             });
         }
         places.origins = [
@@ -252,24 +274,81 @@ impl Layout {
         &mut self.origins[usize::from(*key == LineKey::Measurement)]
     }
 
-    /// Gives a column to a key that has none.
+    /// The column that is called `name` in any case, or was before a rename, and how it spelt that.
+    fn column_called(&self, name: &str) -> Option<(usize, &str)> {
+        let present = self.by_folded_name.get(&*folded(name));
+        let present = present.map(|&column| (column, &**self.columns[column].name()));
+        let former = self.by_former_name.get(&*folded(name)).map(|(column, it)| (*column, &**it));
+        // A column that was added under a name that another had lost is meant to take its place.
+        present
+            .filter(|it| !self.is_renamed(it.0))
+            .or(former)
+            .or(present)
+            .filter(|it| it.0 != self.time)
+    }
+
+    fn is_renamed(&self, column: usize) -> bool {
+        self.by_former_name.values().any(|it| it.0 == column)
+    }
+
+    /// Finds a column for a key of `line` that the table has not recorded.
     #[cold]
+    fn place_key(
+        &mut self,
+        key: LineKey,
+        spelling: &str,
+        kind: DataType,
+        line: &Line,
+    ) -> Result<usize, Flaw> {
+        let keys = line.tags.iter().map(|it| &it.0).chain(line.fields.iter().map(|it| &it.0));
+        let may_be_shared = self.self_named > 0 || !self.by_former_name.is_empty();
+        let is_alone =
+            |_: &_| may_be_shared && keys.filter(|it| folded(it) == folded(spelling)).count() == 1;
+        let Some((column, name)) = self.column_called(spelling).filter(is_alone) else {
+            return self.add_key(key, spelling, kind);
+        };
+        let is_older_text = column < self.self_named
+            && kind == DataType::Utf8
+            && *self.columns[column].data_type() == kind;
+        match (&self.owners[column], &key) {
+            (Some(LineKey::Tag(owner)), LineKey::Tag(_))
+            | (Some(LineKey::Field(owner)), LineKey::Field(_))
+                if is_older_text
+                    || self.is_renamed(column) && folded(owner) != folded(spelling) =>
+            {
+                Ok(column)
+            }
+            (Some(LineKey::Tag(_)), _) if is_older_text => Ok(column),
+            (None, _) if is_older_text => {
+                let is_tag = matches!(key, LineKey::Tag(_))
+                    || self.older_tags.contains(self.columns[column].name());
+                let key = if is_tag { LineKey::Tag } else { LineKey::Field }(name.to_owned());
+                Ok(self.give(column, key))
+            }
+            _ => self.add_key(key, spelling, kind),
+        }
+    }
+
+    /// Gives a column of its own to a key that has none.
     fn add_key(&mut self, key: LineKey, spelling: &str, kind: DataType) -> Result<usize, Flaw> {
         let name = column_name(spelling);
         if name == *self.columns[self.time].name() {
             return Err(Flaw::repeated_column(&name));
         }
-        let is_free = |&column: &usize| {
-            !self.is_taken[column]
-                && (column >= self.self_named || *self.columns[column].name() == name)
+        let is_free = |&(column, its_name): &(usize, &str)| {
+            self.owners[column].is_none() && (column >= self.self_named || its_name == name)
         };
-        let column = match self.by_folded_name.get(&*folded(&name)).copied().filter(is_free) {
-            Some(column) => column,
+        let column = match self.column_called(&name).filter(is_free) {
+            Some((column, _)) => column,
             None => self.add_column(Field::new(self.unused_name(&name)?, kind, true))?,
         };
+        Ok(self.give(column, key))
+    }
+
+    fn give(&mut self, column: usize, key: LineKey) -> usize {
         self.enter(&key, column);
         self.new_keys.push((key, column));
-        Ok(column)
+        column
     }
 
     /// `name`, or else `name_2`, and so on.
@@ -294,12 +373,12 @@ impl Layout {
         }
         self.by_folded_name.insert(folded(column.name()).into(), self.columns.len());
         self.columns.push(column);
-        self.is_taken.push(false);
+        self.owners.push(None);
         Ok(self.columns.len() - 1)
     }
 
     fn enter(&mut self, key: &LineKey, column: usize) {
-        self.is_taken[column] = true;
+        self.owners[column] = Some(key.clone());
         match key {
             LineKey::Tag(spelling) => self.tags.insert(spelling.clone(), column),
             LineKey::Field(spelling) => self.fields.insert(spelling.clone(), column),
@@ -315,7 +394,7 @@ impl Layout {
     /// Forgets what has been added since `savepoint`, so that a bad line changes no table.
     pub(super) fn roll_back(&mut self, savepoint: Savepoint) {
         for (key, column) in self.new_keys.split_off(savepoint.new_keys) {
-            self.is_taken[column] = false;
+            self.owners[column] = None;
             match &key {
                 LineKey::Tag(spelling) => self.tags.remove(spelling),
                 LineKey::Field(spelling) => self.fields.remove(spelling),
@@ -325,7 +404,7 @@ impl Layout {
         for column in self.columns.split_off(savepoint.columns) {
             self.by_folded_name.remove(&*folded(column.name()));
         }
-        self.is_taken.truncate(savepoint.columns);
+        self.owners.truncate(savepoint.columns);
         for (origin, had_first) in self.origins.iter_mut().zip(savepoint.has_first) {
             if !had_first {
                 (origin.first, origin.is_first_new) = (None, false);
