@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
+use apiary_bucket::Slot;
 use chrono::{DateTime, SecondsFormat, Utc};
 
 use super::open_existing;
@@ -29,11 +30,13 @@ pub struct Options {
 /// Lists the gaps, or confirms one.
 pub async fn run(options: Options) -> Result<()> {
     let bucket = open_existing(&options.bucket)?;
+    let settings = SettingsChain::new(&bucket);
     anyhow::ensure!(
-        SettingsChain::new(&bucket).identify_bucket().await.map(|_| bucket.id())?.is_some(),
+        settings.read().await?.next > Slot::FIRST,
         "no node has run on {}",
         bucket.address()
     );
+    settings.identify_bucket().await?;
     let (gaps, out) = (bucket.gaps().await?, &mut io::stdout());
     let time = |time: DateTime<Utc>| time.to_rfc3339_opts(SecondsFormat::Secs, true);
     let Some(start) = options.confirm else {

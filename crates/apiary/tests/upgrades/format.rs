@@ -70,6 +70,9 @@ async fn a_new_node_writes_nothing_beside_older_ones_and_serves_after_the_upgrad
     node.ready().await?;
     let client = old.as_admin(node.client());
     ensure!(alive(&client).await? == 1);
+    let is_one_board =
+        async || Ok(client.sql("SELECT state FROM system.boards").await?.lines() == ["alive"]);
+    eventually("no board seems to be down", is_one_board).await?;
     old.check_answers(&client).await?;
     ensure!(run(&old.rig, &["upgrade"]).await?.contains("has format 2 already"));
     ensure!(!contents(&old.rig)?.keys().any(|key| key.contains("/fingerprints/")));

@@ -231,6 +231,7 @@ impl OldBucket {
     async fn opens_with_nothing_lost(self, is_first_release: bool) -> Result<()> {
         check_is_sound(&self.rig)?;
         run(&self.rig, &["upgrade"]).await?;
+        run(&self.rig, &["gaps"]).await?;
         let reader = self.start_node(&["--no-upkeep"]).await?;
         self.check_answers(&reader).await?;
         self.check_tokens(&reader, "remade").await?;

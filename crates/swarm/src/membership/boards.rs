@@ -129,12 +129,17 @@ impl KnownBoards {
         let hints: Vec<_> =
             stream::iter(unread).map(read).buffered(CONCURRENT_READS).try_collect().await?;
         self.hints.extend(hints.into_iter().flatten().map(|hint| (hint.node, hint)));
+        // A build that has described no board is an earlier release, or the command that upgraded from it.
+        let describes = BTreeSet::from_iter(self.hints.values().map(|hint| hint.build));
+        let is_board = |it: &&Node| {
+            it.state == NodeState::Alive || describes.is_empty() || describes.contains(&it.build)
+        };
         let board = |node| match (self.hints.get(&node).cloned(), roster.node(node)) {
             (Some(hint), Some(node)) => Some(Board { state: node.state, ..hint }),
             (Some(hint), None) if hint.state == NodeState::Alive => {
                 Some(Board { state: NodeState::Expired, ..hint })
             }
-            (hint, node) => hint.or(node.map(Board::unnamed)),
+            (hint, node) => hint.or(node.filter(is_board).map(Board::unnamed)),
         };
         Ok(nodes.into_iter().filter_map(board).collect())
     }
