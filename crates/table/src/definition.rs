@@ -496,6 +496,16 @@ impl Definition {
         Definition::try_from(metadata)
     }
 
+    /// The same table, keeping its rows, versions and keys for as long as `other` does.
+    pub(crate) fn with_retention_of(&self, other: &Definition) -> Result<Definition> {
+        let mut alteration = Alteration::default();
+        for option in ["retention", "history", "key_retention"] {
+            let value = other.metadata.configuration.get(&format!("{PROPERTY_PREFIX}{option}"));
+            alteration = alteration.set_option(option, value.map(String::as_str));
+        }
+        self.altered(&alteration)
+    }
+
     /// The columns by which each slice of a tidy file is sorted: the series, then the time.
     pub fn sort_columns(&self) -> Vec<usize> {
         let TableOptions { series, time_column, .. } = &self.options;

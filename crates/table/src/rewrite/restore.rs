@@ -78,7 +78,7 @@ impl Tables {
                 "the materialized view {name} follows its table; restore {table} instead"
             )));
         } else if now.id != then.id {
-            now.taken_back_to(then, env)?
+            now.taken_back_to(then, env)?.with_retention_of(now)?
         } else if !primary_key.is_empty() && *primary_key != then.options.primary_key {
             return Err(Error::InvalidDefinition(format!(
                 "the rows of that version may break the primary key that {name} has now; drop the key first"
