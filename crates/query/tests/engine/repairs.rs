@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use apiary_bucket::sim::SimStore;
+use apiary_query::ErrorKind;
 use apiary_table::TableName;
 use apiary_table::check::{self, Depth};
 use apiary_table::repair::{Options, Repair, Report};
@@ -235,8 +236,11 @@ impl History {
             rows.clone().into_iter().all(|it| self.past_rows.contains(&it)),
             "{rows:?} {context}"
         );
+        // An expiry that is wholly undone only has to happen again.
+        let is_wanted =
+            |(id, _): &(&u32, _)| self.expired.as_ref().is_none_or(|it| !it.contains(id));
         assert!(
-            rows == self.rows || reports[0].has_losses(),
+            rows.iter().filter(is_wanted).eq(&self.rows) || reports[0].has_losses(),
             "{rows:?}, not {:?} {context}",
             self.rows
         );
@@ -246,6 +250,8 @@ impl History {
                     let ids = BTreeSet::from_iter(expired.iter().chain(rows.keys()));
                     assert_eq!(count, [ids.len().to_string()], "the view miscounts {context}");
                 }
+                // Nothing was left of its definition.
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => assert!(reports.iter().any(Report::has_losses), "{error} {context}"),
             }
         }
@@ -339,6 +345,13 @@ async fn a_materialized_view_counts_each_row_once_or_refuses() {
     history.lose_each(|| [0, 7].map(Way::numbered).into()).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "is there twice")]
+async fn adopting_the_files_of_a_lost_update_doubles_no_row() {
+    let history = History::of(&[Insert, Update, Insert], false).await;
+    history.lose(history.version_of("UPDATE"), Way::numbered(2)).await;
+}
+
 /// `APIARY_REPAIR_SEEDS=100..200` plays others.
 #[tokio::test]
 async fn whatever_is_lost_of_any_history_each_row_is_there_once_or_reported() {
@@ -355,7 +368,11 @@ async fn whatever_is_lost_of_any_history_each_row_is_there_once_or_reported() {
         let middle = (0..8).map(|_| choices[below(choices.len())]);
         let steps = Vec::from_iter([Insert].into_iter().chain(middle).chain([Insert]));
         println!("seed {seed}: {steps:?}");
-        let history = History::of(&steps, below(3) == 0).await;
-        history.lose_each(|| vec![Way::numbered(env.random_u64())]).await;
+        let has_key = below(3) == 0;
+        // Otherwise it would meet the known issue above.
+        let may_adopt = has_key || !steps.contains(&Update);
+        let way = |way: Way| Way { adopts_files: way.adopts_files && may_adopt, ..way };
+        let history = History::of(&steps, has_key).await;
+        history.lose_each(|| vec![way(Way::numbered(env.random_u64()))]).await;
     }
 }

@@ -10,8 +10,8 @@ use arrow::array::{BooleanArray, RecordBatch};
 use futures::future::try_join_all;
 
 use crate::backup::{restored, take};
-use crate::farm::{Node, readings};
-use crate::repair::repair_with;
+use crate::farm::{Node, readings, seconds};
+use crate::repair::{repair_with, version_key};
 use crate::upserts::{Row, farm, row};
 
 #[tokio::test(start_paused = true)]
@@ -125,6 +125,63 @@ async fn sendings_that_race_after_a_repair_count_each_point_once() -> Result<()>
     let node = after_losing(&[5_000, 5_003], 0).await?;
     try_join_all([5_010, 3, 5_001, 5_003, 4_999].map(|length| send_points(&node, length))).await?;
     assert_eq!(node.rows().await?, points(5_010));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_point_whose_deletion_was_lost_gives_way_to_the_later_one() -> Result<()> {
+    let (store, nodes) = farm(Profile::near(), 1, &[("time_column", "ts")]).await;
+    nodes[0].add_tags(&["sensor"]).await?;
+    // The second is another point, and the third is none.
+    let rows = [row("a", 1, 1), row("a", 1, 2), row("b", 1, 3)];
+    nodes[0].lines(&rows, &[Some(0), Some(1), None]).await?;
+    let snapshot = nodes[0].tables.snapshot(&readings()).await?;
+    let lost = nodes[0].tables.delete(snapshot, Arc::new(Everything), None, 1 << 20).await?;
+    nodes[0].lines(&[row("a", 1, 5), row("b", 1, 6)], &[Some(0), None]).await?;
+    store.damage(&version_key(lost.version.0), None);
+
+    repair_with(&store.connect().0, Options::default()).await?;
+    let right = [row("a", 1, 2), row("a", 1, 5), row("b", 1, 3), row("b", 1, 6)];
+    assert_eq!(nodes[0].rows().await?, right);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_the_floors_checkpoint_costs_no_later_correction() -> Result<()> {
+    let keyed = [("time_column", "ts"), ("primary_key", "sensor,ts"), ("history", "1 hour")];
+    let (store, nodes) = farm(Profile::default(), 1, &keyed).await;
+    nodes[0].put(&[row("a", 0, 0), row("b", 0, 0)]).await?;
+    for _ in 0..3 {
+        tokio::time::sleep(seconds(4_000)).await;
+        nodes[0].tables.collect(&readings()).await?;
+    }
+    for ts in 1..4 {
+        nodes[0].put(&[row("a", ts - 1, ts), row("a", ts, ts)]).await?;
+    }
+    let rows = nodes[0].rows().await?;
+    let log = store.contents("tables/readings/_delta_log/0").into_keys();
+    log.filter(|key| key.ends_with(".parquet")).for_each(|key| store.damage(&key, None));
+
+    assert!(repair_with(&store.connect().0, Options::default()).await?.is_rebuilt_from_files);
+    assert_eq!(Node::start(&store).rows().await?, rows);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_makes_up_for_a_ledger_of_which_nothing_else_tells() -> Result<()> {
+    for lost in ["tables/readings/_delta_log/", "tables/readings/"] {
+        let (store, nodes) = farm(Profile::default(), 1, &[]).await;
+        nodes[0].put(&points(3)).await?;
+        nodes[0].member.leave().await;
+        let archive = Archive::new(SimStore::new(2, Profile::near()).connect().0);
+        let taken = take(&archive, nodes[0].bucket(), Default::default()).await?;
+        let keys = [lost, "hints/readings/"].into_iter().flat_map(|it| store.contents(it));
+        keys.for_each(|(key, _)| store.damage(&key, None));
+
+        let backup = Some((archive, Arc::new(taken.manifest)));
+        repair_with(&store.connect().0, Options { backup, ..Options::default() }).await?;
+        assert_eq!(Node::start(&store).rows().await?, points(3));
+    }
     Ok(())
 }
 

@@ -140,7 +140,7 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
     }
     if report.superseded_rows > 0 {
         let rows = count(report.superseded_rows, "row");
-        writeln!(out, "  Left out {rows} whose primary key a later row has.")?;
+        writeln!(out, "  Left out {rows} whose key a later row has.")?;
     }
     for version in &report.undone_writes {
         writeln!(

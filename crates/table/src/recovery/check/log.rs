@@ -131,6 +131,13 @@ impl Log {
         })
     }
 
+    /// Takes a backup of this bucket for one more witness.
+    pub(crate) fn hear_backup(&mut self, backup: &State) {
+        if backup.next > self.witness.0 {
+            self.witness = (backup.next, "the backup".to_owned());
+        }
+    }
+
     /// What is left of this survey once the floor has risen to `floor`.
     pub(super) fn trimmed_to(&self, floor: Version) -> Log {
         let ledger = Ledger::new(self.ledger.bucket.clone(), self.ledger.table.clone());

@@ -61,7 +61,9 @@ impl Replay {
     }
 
     fn is_live(&self, path: &str) -> bool {
-        self.state.files.contains_key(path) || self.vouched_for.contains(path)
+        self.state.files.contains_key(path)
+            || self.vouched_for.contains(path)
+            || self.lacks_only_its_base && !self.never_added.contains_key(path)
     }
 
     fn has_inputs_of(&self, rewrite: &Rewrite) -> bool {

@@ -85,6 +85,8 @@ pub(crate) struct Replay {
     pub(super) never_added: BTreeMap<String, Add>,
     /// The paths of live files that `state` lacks, because lost versions added them. A `RESTORE` named them.
     pub(crate) vouched_for: BTreeSet<String>,
+    /// Whether all that is lost is the list of the oldest files. Whatever a later version replaces was then live.
+    pub(super) lacks_only_its_base: bool,
     /// The paths of the files that were taken out because lost versions made the table anew.
     pub(crate) let_go: BTreeSet<String>,
     /// The last version after a loss that accounts for every file. Earlier losses cost no row.
@@ -149,6 +151,7 @@ impl Replay {
             removals: Vec::new(),
             never_added: BTreeMap::new(),
             vouched_for: BTreeSet::new(),
+            lacks_only_its_base: false,
             let_go: BTreeSet::new(),
             whole_since: Version(0),
             last_transformation: Version(0),
@@ -258,7 +261,7 @@ impl Replay {
         self.left_out.clear();
         self.vouched_for.clear();
         self.let_go.clear();
-        (self.gap, self.doubts_figures) = (None, false);
+        (self.gap, self.doubts_figures, self.lacks_only_its_base) = (None, false, false);
     }
 
     fn gather_recent_keys(&mut self, aids: &Aids) {
@@ -298,6 +301,7 @@ impl Replay {
         }
         self.lost.push(follows.map_or(first, |earlier| *earlier.start())..=last);
         (self.state.next, self.is_exact, self.is_broken) = (last.next(), false, true);
+        self.lacks_only_its_base = log.floor > Version(0) && last <= log.floor;
         self.open_gap(first);
         self.meet_head_hint(log, first);
     }

@@ -1,4 +1,4 @@
-//! Keeping a primary key true in a table that has been salvaged.
+//! Keeping one row for each primary key, or each point of line protocol, in a table that has been salvaged.
 //!
 //! A lost version may have deleted a row whose key a later version wrote again. The file with the old row is
 //! then live beside the new one. It was not merged with anything after that loss, so of two rows with one key,
@@ -8,12 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_swarm::NodeId;
+use arrow::datatypes::Schema;
 
 use super::plan::Plan;
 use crate::ledger::{Change, Ledger};
 use crate::name::Origin;
+use crate::upsert::key::RowKey;
 use crate::upsert::search::{Searcher, Sought};
-use crate::{Contents, DataFile, Error, Result, Version};
+use crate::{Contents, DataFile, Error, NANOS_COLUMN, Result, Version};
 
 const CHUNK_BYTES: usize = 8 << 20;
 
@@ -21,7 +23,9 @@ impl Plan {
     /// Replaces each file that has a key of a later file with a copy that lacks those rows.
     pub(super) async fn drop_superseded_rows(&mut self, version: Version) -> Result<()> {
         let keyed = self.state.definition.clone().and_then(|it| Some((it.row_key()?, it)));
-        let Some((key, definition)) = keyed.filter(|(key, _)| key.is_primary) else {
+        let Some((key, definition)) =
+            keyed.filter(|(key, _)| key.is_primary || self.report.has_losses())
+        else {
             return Ok(());
         };
         let Ledger { bucket, table, .. } = &self.log.ledger;
@@ -61,16 +65,24 @@ async fn superseded(
     searcher: &Searcher,
     files: &[Arc<DataFile>],
 ) -> Result<BTreeMap<String, Vec<bool>>> {
-    let (key, schema) = (&searcher.key, searcher.key.schema(&searcher.definition));
+    let (key, stored) = (&searcher.key, searcher.definition.stored_schema());
+    // A point is also known by its nanoseconds. A row that has none is no point, and may have twins.
+    let nanos = (!key.is_primary).then(|| NANOS_COLUMN.to_owned());
+    let whole = RowKey { series: key.series.iter().cloned().chain(nanos).collect(), ..key.clone() };
+    let columns = stored.fields().iter().filter(|it| whole.columns().any(|name| name == it.name()));
+    let schema = Arc::new(Schema::new(Vec::from_iter(columns.cloned())));
     let mut kept = BTreeMap::new();
     for later in 1..files.len() {
         let mut chunks = searcher.chunks(&files[later..=later], &schema, CHUNK_BYTES);
         while let Some(rows) = chunks.next().await? {
-            let (sought, keys) = (Arc::new(Sought::new(key.hashes(&rows))), key.values(&rows)?);
+            let (sought, keys) = (Arc::new(Sought::new(key.hashes(&rows))), whole.values(&rows)?);
             let hits = searcher.find(&files[..later], &sought, &schema).await?;
-            let keys: foldhash::HashSet<_> = keys.iter().collect();
+            let has_key =
+                |&row: &usize| rows.column_by_name(NANOS_COLUMN).is_none_or(|it| it.is_valid(row));
+            let keys: foldhash::HashSet<_> =
+                (0..rows.num_rows()).filter(has_key).map(|row| keys.row(row)).collect();
             for hits in hits {
-                for (found, position) in key.values(&hits.rows)?.iter().zip(hits.positions) {
+                for (found, position) in whole.values(&hits.rows)?.iter().zip(hits.positions) {
                     if keys.contains(&found) {
                         let all = || vec![true; hits.file.rows as usize];
                         kept.entry(hits.file.path().to_owned()).or_insert_with(all)[position] =

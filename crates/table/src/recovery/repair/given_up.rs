@@ -54,6 +54,9 @@ pub(crate) struct Loss {
     pub(super) seen: BTreeSet<u64>,
     /// Whether files were adopted, so that the table may have some of the lost rows after all.
     pub(super) has_adopted: bool,
+    /// A hash of the path of each. Earlier releases did not record them.
+    #[serde(default)]
+    pub(super) adopted: BTreeSet<u64>,
     /// If the list of files was lost too, the last version that may have added a file that nothing names.
     pub(super) unnamed_up_to: Option<Version>,
     /// What its files were written for. Earlier releases did not record that.

@@ -49,7 +49,11 @@ impl Plan {
     pub(super) async fn make(inspector: &Inspector, check: Check) -> Result<Plan> {
         let Check { log, replay, findings, .. } = check;
         let mut plan = Plan::new(log, replay.state, findings);
-        if !plan.findings.is_empty() {
+        let backup =
+            inspector.options.backup.iter().filter(|_| !inspector.options.is_backup_foreign);
+        let is_behind_backup = (backup.flat_map(|(_, manifest)| manifest.tables()))
+            .any(|(name, copy)| *name == plan.state.table && copy.version >= plan.state.next);
+        if is_behind_backup || !plan.findings.is_empty() {
             plan = plan.remake(inspector).await?;
         }
         let old_log = plan.old_log().await?;
@@ -92,6 +96,7 @@ impl Plan {
         }
         let (log, mut replay) = loop {
             let mut log = Log::survey(Ledger::new(inspector.bucket.clone(), table.clone())).await?;
+            aids.backup.iter().for_each(|backup| log.hear_backup(backup));
             log.corrections = correct_flipped_bits(&log, &findings).await?;
             let Some(replay) = Replay::beside_trims(&mut log, &aids).await? else { continue };
             excuse_what_is_collected(inspector, &log, &replay.state).await?;
@@ -198,7 +203,9 @@ impl Plan {
         let first = floor.max(replay.whole_since);
         let versions = replay.lost.iter().map(|lost| first.max(*lost.start())..=*lost.end());
         let listed = self.log.files.iter().filter_map(|line| TableName::file_path_of(&line.key));
-        let named = replay.named.keys().map(|path| path_hash(path));
+        let replaced = replay.named.values().flat_map(|it| it.inputs.iter().map(String::as_str));
+        let named = replay.named.keys().map(|path| &**path).chain(replaced).map(path_hash);
+        let adopted = self.report.adopted.iter();
         let outputs = replay.left_out.iter().flat_map(|change| &change.outputs);
         self.loss = Loss {
             outputs: outputs.filter(|add| unwanted.contains(add.path.as_str())).cloned().collect(),
@@ -206,6 +213,7 @@ impl Plan {
             end: replay.state.next,
             left_out: replay.left_out.clone(),
             seen: listed.map(|path| path_hash(&path)).chain(named).collect(),
+            adopted: adopted.map(|it| path_hash(TableName::file_path(&it.key))).collect(),
             has_adopted: !self.report.adopted.is_empty(),
             columns: replay.columns.for_the_record(),
             let_go: replay.let_go.iter().map(|path| path_hash(path)).collect(),
@@ -327,7 +335,7 @@ impl Plan {
             replay.define(replay.state.definition.clone(), false);
             replay.doubts_figures = true;
         }
-        for stray in strays::judge(inspector, replay, &lines).await? {
+        for stray in strays::judge(inspector, &replay.state, &lines).await? {
             let is_wanted = adopts
                 && stray.overlap == Overlap::None
                 // The sound rows of a damaged file have not been compared with it.

@@ -159,7 +159,9 @@ impl Redo<'_> {
     }
 
     async fn apply(&mut self, change: RowChange) -> Result<()> {
-        let missing = self.look_for(&change.outputs).await?;
+        let is_new = |add: &&Add| !self.loss.adopted.contains(&path_hash(&add.path));
+        let outputs = Vec::from_iter(change.outputs.iter().filter(is_new).cloned());
+        let missing = self.look_for(&outputs).await?;
         // A rewrite without all its outputs would lose the rows that it meant to keep.
         let has_outputs =
             missing.is_empty() && !change.outputs.iter().any(|it| self.unfit.contains(it));
@@ -172,7 +174,7 @@ impl Redo<'_> {
         }
         if is_whole {
             self.loss.left_out.retain(|it| *it != change);
-            self.done.files.extend(change.outputs.into_iter().filter(|add| !missing.contains(add)));
+            self.done.files.extend(outputs.into_iter().filter(|add| !missing.contains(add)));
             self.loss.files.extend(missing.iter().cloned());
             self.newly_awaited.extend(missing.into_iter().map(|add| (change.version, add)));
         } else if change.kind != Some(Kind::ColumnChange) || !self.loss.let_go.is_empty() {

@@ -24,6 +24,7 @@ use crate::data_file::checksums::FILE_TAG;
 use crate::data_file::{checksums, row_hashes};
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
+use crate::ledger::State;
 use crate::name::leading_version;
 use crate::recovery::check::log::Log;
 use crate::recovery::check::replay::{Named, Replay};
@@ -124,10 +125,10 @@ pub(super) async fn describe(
 /// Looks for the rows of each of `strays` in the files of `replay`.
 pub(super) async fn judge(
     inspector: &Inspector,
-    replay: &Replay,
+    state: &State,
     lines: &[&Listed],
 ) -> Result<Vec<Stray>> {
-    let (bucket, state) = (&inspector.bucket, &replay.state);
+    let bucket = &inspector.bucket;
     let key = state.definition.as_deref().map(key_columns).unwrap_or_default();
     let samples = lines.len().max(1) * if key.is_empty() { 1 } else { 2 };
     let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / samples);

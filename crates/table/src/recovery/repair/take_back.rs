@@ -93,8 +93,8 @@ impl TakeBack {
                     &replay.state,
                 )
                 .await?;
-                let files =
-                    [files, adopt(inspector, &mut loss, &returned, replay, report).await?].concat();
+                let unnamed = adopt(inspector, &mut loss, &returned, &replay.state, report).await?;
+                let files = [files, unnamed].concat();
                 plan.choose_rows(inspector, log, (index, &loss), files, replay, report).await?;
                 if loss.is_made_good() && loss.left_out.is_empty() {
                     plan.undoubted = plan.undoubted.or(loss.undoubted.take());
@@ -302,14 +302,19 @@ async fn adopt(
     inspector: &Inspector,
     loss: &mut Loss,
     returned: &Returned,
-    replay: &Replay,
+    state: &State,
     report: &mut Report,
 ) -> Result<Vec<Add>> {
     let mut lines = Vec::from_iter(returned.unnamed.iter().rev());
     let hash = |key: &str| path_hash(&crate::TableName::file_path_of(key).unwrap_or_default());
     lines.retain(|line| loss.seen.insert(hash(&line.key)));
     let mut files = Vec::new();
-    for stray in strays::judge(inspector, replay, &lines).await? {
+    // A file that has returned with them may have been made from them.
+    let mut state = state.clone();
+    if !lines.is_empty() && loss.columns.current().is_some_and(|it| it.id == state.table_id()) {
+        returned.files.iter().try_for_each(|add| state.apply(Change::AddFile(add.clone())))?;
+    }
+    for stray in strays::judge(inspector, &state, &lines).await? {
         match stray.file.filter(|_| stray.overlap == Overlap::None) {
             Some(file) => files.push(file.add()),
             None => {

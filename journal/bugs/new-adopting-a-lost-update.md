@@ -1,0 +1,14 @@
+# `--adopt-files` keeps both the old and the new row of a lost UPDATE
+
+**Status:** open
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** In a table without a key, the version of an `UPDATE` is lost. The file with its new rows is adopted, and the old rows are still there. The report names the version and the file.
+
+**Cause.** That file has rows which the table lacks, as the file of a lost append has.
+
+**What was considered.** The copy that an `UPDATE` makes of the rows that stay is no proof: a `DELETE` beside an append leaves the same two files, and an `UPDATE` of a whole file leaves no copy.
+Equal counts and times also describe two sensors. A cure needs such files to be marked as they are written, which has not been built. The copies of a lost `RESTORE` or `DROP COLUMN` can be recognised, and are not adopted.
+
+**Test.** `adopting_the_files_of_a_lost_update_doubles_no_row` is expected to fail.
