@@ -270,6 +270,7 @@ paths:
           description: Every good line is committed, and bad ones are kept in apiary_rejected_lines.
           headers:
             Apiary-Rejected-Lines: {description: How many lines were bad., schema: {type: integer}}
+            Apiary-Unapplied-Lines: {description: How many came again and would have undone a correction., schema: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
 
   /write:
@@ -296,6 +297,7 @@ paths:
           description: Every good line is committed, and bad ones are kept in apiary_rejected_lines.
           headers:
             Apiary-Rejected-Lines: {description: How many lines were bad., schema: {type: integer}}
+            Apiary-Unapplied-Lines: {description: How many came again and would have undone a correction., schema: {type: integer}}
         default:
           description: Refused or failed. An overload is 503, and `error` is a text once the token has been accepted.
           content:

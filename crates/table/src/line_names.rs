@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bound, DEFAULT_TIME_COLUMN, Error, Result, Snapshot};
+use crate::{Alteration, Bound, DEFAULT_TIME_COLUMN, Definition, Error, Result, Snapshot};
 
 /// What lines put into a column.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +73,26 @@ impl OlderTable {
                 _ => Some(i64::MAX),
             });
         OlderTable { columns: table.schema.fields().len(), last_micros: last_of_files.max(), at_ms }
+    }
+}
+
+impl Definition {
+    /// This table, which is filled from the `old` one that it replaces. Lines keep their columns in it, and NULL
+    /// still stands for the same bucket and spelling.
+    pub(crate) fn with_lines_of(self, old: &Definition) -> Result<Definition> {
+        let (Some(mut names), Some(tags)) = (old.line_names(), old.tags()) else { return Ok(self) };
+        let is_kept = |name: &&String| self.schema.index_of(name).is_ok();
+        let columns = old.schema.fields().iter().map(|it| it.name()).enumerate();
+        for (place, name) in columns.rev().filter(|(_, name)| !is_kept(name)) {
+            match names.columns.get(name) {
+                Some(LineKey::Bucket) => names.bucket = None,
+                Some(LineKey::Measurement) => names.measurement = None,
+                _ => {}
+            }
+            names.drop_column(name, place);
+        }
+        let tags = Vec::from_iter(tags.iter().filter(is_kept).cloned());
+        self.altered(&Alteration::default().add_tags(tags).add_line_names(names))
     }
 }
 

@@ -304,8 +304,9 @@ class BadLines(unittest.TestCase):
         self.assertEqual(sql("SELECT count(*) FROM batched"), [(999,)])
 
     def test_the_newest_are_kept_within_a_bound(self):
-        self.assertEqual(post("flood v=1 1\n" + "x\n" * 200_000 + "y" * 2**21, path="/api/v2/write?bucket=flood"), (204, 200_001))
-        self.assertEqual(len(self.kept("flood")), 1000)
+        self.assertEqual(post("flood v=1 1\n" + "x\n" * 200_000 + "y" * 2**21, path="/api/v2/write?bucket=flood"), (413, None))
+        self.assertEqual(post("flood v=1 1\n" + "x\n" * 9_999 + "y" * 2**21, path="/api/v2/write?bucket=flood"), (204, 10_000))
+        self.assertEqual(len(self.kept("flood")), 10_000)
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda n: post(f"bad{n}\n" * 1000), range(104)))
         post("last")

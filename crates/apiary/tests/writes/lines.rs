@@ -59,3 +59,79 @@ async fn a_line_that_is_named_like_a_view_is_rejected_and_holds_up_no_other() {
         "SELECT line FROM apiary_rejected_lines WHERE reason LIKE '%view, not a table' ORDER BY 1";
     assert_eq!(ask(kept).await, ["hourly v=1 100", "rain v=1 100"]);
 }
+
+/// The status of the first final answer, and how many lines it counts as not applied.
+async fn post(client: &Client, path: &str, lines: &str) -> (u16, usize) {
+    eventually("a final answer", async || {
+        let reply = client.request(Method::POST, path).body(lines.to_owned()).send().await.unwrap();
+        let unapplied = reply.headers().get("Apiary-Unapplied-Lines");
+        let unapplied = unapplied.map_or(0, |it| it.to_str().unwrap().parse().unwrap());
+        Some((reply.status().as_u16(), unapplied)).filter(|it| !matches!(it.0, 429 | 503))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_line_that_comes_again_and_is_not_applied_is_counted_and_kept() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    let lines = "rain mm=5 1000\nrain mm=50 2000\nrain mm=6 2000\nrain mm=8 3000";
+    for (lines, unapplied) in [(lines, 0), (lines, 0), ("rain mm=7 1000", 0), (lines, 1)] {
+        assert_eq!(post(&client, "/api/v2/write", lines).await, (204, unapplied));
+    }
+    ask("UPDATE rain SET mm = NULL WHERE mm = 8").await;
+    ask("DELETE FROM rain WHERE mm = 6").await;
+    assert_eq!(post(&client, "/api/v2/write", lines).await, (204, 2));
+    assert_eq!(ask("SELECT coalesce(mm, 0) FROM rain ORDER BY time").await, ["7.0", "6.0", "0.0"]);
+    let kept = ask("SELECT DISTINCT line FROM apiary_rejected_lines ORDER BY 1").await;
+    assert_eq!(kept, ["rain mm=5 1000", "rain mm=8 3000"]);
+}
+
+#[tokio::test]
+async fn lines_that_come_again_put_back_all_the_fields_of_a_deleted_point() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    for _ in 0..2 {
+        for lines in ["air a=1 100", "air b=2 100", "air c=3 100"] {
+            assert_eq!(post(&client, "/api/v2/write", lines).await, (204, 0));
+        }
+        let point = client.sql_patiently("SELECT a, b, c FROM air").await.unwrap();
+        assert_eq!(point.lines(), ["1.0,2.0,3.0"]);
+        client.sql_patiently("DELETE FROM air").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_body_with_more_bad_lines_than_can_be_kept_changes_no_table() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    send(&client, "s", "air v=1 1\nsoil v=1 1").await;
+    let lines = |bad| format!("air v=2 2\n{}", "soil v=true 2\n".repeat(bad));
+    assert_eq!(post(&client, "/api/v2/write", &lines(10_001)).await.0, 413);
+    assert_eq!(client.table("air").await.unwrap().rows, 1);
+    assert_eq!(post(&client, "/api/v2/write", &lines(10_000)).await.0, 204);
+    assert_eq!(client.table("apiary_rejected_lines").await.unwrap().rows, 10_000);
+}
+
+#[tokio::test]
+async fn a_client_that_would_drop_its_batch_may_name_more_measurements() {
+    let rig = start(1, Profile::DIRECT).await;
+    let lines: String = (0..130).map(|table| format!("m{table} v=1 1\n")).collect();
+    assert_eq!(post(&rig.client(), "/api/v2/write", &lines).await.0, 413);
+    assert_eq!(post(&rig.client(), "/write", &lines).await.0, 204);
+    assert_eq!(rig.client().table("m129").await.unwrap().rows, 1);
+}
+
+#[tokio::test]
+async fn a_table_that_is_replaced_by_its_own_rows_keeps_buckets_apart() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    post(&client, "/write?db=north", "rain,gauge=1 mm=1,spare=0 1000").await;
+    post(&client, "/write?db=south", "rain,gauge=1 mm=50 1000").await;
+    ask("CREATE OR REPLACE TABLE rain AS SELECT time, gauge, mm, _bucket FROM rain").await;
+    post(&client, "/write?db=south", "rain,gauge=1 mm=5 1000").await;
+    let rows = ask("SELECT coalesce(_bucket, 'north'), mm FROM rain ORDER BY 1").await;
+    assert_eq!(rows, ["north,1.0", "south,5.0"]);
+}

@@ -29,7 +29,13 @@ impl Transaction {
         options: &BTreeMap<String, String>,
         read: Option<Version>,
     ) -> Result<()> {
-        let definition = Definition::new(schema, options, self.0.tables.member().bucket().env())?;
+        let tables = &self.0.tables;
+        let mut definition = Definition::new(schema, options, tables.member().bucket().env())?;
+        if read.is_some()
+            && let Some(old) = &tables.table(name).ledger.latest().await?.definition
+        {
+            definition = definition.with_lines_of(old)?;
+        }
         let mut held = self.replaced_by(name, definition).await?;
         // A view of this transaction's own writes has a version that is not yet committed.
         held.rows_read_at = read.map(|read| read.min(held.first_read));

@@ -59,7 +59,7 @@ fn nanos(key: &RowKey, rows: &RecordBatch) -> Option<Int16Array> {
 }
 
 /// Which of a write's `rows` can match another, and the nanoseconds of each.
-fn identified(key: &RowKey, rows: &RecordBatch) -> Vec<(usize, i16)> {
+pub(super) fn identified(key: &RowKey, rows: &RecordBatch) -> Vec<(usize, i16)> {
     match nanos(key, rows) {
         Some(nanos) => nanos.iter().enumerate().filter_map(|(row, it)| Some((row, it?))).collect(),
         None => (0..rows.num_rows()).map(|row| (row, 0)).collect(),
@@ -172,7 +172,7 @@ impl<'a> Meeting<'a> {
     }
 
     /// For each proposed row, the stored rows that it matches. No stored row is matched twice.
-    fn matches(&self) -> Result<Vec<Vec<usize>>> {
+    pub(super) fn matches(&self) -> Result<Vec<Vec<usize>>> {
         let key = self.key.without_origins();
         let (ours, theirs) = (key.values(self.proposed)?, key.values(self.stored)?);
         let mut by_key: HashMap<_, Vec<_>> = HashMap::default();

@@ -21,6 +21,7 @@
 
 pub(crate) mod cache;
 pub(crate) mod check;
+pub(crate) mod compare;
 pub(crate) mod group;
 pub(crate) mod key;
 pub(crate) mod merge;

@@ -19,6 +19,7 @@ use crate::server::Node;
 /// The path of InfluxDB 1.
 pub(super) const V1_PATH: &str = "/write";
 const REJECTED_HEADER: &str = "Apiary-Rejected-Lines";
+const UNAPPLIED_HEADER: &str = "Apiary-Unapplied-Lines";
 const MOST_BUCKET_BYTES: usize = 255;
 
 /// What InfluxDB answers to `GET /health`.
@@ -110,6 +111,7 @@ async fn commit(
     if let Some(encoding) = encoding {
         body = node.ingest.inflate(encoding, body, &mut reservation).await?;
     }
-    let rejected = node.ingest.write_lines(body, envelope, key.as_deref(), reservation).await?;
-    Ok((StatusCode::NO_CONTENT, [(REJECTED_HEADER, rejected.to_string())]).into_response())
+    let (bad, unapplied) = node.ingest.write_lines(body, (envelope, is_v1), key.as_deref(), reservation).await?;
+    let counts = [(REJECTED_HEADER, bad.to_string()), (UNAPPLIED_HEADER, unapplied.to_string())];
+    Ok((StatusCode::NO_CONTENT, counts).into_response())
 }

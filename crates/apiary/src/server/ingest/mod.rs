@@ -8,6 +8,7 @@
 mod opener;
 mod points;
 mod rejected;
+mod resent;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

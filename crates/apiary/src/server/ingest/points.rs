@@ -62,50 +62,66 @@ struct Request<'a> {
     held_bytes: usize,
     /// The bad lines of the tables that are done with, and those of no table.
     rejected: Mutex<Rejected>,
+    /// Their good lines that have [come again](super::resent), and would undo a correction.
+    unapplied: Mutex<Rejected>,
 }
 
 impl Ingest {
     /// Commits the good lines of `body`, which `reservation` covers, and keeps the bad ones. Returns how
-    /// many were bad, or fails if all were. Lines that have no timestamp count once by `key`.
+    /// many were bad and how many others were not applied, or fails if all were bad.
+    /// Lines that have no timestamp count once by `key`.
     pub(in crate::server) async fn write_lines(
         &self,
         body: Bytes,
-        envelope: Envelope,
+        (envelope, is_v1): (Envelope, bool),
         key: Option<&str>,
         mut reservation: Reservation,
-    ) -> Result<usize, Error> {
+    ) -> Result<(usize, usize), Error> {
         let (survey_bytes, body) = self.run(move || (lines::survey_bytes(&body), body)).await;
         let held_bytes = reservation.bytes() + survey_bytes;
         reservation.resize(held_bytes)?;
-        let survey = move || (lines::survey(body.clone(), &envelope), body, envelope);
+        let survey = move || (lines::survey(body.clone(), &envelope, is_v1), body, envelope);
         let (surveyed, body, envelope) = self.run(survey).await;
         let (tables, rejected) = surveyed?;
         let lines = rejected.count() + tables.iter().map(|it| it.points.count()).sum::<usize>();
 
         let (reservation, rejected) = (Mutex::new(reservation), Mutex::new(rejected));
-        let request = Request { key, reservation, held_bytes, rejected };
-        self.write_tables(tables, &request).await?;
+        let request = Request { key, reservation, held_bytes, rejected, unapplied: Mutex::default() };
+        // Too many bad lines for one table must show before another is written.
+        let may_assume = tables.len() == 1 || Rejected::has_room_for(lines, body.len());
+        self.write_tables(tables, &request, may_assume).await?;
 
-        let rejected = request.rejected.into_inner();
-        let bad = rejected.count();
-        self.rows_acknowledged.fetch_add((lines - bad) as u64, Relaxed);
-        if bad == 0 {
-            return Ok(0);
+        let (mut rejected, unapplied) = (request.rejected.into_inner(), request.unapplied.into_inner());
+        let counts = (rejected.count(), unapplied.count());
+        rejected.merge(unapplied);
+        let left_out = rejected.count();
+        self.rows_acknowledged.fetch_add((lines - left_out) as u64, Relaxed);
+        if left_out == 0 {
+            return Ok(counts);
         }
         let kept = self.keep_rejected(rejected, body, envelope, &request.reservation).await;
-        let first_flaw = kept.map_err(|error| error.unfinished_if(true))?;
-        if bad == lines { Err(decode::Error::Invalid(first_flaw).into()) } else { Ok(bad) }
+        let (mut first_flaw, are_all_kept) = kept.map_err(|error| error.unfinished_if(true))?;
+        if !are_all_kept {
+            first_flaw.problem += &format!(
+                "; {left_out} lines were left out, and could not all be kept; the other {} are stored",
+                lines - left_out
+            );
+        } else if counts.0 < lines {
+            return Ok(counts);
+        }
+        Err(decode::Error::Invalid(first_flaw).into())
     }
 
     async fn write_tables(
         &self,
         mut waiting: Vec<Measurement>,
         request: &Request<'_>,
+        may_assume: bool,
     ) -> Result<(), Error> {
         let tables = waiting.len();
         for round in 0..MOST_ROUNDS {
             let may_have_written = waiting.len() < tables;
-            let round = self.round(waiting, request, round == 0).await;
+            let round = self.round(waiting, request, may_assume && round == 0).await;
             waiting = round.map_err(|error| error.unfinished_if(may_have_written))?;
             if waiting.is_empty() {
                 return Ok(());
@@ -122,12 +138,11 @@ impl Ingest {
         is_first: bool,
     ) -> Result<Vec<Measurement>, Error> {
         let plans = stream::iter(measurements).map(|it| self.plan(it, is_first));
-        let (mut plans, mut bad_lines) = (plans.buffered(TABLES_AT_ONCE), 0);
-        let mut planned = Vec::new();
-        while let Some(mut plan) = plans.try_next().await? {
-            plan.rejected.leave_room_for(bad_lines);
-            bad_lines += plan.rejected.count();
+        let (mut plans, mut planned) = (plans.buffered(TABLES_AT_ONCE), Vec::new());
+        while let Some(plan) = plans.try_next().await? {
             planned.push(plan);
+            let bad = planned.iter().map(|it| &it.rejected);
+            Rejected::check_room(bad.chain([&*request.rejected.lock()]))?;
         }
         let in_one_go = planned.iter().map(|it| it.decoded_bytes.min(ONE_GO_LIMITS.total_bytes));
         request.reservation.lock().grow_to(request.held_bytes + in_one_go.sum::<usize>())?;
@@ -254,7 +269,7 @@ impl Ingest {
     }
 
     /// Merges `points` into the table. If the very same ones have been committed before, a later line may
-    /// have corrected them, so only those that the table lacks are added.
+    /// have corrected them, so they are [written with care](super::resent).
     async fn commit(
         &self,
         table: &TableName,
@@ -272,19 +287,17 @@ impl Ingest {
                 append.also_repeats(key);
             }
         };
-        let (_, is_repeat) = self.append(table, &source, prepare, key, reservation).await?;
+        let (first, is_repeat) = self.append(table, &source, prepare, key, reservation).await?;
         if !is_repeat || self.may_be_stored_otherwise(table, points).await? {
             return Ok(());
         }
-        let mut again = points.clone();
-        if request.key.is_some() && again.untimed() > 0 {
-            again = self.run(move || again.timed()).await;
+        let again = points.clone();
+        let (timed, untimed) = self.run(move || again.split_by_timing()).await;
+        let unapplied = self.write_again(table, (&timed, first.version), reservation).await?;
+        if request.key.is_none() {
+            self.append_points(table, untimed, OnMatch::MergeFields, reservation).await?;
         }
-        if again.count() > 0 {
-            let source = Source::Points(again);
-            self.append(table, &source, |it| it.on_match(OnMatch::KeepPoints), None, reservation)
-                .await?;
-        }
+        request.unapplied.lock().merge(unapplied);
         Ok(())
     }
 

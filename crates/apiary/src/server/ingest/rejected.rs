@@ -25,24 +25,25 @@ type TableError = apiary_table::Error;
 const RETENTION: &str = "7 days";
 const MOST_ROWS: u64 = 100_000;
 const MOST_BYTES: u64 = 32 << 20;
-/// The lines of one request share this much text. What is left over is cut off the longest.
-const TEXT_BYTES_PER_REQUEST: usize = 1 << 20;
 const TIME_COLUMN: &str = "received";
 const DELETE_MEMORY_BYTES: usize = 32 << 20;
 
 impl Ingest {
-    /// Commits the `rejected` lines of `body`, of which there is at least one. Returns the flaw of the first.
+    /// Commits the `rejected` lines of `body`, of which there is at least one. Returns the flaw of the first,
+    /// and whether all could be kept.
     pub(super) async fn keep_rejected(
         &self,
         rejected: Rejected,
         body: Bytes,
         envelope: Envelope,
         reservation: &Mutex<Reservation>,
-    ) -> Result<Flaw, Error> {
-        let count = rejected.count() as u64;
+    ) -> Result<(Flaw, bool), Error> {
+        let (count, mut is_whole) = (rejected.count() as u64, rejected.is_whole());
         let describe = move || {
             let lines = rejected.into_lines(&body);
-            let name = json!([envelope.bucket.as_deref(), count, blake3::hash(&body).to_string()]);
+            let mut digest = blake3::Hasher::new();
+            lines.iter().fold(digest.update(&body), |digest, (line, _)| digest.update(line));
+            let name = json!([envelope.bucket.as_deref(), count, digest.finalize().to_string()]);
             let key = IdempotencyKey::for_rows(&format!("rejected\n{name}"), &[]);
             let rows = Source::Body(
                 Format::Ndjson,
@@ -74,11 +75,12 @@ impl Ingest {
             // Sending the lines again would not help, and would hold up all that the agent has behind them.
             Err(error @ (Error::Rows(_) | Error::Table(TableError::InvalidDefinition(_)))) => {
                 tracing::error!(%error, %first_flaw, "{REJECTED_TABLE} cannot take {count} lines");
+                is_whole = false;
             }
             Err(error) => return Err(error),
         }
         self.lines_rejected.fetch_add(count, Relaxed);
-        Ok(first_flaw)
+        Ok((first_flaw, is_whole))
     }
 
     /// Deletes the earlier half of the time that the table covers, until it is within its bounds.
@@ -121,7 +123,6 @@ fn options() -> BTreeMap<String, String> {
 
 fn as_ndjson(lines: &[(&[u8], Flaw)], envelope: &Envelope) -> String {
     let received = DateTime::from_timestamp_micros(envelope.now_micros).unwrap_or_default();
-    let most_bytes = TEXT_BYTES_PER_REQUEST / lines.len();
     let row = |(line, Flaw { position, column, problem }): &(&[u8], Flaw)| {
         let line = line.trim_ascii_end();
         let row = json!({
@@ -132,7 +133,7 @@ fn as_ndjson(lines: &[(&[u8], Flaw)], envelope: &Envelope) -> String {
                 Some(column) => format!("column \"{column}\": {problem}"),
                 None => problem.clone(),
             },
-            "line": String::from_utf8_lossy(&line[..line.len().min(most_bytes)]),
+            "line": String::from_utf8_lossy(line),
         });
         format!("{row}\n")
     };

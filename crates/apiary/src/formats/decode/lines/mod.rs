@@ -115,15 +115,24 @@ impl Points {
         self.bytes() + self.count() * row_bytes
     }
 
-    /// Those that have a timestamp.
-    pub fn timed(&self) -> Points {
+    /// Those that have a timestamp, and those that have none.
+    pub fn split_by_timing(&self) -> (Points, Points) {
         let mut line = Line::default();
-        let is_timed = |span: &&Range<u32>| {
-            read(&self.body, span, &mut line);
-            line.timestamp.is_some()
-        };
-        let spans = Arc::new(self.spans.iter().filter(is_timed).cloned().collect());
-        Points { spans, untimed: 0, ..self.clone() }
+        let (timed, untimed): (Vec<_>, Vec<_>) = self.spans.iter().cloned().partition(|span| {
+            self.untimed == 0 || {
+                read(&self.body, span, &mut line);
+                line.timestamp.is_some()
+            }
+        });
+        let part = |spans, untimed| Points { spans: Arc::new(spans), untimed, ..self.clone() };
+        (part(timed, 0), part(untimed, self.untimed))
+    }
+
+    /// Those at the places that are `wanted`. All have a timestamp.
+    pub fn filter(&self, wanted: impl Fn(usize) -> bool) -> Points {
+        assert_eq!(self.untimed, 0);
+        let spans = (0..self.count()).filter(|&at| wanted(at)).map(|at| self.spans[at].clone());
+        Points { spans: Arc::new(spans.collect()), ..self.clone() }
     }
 
     /// When they arrived, by the store's clock.
@@ -176,7 +185,7 @@ mod tests {
     fn a_digest_is_of_the_lines_with_a_newline_after_each() {
         let body = Bytes::from("a x=1 1\na x=2 2\r\n# note\na x=3 3 \nb x=4 4\na x=5 5\na x=6 6");
         let envelope = Envelope { bucket: None, precision: Precision::Second, now_micros: 0 };
-        let (tables, _) = survey(body, &envelope).unwrap();
+        let (tables, _) = survey(body, &envelope, false).unwrap();
         let expected = blake3::hash(b"\0a x=1 1\na x=2 2\na x=3 3\na x=5 5\na x=6 6\n");
         assert_eq!(tables[0].points.digest(), expected);
     }

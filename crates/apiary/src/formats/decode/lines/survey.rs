@@ -14,6 +14,9 @@ use super::{Envelope, Points, Rejected};
 use crate::formats::decode::{BOM, Error, Flaw};
 
 const MOST_TABLES: usize = 128;
+/// The clients of InfluxDB 1 drop a batch that is too large, where those of InfluxDB 2 halve it. So they may name
+/// this many tables, with as many tags and fields in all as the others' tables can have.
+const MOST_TABLES_OF_V1: usize = 1_024;
 
 /// All that a body has for one table.
 #[derive(Clone, Debug)]
@@ -31,12 +34,14 @@ struct Found {
     spans: Vec<Range<u32>>,
     untimed: usize,
     columns_bytes: usize,
+    keys: usize,
 }
 
 impl Found {
     fn note(&mut self, line: &Line, span: Range<u32>) {
         self.spans.push(span);
         self.untimed += usize::from(line.timestamp.is_none());
+        self.keys += line.tags.len() + line.fields.len();
         let keys = line.tags.iter().map(|it| &*it.0).chain(line.fields.iter().map(|it| &*it.0));
         self.columns_bytes = self.columns_bytes.max(open_bytes(keys.take(MOST_COLUMNS)));
     }
@@ -49,7 +54,7 @@ pub fn survey_bytes(body: &[u8]) -> usize {
 }
 
 /// Sorts the lines of `body` by table, apart from those that are bad whatever their table is like.
-pub fn survey(body: Bytes, envelope: &Envelope) -> Result<(Vec<Measurement>, Rejected), Error> {
+pub fn survey(body: Bytes, envelope: &Envelope, is_v1: bool) -> Result<(Vec<Measurement>, Rejected), Error> {
     let (mut found, mut rejected) = (BTreeMap::new(), Rejected::default());
     let mut start = if body.starts_with(BOM) { BOM.len() } else { 0 };
     // Each turn reads up to the next line that is not UTF-8.
@@ -71,8 +76,12 @@ pub fn survey(body: Bytes, envelope: &Envelope) -> Result<(Vec<Measurement>, Rej
         }
         start += end;
     }
+    let columns: usize = found.values().map(|it| it.keys.min(MOST_COLUMNS)).sum();
+    if found.len() > MOST_TABLES && !(is_v1 && columns <= MOST_TABLES * MOST_COLUMNS) {
+        return Err(too_many_tables());
+    }
     let measurement = |(table, found): (TableName, Found)| {
-        let Found { spans, untimed, columns_bytes } = found;
+        let Found { spans, untimed, columns_bytes, .. } = found;
         let (body, envelope, spans) = (body.clone(), envelope.clone(), Arc::new(spans));
         Measurement { table, columns_bytes, points: Points { body, envelope, spans, untimed } }
     };
@@ -110,12 +119,15 @@ fn survey_text(
             },
         };
         found.get_mut(name).expect("it was entered").note(&line, span(offset, start..end));
-        if found.len() > MOST_TABLES {
-            let message = format!("the body names more than {MOST_TABLES} measurements");
-            return Err(Error::TooLarge(message));
+        if found.len() > MOST_TABLES_OF_V1 {
+            return Err(too_many_tables());
         }
     }
     Ok(())
+}
+
+fn too_many_tables() -> Error {
+    Error::TooLarge(format!("the body names more than {MOST_TABLES} measurements"))
 }
 
 fn span(offset: usize, within: Range<usize>) -> Range<u32> {

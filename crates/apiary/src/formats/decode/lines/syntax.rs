@@ -2,7 +2,8 @@
 //!
 //! The grammar is that of InfluxDB 3's parser, the `influxdb-line-protocol` crate, and a test holds
 //! the two together. That parser tries each kind of value in turn, and was most of a write's cost.
-//! Like InfluxDB 1 and 2, this one also takes `.5` and `5.`.
+//! Where InfluxDB 1 and 2 differ, this one follows them, since it serves their clients: it takes `.5`, `5.` and a
+//! tab in a name, and in a name a backslash does not escape another.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -63,9 +64,10 @@ impl Lexeme {
     }
 }
 
-static MEASUREMENT: Lexeme = Lexeme::new(b" \t\n\0,", b"\\, ");
-static KEY: Lexeme = Lexeme::new(b" \t\n=", b"\\,= ");
-static TAG_VALUE: Lexeme = Lexeme::new(b" \t\n,", b"\\,= ");
+static MEASUREMENT: Lexeme = Lexeme::new(b" \n\0,", b",= \"");
+static TAG_KEY: Lexeme = Lexeme::new(b" \n=", b",= ");
+static FIELD_KEY: Lexeme = Lexeme::new(b" \n=", b",= \"");
+static TAG_VALUE: Lexeme = Lexeme::new(b" \n,", b",= ");
 static STRING: Lexeme = Lexeme::new(b"\"", b"\\\"");
 
 /// What should have come next.
@@ -112,13 +114,14 @@ impl<'a> Line<'a> {
         self.fields.clear();
         self.measurement = cursor.name(&MEASUREMENT, "a measurement")?;
         while cursor.skip(b',') {
-            self.tags.push((cursor.key("a tag")?, cursor.name(&TAG_VALUE, "the value of a tag")?));
+            self.tags.push((cursor.key(&TAG_KEY, "a tag")?, cursor.name(&TAG_VALUE, "the value of a tag")?));
         }
         if cursor.skip_while(|byte| byte == b' ') == 0 {
             return Err("a space and some fields");
         }
+        cursor.skip_while(|byte| matches!(byte, b' ' | b'\t'));
         loop {
-            self.fields.push((cursor.key("a field")?, cursor.value()?));
+            self.fields.push((cursor.key(&FIELD_KEY, "a field")?, cursor.value()?));
             if !cursor.skip(b',') {
                 break;
             }
@@ -190,17 +193,13 @@ impl<'a> Cursor<'a> {
         &self.text[start..self.at]
     }
 
-    /// A backslash that escapes nothing is kept, and so is whatever follows it.
+    /// A backslash that escapes nothing is kept.
     #[cold]
     fn rest_of_lexeme(&mut self, mut so_far: String, kind: &Lexeme) -> String {
         while self.skip(b'\\') {
-            if !self.peek().is_some_and(|next| kind.escapes.contains(&next)) {
-                so_far.push('\\');
-            }
-            if let Some(next) = self.rest().chars().next() {
-                so_far.push(next);
-                self.at += next.len_utf8();
-            }
+            let escaped = self.peek().filter(|next| kind.escapes.contains(next));
+            so_far.push(escaped.map_or('\\', char::from));
+            self.at += usize::from(escaped.is_some());
             so_far.push_str(self.up_to_a_stop(kind));
         }
         so_far
@@ -217,8 +216,8 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
-    fn key(&mut self, what: Expected) -> Result<Cow<'a, str>, Expected> {
-        let key = self.name(&KEY, what)?;
+    fn key(&mut self, kind: &Lexeme, what: Expected) -> Result<Cow<'a, str>, Expected> {
+        let key = self.name(kind, what)?;
         if self.skip(b'=') { Ok(key) } else { Err("'='") }
     }
 
@@ -337,6 +336,29 @@ mod tests {
             .is_some_and(|it| !it.0.ends_with(is_digit) || !it.1.starts_with(is_digit))
     }
 
+    fn is_read_otherwise_by_influxdb_1(text: &str) -> bool {
+        let text = text.replace(LINES[2], "");
+        ["\t", "\\\\", "\\\n", "\\\0", "\\\""].iter().any(|it| text.contains(it))
+            || text.split(',').next().is_some_and(|it| it.contains("\\="))
+    }
+
+    /// These are what InfluxDB 1.8 stores.
+    #[test]
+    fn a_name_keeps_its_tabs_and_the_backslashes_that_escape_nothing() {
+        for (text, expected) in [
+            (r"m,p=\\nas\share v=1", ["m", "p", r"\\nas\share", "v"]),
+            (r"m,p=a\\ b\\,c v=1", ["m", "p", r"a\ b\,c", "v"]),
+            (r"m\\n,p\\q=a v\\\ w=1", [r"m\\n", r"p\\q", "a", r"v\\ w"]),
+            (r#"m\=n\"o,p\"=a\" v\"w=1"#, [r#"m=n"o"#, r#"p\""#, r#"a\""#, r#"v"w"#]),
+            ("m\tn,p\tq=a\tb v\tw=1", ["m\tn", "p\tq", "a\tb", "v\tw"]),
+        ] {
+            let mut line = Line::default();
+            line.read(text).unwrap();
+            let (tag, field) = (&line.tags[0], &line.fields[0]);
+            assert_eq!([&line.measurement, &tag.0, &tag.1, &field.0], expected);
+        }
+    }
+
     /// The length matters too, since a request's key is made from the text of its lines.
     #[test]
     fn lines_are_read_as_influxdb_reads_them() {
@@ -351,6 +373,7 @@ mod tests {
             let (text, mut ours) = (text.trim_ascii_start(), Line::default());
             let first = split_lines(text).next().unwrap().trim_ascii_end();
             match (ours.read(text), parse_lines(first).next().unwrap()) {
+                _ if is_read_otherwise_by_influxdb_1(text) => {}
                 (Ok(length), Ok(theirs)) => {
                     assert!(length == first.len() && is_same(&ours, &theirs), "{text:?}: {ours:?}");
                     accepted += 1;
