@@ -69,7 +69,8 @@ impl Tables {
     ) -> Result<Vec<(Snapshot, Pin)>> {
         let (name, newest) = (snapshot.name(), snapshot.version());
         let since = since.max(Version(newest.0.saturating_sub(MOST_VERSIONS_SEARCHED)));
-        let (mut pages, mut found) = (pin!(history(self.member().bucket(), name, newest)), Vec::new());
+        let (mut pages, mut found) =
+            (pin!(history(self.member().bucket(), name, newest)), Vec::new());
         while let Some(page) = pages.try_next().await? {
             for commit in page {
                 if commit.version <= since || found.len() == MOST_DELETIONS {
@@ -77,7 +78,9 @@ impl Tables {
                 }
                 if DELETING_OPERATIONS.contains(&commit.operation.as_str()) {
                     match self.snapshot_as_of(name, AsOf::Version(commit.version)).await {
-                        Ok(it) if it.0.definition().id == snapshot.definition().id => found.push(it),
+                        Ok(it) if it.0.definition().id == snapshot.definition().id => {
+                            found.push(it)
+                        }
                         Ok(_) | Err(Error::NoSuchVersion { .. }) => return Ok(found),
                         Err(error) => return Err(error),
                     }
@@ -98,15 +101,20 @@ fn likenesses(
 ) -> Result<Vec<Option<Likeness>>> {
     let ids = |rows: &RecordBatch| {
         let hashes = key.hashes(rows);
-        identified(key, rows).into_iter().map(move |(row, nanos)| (PointId(hashes[row], nanos), row))
+        identified(key, rows)
+            .into_iter()
+            .map(move |(row, nanos)| (PointId(hashes[row], nanos), row))
     };
     let matches = Meeting::new(key, table, points, stored)?.matches()?;
     let places = HashMap::from_iter(ids(points));
     let mut comparators = Vec::new();
     for (column, field) in table.schema.fields().iter().enumerate() {
         if !key.origins().contains(field.name()) {
-            let compare =
-                make_comparator(lines.column(column), stored.column(column), SortOptions::default());
+            let compare = make_comparator(
+                lines.column(column),
+                stored.column(column),
+                SortOptions::default(),
+            );
             comparators.push((column, compare.map_err(Error::internal)?));
         }
     }

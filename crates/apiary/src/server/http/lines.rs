@@ -111,7 +111,8 @@ async fn commit(
     if let Some(encoding) = encoding {
         body = node.ingest.inflate(encoding, body, &mut reservation).await?;
     }
-    let (bad, unapplied) = node.ingest.write_lines(body, (envelope, is_v1), key.as_deref(), reservation).await?;
+    let (bad, unapplied) =
+        node.ingest.write_lines(body, (envelope, is_v1), key.as_deref(), reservation).await?;
     let counts = [(REJECTED_HEADER, bad.to_string()), (UNAPPLIED_HEADER, unapplied.to_string())];
     Ok((StatusCode::NO_CONTENT, counts).into_response())
 }

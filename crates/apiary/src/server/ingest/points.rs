@@ -86,12 +86,14 @@ impl Ingest {
         let lines = rejected.count() + tables.iter().map(|it| it.points.count()).sum::<usize>();
 
         let (reservation, rejected) = (Mutex::new(reservation), Mutex::new(rejected));
-        let request = Request { key, reservation, held_bytes, rejected, unapplied: Mutex::default() };
+        let request =
+            Request { key, reservation, held_bytes, rejected, unapplied: Mutex::default() };
         // Too many bad lines for one table must show before another is written.
         let may_assume = tables.len() == 1 || Rejected::has_room_for(lines, body.len());
         self.write_tables(tables, &request, may_assume).await?;
 
-        let (mut rejected, unapplied) = (request.rejected.into_inner(), request.unapplied.into_inner());
+        let (mut rejected, unapplied) =
+            (request.rejected.into_inner(), request.unapplied.into_inner());
         let counts = (rejected.count(), unapplied.count());
         rejected.merge(unapplied);
         let left_out = rejected.count();

@@ -57,7 +57,8 @@ impl Ingest {
                     *was_deleted |= standing == Standing::Absent;
                 }
             }
-            let rest = points.filter(|line| standings[line] == Standing::Lacking && was_deleted[line]);
+            let rest =
+                points.filter(|line| standings[line] == Standing::Lacking && was_deleted[line]);
             self.append_points(table, rest, OnMatch::MergeFields, reservation).await?;
         }
         let unapplied = points.filter(|line| match standings[line] {

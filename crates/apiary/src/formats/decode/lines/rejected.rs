@@ -50,7 +50,8 @@ impl Rejected {
 
     /// Refuses a body unless all of its `parts` can be.
     pub fn check_room<'a>(parts: impl Iterator<Item = &'a Rejected>) -> Result<(), Error> {
-        let (lines, bytes) = parts.fold((0, 0), |sum, it| (sum.0 + it.count, sum.1 + it.text_bytes));
+        let (lines, bytes) =
+            parts.fold((0, 0), |sum, it| (sum.0 + it.count, sum.1 + it.text_bytes));
         match Rejected::has_room_for(lines, bytes) {
             true => Ok(()),
             false => Err(Error::TooLarge(format!(

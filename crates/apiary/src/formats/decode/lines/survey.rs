@@ -54,7 +54,11 @@ pub fn survey_bytes(body: &[u8]) -> usize {
 }
 
 /// Sorts the lines of `body` by table, apart from those that are bad whatever their table is like.
-pub fn survey(body: Bytes, envelope: &Envelope, is_v1: bool) -> Result<(Vec<Measurement>, Rejected), Error> {
+pub fn survey(
+    body: Bytes,
+    envelope: &Envelope,
+    is_v1: bool,
+) -> Result<(Vec<Measurement>, Rejected), Error> {
     let (mut found, mut rejected) = (BTreeMap::new(), Rejected::default());
     let mut start = if body.starts_with(BOM) { BOM.len() } else { 0 };
     // Each turn reads up to the next line that is not UTF-8.

@@ -114,7 +114,10 @@ impl<'a> Line<'a> {
         self.fields.clear();
         self.measurement = cursor.name(&MEASUREMENT, "a measurement")?;
         while cursor.skip(b',') {
-            self.tags.push((cursor.key(&TAG_KEY, "a tag")?, cursor.name(&TAG_VALUE, "the value of a tag")?));
+            self.tags.push((
+                cursor.key(&TAG_KEY, "a tag")?,
+                cursor.name(&TAG_VALUE, "the value of a tag")?,
+            ));
         }
         if cursor.skip_while(|byte| byte == b' ') == 0 {
             return Err("a space and some fields");
