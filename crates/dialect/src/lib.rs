@@ -19,5 +19,6 @@ pub mod subqueries;
 pub mod text;
 pub mod time_series;
 pub mod time_zone;
+pub mod views;
 pub mod walk;
 pub mod workarounds;

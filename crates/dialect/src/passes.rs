@@ -49,7 +49,7 @@ use crate::workarounds::{
     name_clashes, named_draws, query_syntax, with_checked_arithmetic, with_guarded_operands,
     with_plain_keys, with_varying_lists,
 };
-use crate::{functions, rewrite};
+use crate::{functions, rewrite, views};
 
 /// Step 2. Use this in place of the session's own method of this name.
 pub async fn statement_to_plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
@@ -96,7 +96,7 @@ async fn plan_with_our_types(
     tree: Tree,
 ) -> Result<(LogicalPlan, Vec<Meaning>)> {
     let (plan, meanings) = plan_as_written(state, tree).await?;
-    Ok((choose_types(plan)?, meanings))
+    Ok((views::figures::merge(choose_types(plan)?, state.config_options())?, meanings))
 }
 
 async fn plan_as_written(
@@ -107,6 +107,7 @@ async fn plan_as_written(
     literals::mark(&mut tree);
     let state = &literals::reading_decimals(state);
     let plan = query_syntax::with_every_column(name_clashes::plan(state, tree).await?)?;
+    views::missing::check(&plan)?;
     localize(named_draws::with_columns(plan)?, state)
 }
 

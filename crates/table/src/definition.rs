@@ -16,7 +16,7 @@ use uuid::Uuid;
 
 pub use self::column_changes::ColumnChange;
 pub(crate) use self::column_changes::Conversion;
-pub use self::lineage::ColumnNames;
+pub(crate) use self::lineage::Branches;
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
 use crate::length_of_time::length_of_time;

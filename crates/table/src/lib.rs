@@ -10,6 +10,7 @@
 mod append;
 mod catalog;
 mod collect;
+mod column_names;
 mod commit;
 mod compact_header;
 mod data_file;
@@ -40,14 +41,15 @@ pub use apiary_bucket::FORMAT;
 pub use append::{Ack, Append, MAX_ROW_BYTES, SortedAppend};
 pub use collect::Collected;
 pub use collect::pin::Pin;
+pub use column_names::{BoundColumn, ColumnNames};
 pub use data_file::{
     Checksums, Contents, DataFile, FileChecksum, FileTags, Incompressible, PageFilters,
     ParquetWriter, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes, WholeChecksum,
     encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, ColumnChange, ColumnNames, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
-    NANOS_COLUMN, TableOptions, check_columns, check_definition, is_banned_in_column_name,
+    Alteration, ColumnChange, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN,
+    TableOptions, check_columns, check_definition, is_banned_in_column_name,
 };
 pub use delta::schema::{declared_with_time_zone, declared_without_scale, lacks_scale};
 pub use delta::stats::{Bound, ColumnStats};

@@ -59,9 +59,13 @@ pub struct View {
     pub reads: Vec<String>,
     /// The name and Arrow type of each column, as they were when it was made.
     pub columns: Vec<(String, String)>,
-    /// What the text calls the columns of each table, by the table's name.
+    /// The columns that each table and view which it names had then, by that name.
     #[serde(default)]
     pub column_names: BTreeMap<String, ColumnNames>,
+    /// The zone of the session that made it. One that was stored without a zone follows its reader's, and its
+    /// `column_names` have only the columns that it may name.
+    #[serde(default)]
+    pub time_zone: Option<String>,
     /// Present if it is an alert.
     pub alert: Option<Alert>,
     /// Present if it is materialized.

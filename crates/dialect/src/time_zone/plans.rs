@@ -20,8 +20,8 @@ use datafusion::logical_expr::{
 use super::expressions::Localizer;
 use super::meaning::{Kind, Meaning};
 use super::{HasTimeZone, TimeZone, calls, series};
-use crate::rewrite;
 use crate::workarounds::is_set_operation;
+use crate::{rewrite, views};
 
 /// `plan` with its meaning in the session's zone written out, and the meanings of its columns. There are none if
 /// nothing in the plan can depend on them.
@@ -31,7 +31,8 @@ pub fn localize(
 ) -> Result<(Transformed<LogicalPlan>, Vec<Meaning>)> {
     let zone = &TimeZone::of(state.config_options());
     let is_affected = |node: &LogicalPlan| {
-        Ok(match rewrite::has_candidate(node, calls::depends_on_origin)? {
+        let is_elsewhere = views::zone_of(node).is_some_and(|it| !it.is_utc());
+        Ok(match is_elsewhere || rewrite::has_candidate(node, calls::depends_on_origin)? {
             true => TreeNodeRecursion::Stop,
             false => TreeNodeRecursion::Continue,
         })
@@ -90,6 +91,13 @@ impl Localizer<'_> {
         node: LogicalPlan,
         outer: &Scope,
     ) -> Result<(LogicalPlan, Vec<Meaning>)> {
+        if let Some(zone) = views::zone_of(&node).filter(|it| it.argument.as_deref() != self.zone) {
+            let own = Localizer { zone: zone.argument.as_deref(), ..*self };
+            let (view, mut meanings) = own.plan(node, outer)?;
+            // It was not the reader's clock that named them.
+            meanings.iter_mut().for_each(|it| it.is_by_clock &= it.kind != Kind::Zoned);
+            return Ok((view, meanings));
+        }
         let node = match node {
             LogicalPlan::RecursiveQuery(query) => return self.recursion(query, outer),
             LogicalPlan::TableScan(ref scan) => {

@@ -74,7 +74,8 @@ impl ExprPlanner for Operators {
         mut raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        if let Some(marked) = literals::plan(&raw).or_else(|| named_draws::plan(&raw)) {
+        let marks = [literals::plan, named_draws::plan, crate::views::missing::plan];
+        if let Some(marked) = marks.iter().find_map(|plan| plan(&raw)) {
             return Ok(PlannerResult::Planned(marked));
         }
         // The planner would refuse `span > '1 day'` before any rule could give the text a type.

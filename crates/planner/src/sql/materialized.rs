@@ -1,25 +1,26 @@
-//! The query of a [materialized view](apiary_table::Materialized), cut in two so that stored figures can join in.
+//! The figures of a [materialized view](apiary_table::Materialized): which are kept, and how they are merged.
 //!
 //! ```sql
 //! SELECT date_trunc('hour', ts) AS hour, round(avg(moisture)) FROM readings GROUP BY 1
-//! -- is planned as
-//! SELECT key_1, round(aggregate_1) FROM (
-//!   SELECT key_1, sum(figure_1) / sum(figure_2) AS aggregate_1 FROM (
-//!     SELECT date_trunc('hour', ts) AS key_1, sum(moisture) AS figure_1, count(moisture) AS figure_2
-//!     FROM readings GROUP BY 1
-//!     UNION ALL SELECT key_1, figure_1, figure_2 FROM "hourly$figures"
-//!   ) GROUP BY key_1
-//! )
+//! -- takes its groups from
+//! SELECT key_1, sum(figure_1) / sum(figure_2) AS aggregate_1 FROM (
+//!   SELECT date_trunc('hour', ts) AS key_1, sum(moisture) AS figure_1, count(moisture) AS figure_2
+//!   FROM readings GROUP BY 1
+//!   UNION ALL SELECT key_1, figure_1, figure_2 FROM "hourly$figures"
+//! ) GROUP BY key_1
 //! ```
+//!
+//! Their types, and all that is done with them, are [left to the query itself](apiary_dialect::views::figures).
 //!
 //! The innermost aggregate is an ordinary one, and so reads summaries. An expiry runs it alone, on the files that
 //! are to go. The stored columns are numbered in the order in which this module meets them, so that must not change.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use apiary_dialect::session::SCHEMA;
-use apiary_dialect::walk::{VisitMut, visit_expressions, visit_expressions_mut};
-use apiary_dialect::workarounds::respell;
+use apiary_dialect::walk::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
+use apiary_dialect::workarounds::{Grammar, query_syntax, respell};
 use apiary_exec::error::{Error, Result};
 use apiary_table::{EXPIRY_COLUMN, MOST_COLUMNS};
 use datafusion::sql::parser::Statement as Tree;
@@ -27,12 +28,13 @@ use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     self, CastKind, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArguments, GroupByExpr, Ident, ObjectName, Query, Select, SelectItem, SetExpr,
-    TableFactor, TableWithJoins, Value, VisitorMut,
+    TableFactor, TableWithJoins, Value, Visitor, VisitorMut,
 };
+use datafusion::sql::sqlparser::parser::Parser;
 
 use super::clauses::AGGREGATES;
 use super::survey;
-use super::views::parse_query;
+use super::views::{alias, parse_query, subquery, with_figures};
 
 /// `"v$figures"` is the table of the figures that the view `v` has stored.
 pub const FIGURES_SUFFIX: &str = "$figures";
@@ -40,12 +42,13 @@ const SUPPORTED: &str = "count, sum, avg, min, max, stddev, variance, bool_and a
 
 /// The parts of a query.
 pub struct Split {
+    /// The query, without its order.
+    pub(super) query: Box<Query>,
     /// It keeps only its `FROM` and its `WHERE`.
     rows: Box<Query>,
     parts: Parts,
-    /// The columns and the `HAVING`, in terms of the keys and the aggregates.
-    columns: Vec<Expr>,
-    having: Option<Expr>,
+    /// As in [`apiary_table::Materialized`].
+    wide_sums: BTreeSet<usize>,
     /// The names in `GROUP BY` that were taken for aliases. In SQL a column of the table would come first.
     pub grouped_aliases: Vec<String>,
 }
@@ -53,7 +56,12 @@ pub struct Split {
 #[derive(Default)]
 struct Parts {
     keys: Vec<Expr>,
-    figures: Vec<Expr>,
+    /// What each is, by which equal ones share a number.
+    figures: Vec<Function>,
+    /// Better ways to work some of them out, by their numbers.
+    formulas: BTreeMap<usize, Expr>,
+    /// The numbers of those that the query asks for as sums.
+    sums: BTreeSet<usize>,
     /// Each with the SQL that merges its figures.
     aggregates: Vec<(Expr, String)>,
 }
@@ -107,9 +115,13 @@ fn select_of(query: &mut Query) -> Result<&mut Select> {
 impl Split {
     /// Fails unless `sql` has a form that can be materialized.
     pub fn parse(sql: &str) -> Result<Split> {
-        Split::of(parse_query(sql)?)
+        let mut split = Split::of(parse_query(sql)?)?;
+        let is_of_one_table = matches!(&select_of(&mut split.rows)?.from[..],
+            [TableWithJoins { relation: TableFactor::Table { args: None, .. }, joins }] if joins.is_empty());
+        if is_of_one_table { Ok(split) } else { Err(refusal("a join or a subquery")) }
     }
 
+    /// For a query that has passed [`Split::parse`]. Its table may have become a subquery since.
     pub(super) fn of(mut rows: Box<Query>) -> Result<Split> {
         if rows.with.is_some() || !rows.pipe_operators.is_empty() {
             return Err(refusal("WITH or |>"));
@@ -120,6 +132,7 @@ impl Split {
         }
         // The rows of a view have no order.
         rows.order_by = None;
+        let query = rows.clone();
         let select = select_of(&mut rows)?;
         check_clauses(select)?;
         let item = |item| match item {
@@ -132,26 +145,19 @@ impl Split {
         let (keys, grouped_aliases) = keys_of(&select.group_by, &items)?;
 
         let mut parts = Parts { keys, ..Parts::default() };
-        let (mut columns, names): (Vec<_>, Vec<_>) = items.into_iter().unzip();
-        let mut having = select.having.take();
-        for value in columns.iter_mut().chain(&mut having) {
-            value.visit(&mut parts).break_value().map_or(Ok(()), Err)?;
+        for value in items.into_iter().map(|(value, _)| value).chain(select.having.take()) {
+            Visit::visit(&value, &mut parts).break_value().map_or(Ok(()), Err)?;
         }
-        // A name that is left in `HAVING` can only be an alias.
-        _ = visit_expressions_mut(&mut having, |value| {
-            if let Expr::Identifier(name) = value
-                && let Some(place) = names.iter().position(|it| *it == Some(folded(name)))
-            {
-                *value = Expr::Nested(Box::new(columns[place].clone()));
-            }
-            ControlFlow::<()>::Continue(())
-        });
         let is_grouped =
             !matches!(&select.group_by, GroupByExpr::Expressions(it, _) if it.is_empty());
         if parts.aggregates.is_empty() && !is_grouped {
             return Err(refusal("rows that are not aggregated"));
         }
-        Ok(Split { rows, parts, columns, having, grouped_aliases })
+        Ok(Split { query, rows, parts, wide_sums: BTreeSet::new(), grouped_aliases })
+    }
+
+    pub(super) fn with_wide_sums(self, wide_sums: BTreeSet<usize>) -> Split {
+        Split { wide_sums, ..self }
     }
 
     /// How many keys a stored row has, and how many figures follow those.
@@ -159,11 +165,37 @@ impl Split {
         (self.parts.keys.len(), self.parts.figures.len())
     }
 
+    /// The numbers of the figures that are sums, though the query asks for no such sum.
+    pub fn inner_sums(&self) -> BTreeSet<usize> {
+        let sums = (1..).zip(&self.parts.figures).filter(|(_, it)| it.name.to_string() == "sum");
+        sums.map(|(number, _)| number).filter(|it| !self.parts.sums.contains(it)).collect()
+    }
+
     /// The keys and figures of the table's rows.
     pub(super) fn figures(&self) -> Result<Box<Query>> {
-        let (mut query, Parts { keys, figures, .. }) = (self.rows.clone(), &self.parts);
+        let figure = |(number, call): (usize, &Function)| match self.parts.formulas.get(&number) {
+            // This is exact for any sum of up to fifteen digits.
+            _ if self.wide_sums.contains(&number) => formula("round(avg * count)", call),
+            Some(better) if !self.parts.sums.contains(&number) => Ok(better.clone()),
+            _ => Ok(Expr::Function(call.clone())),
+        };
+        let figures = (1..).zip(&self.parts.figures).map(figure).collect::<Result<Vec<_>>>()?;
+        self.keys_with(numbered("figure", &figures))
+    }
+
+    fn aggregates(&self) -> Vec<SelectItem> {
+        numbered("aggregate", self.parts.aggregates.iter().map(|(call, _)| call))
+    }
+
+    /// The keys and aggregates of the table's rows.
+    pub(super) fn live(&self) -> Result<Box<Query>> {
+        self.keys_with(self.aggregates())
+    }
+
+    fn keys_with(&self, totals: Vec<SelectItem>) -> Result<Box<Query>> {
+        let (mut query, keys) = (self.rows.clone(), &self.parts.keys);
         let select = select_of(&mut query)?;
-        select.projection = [numbered("key", keys), numbered("figure", figures)].concat();
+        select.projection = [numbered("key", keys), totals].concat();
         let places = (1..=keys.len()).map(|it| Expr::value(Value::Number(it.to_string(), false)));
         select.group_by = GroupByExpr::Expressions(places.collect(), Vec::new());
         Ok(query)
@@ -172,57 +204,61 @@ impl Split {
     /// A statement whose columns show the types of the keys, the figures and the aggregates.
     pub fn for_types(&self) -> Result<Tree> {
         let mut query = self.figures()?;
-        let aggregates = numbered("aggregate", self.parts.aggregates.iter().map(|(call, _)| call));
-        select_of(&mut query)?.projection.extend(aggregates);
+        select_of(&mut query)?.projection.extend(self.aggregates());
         as_statement(query)
     }
 
     /// The view as a statement, before it has any figures.
-    pub fn for_trial(&self, types: &[Option<String>]) -> Result<Tree> {
-        as_statement(self.merging(None, types)?)
+    pub fn for_trial(&self) -> Result<Tree> {
+        let query = subquery(self.query.clone(), alias(Ident::new("trial"), &[]));
+        let from = with_figures(query, self, self.merging(None)?)?;
+        as_statement(Box::new(query_syntax::rows_of(vec![from], None)))
     }
 
-    /// The rows of the view `name`, counting its stored figures up to `last_expiry`.
-    pub(super) fn rows(
-        &self,
-        name: &str,
-        last_expiry: Option<u64>,
-        types: &[Option<String>],
-    ) -> Result<Box<Query>> {
+    /// What [`Split::live`] would give for the view `name` with the rows that have expired, up to `last_expiry`.
+    pub(super) fn merged(&self, name: &str, last_expiry: Option<u64>) -> Result<Box<Query>> {
         let condition = last_expiry.map(|last| format!("WHERE {EXPIRY_COLUMN} <= {last}"));
         let stored =
             format!("{SCHEMA}.\"{name}{FIGURES_SUFFIX}\" {}", condition.unwrap_or_default());
-        self.merging(Some(stored), types)
+        self.merging(Some(stored))
     }
 
     /// Only our own names pass through text. The user's expressions are put into the tree.
-    fn merging(&self, stored: Option<String>, types: &[Option<String>]) -> Result<Box<Query>> {
+    fn merging(&self, stored: Option<String>) -> Result<Box<Query>> {
         let names =
             |prefix: &str, count| Vec::from_iter((1..=count).map(|it| format!("{prefix}_{it}")));
         let keys = names("key", self.parts.keys.len());
         let all = [keys.clone(), names("figure", self.parts.figures.len())].concat().join(", ");
-        let mut merged = keys.clone();
-        for (number, ((_, merge), sql_type)) in (1..).zip(self.parts.aggregates.iter().zip(types)) {
-            let value =
-                sql_type.as_ref().map_or(merge.clone(), |it| format!("CAST({merge} AS {it})"));
-            // A mean is a DOUBLE, unless it is of decimals.
-            let one = if sql_type.as_deref() == Some("DOUBLE") { "CAST(1 AS DOUBLE)" } else { "1" };
-            merged.push(format!("{} AS aggregate_{number}", value.replace("$one", one)));
-        }
+        let merges = (1..).zip(&self.parts.aggregates);
+        let merges = merges.map(|(number, (_, merge))| format!("{merge} AS aggregate_{number}"));
         let stored =
             stored.map(|it| format!("UNION ALL SELECT {all} FROM {it}")).unwrap_or_default();
         let grouping = if keys.is_empty() { "" } else { "GROUP BY" };
         let mut query = parse_query(&format!(
-            "SELECT 1 FROM (SELECT {} FROM (SELECT {all} FROM live AS live {stored}) AS figures {grouping} {}) AS merged",
-            merged.join(", "),
+            "SELECT {} FROM (SELECT {all} FROM live AS live {stored}) AS figures {grouping} {}",
+            Vec::from_iter(keys.iter().cloned().chain(merges)).join(", "),
             keys.join(", "),
         ))?;
-        _ = query.visit(&mut FirstTable(Some(self.figures()?)));
-        let select = select_of(&mut query)?;
-        (select.projection, select.selection) =
-            (numbered("column", &self.columns), self.having.clone());
+        _ = VisitMut::visit(&mut query, &mut FirstTable(Some(self.figures()?)));
         Ok(query)
     }
+}
+
+/// `call` as a call of the function `name`.
+fn renamed(call: &Function, name: &str) -> Function {
+    Function { name: ObjectName::from(vec![Ident::new(name)]), ..call.clone() }
+}
+
+/// The expression `sql`, in which each name stands for that aggregate of the arguments of `call`.
+fn formula(sql: &str, call: &Function) -> Result<Expr> {
+    let mut formula = Parser::new(&Grammar).try_with_sql(sql)?.parse_expr()?;
+    _ = visit_expressions_mut(&mut formula, |part| {
+        if let Expr::Identifier(name) = part {
+            *part = Expr::Function(renamed(call, &name.value));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(formula)
 }
 
 fn as_statement(query: Box<Query>) -> Result<Tree> {
@@ -234,11 +270,7 @@ fn as_statement(query: Box<Query>) -> Result<Tree> {
 
 /// The other clauses are refused in any query.
 fn check_clauses(select: &Select) -> Result<()> {
-    let is_of_one_table = matches!(&select.from[..],
-        [TableWithJoins { relation: TableFactor::Table { args: None, .. }, joins }] if joins.is_empty());
-    if !is_of_one_table {
-        Err(refusal("a join or a subquery"))
-    } else if select.distinct.is_some() {
+    if select.distinct.is_some() {
         Err(refusal("DISTINCT"))
     } else if select.qualify.is_some() || !select.named_window.is_empty() {
         Err(refusal("QUALIFY or WINDOW"))
@@ -293,35 +325,46 @@ impl Parts {
         if !is_plain {
             return Err(refusal("DISTINCT or ORDER BY in an aggregate"));
         }
-        let mut figure = |call: &Function, name: &str| {
-            let call = Function { name: ObjectName::from(vec![Ident::new(name)]), ..call.clone() };
-            format!("figure_{}", number_in(&mut self.figures, Expr::Function(call)))
-        };
-        let mut variance = |rows_less: u8| {
-            let doubles = &of_doubles(call);
-            let (count, sum) = (figure(call, "count"), figure(doubles, "sum"));
-            let variance = figure(doubles, "var_pop");
-            format!(
-                "CASE WHEN sum({count}) > {rows_less} THEN merged_m2({count}, {sum}, {variance} * {count}) \
-                 / CAST(sum({count}) - {rows_less} AS DOUBLE) END"
-            )
-        };
         Ok(match name {
-            "var" | "var_samp" | "var_sample" | "variance" => variance(1),
-            "var_pop" | "var_population" => variance(0),
-            "stddev" | "stddev_samp" => format!("sqrt({})", variance(1)),
-            "stddev_pop" => format!("sqrt({})", variance(0)),
-            "count" => format!("coalesce(sum({}), 0)", figure(call, name)),
+            "var" | "var_samp" | "var_sample" | "variance" => self.variance(call, 1)?,
+            "var_pop" | "var_population" => self.variance(call, 0)?,
+            "stddev" | "stddev_samp" => format!("sqrt({})", self.variance(call, 1)?),
+            "stddev_pop" => format!("sqrt({})", self.variance(call, 0)?),
+            "count" => format!("coalesce(sum(figure_{}), 0)", self.figure(call, name)),
             "sum" | "min" | "max" | "bool_and" | "bool_or" => {
-                format!("{name}({})", figure(call, name))
+                let number = self.figure(call, name);
+                self.sums.extend((name == "sum").then_some(number));
+                format!("{name}(figure_{number})")
             }
-            "avg" | "mean" => format!(
-                "sum({}) * $one / nullif(CAST(sum({}) AS BIGINT), 0)",
-                figure(call, "sum"),
-                figure(call, "count")
-            ),
+            "avg" | "mean" => {
+                let (sum, count) = (self.figure(call, "sum"), self.figure(call, "count"));
+                format!("sum(figure_{sum}) / nullif(sum(figure_{count}), 0)")
+            }
             _ => return Err(refusal(name)),
         })
+    }
+
+    /// The number of the figure that is the aggregate `name` of the arguments of `call`.
+    fn figure(&mut self, call: &Function, name: &str) -> usize {
+        number_in(&mut self.figures, renamed(call, name))
+    }
+
+    /// Equal values have a variance of exactly zero. So their sum is a product, which is rounded only once, and
+    /// means that differ by no more than that rounding are the same.
+    fn variance(&mut self, call: &Function, rows_less: u8) -> Result<String> {
+        let doubles = &of_doubles(call);
+        let numbers = [(call, "count"), (doubles, "sum"), (doubles, "var_pop")];
+        let numbers = numbers.map(|(call, name)| self.figure(call, name));
+        let sum = formula("CASE WHEN min = max THEN min * count ELSE sum END", doubles)?;
+        // A double may not hold a `BIGINT`.
+        self.formulas.extend([(numbers[1], sum), (numbers[2], formula("var_pop", call)?)]);
+        let [count, sum, variance] = numbers.map(|it| format!("figure_{it}"));
+        let mean = format!("{sum} / nullif({count}, 0)");
+        Ok(format!(
+            "CASE WHEN sum({count}) <= {rows_less} THEN NULL \
+             WHEN max({variance}) = 0 AND max({mean}) - min({mean}) <= abs(max({mean})) * 5e-16 THEN 0 \
+             ELSE merged_m2({count}, {sum}, {variance} * {count}) / nullif(sum({count}) - {rows_less}, 0) END"
+        ))
     }
 }
 
@@ -336,28 +379,23 @@ fn of_doubles(call: &Function) -> Function {
     call
 }
 
-/// Puts their names in the place of the keys and the aggregates.
-impl VisitorMut for Parts {
+/// Collects the aggregates.
+impl Visitor for Parts {
     type Break = Error;
 
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<Error> {
         ControlFlow::Break(refusal("a join or a subquery"))
     }
 
-    fn pre_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Error> {
-        let name = if self.keys.len() + self.figures.len() >= MOST_COLUMNS {
+    fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<Error> {
+        if self.keys.len() + self.figures.len() >= MOST_COLUMNS {
             return ControlFlow::Break(refusal("so many keys and aggregates"));
-        } else if let Some(place) = self.keys.iter().position(|key| key == value) {
-            format!("key_{}", place + 1)
         } else if let Some((call, name)) = as_aggregate(value) {
             let merge = self
                 .merge_of(call, &name)
                 .map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
-            format!("aggregate_{}", number_in(&mut self.aggregates, (value.clone(), merge)))
-        } else {
-            return ControlFlow::Continue(());
-        };
-        *value = Expr::CompoundIdentifier(vec![Ident::new("merged"), Ident::new(name)]);
+            number_in(&mut self.aggregates, (value.clone(), merge));
+        }
         ControlFlow::Continue(())
     }
 }

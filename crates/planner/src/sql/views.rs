@@ -5,26 +5,31 @@
 //! SELECT * FROM hourly h
 //! -- is planned as
 //! SELECT * FROM (
-//!   SELECT "field", "avg" FROM (SELECT field, avg(moisture) AS avg FROM public.readings AS readings GROUP BY 1) AS hourly
+//!   SELECT "field", "avg"
+//!   FROM (SELECT field, avg(moisture) AS avg FROM public.readings AS readings GROUP BY 1) AS "hourly{view in UTC}"
 //! ) AS h
 //! ```
 //!
+//! A table whose columns have changed since the view was made becomes a subquery too, which has them as they were.
+//!
 //! This happens before any other rewrite of the syntax. So every limit, workaround and optimisation, summaries
-//! among them, applies to a view as it would to that text, and none of them knows of views.
+//! among them, applies to a view as it would to that text. [`apiary_dialect::views`] has the little that differs.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use apiary_dialect::session::SCHEMA;
+use apiary_dialect::views::{alias_of, figures, missing};
 use apiary_dialect::walk::VisitMut;
 use apiary_dialect::workarounds::query_syntax;
 use apiary_exec::error::{Error, Result};
-use apiary_table::{Materialized, Snapshot, View};
+use apiary_table::{BoundColumn, Materialized, Snapshot, TableName, View};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, FromTable, Ident, ObjectName, ObjectNamePart, Query, SelectItem, SetExpr,
-    TableAlias, TableAliasColumnDef, TableFactor, TableObject, TableWithJoins, VisitorMut,
+    self, Expr, FromTable, Ident, Join, JoinConstraint, JoinOperator, ObjectName, ObjectNamePart,
+    Query, SelectItem, SetExpr, TableAlias, TableAliasColumnDef, TableFactor, TableObject,
+    TableWithJoins, VisitorMut,
 };
 
 use super::survey::{Named, WithNames, resolve};
@@ -40,8 +45,8 @@ pub type Views = BTreeMap<String, BoundView>;
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct BoundView {
     view: View,
-    /// What the view calls the columns of each table in which some have been renamed since it was made.
-    aliases: BTreeMap<String, Vec<String>>,
+    /// The columns of each table in which they have changed since it was made.
+    changed: BTreeMap<String, Vec<BoundColumn>>,
     /// From [`Materialized::last_expiry_for`].
     last_expiry: Option<u64>,
 }
@@ -51,12 +56,13 @@ pub fn views_among<'a>(snapshots: impl IntoIterator<Item = (&'a String, &'a Snap
     let all =
         BTreeMap::from_iter(snapshots.into_iter().map(|(name, it)| (&**name, it.definition())));
     let bind = |view: &View| {
-        let aliases = view.column_names.iter().filter_map(|(table, names)| {
-            Some((table.clone(), names.aliases_for(all.get(&**table)?)?))
-        });
+        let changed = view
+            .column_names
+            .keys()
+            .filter_map(|table| Some((table.clone(), view.columns_of(table, all.get(&**table)?)?)));
         let last_expiry = |it: &Materialized| it.last_expiry_for(all.get(it.table.as_str())?);
         let last_expiry = view.materialized.as_ref().and_then(last_expiry);
-        BoundView { view: view.clone(), aliases: aliases.collect(), last_expiry }
+        BoundView { view: view.clone(), changed: changed.collect(), last_expiry }
     };
     all.iter().filter_map(|(&name, it)| Some((name.to_owned(), bind(it.view()?)))).collect()
 }
@@ -161,13 +167,49 @@ fn quoted(name: &str) -> Ident {
     Ident::with_quote('"', name)
 }
 
-fn alias(name: Ident, columns: &[String]) -> TableAlias {
+pub(super) fn alias(name: Ident, columns: &[String]) -> TableAlias {
     let column = |name: &String| TableAliasColumnDef { name: quoted(name), data_type: None };
     TableAlias { explicit: true, name, columns: columns.iter().map(column).collect(), at: None }
 }
 
-fn subquery(subquery: Box<Query>, alias: TableAlias) -> TableFactor {
+pub(super) fn subquery(subquery: Box<Query>, alias: TableAlias) -> TableFactor {
     TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: None }
+}
+
+fn select(columns: impl IntoIterator<Item = SelectItem>, from: TableWithJoins) -> Box<Query> {
+    let mut rows = query_syntax::rows_of(vec![from], None);
+    if let SetExpr::Select(select) = &mut *rows.body {
+        select.projection = Vec::from_iter(columns);
+    }
+    Box::new(rows)
+}
+
+/// The `query` of a materialized view, with what [`figures`] needs to put its `merged` figures into it.
+pub(super) fn with_figures(
+    query: TableFactor,
+    split: &Split,
+    merged: Box<Query>,
+) -> Result<TableWithJoins> {
+    let parts =
+        [(split.live()?, figures::LIVE.to_owned()), (merged, alias_of("merged", Some("UTC")))];
+    let joins = parts.map(|(rows, name)| Join {
+        relation: subquery(rows, alias(quoted(&name), &[])),
+        global: false,
+        join_operator: JoinOperator::CrossJoin(JoinConstraint::None),
+    });
+    Ok(TableWithJoins { relation: query, joins: joins.into() })
+}
+
+/// The rows of `table`, which is called `name`, with the `columns` that a view sees.
+fn as_bound(table: TableFactor, name: &str, columns: &[BoundColumn]) -> Box<Query> {
+    let column = |BoundColumn { then, now }: &BoundColumn| SelectItem::ExprWithAlias {
+        expr: match now {
+            Some(now) => Expr::CompoundIdentifier(vec![quoted(name), quoted(now)]),
+            None => missing::stand_in(name, then),
+        },
+        alias: quoted(then),
+    };
+    select(columns.iter().map(column), TableWithJoins { relation: table, joins: Vec::new() })
 }
 
 /// Visits one text: the statement's own, or a view's.
@@ -183,7 +225,6 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    /// The list of columns keeps those that a table has gained since out of a `SELECT *`.
     fn rows_of(&mut self, name: &str, bound: &BoundView) -> Result<Box<Query>> {
         let view = &bound.view;
         *self.text_bytes += view.query.len();
@@ -200,28 +241,26 @@ impl Writer<'_> {
             Writer { views, within: Some(bound), with_names, depth, text_bytes: self.text_bytes };
         query.visit(&mut inner).break_value().map_or(Ok(()), Err)?;
 
-        let mut aliases = view.aliases.clone();
-        if let Some(Materialized { gives_figures, aggregate_types, .. }) = &view.materialized {
-            let split = Split::of(query)?;
-            if *gives_figures {
-                return split.figures();
+        let own_name = quoted(&alias_of(name, view.time_zone.as_deref()));
+        let named = |query| subquery(query, alias(own_name.clone(), &view.aliases));
+        let from = match &view.materialized {
+            None => TableWithJoins { relation: named(query), joins: Vec::new() },
+            Some(Materialized { gives_figures, wide_sums, .. }) => {
+                let split = Split::of(query)?.with_wide_sums(wide_sums.clone());
+                if *gives_figures {
+                    return split.figures();
+                }
+                let merged = split.merged(name, bound.last_expiry)?;
+                with_figures(named(split.query.clone()), &split, merged)?
             }
-            query = split.rows(name, bound.last_expiry, aggregate_types)?;
-            aliases = view.columns.iter().map(|(column, _)| column.clone()).collect();
-        }
-        let relation = subquery(query, alias(quoted(name), &aliases));
-        let mut rows =
-            query_syntax::rows_of(vec![TableWithJoins { relation, joins: Vec::new() }], None);
-        if let SetExpr::Select(select) = &mut *rows.body {
-            let column = |(column, _): &(String, _)| {
-                SelectItem::UnnamedExpr(Expr::CompoundIdentifier(vec![
-                    quoted(name),
-                    quoted(column),
-                ]))
-            };
-            select.projection = view.columns.iter().map(column).collect();
-        }
-        Ok(Box::new(rows))
+        };
+        let column = |(column, _): &(String, _)| {
+            SelectItem::UnnamedExpr(Expr::CompoundIdentifier(vec![
+                own_name.clone(),
+                quoted(column),
+            ]))
+        };
+        Ok(select(view.columns.iter().map(column), from))
     }
 }
 
@@ -249,26 +288,33 @@ impl VisitorMut for Writer<'_> {
         if self.with_names.find(name, ()).is_some() {
             return ControlFlow::Continue(());
         }
-        if let Some((name, view)) = find(self.views, name) {
-            let given = given.clone().unwrap_or_else(|| alias(quoted(name), &[]));
+        let table = match resolve(name) {
+            Ok(Named::Table(table)) => Some(table.name),
+            _ => None,
+        };
+        // A `WITH` query of the enclosing statement must not take the place of the view's table.
+        let is_bare = self.within.is_some() && name.0.len() == 1;
+        if is_bare {
+            name.0.insert(0, ObjectNamePart::Identifier(Ident::new(SCHEMA)));
+        }
+        let Some(name) = table.as_ref().map(TableName::as_str) else {
+            return ControlFlow::Continue(());
+        };
+        let (view, changed) =
+            (self.views.get(name), self.within.and_then(|it| it.changed.get(name)));
+        let plain = alias(quoted(name), &[]);
+        let outermost = given.clone().unwrap_or_else(|| plain.clone());
+        let innermost = if changed.is_some() { plain } else { outermost.clone() };
+        if let Some(view) = view {
             super::clauses::check_table(factor)?;
-            match self.rows_of(name, view) {
-                Ok(rows) => *factor = subquery(rows, given),
-                Err(error) => return ControlFlow::Break(error),
-            }
-        } else if let Some(BoundView { aliases, .. }) = self.within {
-            if let Ok(Named::Table(table)) = resolve(name)
-                && (name.0.len() == 1 || aliases.contains_key(table.name.as_str()))
-            {
-                let name = table.name.as_str();
-                let as_then = alias(quoted(name), aliases.get(name).map_or(&[], Vec::as_slice));
-                let given = given.get_or_insert_with(|| as_then.clone());
-                given.columns.extend(as_then.columns.into_iter().skip(given.columns.len()));
-            }
-            // A `WITH` query of the enclosing statement must not take the place of the view's table.
-            if name.0.len() == 1 {
-                name.0.insert(0, ObjectNamePart::Identifier(Ident::new(SCHEMA)));
-            }
+            let rows =
+                self.rows_of(name, view).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+            *factor = subquery(rows, innermost);
+        } else if is_bare || changed.is_some() {
+            *given = Some(innermost);
+        }
+        if let Some(columns) = changed {
+            *factor = subquery(as_bound(factor.clone(), name, columns), outermost);
         }
         ControlFlow::Continue(())
     }

@@ -68,7 +68,7 @@ impl Engine {
         let (catalog, session) = self.pin_for_rewrite(request, &source, &permit).await?;
         let Columns(described) =
             permit.call(DescribeQuery { session, tree: source.tree.clone() }).await?;
-        let columns = renamed(&described, &aliases)?;
+        let (columns, zone) = (renamed(&described, &aliases)?, &request.time_zone);
         let rows = match what {
             Created::Table { options } => {
                 let reads_itself = catalog.snapshot(&name).is_some();
@@ -92,15 +92,15 @@ impl Engine {
                 }
                 let alert =
                     alert.map(|it| checked_alert(*it, &columns, old.as_ref())).transpose()?;
-                let view =
-                    View { alert, ..view_of(query, aliases, &columns, &source.needs, &catalog) };
+                let view = view_of(query, aliases, &columns, &source.needs, &catalog, zone);
+                let view = View { alert, ..view };
                 transaction.create_view(&name, &view, or_replace).await.map(|()| 0)
             }
             Created::MaterializedView { query, options } => {
                 let Layout { materialized, figures, options } =
                     Layout::plan(&query, &source.needs, &catalog, options, &permit).await?;
                 drop(permit);
-                let view = view_of(query, aliases, &columns, &source.needs, &catalog);
+                let view = view_of(query, aliases, &columns, &source.needs, &catalog, zone);
                 let view = View { materialized: Some(materialized), ..view };
                 transaction
                     .create_materialized_view(&name, &view, &figures, &options)
@@ -195,18 +195,13 @@ fn view_of(
     columns: &[FieldRef],
     needs: &Needs,
     catalog: &Catalog,
+    zone: &TimeZone,
 ) -> View {
-    // Leaving out the columns that it cannot depend on only keeps the definition small.
-    let text = query.to_lowercase().replace("\"\"", "\"");
-    let may_use = |name: &str| {
-        text.contains(&name.to_lowercase())
-            || text.contains("natural")
-            || columns.iter().any(|it| it.name() == name)
-    };
     let tables = needs.tables.keys().filter_map(|name| catalog.snapshot(name));
-    let names = |it: &Snapshot| (it.name().to_string(), ColumnNames::of(it.definition(), may_use));
+    let names = |it: &Snapshot| (it.name().to_string(), ColumnNames::of(it.definition()));
     View {
-        column_names: tables.filter(|it| it.definition().view().is_none()).map(names).collect(),
+        column_names: tables.map(names).collect(),
+        time_zone: Some(zone.name().to_owned()),
         columns: columns.iter().map(|it| (it.name().clone(), it.data_type().to_string())).collect(),
         reads: needs.reads(),
         query,

@@ -55,12 +55,15 @@ impl Layout {
         };
         let session = || Session::with(catalog, TimeZone::default(), permit.client());
         let (query, session_to_check) = (query.to_owned(), session().await?);
-        let Checked { tree, widths: (keys, figures), read } =
+        let Checked { tree, widths: (keys, figures), inner_sums, read } =
             permit.call(CheckMaterialized { session: session_to_check, query }).await?;
         let Columns(all) = permit.call(DescribeQuery { session: session().await?, tree }).await?;
         let (stored, aggregates) = all.fields().split_at(keys + figures);
 
         let mut columns = Vec::from_iter(stored.iter().map(stored_column));
+        let mut wide_sums = inner_sums;
+        wide_sums.retain(|number| columns[keys + number - 1].data_type().is_integer());
+        wide_sums.iter().for_each(|it| columns[keys + it - 1].set_data_type(DataType::Float64));
         let is_time =
             |it: &&Field| matches!(it.data_type(), DataType::Timestamp(..) | DataType::Date32);
         let time = columns[..keys].iter().find(is_time).map(Field::name);
@@ -73,7 +76,7 @@ impl Layout {
             (it.is_numeric() && !matches!(it, DataType::Decimal256(..))).then(|| sql_type(it))
         };
         let types = aggregates.iter().map(|it| number_type(stored_column(it).data_type()));
-        let materialized = Materialized::new(table, &read, types.collect());
+        let materialized = Materialized::new(table, &read, types.collect(), wide_sums);
         Ok(Layout { materialized, figures: Schema::new(columns), options })
     }
 }
@@ -90,6 +93,7 @@ pub(crate) struct Checked {
     /// From [`Split::for_types`].
     tree: Held<Tree>,
     widths: (usize, usize),
+    inner_sums: BTreeSet<usize>,
     /// The columns of the table that it reads.
     read: Vec<String>,
 }
@@ -115,9 +119,7 @@ impl Call for CheckMaterialized {
                      as in date_trunc('hour', ts, 'UTC')",
                 ));
             }
-            let (keys, figures) = split.widths();
-            let no_types = vec![None; plan.schema().fields().len() - keys - figures];
-            plan_with_meanings(&state, split.for_trial(&no_types)?).await?;
+            plan_with_meanings(&state, split.for_trial()?).await?;
 
             // Gap filling shows only after analysis.
             let analysed = state.analyzer().execute_and_check(
@@ -135,7 +137,8 @@ impl Call for CheckMaterialized {
             })?;
             Ok(Checked {
                 tree: Held::new(tree),
-                widths: (keys, figures),
+                widths: split.widths(),
+                inner_sums: split.inner_sums(),
                 read: Vec::from_iter(read),
             })
         };

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "the helpers of tests are tests too")]
 
 mod behaviour;
+mod bound_views;
 mod buckets;
 mod changes;
 mod deletes;

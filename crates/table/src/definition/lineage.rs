@@ -30,6 +30,8 @@ pub(super) struct Lineage {
     restored_from: Vec<(Uuid, Version)>,
     /// Columns are numbered in order from 0, leaving out these.
     pub(super) dropped_columns: BTreeSet<u32>,
+    #[serde(default, skip_serializing_if = "Branches::is_empty")]
+    branches: Branches,
 }
 
 impl Lineage {
@@ -39,34 +41,18 @@ impl Lineage {
     }
 }
 
-/// The names that some columns of a table had when a view of it was made.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct ColumnNames {
-    pub(crate) origin: Uuid,
-    by_number: BTreeMap<u32, String>,
-}
+/// Tells apart columns that have had one number, as they can once a table has gone back to fewer columns without
+/// knowing how many it has had. Each entry marks the numbers from its own to the next entry's.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Branches(BTreeMap<u32, Uuid>);
 
-impl ColumnNames {
-    /// Those of the columns of `table` that `is_used`.
-    pub fn of(table: &Definition, is_used: impl Fn(&str) -> bool) -> ColumnNames {
-        let used = table.numbered_columns().filter(|(_, column)| is_used(column.name()));
-        let by_number = used.map(|(number, column)| (number, column.name().clone())).collect();
-        ColumnNames { origin: table.origin(), by_number }
+impl Branches {
+    pub(crate) fn of(&self, number: u32) -> Option<Uuid> {
+        self.0.range(..=number).next_back().map(|(_, mark)| *mark)
     }
 
-    /// What the view calls each column of `table`, if that is the same table and some have been renamed.
-    pub fn aliases_for(&self, table: &Definition) -> Option<Vec<String>> {
-        let columns = Vec::from_iter(
-            table.numbered_columns().map(|(number, it)| (self.by_number.get(&number), it.name())),
-        );
-        let is_renamed = columns.iter().any(|(then, now)| then.is_some_and(|then| then != *now));
-        let taken = BTreeSet::from_iter(columns.iter().filter_map(|(then, _)| *then));
-        let alias = |&(then, now): &(Option<&String>, &String)| match then {
-            Some(then) => then.clone(),
-            None if taken.contains(now) => format!("{now} (another column)"),
-            None => now.clone(),
-        };
-        (is_renamed && self.origin == table.origin()).then(|| columns.iter().map(alias).collect())
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }
 
@@ -114,6 +100,14 @@ impl Definition {
         (0..).filter(move |number| !dropped.contains(number)).zip(self.schema.fields())
     }
 
+    pub(crate) fn branches(&self) -> Branches {
+        self.lineage().branches
+    }
+
+    fn next_column_number(&self) -> u32 {
+        (self.schema.fields().len() + self.lineage().dropped_columns.len()) as u32
+    }
+
     /// The tables whose idempotency keys it has inherited with their rows, by first id, and up to which version.
     pub(crate) fn restored_from(&self) -> Vec<(Uuid, Version)> {
         self.lineage().restored_from
@@ -124,18 +118,16 @@ impl Definition {
         let mut metadata = Metadata { id: new_id(env), ..self.metadata() };
         let restored_from = [(self.first_id(), version)].into_iter().chain(self.restored_from());
         let restored_from = restored_from.take(MOST_EARLIER_IDS).collect();
-        Lineage { earlier_ids: Vec::new(), restored_from, ..self.lineage() }
-            .record_in(&mut metadata);
+        let mut lineage = Lineage { earlier_ids: Vec::new(), restored_from, ..self.lineage() };
+        lineage.branches.0.insert(self.next_column_number(), metadata.id);
+        lineage.record_in(&mut metadata);
         Definition::try_from(metadata)
     }
 
     /// The same table with the columns and options that it had in the `earlier` definition.
     pub(crate) fn taken_back_to(&self, earlier: &Definition, env: &Env) -> Result<Definition> {
-        let next_number = |it: &Definition| {
-            (it.schema.fields().len() + it.lineage().dropped_columns.len()) as u32
-        };
         let mut dropped_columns = earlier.lineage().dropped_columns;
-        dropped_columns.extend(next_number(earlier)..next_number(self));
+        dropped_columns.extend(earlier.next_column_number()..self.next_column_number());
         let mut metadata = Metadata { id: new_id(env), ..earlier.metadata() };
         Lineage { dropped_columns, ..self.next_lineage() }.record_in(&mut metadata);
         Definition::try_from(metadata)

@@ -19,7 +19,7 @@
 mod doubt;
 pub(crate) mod expiry;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -42,8 +42,12 @@ pub struct Materialized {
     pub table: TableName,
     /// The declared type of each column that it reads, by the column's number.
     column_types: BTreeMap<u32, String>,
-    /// The SQL type of each aggregate in its query, if that is a number.
-    pub aggregate_types: Vec<Option<String>>,
+    /// The SQL type of each aggregate in its query, if that is a number. Format 2 requires it.
+    aggregate_types: Vec<Option<String>>,
+    /// The numbers of the figures that are sums of integers only for a mean, and are kept as doubles, since
+    /// they may be too large for a `BIGINT`.
+    #[serde(default)]
+    pub wide_sums: BTreeSet<usize>,
     /// Whether a query is given the figures of the table's rows instead of the view's own columns. Only an
     /// expiry sees a view in this way.
     pub gives_figures: bool,
@@ -92,12 +96,14 @@ impl Materialized {
         table: &Snapshot,
         columns: &[String],
         aggregate_types: Vec<Option<String>>,
+        wide_sums: BTreeSet<usize>,
     ) -> Materialized {
         let types = declared_types(table.definition()).filter(|it| columns.contains(it.1));
         Materialized {
             table: table.name().clone(),
             column_types: types.map(|(number, _, declared)| (number, declared)).collect(),
             aggregate_types,
+            wide_sums,
             gives_figures: false,
             progress: Progress::default(),
         }
@@ -211,8 +217,10 @@ impl Snapshot {
 
     fn has_its_columns_in(&self, table: &Definition) -> bool {
         let types = BTreeMap::from_iter(declared_types(table).map(|it| (it.0, it.2)));
+        let bound = self.definition().view().into_iter().flat_map(|it| it.column_names.values());
+        let kept = BTreeSet::from_iter(bound.flat_map(|it| it.kept_by(table)));
         let mut read = self.definition().materialized().into_iter().flat_map(|it| &it.column_types);
-        read.all(|(number, declared)| types.get(number) == Some(declared))
+        read.all(|(number, declared)| kept.contains(number) && types.get(number) == Some(declared))
     }
 
     /// Fails unless this materialized view can be read together with the rows of `table`, counting each once.

@@ -89,6 +89,7 @@ async fn a_view_costs_next_to_nothing_and_a_table_that_takes_its_name_is_tidied(
         reads,
         columns,
         column_names,
+        time_zone: None,
         alert: None,
         materialized: None,
         without_time_zone: Vec::new(),

@@ -27,3 +27,18 @@ async fn generated_questions_read_the_same_summaries_as_views() {
     }
     assert!(summarised > 75, "only {summarised} used summaries");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_materialized_view_reads_summaries_though_its_table_has_gained_a_column() {
+    let node = farm().await;
+    node.must(
+        "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('day', ts), field, count(*), avg(moisture), avg(ticks),
+           stddev(moisture), stddev(depth), stddev(price) FROM readings GROUP BY 1, 2",
+    )
+    .await;
+    node.must("ALTER TABLE readings ADD added INT").await;
+    for column in ["count", "avg", "avg_1", "stddev", "stddev_1", "stddev_2"] {
+        let sql = format!("SELECT field, {column} FROM v WHERE date_trunc = '2026-10-03'");
+        assert!(check(&node, &sql).await, "{sql}: {}", explain(&node, &sql).await);
+    }
+}

@@ -1,5 +1,7 @@
 //! A materialized view gives what its query would if no row had ever expired.
 
+mod generated;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -28,7 +30,7 @@ const QUERIES: [&str; 9] = [
 ];
 
 impl Node {
-    async fn must(&self, sql: &str) -> Vec<String> {
+    pub(crate) async fn must(&self, sql: &str) -> Vec<String> {
         let mut rows = self.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
         rows.sort();
         rows
@@ -106,7 +108,7 @@ impl Node {
         self.must(&format!("SELECT max(version) FROM \"{table}$history\"")).await.remove(0)
     }
 
-    async fn refuses(&self, sql: &str, why: &str) {
+    pub(crate) async fn refuses(&self, sql: &str, why: &str) {
         let outcome = self.ask(sql).await;
         assert!(
             outcome.as_ref().is_err_and(|it| it.to_string().contains(why)),

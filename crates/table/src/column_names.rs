@@ -1,0 +1,107 @@
+//! The columns that a view was made with, and where those are in its tables now.
+//!
+//! A view sees each table as it was on that day: the same columns, under the same names, in the same order. It
+//! finds each by its number, which no rename changes, and failing that by its name.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::definition::Branches;
+use crate::{Definition, View};
+
+/// The columns that a table or a view had when a view of it was made.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ColumnNames {
+    pub(crate) origin: Uuid,
+    by_number: BTreeMap<u32, String>,
+    #[serde(default)]
+    branches: Branches,
+}
+
+/// One column of a table, as a view sees it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BoundColumn {
+    /// What the view calls it.
+    pub then: String,
+    /// What the table calls it, unless it has gone.
+    pub now: Option<String>,
+}
+
+fn names_by_number(table: &Definition) -> BTreeMap<u32, String> {
+    match table.view() {
+        Some(view) => (0..).zip(view.columns.iter().map(|(name, _)| name.clone())).collect(),
+        None => table.numbered_columns().map(|(number, it)| (number, it.name().clone())).collect(),
+    }
+}
+
+impl ColumnNames {
+    /// The present columns of `table`.
+    pub fn of(table: &Definition) -> ColumnNames {
+        let (origin, branches) = (table.origin(), table.branches());
+        ColumnNames { origin, branches, by_number: names_by_number(table) }
+    }
+
+    /// The numbers of the columns of `table` that mean what they did then.
+    pub(crate) fn kept_by(&self, table: &Definition) -> BTreeSet<u32> {
+        let (is_same_table, branches) = (self.origin == table.origin(), table.branches());
+        let is_kept =
+            |number: &u32| is_same_table && branches.of(*number) == self.branches.of(*number);
+        names_by_number(table).into_keys().filter(is_kept).collect()
+    }
+}
+
+impl View {
+    /// The columns of `table`, which is called `name`, as this sees them. `None` if that is just as they are.
+    pub fn columns_of(&self, name: &str, table: &Definition) -> Option<Vec<BoundColumn>> {
+        let (bound, present) = (self.column_names.get(name)?, names_by_number(table));
+        let mut kept = bound.kept_by(table);
+        kept.retain(|number| bound.by_number.contains_key(number));
+        let others = present.iter().filter(|(number, _)| !kept.contains(number));
+        let mut others = BTreeMap::from_iter(others.map(|(&number, name)| (name, number)));
+        // Each with its number then and now.
+        let mut columns = Vec::from_iter(bound.by_number.iter().map(|(&number, then)| {
+            (
+                number,
+                if kept.contains(&number) { Some(number) } else { others.remove(then) },
+                then.clone(),
+            )
+        }));
+        if self.time_zone.is_none() {
+            // It lists only the columns that it may name, and a `*` may stand for any of the others.
+            let last_kept = kept.last().copied();
+            for (name, number) in others {
+                if !self.may_name(name) {
+                    columns.push((number, Some(number), name.clone()));
+                } else if Some(number) < last_kept {
+                    columns.push((number, Some(number), format!("{name} (another column)")));
+                }
+            }
+            let is_same_table = bound.origin == table.origin();
+            columns.sort_by_key(|it| if is_same_table { it.0 } else { it.1.unwrap_or(u32::MAX) });
+        }
+        let column = |(_, now, then): (_, Option<u32>, _)| BoundColumn {
+            then,
+            now: now.map(|it| present[&it].clone()),
+        };
+        let columns = Vec::from_iter(columns.into_iter().map(column));
+        let as_they_are = present.values().map(|it| (it, Some(it)));
+        columns.iter().map(|it| (&it.then, it.now.as_ref())).ne(as_they_are).then_some(columns)
+    }
+
+    /// Whether a column with this `name` could be meant by anything in the query but a `*`.
+    fn may_name(&self, name: &str) -> bool {
+        let text = self.query.to_lowercase().replace("\"\"", "\"");
+        let is_in_word = |it: char| it.is_alphanumeric() || it == '_';
+        let has_word = |word: &str| {
+            text.match_indices(word).any(|(at, _)| {
+                !text[..at].ends_with(is_in_word)
+                    && !text[at + word.len()..].starts_with(is_in_word)
+            })
+        };
+        has_word(&name.to_lowercase())
+            || has_word("natural")
+            || self.columns.iter().any(|(it, _)| it == name)
+    }
+}
