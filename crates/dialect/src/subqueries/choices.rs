@@ -1,4 +1,4 @@
-//! A `WITH` query that is named twice makes the same choices both times.
+//! A `WITH` query that is named twice has the same rows both times.
 //!
 //! ```text
 //! WITH wettest AS (SELECT field, sum(rain) AS mm FROM readings GROUP BY 1 ORDER BY 2 DESC LIMIT 5)
@@ -7,10 +7,10 @@
 //!
 //! DataFusion runs such a query wherever it is named. If two fields tie for fifth place, each run may
 //! take another, and then one is counted twice and one not at all. So the columns that a chosen row
-//! shows are added to the order by which it is chosen, and only rows that look alike still tie. Where
-//! there is no order to add to, or it is by a sum of floats, both runs read [one result](super::materialize).
-//! The same is done for a query that each round of a recursion runs again, and for the subquery of an
-//! `IN` that is run again to look for NULLs.
+//! shows are added to the order by which it is chosen, and only rows that look alike still tie. Unless
+//! every operator is then known to give the same rows each time, both runs read [one result](super::materialize).
+//! The same is done for a query that each round of a recursion runs again. Choices are also settled in a
+//! subquery that is written twice, and in that of an `IN` that is run again to look for NULLs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,11 +27,12 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::AnalyzerRule;
 
-use super::materialize::held;
+use super::exactness::{ignores_order, only_picks};
+use super::materialize::{held, is_held};
 use super::references::subqueries_of;
 use super::shared_totals::{adds_floats, count, is_one_query, stands_alone};
 use crate::workarounds::draws_values;
-use crate::workarounds::query_syntax::is_left_to_chance;
+use crate::workarounds::query_syntax::is_shared;
 
 /// Must see the plan as it was made from the statement, while the copies are still equal.
 #[derive(Debug)]
@@ -125,7 +126,7 @@ enum Within {
     Nothing,
     /// A query that has copies, though it may only have been written twice.
     Copies,
-    /// The copies of one `WITH` query whose rows are left to chance, or the subquery of one `IN`.
+    /// The copies of one `WITH` query, or the subquery of one `IN`.
     OneQuery,
 }
 
@@ -146,9 +147,7 @@ impl Settler {
         let is_named = matches!(plan, LogicalPlan::SubqueryAlias(_));
         let here = match &plan {
             _ if place.is_none() => Within::Nothing,
-            LogicalPlan::SubqueryAlias(it) if !is_left_to_chance(it.alias.table()) => {
-                Within::Copies
-            }
+            LogicalPlan::SubqueryAlias(it) if !is_shared(it.alias.table()) => Within::Copies,
             _ => Within::OneQuery,
         };
         let (within, unheld) = (within.max(here), self.unheld);
@@ -176,7 +175,8 @@ impl Settler {
         }
         if let Some(at) = place {
             let is_drawn = here == Within::OneQuery && draws_values(&plan)?;
-            if is_drawn && stands_alone(&plan)? || self.unheld > unheld && is_one_query(&plan)? {
+            let may_vary = is_drawn || here == Within::OneQuery && is_named && !is_settled(&plan)?;
+            if may_vary && stands_alone(&plan)? || self.unheld > unheld && is_one_query(&plan)? {
                 (plan, self.unheld) =
                     (self.held_below_order(&plan)?.unwrap_or_else(|| self.held(plan)), unheld);
             }
@@ -344,6 +344,42 @@ impl Settler {
         input
             .map(|it| plan.clone().map_children(|_| Ok(Transformed::yes(it.clone()))).data())
             .transpose()
+    }
+}
+
+/// Whether `plan`, whose ties have been broken, is known to give the same rows each time.
+fn is_settled(plan: &LogicalPlan) -> Result<bool> {
+    use LogicalPlan as Plan;
+    let search = plan.apply_with_subqueries(|node| {
+        let is_known = match node {
+            _ if is_held(node) => return Ok(TreeNodeRecursion::Jump),
+            Plan::Aggregate(it) => {
+                it.aggr_expr.iter().all(|call| is_exact(call, it.input.schema()))
+            }
+            Plan::Window(it) => it.window_expr.iter().all(|call| is_exact(call, it.input.schema())),
+            Plan::TableScan(_) | Plan::Values(_) | Plan::EmptyRelation(_) => true,
+            Plan::Projection(_) | Plan::Filter(_) | Plan::Unnest(_) => true,
+            Plan::Join(_) | Plan::Union(_) | Plan::RecursiveQuery(_) => true,
+            Plan::Subquery(_) | Plan::SubqueryAlias(_) => true,
+            Plan::Sort(_) | Plan::Limit(_) | Plan::Distinct(_) => true,
+            _ => false,
+        };
+        Ok(if is_known { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Stop })
+    });
+    Ok(search? != TreeNodeRecursion::Stop)
+}
+
+/// Likewise, for one call of an aggregate or a window function.
+fn is_exact(written: &Expr, input: &DFSchema) -> bool {
+    match written.clone().unalias_nested().data {
+        Expr::AggregateFunction(call) => {
+            ignores_order(call.func.name(), &call.params.args, input) || as_pick(written).is_some()
+        }
+        Expr::WindowFunction(call) => {
+            ignores_order(call.fun.name(), &call.params.args, input)
+                || only_picks(call.fun.name()) && goes_by_position(&call)
+        }
+        _ => false,
     }
 }
 

@@ -49,11 +49,7 @@ pub(super) fn repeatable(plan: LogicalPlan, name: String) -> Result<LogicalPlan>
     plan.apply_with_subqueries(|node| {
         may_vary |= is_arbitrary(node)?;
         operators += 1;
-        Ok(if Materialize::is(node) {
-            TreeNodeRecursion::Jump
-        } else {
-            TreeNodeRecursion::Continue
-        })
+        Ok(if is_held(node) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
     })?;
     if !may_vary && operators <= MOST_REPEATED_OPERATORS {
         return Ok(plan);
@@ -78,7 +74,7 @@ fn is_arbitrary(node: &LogicalPlan) -> Result<bool> {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => {
             true
         }
-        LogicalPlan::Extension(_) => !Materialize::is(node),
+        LogicalPlan::Extension(_) => !is_held(node),
         _ => false,
     };
     let mut exprs = node.expressions().into_iter();
@@ -100,10 +96,9 @@ struct Materialize {
     input: LogicalPlan,
 }
 
-impl Materialize {
-    fn is(node: &LogicalPlan) -> bool {
-        matches!(node, LogicalPlan::Extension(it) if it.node.as_any().is::<Materialize>())
-    }
+/// Whether `node` is what [`held`] returns.
+pub(super) fn is_held(node: &LogicalPlan) -> bool {
+    matches!(node, LogicalPlan::Extension(it) if it.node.as_any().is::<Materialize>())
 }
 
 impl UserDefinedLogicalNodeCore for Materialize {

@@ -35,6 +35,7 @@
 
 mod choices;
 mod conditions;
+mod exactness;
 mod guards;
 mod lift;
 mod materialize;

@@ -28,7 +28,7 @@ use self::counts::Countable;
 pub use self::defaults::default_as_null;
 use self::named_windows::NamedWindows;
 pub(crate) use self::order_by_all::with_every_column;
-pub use self::with_names::is_left_to_chance;
+pub use self::with_names::is_shared;
 use apiary_exec::error::{Error, Result};
 
 use super::using;

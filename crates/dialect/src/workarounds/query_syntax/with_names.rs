@@ -7,51 +7,63 @@
 //! DataFusion 55 refuses a `WITH` query that hides an outer one. So it is given another name, and
 //! keeps its own as an alias wherever it is used.
 //!
-//! So is one whose rows are left to chance. In a plan, nothing but [that name](is_left_to_chance) tells
-//! its copies, which must have the same rows, from a subquery that was written twice.
+//! So is one that is read more than once. In a plan, nothing but [that name](is_shared) tells its copies,
+//! which must have the same rows, from a subquery that was written twice.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    Ident, ObjectNamePart, PipeOperator, Query, Statement, TableAlias, TableFactor, Visitor,
+    Ident, ObjectName, ObjectNamePart, Query, Statement, TableAlias, TableFactor, Visitor,
     VisitorMut,
 };
 
-use super::volatile::calls_volatile_function;
 use crate::walk::{Visit, VisitMut};
 
-const BY_CHANCE: &str = "{by chance ";
+const SHARED: &str = "{shared ";
 
 pub(super) fn set_apart(statement: &mut Statement) {
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut Scopes::default());
 }
 
-/// Whether `name` is of a `WITH` query that calls a function such as `random()`, or has a `LIMIT` with no order.
-pub fn is_left_to_chance(name: &str) -> bool {
-    name.contains(BY_CHANCE)
+/// Whether `name` is of a `WITH` query that may be read more than once.
+pub fn is_shared(name: &str) -> bool {
+    name.contains(SHARED)
 }
 
 /// The name that was written for the `WITH` query that is now called `name`.
 pub(super) fn as_written(name: &str) -> &str {
-    name.split(BY_CHANCE).next().unwrap_or(name)
+    name.split(SHARED).next().unwrap_or(name)
 }
 
-/// Stops at a `LIMIT` or an `OFFSET` that has no `ORDER BY`.
-struct UnorderedLimits;
+/// Counts how often each name is read. One in a recursion counts twice, since each round may read it.
+#[derive(Default)]
+struct Readings {
+    counts: HashMap<String, usize>,
+    /// How many of the queries that enclose the place being visited have a `WITH RECURSIVE`.
+    recursions: usize,
+}
 
-impl Visitor for UnorderedLimits {
-    type Break = ();
+impl Visitor for Readings {
+    type Break = Infallible;
 
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        let has_limit = query.limit_clause.is_some() || query.fetch.is_some();
-        let is_piped =
-            query.pipe_operators.iter().any(|it| matches!(it, PipeOperator::Limit { .. }));
-        match has_limit && query.order_by.is_none() || is_piped {
-            true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Infallible> {
+        self.recursions += query.with.iter().filter(|it| it.recursive).count();
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Infallible> {
+        self.recursions -= query.with.iter().filter(|it| it.recursive).count();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Infallible> {
+        if let [ObjectNamePart::Identifier(name)] = &name.0[..] {
+            *self.counts.entry(folded(name)).or_default() += 1 + self.recursions;
         }
+        ControlFlow::Continue(())
     }
 }
 
@@ -82,20 +94,30 @@ impl VisitorMut for Scopes {
     type Break = Infallible;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
-        let mut scope = Scope::default();
+        let (mut scope, mut readings) = (Scope::default(), Readings::default());
+        if query.with.is_some() {
+            let ControlFlow::Continue(()) = Visit::visit(query, &mut readings);
+        }
         if let Some(with) = &mut query.with {
             scope.visible = usize::from(with.recursive);
             for (at, table) in with.cte_tables.iter_mut().enumerate() {
                 let name = folded(&table.alias.name);
                 let hides = self.find(&name).is_some();
-                let is_by_chance = calls_volatile_function(&table.query)
-                    || Visit::visit(&table.query, &mut UnorderedLimits).is_break();
+                // A recursion's own name within it is of its last round.
+                let mut own = Readings { recursions: 1, ..Readings::default() };
+                if with.recursive {
+                    let ControlFlow::Continue(()) = Visit::visit(&table.query, &mut own);
+                }
+                let is_shared = match [&readings, &own].map(|it| it.counts.get(&name)) {
+                    [Some(all), Some(own)] => all - own > 2,
+                    [all, _] => all > Some(&1),
+                };
                 let instead = match scope.names.iter().find(|(it, _)| *it == name) {
                     // The planner is to refuse a name that is given twice.
                     Some((_, first)) => first.as_ref().map(|it| it.value.clone()),
                     // In Postgres, those before it in a recursive list would see it and not the outer one.
                     None if hides && at > 0 && with.recursive => None,
-                    None if is_by_chance => Some(format!("{name}{BY_CHANCE}{}}}", self.queries)),
+                    None if is_shared => Some(format!("{name}{SHARED}{}}}", self.queries)),
                     None => hides.then(|| format!("{name}{{{}}}", self.enclosing.len())),
                 };
                 let instead =

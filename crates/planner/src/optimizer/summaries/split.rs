@@ -152,6 +152,10 @@ pub(super) fn readings_looked_at(
 fn distinctions(function: &AggregateFunction, trace: &Trace, needs: &Needs) -> [Vec<Expr>; LEVELS] {
     let (params, filter) = (&function.params, function.params.filter.as_deref());
     let order = params.order_by.first().map(|key| key.expr.clone());
+    // Each part would take its own row among ties, so all that pick by one order stay together.
+    if matches!(function.func.name(), "first_value" | "last_value" | "nth_value" | "any_value") {
+        return [Vec::from_iter(order), Vec::new(), Vec::new()];
+    }
     [
         Vec::from_iter(order),
         readings_looked_at(function, trace, needs),

@@ -20,6 +20,7 @@ mod questions;
 mod restatements;
 mod shards;
 mod sums;
+mod ties;
 mod time_series;
 mod values;
 mod views;

@@ -130,6 +130,33 @@ async fn rows_that_are_left_to_chance_are_chosen_once_for_each_with_query() {
 }
 
 #[tokio::test]
+async fn a_with_query_is_run_twice_only_if_that_is_known_to_give_the_same_rows() {
+    let node = super::empty_farm().await;
+    for (is_held, query) in [
+        (true, "SELECT b.ticks FROM readings a ASOF JOIN readings b ON a.ts >= b.ts"),
+        (true, "SELECT first_value(ticks) OVER (ORDER BY depth) FROM readings"),
+        (true, "SELECT nth_value(ticks, 2) OVER (ORDER BY depth GROUPS 1 PRECEDING) FROM readings"),
+        (true, "SELECT array_agg(ticks) OVER (PARTITION BY field) FROM readings"),
+        (true, "SELECT moisture - avg(moisture) OVER (PARTITION BY field) FROM readings"),
+        (true, "SELECT string_agg(sensor, ',') FROM readings"),
+        (true, "SELECT array_agg(sensor ORDER BY field) FROM readings"),
+        (true, "SELECT approx_percentile_cont(ticks, 0.5) FROM readings"),
+        (true, "SELECT stddev(ticks) FROM readings"),
+        (true, "SELECT field FROM readings GROUP BY 1 HAVING sum(moisture) > 0"),
+        (true, "SELECT ticks FROM readings WHERE depth > (SELECT avg(depth) FROM readings)"),
+        (false, "SELECT ticks FROM readings JOIN fields USING (field)"),
+        (false, "SELECT sum(ticks) + count(*) + max(moisture) FROM readings GROUP BY field"),
+        (false, "SELECT ticks - lag(ticks) OVER (ORDER BY ts) FROM readings"),
+        (false, "SELECT DISTINCT ON (sensor) ticks FROM readings ORDER BY sensor, ts"),
+    ] {
+        let sql =
+            format!("EXPLAIN WITH q (x) AS ({query}) SELECT x FROM q UNION ALL SELECT x FROM q");
+        let plans = node.must(&sql).await.concat();
+        assert_eq!(plans.contains("MaterializeExec"), is_held, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn a_random_with_query_is_drawn_once_for_all_rounds_of_a_recursion() {
     let node = farm().await;
     let in_rounds = "WITH RECURSIVE q AS (SELECT random() AS x),

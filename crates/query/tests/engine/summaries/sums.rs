@@ -105,6 +105,6 @@ async fn totals_that_are_compared_with_themselves_are_worked_out_once() {
         "SELECT a.x - b.x FROM q a JOIN q b ON a.sensor < b.sensor WHERE a.x < b.x - 2",
         "SELECT x / (SELECT max(x) FROM q) FROM q",
     ] {
-        assert!(!is_shared(&with(query)).await, "{query}");
+        assert!(is_shared(&with(query)).await, "{query}");
     }
 }
