@@ -132,6 +132,28 @@ async fn each_scope_can_do_its_own_work_and_no_more() {
 }
 
 #[tokio::test]
+async fn a_reader_can_neither_bar_a_write_by_its_id_nor_cancel_it() {
+    let rig = rig(1, alert()).await;
+    rig.client().sql("CREATE TABLE t (n INT)").await.unwrap();
+    let reader = rig.client().token(&token(&rig, "anna", "read").await);
+    let admin = rig.client().token(&token(&rig, "ops", "admin").await);
+    let cancel = async |client: &Client, id: &str| {
+        let request = client.request(Method::DELETE, &format!("/v1/queries/{id}"));
+        request.send().await.unwrap().status().as_u16()
+    };
+    reader.sql_with_id("SELECT 1", "monday").await.unwrap();
+    for client in [&reader, &admin] {
+        assert_eq!(status(client, "/v1/queries/monday").await, 200);
+        assert_eq!(cancel(client, "monday").await, 200);
+    }
+    admin.sql_with_id("INSERT INTO t VALUES (1)", "monday").await.unwrap();
+    assert_eq!(reader.sql("SELECT n FROM t").await.unwrap().lines(), ["1"]);
+
+    admin.sql_with_id("DELETE FROM t WHERE n = 1", "purge").await.unwrap();
+    assert_eq!([cancel(&reader, "purge").await, cancel(&admin, "purge").await], [403, 200]);
+}
+
+#[tokio::test]
 async fn racing_commands_lose_no_token_and_revoking_the_last_leaves_the_bucket_shut() {
     let rig = rig(1, alert()).await;
     let names = ["a", "b", "c", "d", "d", "d"];

@@ -144,8 +144,12 @@ pub fn run(options: Options, build: Build) -> Result<()> {
 }
 
 fn start_logging() {
+    let asked = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
+    // These quote statements, which may have the address of a webhook.
+    let silenced = ["sqlparser::parser=off", "sqlparser::dialect=off"];
+    let silenced = silenced.map(|it| it.parse().expect("directives are constants"));
     tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
+        .with_env_filter(silenced.into_iter().fold(asked, EnvFilter::add_directive))
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)

@@ -77,3 +77,22 @@ async fn the_debian_package_installs_a_node_that_answers() -> Result<()> {
     ensure!(!root.join("usr").exists());
     Ok(())
 }
+
+#[tokio::test]
+async fn an_upgraded_board_takes_no_token_in_the_clear_unless_it_is_told_to() -> Result<()> {
+    let root = tempfile::tempdir()?;
+    std::fs::create_dir_all(root.path().join("etc/apiary"))?;
+    let settings = root.path().join("etc/apiary/apiary.env");
+    for (line, host) in [
+        ("#APIARY_TLS_CERT=/etc/apiary/node.pem", "127.0.0.1"),
+        ("APIARY_TLS_CERT=/etc/apiary/node.pem", "0.0.0.0"),
+        ("ALLOW_PLAIN_HTTP=yes", "0.0.0.0"),
+    ] {
+        let listening_on = |host| format!("APIARY_LISTEN={host}:8470\n{line}\n");
+        std::fs::write(&settings, listening_on("0.0.0.0"))?;
+        let setup = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/apiary-setup");
+        output(Command::new(setup).env("DESTDIR", root.path())).await?;
+        assert_eq!(std::fs::read_to_string(&settings)?, listening_on(host));
+    }
+    Ok(())
+}

@@ -71,6 +71,7 @@ pub(super) async fn run(
         return Err(ApiError::new(Code::InvalidRequest, message));
     }
     let listed = query_id.as_ref().map(|id| front.running.enter(id, &sql, front.env.now()));
+    let query_id = query_id.map(|id| super::queries::id_in_swarm(&id, scope));
     let account = Account::of(User::named(peer.ip()));
     let request = Request {
         snapshots: Vec::new(),
