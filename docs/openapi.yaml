@@ -358,6 +358,7 @@ paths:
                         url: {type: [string, "null"]}
                         disk_bytes: {type: [integer, "null"]}
                         disk_free_bytes: {type: [integer, "null"]}
+                        skips_upkeep: {type: boolean, description: Present if its node has `--no-upkeep`.}
                         started: {type: [string, "null"], format: date-time}
                         last_heard: {type: [string, "null"], format: date-time}
         default: {$ref: "#/components/responses/Error"}

@@ -86,6 +86,9 @@ pub struct Alert {
     pub key: Vec<String>,
     /// What has been found so far.
     pub state: AlertState,
+    /// Whether its notices wait instead of being posted. A restored backup may be only a trial.
+    #[serde(default)]
+    pub is_muted: bool,
 }
 
 /// All that the nodes which evaluate an alert must agree on.

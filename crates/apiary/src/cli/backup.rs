@@ -56,21 +56,23 @@ pub async fn run(options: Options) -> Result<()> {
     let (options, progress) = (backup::Options { keep, verify }, |bytes| bar.inc(bytes));
     let taken = archive.take(&bucket, settings, options, &progress).await;
     drop(bar);
-    let Taken { backup, manifest, copied_bytes, damaged, of_another_bucket } =
+    let Taken { backup, manifest, copied_bytes, damaged, irreplaceable } =
         taken.context("no backup was made, and the earlier ones are as they were")?;
     for key in damaged {
         eprintln!("warning: {key} is damaged in the archive; only earlier backups need it");
     }
-    if let Some(number) = of_another_bucket {
+    if let Some(number) = irreplaceable {
         eprintln!(
-            "warning: backup {number} is of another bucket, or of this one before it was emptied or \
-             restored, so --keep gives up neither it nor any later one; start a new archive"
+            "warning: backup {number} is of another bucket, or of this one before it lost writes \
+             or was emptied or restored, so --keep gives up neither it nor any later one; start a \
+             new archive"
         );
     }
     print_tables(&manifest);
     println!(
-        "Backup {} is complete: {}, of which {} had to be copied.",
+        "Backup {} {}: {}, of which {} had to be copied.",
         backup.number,
+        if backup.damaged_tables == 0 { "is complete" } else { "has the sound tables" },
         HumanBytes(backup.size_bytes),
         HumanBytes(copied_bytes)
     );
@@ -79,6 +81,12 @@ pub async fn run(options: Options) -> Result<()> {
         Ok(bytes) => println!("Deleted {} that no kept backup needs.", HumanBytes(bytes)),
         Err(error) => eprintln!("warning: nothing was deleted from the archive, because {error}"),
     }
+    ensure!(
+        backup.damaged_tables == 0,
+        "{} could not be copied, so no earlier backup was given up; run `apiary repair --from {to}`{}",
+        count(backup.damaged_tables, "table"),
+        String::from_iter(manifest.damaged_tables.values().map(|it| format!("\n{}", it.why)))
+    );
     Ok(())
 }
 
@@ -86,5 +94,11 @@ pub(super) fn print_tables(manifest: &Manifest) {
     for (name, table) in manifest.tables() {
         let rows = table.rows.map_or("dropped".to_owned(), |rows| count(rows, "row"));
         println!("{name}: version {}, {rows}", table.version);
+    }
+    for (name, table) in &manifest.damaged_tables {
+        match table.copied_at.map(|at| at.format("%F %T UTC")) {
+            Some(at) => println!("{name} was damaged, so this backup has its copy of {at}."),
+            None => println!("{name} was damaged, and this backup has no copy of it."),
+        }
     }
 }

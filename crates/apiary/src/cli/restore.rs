@@ -4,6 +4,7 @@ use std::io;
 
 use anyhow::{Context, Result, bail, ensure};
 use apiary_bucket::{Bucket, Env, is_probe_key};
+use apiary_table::Alert;
 use apiary_table::backup::{Archive, Backup, BackupNumber};
 use indicatif::HumanBytes;
 
@@ -47,6 +48,10 @@ pub struct Options {
     /// Go on with the backup's tokens, including any that were revoked since. [default: revoke them all]
     #[arg(long)]
     keep_tokens: bool,
+
+    /// Let the backup's alerts post to their webhooks. [default: each is muted until it is replaced]
+    #[arg(long)]
+    post_alerts: bool,
 }
 
 /// Restores one backup, unless it is only asked to look.
@@ -60,31 +65,50 @@ pub async fn run(options: Options) -> Result<()> {
     let bar = progress_bar("{bar:40} {bytes} of {total_bytes}");
     bar.set_length(backup.size_bytes);
     let progress = |bytes| bar.inc(bytes);
+    let check_has_every_table = || match manifest
+        .damaged_tables
+        .iter()
+        .find(|(_, table)| table.copied_at.is_none())
+    {
+        Some((name, _)) if !options.skip_damaged => bail!(
+            "backup {} lacks {name}, which was damaged: restore another, or give --skip-damaged",
+            backup.number
+        ),
+        _ => Ok(()),
+    };
     if options.dry_run {
         let damage = archive.verify(&manifest, &progress).await?;
         bar.finish_and_clear();
         damage.iter().for_each(|damage| eprintln!("{damage}"));
         ensure!(damage.is_empty(), "{} damaged or missing", count(damage.len() as u64, "object"));
         print_tables(&manifest);
+        check_has_every_table()?;
         println!("Backup {} is intact.", backup.number);
         return Ok(());
     }
+    check_has_every_table()?;
 
     let bucket = Bucket::open(&options.bucket.context("give --bucket")?, Env::system())?;
     eprintln!("Restoring backup {} of {} to {}", backup.number, backup.source, bucket.address());
     let chain = SettingsChain::new(&bucket);
-    match reserve(&bucket, &chain, &backup).await? {
+    // Every run of one restore must write the same.
+    let id = backup.id() + if options.post_alerts { "-posting" } else { "" };
+    match reserve(&bucket, &chain, &id).await? {
         Reservation::Held => {}
         Reservation::Finished => {
             println!("An earlier run finished this restore, so nothing was done.");
             return Ok(());
         }
         Reservation::Taken => {
-            bail!("{} is not empty: it holds a swarm, or part of another backup", bucket.address())
+            bail!(
+                "{} is not empty: it holds a swarm, or part of another backup; to finish an \
+                 interrupted restore, give the same flags, and --backup with the number that it had",
+                bucket.address()
+            )
         }
     }
     let age = (chain.restore_began_at().await? - backup.began_at).to_std().unwrap_or_default();
-    let damage = archive.restore(&manifest, &bucket, age, &progress).await;
+    let damage = archive.restore(&manifest, &bucket, age, options.post_alerts, &progress).await;
     bar.finish_and_clear();
     let damage = damage.context("the restore is not finished; run it again")?;
     damage.iter().for_each(|damage| eprintln!("{damage}"));
@@ -97,7 +121,11 @@ pub async fn run(options: Options) -> Result<()> {
     chain.identify_bucket().await?;
 
     print_tables(&manifest);
-    println!("Restored all that was acknowledged before {}.", backup.began_at.format("%F %T UTC"));
+    println!(
+        "Restored all that was acknowledged before {}{}.",
+        backup.began_at.format("%F %T UTC"),
+        if backup.damaged_tables == 0 { "" } else { ", except in the tables that were damaged" }
+    );
     if let Some(id) = bucket.id() {
         println!("The bucket's id is now {id}. Give it to the nodes that have a --bucket-id.");
     }
@@ -106,25 +134,28 @@ pub async fn run(options: Options) -> Result<()> {
     } else if settings.requires_tokens() {
         println!("Every token is revoked. Make new ones with `apiary token create`.");
     }
+    let has_alerts =
+        manifest.tables().any(|(name, it)| Alert::name_in(name).is_some() && it.rows.is_some());
+    if has_alerts && !options.post_alerts {
+        println!(
+            "Every alert is muted, and posts nothing until CREATE OR REPLACE ALERT makes it anew."
+        );
+    }
     if !damage.is_empty() {
         println!("But the objects named above are missing, so run `apiary repair` next.");
     }
     Ok(())
 }
 
-/// Keeps nodes off `bucket`, which must be empty unless an earlier run had begun on this backup.
-async fn reserve(
-    bucket: &Bucket,
-    settings: &SettingsChain,
-    backup: &Backup,
-) -> Result<Reservation> {
+/// Keeps nodes off `bucket`, which must be empty unless an earlier run had begun the restore with this `id`.
+async fn reserve(bucket: &Bucket, settings: &SettingsChain, id: &str) -> Result<Reservation> {
     if !SettingsChain::is_in(bucket).await? {
         if let Some(line) = bucket.list("").await?.iter().find(|it| !is_probe_key(&it.key)) {
             bail!("{} is not empty: it has {}", bucket.address(), line.key);
         }
         bucket.probe().await?;
     }
-    Ok(settings.begin_restore(&backup.id()).await?)
+    Ok(settings.begin_restore(id).await?)
 }
 
 async fn list(archive: &Archive, newest: &Backup) -> Result<()> {
@@ -134,7 +165,10 @@ async fn list(archive: &Archive, newest: &Backup) -> Result<()> {
             Ok(backup) => rows.push(vec![
                 number.to_string(),
                 backup.began_at.format("%F %T UTC").to_string(),
-                backup.tables.to_string(),
+                match backup.damaged_tables {
+                    0 => backup.tables.to_string(),
+                    damaged => format!("{} ({damaged} damaged)", backup.tables),
+                },
                 backup.rows.to_string(),
                 HumanBytes(backup.size_bytes).to_string(),
                 backup.source,

@@ -17,6 +17,7 @@ pub(super) fn describe(
     listen: SocketAddr,
 ) -> Task<()> {
     let (member, name, cache_dir) = (member.clone(), options.name(), options.cache_dir.clone());
+    let skips_upkeep = options.no_upkeep;
     member.bucket().clone().spawn(async move {
         let env = member.bucket().env();
         let host = || async {
@@ -32,7 +33,7 @@ pub(super) fn describe(
             );
             let (address, url) =
                 (address.map(|it| it.to_string()), Some(format!("{scheme}://{served}")));
-            Host { name: name.clone(), address, url, disk_bytes, disk_free_bytes }
+            Host { name: name.clone(), address, url, disk_bytes, disk_free_bytes, skips_upkeep }
         };
         member.keep_describing(host).await;
     })

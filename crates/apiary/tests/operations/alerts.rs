@@ -186,9 +186,91 @@ async fn only_an_administrator_makes_an_alert_and_a_backup_keeps_it() -> Result<
     output(&mut apiary(&rig, &["check"])).await?;
     first.kill();
     let restored = rig.dir().join("restored").display().to_string();
-    output(&mut apiary(&rig, &["restore", "--from", "backups", "--bucket", &restored])).await?;
+    let restore = ["restore", "--from", "backups", "--bucket", &restored, "--post-alerts"];
+    output(&mut apiary(&rig, &restore)).await?;
     let client = rig.add_node(node().args(["--bucket", &restored, "--no-auth"])).await?.client();
     assert_eq!(ask(&client, "SELECT * FROM cold").await?, "1,-1");
     ask(&client, "DELETE FROM air").await?;
     hook.expect("clear", json!([])).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_alert_posts_nothing_until_it_is_replaced_and_then_uses_no_old_id() -> Result<()>
+{
+    let (rig, mut hook) = tokio::try_join!(start(1, node()), Webhook::start())?;
+    let create = hook.create("frost", "field", "SELECT field FROM air");
+    ask(&rig.client(), "CREATE TABLE air (field INT)").await?;
+    ask(&rig.client(), &create).await?;
+    output(&mut apiary(&rig, &["backup", "--to", "backups"])).await?;
+    ask(&rig.client(), "INSERT INTO air VALUES (1)").await?;
+    hook.expect("firing", json!([{ "field": 1 }])).await?;
+
+    let restore_and_insert = async |field: u8, flags: &[&str]| {
+        let bucket = rig.dir().join(format!("restored{field}")).display().to_string();
+        output(apiary(&rig, &["restore", "--from", "backups", "--bucket", &bucket]).args(flags))
+            .await?;
+        let node = rig.add_node(node().args(["--bucket", &bucket])).await?;
+        ask(&node.client(), &format!("INSERT INTO air VALUES ({field})")).await?;
+        anyhow::Ok(node)
+    };
+    let trial = restore_and_insert(2, &[]).await?.client();
+    until_answer(&trial, "SELECT status, undelivered FROM system.alerts", "firing,1").await?;
+    restore_and_insert(3, &["--post-alerts"]).await?;
+    hook.expect("firing", json!([{ "field": 3 }])).await?;
+    ask(&trial, &create).await?;
+    hook.expect("firing", json!([{ "field": 2 }])).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_alert_falls_to_nodes_without_upkeep() -> Result<()> {
+    let (rig, mut hook) =
+        tokio::try_join!(start(5, node().args(["--no-upkeep"])), Webhook::start())?;
+    let client = rig.add_node(node()).await?.client();
+    for number in 0..10 {
+        ask(&client, &hook.create(&format!("frost{number}"), "field", "SELECT 1 AS field")).await?;
+        hook.expect("firing", json!([{ "field": 1 }])).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_is_news_behind_any_number_of_rows_or_keys() -> Result<()> {
+    let (rig, mut hook) = tokio::try_join!(start(1, node()), Webhook::start())?;
+    let client = rig.client();
+    ask(&client, "CREATE TABLE air (field BIGINT)").await?;
+    ask(&client, &hook.create("frost", "field", "SELECT field FROM air")).await?;
+    for change in [
+        "INSERT INTO air SELECT 1 FROM range(10000)",
+        "INSERT INTO air VALUES (2)",
+        "INSERT INTO air SELECT * FROM range(12000)",
+        "INSERT INTO air VALUES (20000), (20000)",
+        "DELETE FROM air WHERE field = 11999",
+    ] {
+        ask(&client, change).await?;
+        let notice = hook.news().await.context(change)?;
+        ensure!(notice["status"] == "firing" && notice["count"] == 10_000, "{notice}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_alert_is_evaluated_while_its_webhook_does_not_answer() -> Result<()> {
+    let (rig, deaf) = (start(1, node()).await?, TcpListener::bind("127.0.0.1:0").await?);
+    let (client, address) = (rig.client(), deaf.local_addr()?);
+    let options = format!("every = '1 second', webhook = 'http://{address}/', key = 'moment'");
+    ask(&client, &format!("CREATE ALERT tick WITH ({options}) AS SELECT now() AS moment")).await?;
+    // With one evaluation for each attempt at posting, this would take three minutes.
+    let several = until_answer(&client, "SELECT undelivered >= 8 FROM system.alerts", "true");
+    timeout(PROMISE, several).await?
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_path_of_a_webhook_is_in_no_log_however_detailed() -> Result<()> {
+    let (rig, mut hook) =
+        tokio::try_join!(start(1, node().env("RUST_LOG", "trace")), Webhook::start())?;
+    ask(&rig.client(), &hook.create("frost", "field", "SELECT 1 AS field")).await?;
+    hook.expect("firing", json!([{ "field": 1 }])).await?;
+    let log = rig.node(0).log_tail(usize::MAX);
+    assert_eq!(log.lines().find(|line| line.contains("/secret")), None);
+    Ok(())
 }

@@ -218,7 +218,7 @@ fn read_alert(mut options: BTreeMap<String, String>) -> Result<Alert> {
         )));
     }
     let key = key.iter().flat_map(|it| it.split(',')).map(|it| it.trim().to_owned()).collect();
-    Ok(Alert { every, webhook, key, state: Default::default() })
+    Ok(Alert { every, webhook, key, state: Default::default(), is_muted: false })
 }
 
 /// The scheme, host and port of `webhook`, which are all of it that is ever shown.

@@ -36,6 +36,9 @@ pub struct Host {
     pub disk_bytes: Option<u64>,
     /// The room that was left on it, at most a few hours ago.
     pub disk_free_bytes: Option<u64>,
+    /// Whether the node leaves all upkeep and alerts to others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skips_upkeep: bool,
 }
 
 /// A machine, and the latest node that ran on it.
@@ -186,6 +189,11 @@ impl Member {
             }
             self.until_roster(|_| self.lease().node() != lease.node()).await;
         }
+    }
+
+    /// What `node` has said of its machine, if that can be read.
+    pub async fn host_of(&self, node: NodeId) -> Option<Host> {
+        Some(self.bucket().get_hint::<Board>(&key(node)).await.ok()??.host)
     }
 
     /// Every board that is up, or has been within a month. As a rule it costs only a look at the roster, and so

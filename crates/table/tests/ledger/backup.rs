@@ -26,8 +26,14 @@ pub(crate) async fn take(archive: &Archive, bucket: &Bucket, options: Options) -
     archive.take(bucket, Value::Null, options, &|_| {}).await
 }
 
-async fn restore(archive: &Archive, backup: &Backup, bucket: &Bucket) -> Result<Vec<Error>> {
-    archive.restore(&archive.manifest(backup).await?, bucket, Default::default(), &|_| {}).await
+pub(crate) async fn restore(
+    archive: &Archive,
+    backup: &Backup,
+    bucket: &Bucket,
+) -> Result<Vec<Error>> {
+    archive
+        .restore(&archive.manifest(backup).await?, bucket, Default::default(), true, &|_| {})
+        .await
 }
 
 /// A node on a new store, to which `backup` has been restored.
@@ -220,12 +226,13 @@ async fn damage_in_the_bucket_is_named_and_never_copied() -> Result<()> {
     for (key, original) in victims {
         let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
         bucket.put(&key, flip(&original).unwrap()).await?;
-        let error = take(&archive, &bucket, Options::default()).await.unwrap_err();
-        assert!(error.is_damage() && error.to_string().contains(&key), "{error}");
-        assert_eq!(archive.newest().await?, None);
+        let Taken { manifest, backup, .. } = take(&archive, &bucket, Options::default()).await?;
+        let damage = &manifest.damaged_tables[&readings()];
+        assert!(damage.why.contains(&key) && damage.copied_at.is_none(), "{damage:?}");
+        assert_eq!((backup.tables, backup.size_bytes, backup.damaged_tables), (0, 0, 1));
         bucket.put(&key, original).await?;
-        let taken = take(&archive, &bucket, Options::default()).await?;
-        assert_eq!(taken.backup.number, BackupNumber(0));
+        let backup = take(&archive, &bucket, Options::default()).await?.backup;
+        assert_eq!(restored(&archive, &backup).await?.read().await?, batches(0..110));
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod acknowledged;
 mod backup;
 mod backup_ids;
+mod backup_tables;
 mod catching_up;
 mod check;
 mod collection;

@@ -516,7 +516,7 @@ async fn table_grown_to(newest: u64) -> Result<(SimStore, Node)> {
     let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
     let manifest = take(&archive, nodes[0].bucket(), Default::default()).await?.manifest;
     let restored = SimStore::new(2, Profile::default());
-    archive.restore(&manifest, &restored.connect().0, Duration::ZERO, &|_| {}).await?;
+    archive.restore(&manifest, &restored.connect().0, Duration::ZERO, true, &|_| {}).await?;
 
     // The restored ledger is renumbered. A checksum covers its object's key, so it is taken off.
     let (from, to) = (format!("{:020}", 2_000_000), format!("{:020}", ROUND - 20));

@@ -5,13 +5,12 @@ use apiary_bucket::Bucket;
 use apiary_query::{Account, Engine, ErrorKind, Request, Scope, User};
 use apiary_table::{Alert, AlertState, AlertStatus, Snapshot};
 use arrow::array::RecordBatch;
-use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
 use serde::Serialize;
 use serde_json::value::RawValue;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::keys::Keys;
 use crate::formats::encode::{Encoder, Format, bytes_to_write};
 
 /// A query is not read beyond this many rows.
@@ -27,8 +26,7 @@ const TIME_LIMIT: Duration = Duration::from_secs(5 * 60);
 struct Found {
     count: usize,
     rows: Vec<Box<RawValue>>,
-    /// A hash of each value of the alert's key.
-    keys: BTreeSet<[u8; 32]>,
+    keys: Keys,
     error: Option<String>,
 }
 
@@ -71,10 +69,7 @@ pub(super) async fn news(
         Found { count: 0, .. } => AlertStatus::Clear,
         _ => AlertStatus::Firing,
     };
-    let key_hash = match found.keys.is_empty() {
-        true => String::new(),
-        false => blake3::hash(Vec::from_iter(found.keys).as_flattened()).to_string(),
-    };
+    let key_hash = found.keys.into_hash();
     if (status, &key_hash) == (alert.state.status, &alert.state.key_hash) {
         return Ok(None);
     }
@@ -90,8 +85,10 @@ pub(super) async fn news(
             format!(", with {count} {}{rows:.1000}", if count == 1 { "row" } else { "rows" })
         }
     };
+    // Nothing in the state would do, since a restore or a repair can take that back.
+    let [high, low] = [(); 2].map(|()| bucket.env().random_u64());
     let notice = Notice {
-        id: format!("{}-{}", view.definition().id.simple(), alert.state.revision + 1),
+        id: format!("{high:016x}{low:016x}-{}", alert.state.revision + 1),
         alert: name,
         status,
         at: now.to_rfc3339_opts(chrono::SecondsFormat::Secs, true),
@@ -106,15 +103,15 @@ pub(super) async fn news(
 }
 
 async fn run(engine: &Engine, view: &Snapshot, alert: &Alert) -> apiary_query::Result<Found> {
-    // In order of key, so that the limit leaves the same values each time.
-    let key =
-        Vec::from_iter(alert.key.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\""))));
-    let order = if key.is_empty() { String::new() } else { format!("ORDER BY {}", key.join(", ")) };
-    let sql = format!("SELECT * FROM \"{}\" {order} LIMIT {MOST_ROWS}", view.name());
-    let account = Account::of(User::named("alerts"));
-    let (snapshots, scope) = (vec![view.clone()], Scope::Read);
-    let mut answer =
-        engine.execute(Request { sql, snapshots, scope, account, ..Request::default() }).await?;
+    let ask = |sql| {
+        let account = Account::of(User::named("alerts"));
+        let (snapshots, scope) = (vec![view.clone()], Scope::Read);
+        engine.execute(Request { sql, snapshots, scope, account, ..Request::default() })
+    };
+    let quoted = alert.key.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\"")));
+    let (name, key) = (view.name(), Vec::from_iter(quoted).join(", "));
+    let order = if key.is_empty() { String::new() } else { format!("ORDER BY {key}") };
+    let mut answer = ask(format!("SELECT * FROM \"{name}\" {order} LIMIT {MOST_ROWS}")).await?;
     let (mut found, mut room_bytes) = (Found::default(), MOST_BYTES_SHOWN);
     while let Some(batch) = answer.stream.try_next().await? {
         found.count += batch.num_rows();
@@ -123,12 +120,16 @@ async fn run(engine: &Engine, view: &Snapshot, alert: &Alert) -> apiary_query::R
             room_bytes -= row.as_ref().map_or(0, |row| row.get().len());
             found.rows.extend(row);
         }
-        let key =
-            Vec::from_iter(alert.key.iter().filter_map(|name| batch.column_by_name(name).cloned()));
-        if !key.is_empty() {
-            let types = key.iter().map(|column| SortField::new(column.data_type().clone()));
-            let values = RowConverter::new(types.collect())?.convert_columns(&key)?;
-            found.keys.extend(values.iter().map(|value| *blake3::hash(value.as_ref()).as_bytes()));
+        found.keys.add(&batch, &alert.key)?;
+    }
+    drop(answer);
+    // The rows beyond the limit may have further values.
+    if found.count == MOST_ROWS && !key.is_empty() {
+        found.keys = Keys::default();
+        let mut answer = ask(format!("SELECT DISTINCT {key} FROM \"{name}\"")).await?;
+        while let Some(batch) = answer.stream.try_next().await? {
+            found.keys.add(&batch, &alert.key)?;
+            found.keys.fold_beyond(MOST_ROWS);
         }
     }
     Ok(found)

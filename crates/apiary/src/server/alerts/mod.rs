@@ -4,28 +4,32 @@
 //! reads the state, runs the query, and if there is news commits a notice on condition that the state is still
 //! the one that it read. Only then is the notice posted, and a second commit takes it off the queue. Any
 //! number of nodes can do this at once and stop at any step: a change gets one notice, with one id, which is
-//! posted at least once.
+//! posted at least once. Evaluating and posting go on side by side, so a webhook that is down hides no change.
 //!
 //! So nobody need be elected or watched. Three nodes, in different sites if there are any, evaluate each alert.
 //! The first does so every period, and the others a little less often. An alert with no news writes nothing.
 
 mod evaluate;
+mod evaluators;
+mod keys;
 mod webhook;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use apiary_bucket::{Env, Moment, Task};
 use apiary_query::Engine;
-use apiary_swarm::{Node, NodeId};
 use apiary_table::{
     Alert, AlertState, Alteration, Error as TableError, Snapshot, TableName, Tables,
 };
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-const EVALUATORS: usize = 3;
+use self::evaluators::Candidates;
+
 /// The others' period is longer by this much. It leaves half of the promised minute for the work itself.
 const STANDBY_DELAY: Duration = Duration::from_secs(30);
 /// How often a node looks at what it knows of the catalog and the roster, which costs no request.
@@ -44,21 +48,28 @@ pub(super) fn start(tables: Tables, engine: Engine) -> Task<()> {
     let bucket = tables.member().bucket().clone();
     bucket.clone().spawn(async move {
         let (member, mut running) = (tables.member(), BTreeMap::new());
+        let mut candidates = Candidates::default();
         member.joined().await;
         loop {
             let (names, roster) = (tables.known_names(), member.roster());
-            let (nodes, this_node) = (Vec::from_iter(roster.alive()), member.lease().node());
+            candidates.follow(&roster);
             let mut before = std::mem::take(&mut running);
             for name in names.iter().filter(|name| Alert::name_in(name).is_some()) {
-                if evaluators(name, &nodes).contains(&this_node) {
-                    let (tables, engine, view) = (tables.clone(), engine.clone(), name.clone());
-                    let start = || {
-                        bucket.spawn(
-                            Evaluator { tables, engine, view, last_read: Mutex::default() }.run(),
-                        )
-                    };
-                    running.insert(name.clone(), before.remove(name).unwrap_or_else(start));
-                }
+                let Some(place) = candidates.own_place(name, member, &roster).await else {
+                    continue;
+                };
+                let (evaluator, task) = before.remove(name).unwrap_or_else(|| {
+                    let evaluator = Arc::new(Evaluator {
+                        tables: tables.clone(),
+                        engine: engine.clone(),
+                        view: name.clone(),
+                        is_first: AtomicBool::new(place == 0),
+                        last_read: Mutex::default(),
+                    });
+                    (evaluator.clone(), bucket.spawn(evaluator.run()))
+                });
+                evaluator.is_first.store(place == 0, Relaxed);
+                running.insert(name.clone(), (evaluator, task));
             }
             drop(before);
             loop {
@@ -73,22 +84,11 @@ pub(super) fn start(tables: Tables, engine: Engine) -> Task<()> {
     })
 }
 
-/// Which of `nodes` evaluate the alert in `view`, by rendezvous hashing. No site has two before each has one.
-fn evaluators(view: &TableName, nodes: &[&Node]) -> Vec<NodeId> {
-    let mut nodes = nodes.to_vec();
-    nodes.sort_by_cached_key(|node| {
-        *blake3::hash(format!("{}{view}", node.id).as_bytes()).as_bytes()
-    });
-    let mut sites = BTreeSet::new();
-    let (firsts, others): (Vec<_>, Vec<_>) =
-        nodes.into_iter().partition(|node| sites.insert(&node.site));
-    firsts.into_iter().chain(others).take(EVALUATORS).map(|node| node.id).collect()
-}
-
 struct Evaluator {
     tables: Tables,
     engine: Engine,
     view: TableName,
+    is_first: AtomicBool,
     last_read: Mutex<Option<(Snapshot, Moment)>>,
 }
 
@@ -97,88 +97,116 @@ impl Evaluator {
         self.tables.member().bucket().env()
     }
 
-    async fn run(self) {
-        let (env, member) = (self.env(), self.tables.member());
+    async fn run(self: Arc<Self>) {
+        let has_notices = Notify::new();
+        tokio::join!(self.keep_evaluating(&has_notices), self.keep_posting(&has_notices));
+    }
+
+    async fn keep_evaluating(&self, has_notices: &Notify) {
+        let env = self.env();
         let (mut evaluated, mut retry, mut changed) = (None, FIRST_RETRY, env.now());
         loop {
-            let (names, roster) = (self.tables.known_names(), member.roster());
-            let is_first = self.is_first();
-            let pause = match Box::pin(self.round(is_first, &mut evaluated)).await {
+            let (names, is_first) = (self.tables.known_names(), self.is_first.load(Relaxed));
+            let pause = match Box::pin(self.evaluate(is_first, &mut evaluated, has_notices)).await {
                 Ok(due_in) => {
                     retry = FIRST_RETRY;
                     due_in.unwrap_or((env.since(changed) / 4).clamp(TICK, SLOWEST_LOOK_AT_DROPPED))
                 }
-                Err(error) => {
-                    tracing::warn!(alert = Alert::name_in(&self.view), "will try again: {error:#}");
-                    let pause = retry;
-                    retry = SLOWEST_RETRY.min(retry * 2);
-                    pause
-                }
+                Err(error) => self.back_off(&error, &mut retry),
             };
-            let (until, mut roster) = (env.now() + pause, roster);
+            let until = env.now() + pause;
             while env.now() < until {
                 env.sleep(TICK.min(until - env.now())).await;
                 if !Arc::ptr_eq(&names, &self.tables.known_names()) {
                     changed = env.now();
                     break;
                 }
-                let before = std::mem::replace(&mut roster, member.roster());
-                if !Arc::ptr_eq(&before, &roster) && self.is_first() != is_first {
+                if self.is_first.load(Relaxed) != is_first {
                     break;
                 }
             }
         }
     }
 
-    fn is_first(&self) -> bool {
-        let (member, roster) = (self.tables.member(), self.tables.member().roster());
-        evaluators(&self.view, &Vec::from_iter(roster.alive())).first()
-            == Some(&member.lease().node())
+    async fn keep_posting(&self, has_notices: &Notify) {
+        loop {
+            has_notices.notified().await;
+            let mut retry = FIRST_RETRY;
+            while let Err(error) = Box::pin(self.post_all()).await {
+                self.env().sleep(self.back_off(&error, &mut retry)).await;
+            }
+        }
     }
 
-    /// Evaluates the alert if that is due, and posts the notices that wait. Returns the time until it is next due,
-    /// or `None` if there is no alert. `evaluated` has the id of the definition last evaluated here, and when.
-    async fn round(
+    /// Logs `error`, and returns the time to wait. The next `retry` is later.
+    fn back_off(&self, error: &anyhow::Error, retry: &mut Duration) -> Duration {
+        tracing::warn!(alert = Alert::name_in(&self.view), "will try again: {error:#}");
+        std::mem::replace(retry, SLOWEST_RETRY.min(*retry * 2))
+    }
+
+    /// Evaluates the alert if that is due. Returns the time until it is next due, or `None` if there is no alert.
+    /// `evaluated` has the id of the definition last evaluated here, and when.
+    async fn evaluate(
         &self,
         is_first: bool,
         evaluated: &mut Option<(u128, Moment)>,
+        has_notices: &Notify,
     ) -> Result<Option<Duration>> {
         loop {
             let began = self.env().now();
-            let snapshot = match self.snapshot().await {
-                Err(TableError::NotFound(_)) => return Ok(None),
-                snapshot => snapshot?,
-            };
-            let (definition, id) = (snapshot.definition(), snapshot.definition().id.as_u128());
-            let Some(alert) = definition.view().and_then(|view| view.alert.as_ref()) else {
-                return Ok(None);
-            };
+            let Some((snapshot, alert)) = self.alert().await? else { return Ok(None) };
+            if !alert.state.undelivered.is_empty() {
+                has_notices.notify_one();
+            }
+            let id = snapshot.definition().id.as_u128();
             let period = alert.every + if is_first { Duration::ZERO } else { STANDBY_DELAY };
             let mut due =
                 evaluated.filter(|(of, _)| *of == id).map_or(began, |(_, at)| at + period);
-            let mut state = alert.state.clone();
-            let mut trouble = Ok(());
-            if due <= began && state.undelivered.len() < MOST_UNDELIVERED {
-                match evaluate::news(&self.engine, self.tables.member().bucket(), &snapshot, alert)
-                    .await
-                {
-                    Ok(Some(next)) => {
-                        if self.commit(&snapshot, next).await? {
-                            *evaluated = Some((id, began));
-                        }
-                        continue;
-                    }
-                    Ok(None) => (*evaluated, due) = (Some((id, began)), began + period),
-                    // The notices that wait must not wait for this too.
-                    Err(error) => trouble = Err(error),
+            if due <= began {
+                if alert.state.undelivered.len() >= MOST_UNDELIVERED {
+                    return Ok(Some(period.min(SLOWEST_RETRY)));
                 }
+                let bucket = self.tables.member().bucket();
+                if let Some(next) = evaluate::news(&self.engine, bucket, &snapshot, &alert).await? {
+                    if self.commit(&snapshot, next).await? {
+                        *evaluated = Some((id, began));
+                    }
+                    continue;
+                }
+                (*evaluated, due) = (Some((id, began)), began + period);
             }
-            let Some(notice) = state.undelivered.pop_front() else {
-                return trouble.map(|()| Some(due.max(self.env().now()) - self.env().now()));
-            };
-            webhook::post(&alert.webhook, notice).await?;
-            self.commit(&snapshot, state).await?;
+            let now = self.env().now();
+            return Ok(Some(due.max(now) - now));
         }
+    }
+
+    /// Posts the notices that wait, in order.
+    async fn post_all(&self) -> Result<()> {
+        let mut accepted = None;
+        while let Some((snapshot, mut alert)) = self.alert().await?
+            && let Some(notice) = alert.state.undelivered.pop_front()
+        {
+            ensure!(
+                !alert.is_muted,
+                "it is from a restored backup, and posts nothing until CREATE OR REPLACE ALERT makes it anew"
+            );
+            // A commit that has lost to an evaluation is no reason to post again.
+            if accepted.as_ref() != Some(&notice) {
+                webhook::post(&alert.webhook, notice.clone()).await?;
+                accepted = Some(notice);
+            }
+            self.commit(&snapshot, alert.state).await?;
+        }
+        Ok(())
+    }
+
+    async fn alert(&self) -> Result<Option<(Snapshot, Alert)>> {
+        let snapshot = match self.snapshot().await {
+            Err(TableError::NotFound(_)) => return Ok(None),
+            snapshot => snapshot?,
+        };
+        let alert = snapshot.definition().view().and_then(|view| view.alert.clone());
+        Ok(alert.map(|alert| (snapshot, alert)))
     }
 
     async fn snapshot(&self) -> Result<Snapshot, TableError> {

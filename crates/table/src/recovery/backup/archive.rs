@@ -24,13 +24,13 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
-use crate::ledger::State;
+use crate::ledger::{Stamp, State};
 use crate::{Error, Result, TableName, Version};
 
 const BACKUPS: &str = "backups";
 const OBJECTS: &str = "objects";
 /// Raise it with any change to the manifest that an older program would misread.
-pub(super) const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 
 /// The position of a backup in its archive, from 0.
 #[derive(
@@ -65,6 +65,12 @@ pub struct Backup {
     pub size_bytes: u64,
     /// The backups before this one were given up when this one was made.
     pub oldest_kept: BackupNumber,
+    /// Whether the bucket had lost writes that the backup before this one has, and had gone on without them.
+    #[serde(default)]
+    pub(super) follows_a_loss: bool,
+    /// How many tables were [damaged](Manifest::damaged_tables).
+    #[serde(default)]
+    pub damaged_tables: u64,
     pub(super) manifest: Stored,
 }
 
@@ -95,6 +101,18 @@ pub struct Manifest {
     pub(super) objects: BTreeMap<String, Stored>,
     /// The slots of SQL statements' ids, which are too many and too small to be objects here.
     pub(super) statements: BTreeMap<String, String>,
+    /// The tables that could not be copied. It has the previous backup's copy of each, if there was one.
+    #[serde(default)]
+    pub damaged_tables: BTreeMap<TableName, DamagedTable>,
+}
+
+/// A table that was damaged in the bucket when a backup was taken.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DamagedTable {
+    /// The damage.
+    pub why: String,
+    /// When the backup began whose copy stands in for it, if any does.
+    pub copied_at: Option<DateTime<Utc>>,
 }
 
 /// One table of a backup.
@@ -105,9 +123,17 @@ pub struct TableSummary {
     /// The rows in it, or `None` if the table had been dropped.
     pub rows: Option<u64>,
     pub(super) state: Stored,
+    /// Tells the version from another that has taken its number.
+    #[serde(default)]
+    pub(super) stamp: Option<Stamp>,
 }
 
 impl Manifest {
+    /// The oldest format that can say all that it does.
+    pub(super) fn format(&self) -> u64 {
+        if self.damaged_tables.is_empty() { 1 } else { FORMAT }
+    }
+
     /// The tables that have a ledger.
     pub fn tables(&self) -> impl Iterator<Item = (&TableName, &TableSummary)> {
         self.tables.iter().filter_map(|(name, table)| Some((name, table.as_ref()?)))
@@ -174,7 +200,7 @@ impl Archive {
     /// The backup with this number, which must have been made.
     pub async fn backup(&self, number: BackupNumber) -> Result<Backup> {
         match self.chain.read(Slot(number.0)).await? {
-            Some(backup) if backup.format == FORMAT => Ok(backup),
+            Some(backup) if backup.format <= FORMAT => Ok(backup),
             Some(Backup { format, .. }) => Err(Error::Recovery(format!(
                 "backup {number} has format {format}, which needs a newer program"
             ))),

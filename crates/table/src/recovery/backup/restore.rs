@@ -18,12 +18,15 @@ impl Archive {
     /// `age` is how old the backup was when this restore first began. Versions skip a stride for each second
     /// of it, so that a later restore uses none of the numbers that this one gives out.
     ///
+    /// Alerts are [muted](crate::Alert::is_muted), unless they `may_post`.
+    ///
     /// Returns the damage that it met in the archive. The objects concerned are left out.
     pub async fn restore(
         &self,
         manifest: &Manifest,
         bucket: &Bucket,
         age: Duration,
+        may_post: bool,
         progress: Progress<'_>,
     ) -> Result<Vec<Error>> {
         let copy = async |(key, &stored): (&String, &Stored)| {
@@ -52,8 +55,8 @@ impl Archive {
             let state = match self.state(manifest, name).await {
                 Ok(Some(state)) => state,
                 Ok(None) => continue,
-                Err(error) if error.is_damage() => {
-                    damage.push(error);
+                Err(Error::Bucket(apiary_bucket::Error::Damaged { key, reason })) => {
+                    damage.push(Error::damaged(key, format!("{reason}, so {name} is left out")));
                     continue;
                 }
                 Err(error) => return Err(error),
@@ -61,6 +64,13 @@ impl Archive {
             // What repairs gave up can only come back to the bucket that lost it.
             let mut state = State::clone(&state);
             state.given_up = None;
+            if let Some(definition) = &mut state.definition
+                && let Some(mut view) = definition.view().cloned()
+                && let Some(alert) = &mut view.alert
+            {
+                alert.is_muted = !may_post;
+                *definition = definition.with_view(&view)?.into();
+            }
             let ledger = Ledger::new(bucket.clone(), name.clone());
             let version = rebase::version_after_restore(state.next, age);
             if !ledger.rebase(&state, version, []).await? {

@@ -1,26 +1,30 @@
 //! Taking a backup.
 //!
 //! It holds no lease and no pin, so it needs only leave to read the bucket. The price is that an
-//! object of the version that it is copying may be collected first. It then moves on to the newest
-//! version and copies what that has in addition. Each such pass has only as much to do as was
+//! object of the versions that it is copying may be collected first. It then moves on to a newer
+//! [cut](super::cut) and copies what that has in addition. Each such pass has only as much to do as was
 //! rewritten during the one before, so the passes get shorter until one finds all that it needs.
+//!
+//! A damaged table does not keep the others from being copied. The [previous](super::previous) backup's
+//! copy stands in for it, and no backup is given up meanwhile.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Object};
 use apiary_swarm::{STATEMENTS, is_statement_key};
 use bytes::Bytes;
-use chrono::{DateTime, TimeDelta, Utc};
+use chrono::TimeDelta;
 use uuid::Uuid;
 
-use super::archive::{FORMAT, MANIFESTS, STATES, Stored, object_key};
+use super::archive::{MANIFESTS, STATES, Stored, object_key};
+use super::cut::Cut;
+use super::previous::{Previous, TableCopy};
 use super::{Archive, Backup, BackupNumber, Manifest, Progress, TableSummary};
-use crate::catalog::Catalog;
 use crate::idempotency::{notes, statement};
-use crate::ledger::{Ledger, State};
+use crate::ledger::State;
 use crate::recovery::bulk::{map_within_memory, unless_damaged};
 use crate::recovery::needed::Needed;
 use crate::{Error, Result, TableName, Version};
@@ -49,8 +53,9 @@ pub struct Taken {
     pub copied_bytes: u64,
     /// The keys in the archive that were found damaged or missing. This backup does without them.
     pub damaged: Vec<String>,
-    /// A backup that was due to be given up, but is of another bucket. It and all after it are kept.
-    pub of_another_bucket: Option<BackupNumber>,
+    /// A backup that was due to be given up, but has what the bucket never had or has lost. It and all after
+    /// it are kept.
+    pub irreplaceable: Option<BackupNumber>,
 }
 
 impl Archive {
@@ -76,27 +81,24 @@ impl Archive {
             secured: RefCell::default(),
             damaged: RefCell::default(),
             copied_bytes: Cell::new(0),
-            copied_tables: RefCell::default(),
         };
         // Buckets of the first release have no ids, and are told apart by their addresses.
-        let is_of_this_bucket = |old: Backup| {
+        let is_of_this_bucket = |old: &Backup| {
             old.bucket_id == bucket.id()
                 && (old.bucket_id.is_some() || old.source == bucket.address())
         };
-        let (mut oldest_kept, mut known) = (BackupNumber(0), KnownSlots::default());
+        let (mut oldest_kept, mut previous) = (BackupNumber(0), Previous::default());
         if let Some(newest) = newest {
-            let previous = async {
+            let read = async {
                 let backup = self.backup(newest).await?;
                 oldest_kept = backup.oldest_kept;
                 Ok((self.manifest(&backup).await?, backup))
             };
-            match previous.await {
+            match read.await {
                 Ok((manifest, backup)) => {
                     copier.inherited = manifest.contents().collect();
-                    known.before = backup.began_at - DATES_WITHIN;
-                    // Ids have the same keys in every bucket.
-                    if is_of_this_bucket(backup) {
-                        known.texts = manifest.statements;
+                    if is_of_this_bucket(&backup) {
+                        previous = Previous { manifest, began_at: backup.began_at };
                     }
                 }
                 Err(Error::Bucket(apiary_bucket::Error::Damaged { key, .. })) => {
@@ -105,36 +107,54 @@ impl Archive {
                 Err(error) => return Err(error),
             }
         }
-        let wanted_from = options.keep.map_or(0, |keep| (number.0 + 1).saturating_sub(keep.get()));
-        // A bucket that has been emptied must not push out the backups of what it held.
-        while oldest_kept.0 < wanted_from
-            && unless_damaged(self.backup(oldest_kept).await)?.is_none_or(is_of_this_bucket)
-        {
-            oldest_kept.0 += 1;
-        }
-        let of_another_bucket = (oldest_kept.0 < wanted_from).then_some(oldest_kept);
+        let compare = async |name: &TableName| previous.is_overwritten(&copier.careful, name).await;
+        let follows_a_loss = map_within_memory(previous.manifest.tables.keys(), |_| 0, compare)
+            .await?
+            .contains(&true);
 
         let mut manifest = Manifest { settings, ..Manifest::default() };
-        let names = Catalog::new(copier.careful.clone()).names().await?;
-        // A materialized view must be no older than the copy of its table, or it would lack figures.
-        let mut waiting = VecDeque::from_iter(names.iter().map(|name| (name, true)));
-        while let Some((name, may_wait)) = waiting.pop_front() {
-            let ledger = Ledger::new(copier.careful.clone(), name.clone());
-            let state = ledger.latest_checked_thoroughly().await?;
-            if may_wait && state.definition.as_ref().is_some_and(|it| it.materialized().is_some()) {
-                waiting.push_back((name, false));
-                continue;
+        let mut copied_tables = BTreeMap::new();
+        for (name, place) in copier.secure_a_cut(&previous).await?.tables {
+            let copy = match place.state {
+                Ok(state) => copier.table(state).await?,
+                Err(damage) => {
+                    let (copy, record) = previous.stand_in(self, &name, &damage).await?;
+                    manifest.damaged_tables.insert(name.clone(), record);
+                    copy
+                }
+            };
+            manifest.tables.insert(name.clone(), copy.as_ref().map(|it| it.summary.clone()));
+            if let Some(TableCopy { state, objects, .. }) = copy {
+                manifest.objects.extend(objects);
+                copied_tables.insert(name, (state.table_id(), state.next));
             }
-            let table = copier.table(&ledger, state, &mut manifest.objects).await?;
-            manifest.tables.insert(name.clone(), table);
         }
-        manifest.statements =
-            statements(&copier.careful, &known, &copier.copied_tables.take()).await?;
+        manifest.statements = statements(&copier.careful, &previous, &copied_tables).await?;
+
+        let keep = options.keep.filter(|_| manifest.damaged_tables.is_empty());
+        let wanted_from = keep.map_or(0, |keep| (number.0 + 1).saturating_sub(keep.get()));
+        // A bucket that has been emptied, or has lost writes, must not push out the backups of what it held.
+        while oldest_kept.0 < wanted_from {
+            let next = BackupNumber(oldest_kept.0 + 1);
+            let precedes_a_loss = match next == number {
+                true => follows_a_loss,
+                false => {
+                    unless_damaged(self.backup(next).await)?.is_some_and(|it| it.follows_a_loss)
+                }
+            };
+            let old = unless_damaged(self.backup(oldest_kept).await)?;
+            if precedes_a_loss || old.is_some_and(|it| !is_of_this_bucket(&it)) {
+                break;
+            }
+            oldest_kept = next;
+        }
+        let irreplaceable = (oldest_kept.0 < wanted_from).then_some(oldest_kept);
+
         let json = serde_json::to_vec(&manifest).map_err(Error::internal)?;
         let compressed = zstd::bulk::compress(&json, 3).map_err(Error::internal)?;
         let rows: Vec<_> = manifest.tables().filter_map(|(_, table)| table.rows).collect();
         let backup = Backup {
-            format: FORMAT,
+            format: manifest.format(),
             number,
             began_at,
             source: bucket.address(),
@@ -143,34 +163,29 @@ impl Archive {
             rows: rows.iter().sum(),
             size_bytes: manifest.contents().map(|(_, stored)| stored.size_bytes).sum(),
             oldest_kept,
+            follows_a_loss,
+            damaged_tables: manifest.damaged_tables.len() as u64,
             manifest: copier.store_by_checksum(MANIFESTS, compressed.into()).await?,
         };
         self.commit(&backup).await?;
         let (copied_bytes, damaged) = (copier.copied_bytes.get(), copier.damaged.into_inner());
-        Ok(Taken { backup, manifest, copied_bytes, damaged, of_another_bucket })
+        Ok(Taken { backup, manifest, copied_bytes, damaged, irreplaceable })
     }
-}
-
-/// The slots of statements' ids that the previous backup has.
-#[derive(Default)]
-struct KnownSlots {
-    texts: BTreeMap<String, String>,
-    /// One that was written since may be for a new use of an id that had expired.
-    before: DateTime<Utc>,
 }
 
 /// The slots of statements' ids. Only a listing can find most of them, so it is made as late as can be. An
 /// id whose slot it misses is still known to the ledger of the table that it was for, or has a note.
 ///
-/// A slot may thus be for a table that was made too late to be among the `tables`. That one is left out:
+/// A slot may thus be for a table that was made too late to be among the `tables`, which have the id of each and
+/// the first version that its copy lacks. That one is left out:
 /// the table will have another id once it has been made again, and the statement would be refused.
 async fn statements(
     bucket: &Bucket,
-    known: &KnownSlots,
+    previous: &Previous,
     tables: &BTreeMap<TableName, (Uuid, Version)>,
 ) -> Result<BTreeMap<String, String>> {
     let read = async |(key, is_old): (String, bool)| {
-        if let Some(text) = known.texts.get(&key).filter(|_| is_old) {
+        if let Some(text) = previous.manifest.statements.get(&key).filter(|_| is_old) {
             return Ok(Some((key, text.clone())));
         }
         let is_too_new = |slot: &Object| {
@@ -184,9 +199,18 @@ async fn statements(
     };
     let noted = notes::noted_keys(bucket).await?.into_iter();
     let listed = bucket.list(STATEMENTS).await?.into_iter().filter(|it| is_statement_key(&it.key));
-    let listed = listed.map(|line| (line.key, line.last_modified < known.before));
+    // One that was written since the previous backup may be for a new use of an id that had expired.
+    let known_before = previous.began_at - DATES_WITHIN;
+    let listed = listed.map(|line| (line.key, line.last_modified < known_before));
     let slots = map_within_memory(listed.chain(noted.map(|key| (key, false))), |_| 0, read).await?;
     Ok(slots.into_iter().flatten().collect())
+}
+
+/// An object that could not be copied.
+struct Failure {
+    table: TableName,
+    object: Needed,
+    damage: Error,
 }
 
 struct Copier<'a> {
@@ -205,58 +229,63 @@ struct Copier<'a> {
     secured: RefCell<BTreeMap<String, Stored>>,
     damaged: RefCell<Vec<String>>,
     copied_bytes: Cell<u64>,
-    /// The id of each table that has been copied, and the first version that the copy lacks.
-    copied_tables: RefCell<BTreeMap<TableName, (Uuid, Version)>>,
 }
 
 impl Copier<'_> {
-    /// Copies one version of a table, `state` or a later one, and adds its objects to `objects`.
-    async fn table(
-        &self,
-        ledger: &Ledger,
-        mut state: Arc<State>,
-        objects: &mut BTreeMap<String, Stored>,
-    ) -> Result<Option<TableSummary>> {
-        let name = &ledger.table;
+    /// Finds a cut, and copies the objects of its sound tables.
+    async fn secure_a_cut(&self, previous: &Previous) -> Result<Cut> {
+        let known = previous.manifest.tables.keys().cloned().collect();
+        let mut cut = Cut::new(&self.careful, known).await?;
+        let mut failures = Vec::<Failure>::new();
         for _ in 0..MOST_PASSES {
-            let needed = Needed::by(&state);
-            let copy = async |object: &Needed| self.secure(object).await;
-            let outcomes = map_within_memory(&needed, |it| it.size_bytes(), copy).await?;
-            // A summary can be done without, since its file can be read instead.
-            let failures: Vec<_> = (needed.iter().zip(outcomes))
-                .filter(|(object, _)| !object.is_summary())
-                .filter_map(|(object, outcome)| Some((object, outcome.err()?)))
-                .collect();
-            if failures.is_empty() {
-                let secured = self.secured.borrow().clone();
-                let copied = needed.into_iter().filter_map(|it| {
-                    let stored = *secured.get(&it.key)?;
-                    Some((it.key, stored))
-                });
-                objects.extend(copied);
-                self.copied_tables
-                    .borrow_mut()
-                    .insert(name.clone(), (state.table_id(), state.next));
-                return self.state(state).await;
+            cut.advance().await?;
+            for (name, place) in &mut cut.tables {
+                let Ok(state) = &place.state else { continue };
+                // Only what the table has since let go of can have been collected.
+                let lasting =
+                    failures.iter().find(|it| it.table == *name && it.object.is_in(state));
+                let lasting = lasting.map(|it| it.damage.clone());
+                if let Some(damage) = lasting.or(previous.check_is_not_ahead_of(state).err()) {
+                    place.state = Err(damage);
+                }
             }
-            // Only what the table has since let go of can have been collected.
-            state = ledger.latest().await?;
-            if let Some((_, damage)) = failures.into_iter().find(|(it, _)| it.is_in(&state)) {
-                return Err(damage);
+            failures = self.secure_all(&cut).await?;
+            if failures.is_empty() {
+                return Ok(cut);
             }
         }
         Err(Error::Recovery(format!(
-            "the files of table {name} are replaced faster than they can be copied; give it a \
-             longer history"
+            "the files of table {} are replaced faster than they can be copied; give it a longer \
+             history",
+            failures[0].table
         )))
     }
 
-    async fn state(&self, state: Arc<State>) -> Result<Option<TableSummary>> {
+    async fn secure_all(&self, cut: &Cut) -> Result<Vec<Failure>> {
+        let mut needed = Vec::new();
+        for state in cut.tables.values().flat_map(|place| &place.state) {
+            needed.extend(Needed::by(state).into_iter().enumerate().map(|it| (&state.table, it)));
+        }
+        // The tables take turns, since each begins with what is likely to be deleted first.
+        needed.sort_by_key(|(_, (rank, _))| *rank);
+        let copy = async |(table, (_, object)): (&TableName, (usize, Needed))| {
+            // A summary can be done without, since its file can be read instead.
+            let damage = self.secure(&object).await?.err().filter(|_| !object.is_summary());
+            Ok(damage.map(|damage| Failure { table: table.clone(), object, damage }))
+        };
+        let outcomes = map_within_memory(needed, |(_, (_, it))| it.size_bytes(), copy).await?;
+        Ok(outcomes.into_iter().flatten().collect())
+    }
+
+    /// Stores `state`, whose objects have been secured, unless its name has no ledger.
+    async fn table(&self, state: Arc<State>) -> Result<Option<TableCopy>> {
         let Some(version) = state.next.previous() else { return Ok(None) };
         let rows = state.definition.as_ref().map(|_| state.files.values().map(|it| it.rows).sum());
-        let (checkpoint, _) = self.bucket.env().compute(move || state.to_checkpoint()).await?;
-        let state = self.store_by_checksum(STATES, checkpoint).await?;
-        Ok(Some(TableSummary { version, rows, state }))
+        let encoded = state.clone();
+        let (checkpoint, _) = self.bucket.env().compute(move || encoded.to_checkpoint()).await?;
+        let stored = self.store_by_checksum(STATES, checkpoint).await?;
+        let summary = TableSummary { version, rows, state: stored, stamp: state.stamp };
+        Ok(Some(TableCopy::new(state, summary, &self.secured.borrow())))
     }
 
     /// Makes sure that the archive has `object`. The inner error is damage to it in the bucket.
