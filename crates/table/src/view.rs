@@ -179,6 +179,16 @@ impl Definition {
         Definition::new(&placeholder, &BTreeMap::new(), env)?.with_view(view)
     }
 
+    /// An alert takes over the state in which it finds the `old` one, which may have had news since it was read.
+    pub(crate) fn with_alert_state_of(self, old: Option<&Definition>) -> Definition {
+        let succeed = || {
+            let (old, mut view) = (old?.view()?.alert.as_ref()?, self.view()?.clone());
+            view.alert.as_mut()?.state = old.state.clone();
+            self.with_view(&view).ok()
+        };
+        succeed().unwrap_or(self)
+    }
+
     /// Whether it is of a table, a view or an alert.
     pub fn kind(&self) -> TableKind {
         match self.view() {

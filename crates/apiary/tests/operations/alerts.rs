@@ -166,6 +166,8 @@ async fn only_an_administrator_makes_an_alert_and_a_backup_keeps_it() -> Result<
     let [admin, writer] = [admin, writer].map(|token| first.client().token(token.trim()));
     ask(&admin, "CREATE TABLE air AS SELECT 1 AS field, -1 AS degrees").await?;
     ask(&admin, &format!("CREATE VIEW cold AS {FROST}")).await?;
+    let line = writer.request(reqwest::Method::POST, "/write").body("apiary_alert_frost n=1");
+    line.send().await?;
     let create = hook.create("frost", "field", "SELECT field FROM cold");
     ask(&admin, &create).await?;
     for sql in [

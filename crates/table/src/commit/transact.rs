@@ -142,7 +142,11 @@ impl Transact {
                         changes.push(change);
                     }
                 }
-                let successor = successor.as_ref().map(|it| Arc::new(dropped.bequeath_to(it)));
+                let successor = successor.as_ref().map(|it| {
+                    Arc::new(
+                        dropped.bequeath_to(it).with_alert_state_of(state.definition.as_deref()),
+                    )
+                });
                 changes.push(Change::Define(successor));
             }
         }

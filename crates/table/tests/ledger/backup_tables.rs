@@ -88,6 +88,28 @@ async fn a_backup_has_no_write_without_those_that_came_before_it_in_other_tables
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backup has half of a commit")]
+async fn a_backup_has_a_commit_of_two_tables_in_both_or_neither() {
+    let backed_up_midway = async {
+        let (store, node, archive) = two_tables(0).await?;
+        let (transaction, a, z) =
+            (node.tables.transaction(), TableName::parse("a")?, TableName::parse("z")?);
+        for name in [&a, &z] {
+            let view = transaction.view_of_columns(name).await?;
+            let mut append = transaction.append(&view).await?;
+            append.push(rows(1)).await?;
+            transaction.insert(&view, append).await?;
+        }
+        transaction.commit(&a).await?;
+        let backup = nightly(&archive, &store).await?;
+        transaction.commit(&z).await?;
+        restored(&archive, &backup).await
+    };
+    let tables = backed_up_midway.await.expect("every step succeeds");
+    assert_eq!(tables[0], tables[1], "the backup has half of a commit");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_table_keeps_its_last_copy_while_the_others_are_backed_up() -> Result<()> {
     let harms: [fn(&SimStore); 3] = [
         |store| lose(store, &["tables/a/_delta_log", "hints/a/"]),

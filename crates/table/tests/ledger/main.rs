@@ -1,6 +1,7 @@
 //! The commit protocol on the simulated store, in simulated time.
 
 mod acknowledged;
+mod alerts;
 mod backup;
 mod backup_ids;
 mod backup_tables;

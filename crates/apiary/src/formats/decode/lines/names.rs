@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use apiary_table::{TableName, is_banned_in_column_name};
+use apiary_table::{Alert, TableName, is_banned_in_column_name};
 
 use crate::formats::decode::Flaw;
 
@@ -26,6 +26,9 @@ pub(super) fn table_name(measurement: &str) -> Result<TableName, Flaw> {
     match name.map_err(|error| Flaw::new(error.to_string()))? {
         name if name.as_str().eq_ignore_ascii_case(REJECTED_TABLE) => {
             Err(Flaw::new(format!("the name {REJECTED_TABLE} is reserved")))
+        }
+        name if Alert::name_in(&name).is_some() => {
+            Err(Flaw::new(format!("the name {name} is reserved for an alert")))
         }
         name => Ok(name),
     }
