@@ -151,7 +151,7 @@ async fn follow(views: &[(String, String)]) {
     let (archive, elsewhere) = (Archive::new(store().connect().0), store());
     let taken = archive.take(&node.bucket, Default::default(), Default::default(), &|_| {}).await;
     let (manifest, (bucket, _)) = (taken.unwrap().manifest, elsewhere.connect());
-    archive.restore(&manifest, &bucket, Default::default(), &|_| {}).await.unwrap();
+    archive.restore(&manifest, &bucket, Default::default(), true, &|_| {}).await.unwrap();
     let copy = Node::start(&elsewhere);
     copy.add_batch(11).await;
     compare(&copy, views, "in a backup").await;
