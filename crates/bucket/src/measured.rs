@@ -21,6 +21,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
@@ -291,6 +292,21 @@ impl Bucket {
         Ok(Record { spans, corrections: time.corrections.clone(), latest: *latest, is_vouched_for })
     }
 
+    /// Has the dates of a bucket that no node has run on count as they stand only up to `time`, at which its backup
+    /// was taken. What follows is a gap.
+    pub async fn begin_measuring_at(&self, time: DateTime<Utc>) -> Result<()> {
+        self.claim_since(time.timestamp_millis()).await.map(drop)
+    }
+
+    /// Returns what is in the slot afterwards.
+    async fn claim_since(&self, time_ms: i64) -> Result<Bytes> {
+        let ours = checksum::encode(SINCE_KEY, &time_ms.min(self.store_time().timestamp_millis()));
+        Ok(match self.claim(SINCE_KEY, ours.clone()).await? {
+            Claim::Won => ours,
+            Claim::Lost(slot) => slot.bytes,
+        })
+    }
+
     /// When the measuring began, which the first node to ask decides. If that is damaged, no earlier
     /// time counts.
     async fn measured_since_ms(&self, record: &Record) -> Result<i64> {
@@ -301,12 +317,7 @@ impl Bucket {
                 let starts =
                     record.spans.iter().copied().chain(self.clock().spans()).map(|it| it.0);
                 let signs_ms = starts.chain(swept.map(|it| it.last_modified.timestamp_millis()));
-                let since_ms = signs_ms.fold(self.store_time().timestamp_millis(), i64::min);
-                let ours = checksum::encode(SINCE_KEY, &since_ms);
-                match self.claim(SINCE_KEY, ours.clone()).await? {
-                    Claim::Won => ours,
-                    Claim::Lost(slot) => slot.bytes,
-                }
+                self.claim_since(signs_ms.min().unwrap_or(i64::MAX)).await?
             }
         };
         let since_ms = checksum::decode(SINCE_KEY, &bytes).ok();

@@ -304,6 +304,24 @@ async fn an_upgrade_leaves_versions_the_age_that_they_had_at_the_last_sweep() ->
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_leap_between_a_backup_and_the_first_node_after_its_restore_adds_no_age() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await?;
+    store.pass(days(20));
+    let backed_up_at = nodes[0].bucket().witness_time("hints/now").await?;
+    nodes[0].link.pause();
+    store.leap(days(100));
+    let restorer = store.connect().0;
+    restorer.witness_time("hints/now").await?;
+    restorer.begin_measuring_at(backed_up_at).await?;
+    let restored = Node::start(&store);
+    assert!(restored.keeps(&store, first.version).await?);
+    store.pass(days(11));
+    assert!(!restored.keeps(&store, first.version).await?);
+    Ok(())
+}
+
 /// The store's `Date` is right throughout, and each version has the time that it stated.
 #[tokio::test(start_paused = true)]
 async fn history_outlasts_several_dates_from_before_the_measuring_began() {

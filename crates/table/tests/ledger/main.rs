@@ -18,6 +18,7 @@ mod key_index;
 mod keyed_repair;
 mod keyed_transactions;
 mod keys;
+mod no_evidence;
 mod recovery;
 mod repair;
 mod returns;
