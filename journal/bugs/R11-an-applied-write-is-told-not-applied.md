@@ -14,11 +14,13 @@
 **Cause.** Each door asked the id after some of its failures only. A transaction also ran its statements again and guessed that any refusal was due to its first attempt, so a program could take another branch than it had the first time.
 
 **Fix.** A transaction asks before its first write, and again before any error that says "not applied": in `write/hold.rs` for statements and `COPY` alike, and in `Transaction::unless_committed` for reads and the `COMMIT`. A write to a committed table is not run at all.
-It gets the reply of the first attempt, from a transcript in the slot of the id: counts, returned rows, errors, and the columns that a `COPY` meant. `Tables::once` asks before it passes on a call to try again, and the rows endpoint before any refusal.
+It gets the reply of the first attempt, from a transcript in the slot of the id: counts, returned rows, refusals, and the columns that a `COPY` meant. `Tables::once` asks before it passes on a call to try again, and the rows endpoint before any refusal.
 
 Keeping the errors alone would not do. "`UPDATE`, and `INSERT` if that changed nothing" takes another branch by a count.
+At first every error was kept. The history checker (5 nodes, seed 5011) then had an outage fail a statement within a savepoint, and 117 resends were told of that outage again. Only refusals are kept now; `an_outage_that_the_first_attempt_got_over_does_not_fail_the_second` shows it.
 
-**Limits.** The transcript has at most 256 KiB, and b51c7532 kept none. Beyond it a count is 0, and a program that branches on it can still get 55000. So can one that catches a `COPY` whose data could not be decoded.
+**Limits.** The transcript has at most 256 KiB, and b51c7532 kept none. Beyond it a count is 0, and a program that branches on it can still get 55000. So can one that went on without a statement that met an outage, or without a `COPY` whose data could not be decoded.
+A statement that is described before it runs, as one with `RETURNING` is, still fails there if its column has been renamed.
 The transcript is that of the first attempt to reach its `COMMIT`. If that one failed and a second committed, a third is given the first one's counts.
 
 **Test.** `resending.py` in `tests/clients`; `a_batch_is_known_again_though_it_would_break_a_key_that_was_added_since` in `tests/writes`.

@@ -48,6 +48,10 @@ pub(super) async fn hold(
             }
         }
     };
+    // A call to try again must not be given to every later attempt too.
+    if outcome.as_ref().is_err_and(|error| !error.is_refusal()) {
+        return outcome;
+    }
     let read = Vec::from_iter(outcome.iter().flat_map(|it| it.versions.keys().cloned()));
     transaction.note(table, texts, &read, reply_to(&outcome)?).await?;
     outcome

@@ -85,6 +85,23 @@ async fn a_later_table_that_has_refused_its_writes_can_take_them_from_a_second_a
 }
 
 #[tokio::test]
+async fn an_outage_that_the_first_attempt_got_over_does_not_fail_the_second() {
+    let (undone, kept) = ("DELETE FROM b WHERE x = 1", "INSERT INTO b VALUES (3)");
+    let node = Node::with_two_tables().await;
+    node.run(&["INSERT INTO b VALUES (1), (2)"]).await;
+    for has_outage in [true, false] {
+        let transaction = node.attempt(&[kept]).await.unwrap();
+        let savepoint = transaction.savepoint();
+        node.link.refuse(move |_, key| has_outage && key.ends_with(".parquet"));
+        assert_eq!(node.ask_in(&transaction, undone).await.is_err(), has_outage);
+        node.link.refuse(|_, _| false);
+        transaction.roll_back_to(savepoint);
+        commit(&transaction, 1).await.unwrap();
+    }
+    assert_eq!(node.both().await, ["", "1 2 3"]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "half applied")]
 async fn a_commit_of_two_tables_ends_in_both_or_in_neither() {
     let statements = ["INSERT INTO a VALUES (1)", "INSERT INTO b VALUES (1), (2)"];

@@ -22,7 +22,7 @@ pub enum Reply {
     Count(u64),
     /// The same, with the rows of its `RETURNING`, as its caller has encoded them.
     Rows(u64, String),
-    /// It has failed, with this code and message.
+    /// It has been refused, with this code and message.
     Failure(String, String),
 }
 
