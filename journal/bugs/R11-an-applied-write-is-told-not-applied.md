@@ -18,8 +18,9 @@ It gets the reply of the first attempt, from a transcript in the slot of the id:
 
 Keeping the errors alone would not do. "`UPDATE`, and `INSERT` if that changed nothing" takes another branch by a count.
 At first every error was kept. The history checker (5 nodes, seed 5011) then had an outage fail a statement within a savepoint, and 117 resends were told of that outage again. Only refusals are kept now; `an_outage_that_the_first_attempt_got_over_does_not_fail_the_second` shows it.
+An independent attempt to break the fix found two more: a `RETURNING` whose rows were not kept got 40003 for ever, and a table that the transaction creates and drops could not be read. The first is now run and its writes discarded, and writes to the second are always run (`each_attempt_has_its_scratch_table_and_more_returned_rows_than_are_kept`).
 
-**Limits.** The transcript has at most 256 KiB, and b51c7532 kept none. Beyond it a count is 0, and a program that branches on it can still get 55000. So can one that went on without a statement that met an outage, or without a `COPY` whose data could not be decoded.
+**Limits.** A `RETURNING` whose rows were not kept, and that fails when run again, as on its own keys, gets 40003 as it did before. The transcript has at most 256 KiB, and b51c7532 kept none. Beyond it a count is 0, and a program that branches on it can still get 55000. So can one that went on without a statement that met an outage, or without a `COPY` whose data could not be decoded.
 A statement that is described before it runs, as one with `RETURNING` is, still fails there if its column has been renamed.
 The transcript is that of the first attempt to reach its `COMMIT`. If that one failed and a second committed, a third is given the first one's counts.
 

@@ -18,7 +18,7 @@ impl Engine {
         insert: impl Future<Output = apiary_table::Result<u64>>,
     ) -> Result<u64> {
         let write = async { Ok(Report { count: insert.await?, ..Report::default() }) };
-        Ok(hold(transaction, table, &[text], write).await?.count)
+        Ok(hold(transaction, table, &[text], false, write).await?.count)
     }
 }
 
@@ -27,11 +27,22 @@ pub(super) async fn hold(
     transaction: &Transaction,
     table: &TableName,
     texts: &[&str],
+    returns_rows: bool,
     write: impl Future<Output = Result<Report>>,
 ) -> Result<Report> {
-    let outcome = match transaction.recall(table, texts).await? {
-        Some(reply) => outcome_of(reply),
-        None => {
+    let recalled = transaction.recall(table, texts).await?;
+    let is_scratch = transaction.is_scratch(table);
+    let outcome = match recalled {
+        Some(reply @ Reply::Failure(..)) => outcome_of(reply),
+        // Its rows were not kept, so it is run for their sake alone.
+        Some(reply @ Reply::Count(_)) if returns_rows && !is_scratch => {
+            let before = transaction.savepoint();
+            let outcome = write.await;
+            transaction.roll_back_to(before);
+            outcome.or_else(|error| if error.is_refusal() { outcome_of(reply) } else { Err(error) })
+        }
+        Some(reply) if !is_scratch => outcome_of(reply),
+        _ => {
             let before = transaction.savepoint();
             match write.await.inspect_err(|_| transaction.roll_back_to(before)) {
                 Err(error) if error.denies_applying() => {

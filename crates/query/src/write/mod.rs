@@ -77,12 +77,13 @@ impl Engine {
                 | Write::Restore { .. }
                 | Write::CreateAs(CreateAs { what: Created::Table { .. }, .. })
         );
+        let returns_rows = returns_rows(&write);
         let run = Box::pin(self.run_write(request, rewrites, write, permit));
         let Report { count, versions, returned } = match &request.transaction {
             Some(transaction) => {
                 let texts = request.identities();
                 let texts = Vec::from_iter(texts.iter().map(|text| &**text));
-                hold::hold(transaction, &table, &texts, run).await?
+                hold::hold(transaction, &table, &texts, returns_rows, run).await?
             }
             None => run.await?,
         };
@@ -105,12 +106,7 @@ impl Engine {
         let (table, if_absent) = (write.table().clone(), write.if_absent());
         let transaction = request.transaction.as_ref();
         let id = request.query_id.as_ref();
-        if let Write::Insert { source, .. }
-        | Write::Update { source, .. }
-        | Write::Delete { source, .. } = &write
-            && source.returning.is_some()
-            && id.is_some()
-        {
+        if returns_rows(&write) && id.is_some() {
             return Err(Error::unsupported(
                 "a statement with RETURNING cannot have a query_id, since its rows could not be given a second time",
             ));
@@ -209,6 +205,15 @@ impl Engine {
     /// Gives all the parts of a write that are planned from here on the same `now()`.
     fn fix_now(&self, request: &Request, permit: &Permit) {
         permit.client().set_now(request.now().or_else(|| Some(self.bucket.store_time())));
+    }
+}
+
+fn returns_rows(write: &Write) -> bool {
+    match write {
+        Write::Insert { source, .. }
+        | Write::Update { source, .. }
+        | Write::Delete { source, .. } => source.returning.is_some(),
+        _ => false,
     }
 }
 

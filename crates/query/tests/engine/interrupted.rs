@@ -102,6 +102,21 @@ async fn an_outage_that_the_first_attempt_got_over_does_not_fail_the_second() {
 }
 
 #[tokio::test]
+async fn each_attempt_has_its_scratch_table_and_more_returned_rows_than_are_kept() {
+    let node = Node::with_two_tables().await;
+    for tables in [1, 2, 2] {
+        let fill = ["CREATE TABLE s (x BIGINT)", "INSERT INTO s SELECT value FROM range(40000)"];
+        let transaction = node.attempt(&fill).await.unwrap();
+        let ask = async |sql| node.ask_in(&transaction, sql).await.unwrap();
+        assert_eq!(ask("SELECT count(*) FROM s").await, ["40000"]);
+        assert_eq!(ask("INSERT INTO a SELECT x FROM s RETURNING x").await.len(), 40_000);
+        ask("DROP TABLE s").await;
+        commit(&transaction, tables).await.unwrap();
+    }
+    assert_eq!(node.ask("SELECT count(*) FROM a").await.unwrap(), ["40000"]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "half applied")]
 async fn a_commit_of_two_tables_ends_in_both_or_in_neither() {
     let statements = ["INSERT INTO a VALUES (1)", "INSERT INTO b VALUES (1), (2)"];

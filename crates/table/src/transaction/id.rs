@@ -149,6 +149,13 @@ impl Transaction {
         earlier.as_ref().is_some_and(|it| it.transcript.tables.contains(table))
     }
 
+    /// Whether a committed attempt has created `table` and dropped it again. Writes to it must then be run, since
+    /// later statements may read them.
+    pub fn is_scratch(&self, table: &TableName) -> bool {
+        let earlier = &self.0.attempts.lock().earlier;
+        earlier.as_ref().is_some_and(|it| it.transcript.scratch.contains(table))
+    }
+
     /// Passes over `error` if an earlier attempt has committed `table`.
     pub(super) async fn unless_committed(&self, table: &TableName, error: Error) -> Result<()> {
         self.ask_again();
@@ -160,7 +167,7 @@ impl Transaction {
     }
 
     pub(super) fn is_known_committed(&self, table: &TableName) -> bool {
-        self.0.attempts.lock().committed.get(table) == Some(&true)
+        !self.is_scratch(table) && self.0.attempts.lock().committed.get(table) == Some(&true)
     }
 
     /// Whether `table` is still to be committed under `key`. Fails if its writes may not go with those that an
@@ -174,7 +181,7 @@ impl Transaction {
             return Ok(false);
         }
         let cause = match &earlier.transcript {
-            first if !first.ties_tables() => return Ok(true),
+            first if !first.ties_tables() || first.scratch.contains(table) => return Ok(true),
             _ if earlier.was_overlooked => "that happened while this attempt ran, so send it again",
             first if first.is_repeated_by(&self.0.attempts.lock().ours, table) => return Ok(true),
             _ => "its statements no longer find the rows that they did then",
@@ -190,6 +197,9 @@ impl Transaction {
     pub(super) fn transcript(&self) -> Transcript {
         let mut transcript = self.0.attempts.lock().ours.clone();
         transcript.tables = self.written();
+        let held = self.savepoint().tables;
+        let scratch = held.iter().filter(|it| it.definition.is_none() && it.found.is_nil());
+        transcript.scratch = scratch.map(|it| it.name.clone()).collect();
         transcript
     }
 

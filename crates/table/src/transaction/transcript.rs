@@ -33,6 +33,8 @@ pub(super) type Place = String;
 pub(crate) struct Transcript {
     /// In the order in which they are committed.
     pub(super) tables: Vec<TableName>,
+    /// Those of them that it has created and dropped again. Each attempt makes its own.
+    pub(super) scratch: BTreeSet<TableName>,
     /// What `now()` was.
     pub(super) start_micros: Option<i64>,
     /// A count of 1 is left out, so that an `executemany` takes no room.
@@ -43,8 +45,8 @@ pub(crate) struct Transcript {
     is_cut: bool,
     /// By table, the other tables whose writes have read it.
     readers: BTreeMap<String, BTreeSet<TableName>>,
-    /// The tables whose writes have read another, which was then written again.
-    outdated: BTreeSet<TableName>,
+    /// Each table whose writes have read another, with that one, if it was then written again.
+    outdated: BTreeSet<(TableName, TableName)>,
     #[serde(skip)]
     size_bytes: usize,
 }
@@ -79,7 +81,8 @@ impl Transcript {
     }
 
     pub(super) fn note_write(&mut self, table: &TableName, read: &[String]) {
-        self.outdated.extend(self.readers.get(table.as_str()).into_iter().flatten().cloned());
+        let readers = self.readers.get(table.as_str()).into_iter().flatten();
+        self.outdated.extend(readers.map(|reader| (reader.clone(), table.clone())));
         for other in read.iter().filter(|it| *it != table.as_str()) {
             self.readers.entry(other.clone()).or_default().insert(table.clone());
         }
@@ -87,12 +90,14 @@ impl Transcript {
 
     /// Whether a write to one of its tables has read another of them.
     pub(super) fn ties_tables(&self) -> bool {
-        self.tables.iter().any(|table| self.readers.contains_key(table.as_str()))
+        let mut lasting = self.tables.iter().filter(|table| !self.scratch.contains(table));
+        lasting.any(|table| self.readers.contains_key(table.as_str()))
     }
 
     /// Whether nothing shows that the `later` attempt has written other rows to `table` than this one.
     pub(super) fn is_repeated_by(&self, later: &Transcript, table: &TableName) -> bool {
-        !self.outdated.contains(table) && self.replies == later.replies
+        let mut outdated = self.outdated.iter().filter(|(_, read)| !self.scratch.contains(read));
+        outdated.all(|(reader, _)| reader != table) && self.replies == later.replies
     }
 
     fn take_room(&mut self, bytes: usize) -> bool {

@@ -51,7 +51,8 @@ impl Session {
         self.admit_write().await?.require(Scope::Write)?;
         let held = self.held_writes()?;
         // If an earlier attempt has committed the table, the data is only hashed. It may no longer fit.
-        let view = match held.is_committed(&target.table).await? {
+        let view = match held.is_committed(&target.table).await? && !held.is_scratch(&target.table)
+        {
             true => None,
             false => Some(held.view_of_columns(&target.table).await?),
         };
