@@ -166,6 +166,7 @@ paths:
           description: With the same key, the same body is applied once, and another body is refused.
           schema: {type: string, minLength: 1, maxLength: 1024}
         - $ref: "#/components/parameters/Encoding"
+        - {name: unless-loaded, in: query, description: "The name of the body's file. The answer is 409 if `apiary load` has loaded the body, or its beginning under that name.", schema: {type: string}}
         - {name: delimiter, in: query, description: "For CSV. One character, or `tab`.", schema: {type: string}}
         - {name: decimal, in: query, description: "For CSV. `point` or `comma`.", schema: {type: string}}
         - {name: zone, in: query, description: "For CSV. The zone of times that have no offset.", schema: {type: string}}
@@ -520,6 +521,9 @@ components:
         sent_hash: {type: string, description: A hash of that much.}
         version: {type: integer, description: A version that has those rows.}
         is_complete: {type: boolean}
+        has_used_point: {type: boolean, description: Whether numbers like 1.234 were read with a point for want of a decimal mark.}
+        was_refused: {type: boolean, description: Whether the table seemed to have some of the file from elsewhere.}
+        undone: {type: array, items: {type: array, items: {type: integer}}, description: "In answers. Pairs of versions, between which RESTORE has undone all."}
     Month:
       type: object
       required: [dollars, gets, puts, lists, deletes, bytes_read, bytes_written]

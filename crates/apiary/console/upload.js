@@ -60,10 +60,17 @@ async function send(table, file, isAgain) {
   const [path, key] = [`tables/${table}/loads/${hash}`, `console-${hash}`];
   const record = { file: file.name, key_prefix: key, batch_bytes: file.size, batches: 0, rows: 0, is_complete: false };
   const earlier = await api.insist(path, { method: "POST", body: JSON.stringify(record) });
-  if (earlier.is_complete && !isAgain) return null;
+  const isUndone = earlier.undone.some(([after, before]) => after < earlier.version && earlier.version < before);
+  if (earlier.is_complete && !isUndone && !isAgain) return null;
   const headers = { "Content-Type": "text/csv", "Idempotency-Key": `${key}-${earlier.batches}` };
   const before = await api.insist(`tables/${table}`, {});
-  const { rows, version } = await api.insist(`tables/${table}/rows`, { method: "POST", headers, body });
+  // The node knows what `apiary load` has loaded by a hash that a page cannot make.
+  const unlessLoaded = isAgain ? "" : `?${new URLSearchParams({ "unless-loaded": file.name })}`;
+  const ack = await api.insist(`tables/${table}/rows${unlessLoaded}`, { method: "POST", headers, body }).catch((error) => {
+    if (error.status !== 409 || !error.message.includes("loaded before")) throw error;
+  });
+  if (!ack) return null;
+  const { rows, version } = ack;
   const done = { ...record, batches: earlier.batches + 1, rows, version, is_complete: true };
   // Without the record, the idempotency key still keeps a repeat out for a day.
   await api.insist(path, { method: "PUT", body: JSON.stringify(done) }).catch(() => {});

@@ -32,7 +32,59 @@ pub(crate) struct LoadRecord {
     pub(crate) version: u64,
     /// Whether those are all.
     pub(crate) is_complete: bool,
+    /// Whether they had numbers like 1.234, which for want of a decimal mark were read with a point.
+    #[serde(default)]
+    pub(crate) has_used_point: bool,
+    /// Whether nothing was sent, because the table seemed to have some of the file from elsewhere.
+    #[serde(default)]
+    pub(crate) was_refused: bool,
 }
+
+/// A record as a node answers with it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Standing {
+    #[serde(flatten)]
+    pub(crate) record: LoadRecord,
+    /// Pairs of versions of its table, between which `RESTORE` has undone all.
+    #[serde(default)]
+    pub(crate) undone: Vec<(u64, u64)>,
+}
+
+/// The versions of a table whose rows it no longer has.
+#[derive(Clone)]
+pub(crate) struct Gone {
+    emptied_at: u64,
+    undone: Vec<(u64, u64)>,
+}
+
+impl Gone {
+    /// The table was found empty at the version `emptied_at`, which may itself be `undone`.
+    pub(crate) fn new(emptied_at: u64, undone: Vec<(u64, u64)>) -> Gone {
+        let gone = Gone { emptied_at: 0, undone };
+        Gone { emptied_at: if gone.has(emptied_at) { 0 } else { emptied_at }, ..gone }
+    }
+
+    pub(crate) fn has(&self, version: u64) -> bool {
+        version <= self.emptied_at
+            || self.undone.iter().any(|&(after, before)| after < version && version < before)
+    }
+
+    /// Whether the table has lost some of the rows that `record` counts, or all.
+    pub(crate) fn has_rows_of(&self, record: &LoadRecord) -> bool {
+        record.rows > 0 && self.has(record.version)
+    }
+}
+
+/// The hash under which a table keeps the record of the last file that had this `name`.
+pub(crate) fn hash_of_name(name: &str) -> String {
+    blake3::Hasher::new_derive_key("the name of a file")
+        .update(name.as_bytes())
+        .finalize()
+        .to_string()
+}
+
+/// The hash of the record whose version is the last at which a load found the table empty.
+pub(crate) const EMPTIED: &str = "0000000000000000000000000000000000000000000000000000000000000000";
 
 impl LoadRecord {
     /// Whether any of the file is known to be committed.

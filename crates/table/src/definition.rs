@@ -3,6 +3,7 @@
 mod column_changes;
 mod former_names;
 mod lineage;
+mod undone;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -63,7 +63,7 @@ pub use line_names::{LineKey, LineNames, OlderTable};
 pub use materialized::expiry::Aggregator;
 pub use materialized::{EXPIRY_COLUMN, Materialized};
 pub use memory::{Claim, Memory, Resident, TableRoom, TableTurn, Workspace, open_bytes};
-pub use name::TableName;
+pub use name::{LOADS, TableName};
 pub use packed_column::PackedColumn;
 pub use recovery::{backup, check, repair};
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};

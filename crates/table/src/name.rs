@@ -12,6 +12,9 @@ use crate::ledger::ManifestId;
 use crate::recovery::repair::given_up::RecordId;
 use crate::{Error, Result, Version};
 
+/// The folder of the records of `apiary load`.
+pub const LOADS: &str = "loads";
+
 /// The chain of table names.
 pub(crate) const CATALOG: &str = "catalog";
 

@@ -26,7 +26,7 @@ use tempfile::SpooledTempFile;
 
 use super::split::MustGoOn;
 use crate::formats::decode::{CsvOptions, Encoding, Format};
-use crate::load_record::LoadRecord;
+use crate::load_record::{Gone, LoadRecord, Standing};
 use crate::media;
 use crate::token::Secret;
 
@@ -134,6 +134,11 @@ impl Answer {
         };
         StreamReader::try_new(MustGoOn(BufReader::new(stream)), None)
             .context("the answer is not Arrow")
+    }
+
+    /// The version that was read, of a query of one table.
+    pub(super) fn version(&self) -> Option<u64> {
+        self.versions.rsplit_once('=')?.1.parse().ok()
     }
 
     /// Fails unless the stream has its end marker. A proxy can make a cut answer end like a whole one.
@@ -269,6 +274,24 @@ impl Client {
         .await
     }
 
+    /// Sends `batch` until the table has its rows. A key is remembered even if its rows are `gone`.
+    pub(super) async fn write_anew(
+        &self,
+        table: &str,
+        mut key: String,
+        batch: &Batch,
+        gone: &Gone,
+    ) -> Result<Ack> {
+        loop {
+            match self.write(table, &key, batch).await? {
+                Ack { version, rows: 1.. } if gone.has(version) => {
+                    key += &format!("-after{version}")
+                }
+                ack => return Ok(ack),
+            }
+        }
+    }
+
     pub(super) async fn write(&self, table: &str, key: &str, batch: &Batch) -> Result<Ack> {
         self.patiently(|node| async move {
             let encoding = if batch.format == Format::Parquet { "identity" } else { "zstd" };
@@ -289,7 +312,7 @@ impl Client {
         method: Method,
         (table, hash): (&str, &str),
         record: &LoadRecord,
-    ) -> Result<LoadRecord> {
+    ) -> Result<Standing> {
         let method = &method;
         self.patiently(|node| async move {
             let url = at(node, &["v1", "tables", table, "loads", hash]);

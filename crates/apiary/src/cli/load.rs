@@ -15,6 +15,7 @@
 //! Each file also has a [`LoadRecord`] under the hash of its contents. A later load of the same
 //! contents follows that record: it skips the batches that are committed, and sends the rest under
 //! the first load's keys. So does a load of a file that has grown or been mended, and [begins](History) with those batches.
+//! Rows that no record accounts for are first [looked for in the table](super::load_overlap).
 //!
 //! Large Parquet files go [another way](super::load_bulk), unless their table has a key: then the order of rows matters.
 
@@ -34,18 +35,22 @@ use tokio::sync::mpsc;
 
 use super::client::{Ack, Batch, Client, Nodes};
 use super::load_bulk::{self, BulkFile, BulkSender};
-use super::load_history::{History, Unsent};
+use super::load_history::{History, Known};
+use super::load_overlap::{Keys, Suspicion};
 use super::load_table::{self, NewTable};
+use super::load_unsent::Unsent;
 use super::split::{self, Input, Part};
 use super::{count, progress_bar};
 use crate::formats::decode::{self, CsvOptions, Flaw, Format, MAX_BODY_BYTES, Position};
-use crate::load_record::LoadRecord;
+use crate::load_record::{Gone, LoadRecord};
 use crate::size;
 
 pub(super) const MOST_BATCH_BYTES: usize = MAX_BODY_BYTES / 2;
 const USUAL_BATCH_BYTES: usize = 16 << 20;
 /// How many files are read ahead of the one that is being sent. Each may hold two bodies.
 const MOST_SURVEYS: usize = 8;
+/// How many keys of a file's batches may turn out to have been used by other loads.
+const MOST_TAKEN_KEYS: usize = 64;
 
 /// What to load, and where.
 #[derive(Debug, clap::Args)]
@@ -149,13 +154,14 @@ pub async fn run(options: Options) -> Result<()> {
         }
     }
     let schemas = schemas_of(&sources, &client).await?;
+    let has_chosen_id = options.id.is_some();
     let id = options.id.unwrap_or_else(|| client.fresh_id());
     let (mut histories, mut takes_bulk) = (BTreeMap::new(), BTreeMap::new());
     for table in schemas.keys() {
         record_plan(&id, table, &sources, batch_bytes, &client).await?;
         let has_large = sources.iter().any(|it| it.table == *table && it.is_large_parquet());
         takes_bulk.insert(table, has_large && !load_table::has_key(table, &client).await?);
-        histories.insert(table, History::read(&client, table.as_str()).await?);
+        histories.insert(table, History::read(&client, table.as_str(), has_chosen_id).await?);
     }
     eprintln!("If this load is cut short, run it again with --id {id} to finish it.");
 
@@ -230,14 +236,30 @@ impl Load<'_> {
         }
         let name = source.input.path.display().to_string();
         let file = (source.input.clone(), schema.clone());
-        let (mut record, places) =
+        let Known { record: noted, places, suspicion, keys } =
             history.record_of(hash, file, fresh, self.again).await.context(name.clone())?;
-        if record.rows > 0 {
-            let (rows, table, first) = (count(record.rows, "row"), &source.table, &record.file);
-            let which = if record.is_complete { "all" } else { "the first" };
-            let note =
-                format!("{name}: {which} {rows} were loaded into {table} before, as {first}.");
-            self.bar.suspend(|| eprintln!("{note}"));
+        let (mut source, mut record) = (source.clone(), noted.clone());
+        if !noted.is_complete && hash.is_some() {
+            let (input, table) = (source.input, schema.clone());
+            let settle = move || split::settled(&input, &table, noted.has_used_point);
+            source.input = tokio::task::spawn_blocking(settle).await?.context(name.clone())?;
+            if !self.again {
+                let caught_up =
+                    history.caught_up(&noted, (&source.input, schema), (suspicion, keys), &places);
+                record = caught_up.await.context(name.clone())?;
+            }
+        }
+        let (table, first) = (&source.table, &record.file);
+        let which = if record.is_complete { "all" } else { "the first" };
+        let rows = format!("{name}: {which} {}", count(record.rows, "row"));
+        if record.rows > noted.rows {
+            self.bar
+                .suspend(|| eprintln!("{rows} are in {table} already. --again adds them again."));
+        } else if record.rows > 0 {
+            self.bar.suspend(|| eprintln!("{rows} were loaded into {table} before, as {first}."));
+        }
+        if record.is_complete && !noted.is_complete {
+            history.note(&places, &record).await?;
         }
         if record.is_complete {
             self.bar.inc(source.bytes);
@@ -246,28 +268,68 @@ impl Load<'_> {
         }
 
         if let Some(hash) = hash.filter(|_| record.is_bulk) {
-            return self.begin_bulk((source, hash), record, places).await;
+            return self.begin_bulk((&source, hash), record, places, history.gone.clone()).await;
         }
 
         self.finish_all_but(0).await?;
+        let mut outcome = self.send(&source, schema, history, (&mut record, &places)).await;
+        for _ in 0..MOST_TAKEN_KEYS {
+            if hash.is_none() || self.again || !outcome.as_ref().is_err_and(is_key_taken) {
+                break;
+            } else if record.batches == noted.batches && record.rows > noted.rows {
+                // The rows that were found may be those of this very key, which it will show.
+                record = noted.clone();
+            } else if history.has_chosen_id {
+                break;
+            } else {
+                // Another load has sent that batch, when the file was longer or shorter.
+                let caught_up = history.caught_up(
+                    &record,
+                    (&source.input, schema),
+                    (Suspicion::Refused, Keys::Unused),
+                    &[],
+                );
+                record = caught_up.await.context(name.clone())?;
+                record.batches += 1;
+            }
+            outcome = self.send(&source, schema, history, (&mut record, &places)).await;
+        }
+        outcome
+    }
+
+    /// Sends the batches that `record` does not count, one at a time, and notes each under `places`.
+    async fn send(
+        &self,
+        source: &Source,
+        schema: &SchemaRef,
+        history: &History,
+        (record, places): (&mut LoadRecord, &[String]),
+    ) -> Result<()> {
+        let name = source.input.path.display().to_string();
         let (sender, mut batches) = mpsc::channel(1);
         let cutter = {
             let (source, schema) = (source.clone(), schema.clone());
             let (record, bar) = (record.clone(), self.bar.clone());
             tokio::task::spawn_blocking(move || cut(&source, &schema, &record, &bar, &sender))
         };
-        while let Some((batch, sent)) = batches.recv().await {
+        while let Some(Ready { batch, passed, has_used_point, top_of_pipe }) = batches.recv().await
+        {
+            if let Some(top) = top_of_pipe.filter(|_| !self.again && !history.has_chosen_id) {
+                history.check_pipe(top, schema).await.context(name.clone())?;
+            }
             let key = format!("{}-{}", record.key_prefix, record.batches);
-            let ack = self.client.write(source.table.as_str(), &key, &batch).await;
+            let ack =
+                self.client.write_anew(source.table.as_str(), key, &batch, &history.gone).await;
             let ack = ack.context(name.clone())?;
             self.totals.lock().count(&ack);
             record.add(ack.rows, ack.version);
-            (record.sent_bytes, record.sent_hash) = sent;
-            history.note(&places, &record).await?;
+            (record.sent_bytes, record.sent_hash) = passed;
+            record.has_used_point |= has_used_point;
+            history.note(places, record).await?;
         }
         cutter.await??;
         record.is_complete = true;
-        history.note(&places, &record).await
+        history.note(places, record).await
     }
 
     async fn begin_bulk(
@@ -275,6 +337,7 @@ impl Load<'_> {
         (source, hash): (&Source, &str),
         record: LoadRecord,
         places: Vec<String>,
+        gone: Gone,
     ) -> Result<()> {
         self.finish_all_but(self.client.node_count()).await?;
         let (path, table) = (source.input.path.clone(), source.table.clone());
@@ -283,8 +346,10 @@ impl Load<'_> {
         let send = async move {
             let open = move || BulkFile::open(path, &own_hash, record.batch_bytes);
             let file = Arc::new(tokio::task::spawn_blocking(open).await??);
-            bulk.send((file, table.as_str()), (record, &places), |ack| totals.lock().count(ack))
-                .await
+            bulk.send((file, table.as_str(), &gone), (record, &places), |ack| {
+                totals.lock().count(ack)
+            })
+            .await
         };
         let task = self.client.env().spawn(async move { send.await.context(name) });
         self.under_way.push_back((hash.to_owned(), task));
@@ -378,19 +443,31 @@ async fn record_plan(
     })
 }
 
-/// Hands `sender` each batch that `record` does not count as committed, with the size and the hash of all so far,
-/// until it is closed.
+fn is_key_taken(error: &anyhow::Error) -> bool {
+    error.root_cause().to_string() == apiary_table::Error::KeyReused.to_string()
+}
+
+/// A batch that has been cut and checked.
+struct Ready {
+    batch: Batch,
+    /// The size and the hash of its file, up to its end.
+    passed: (u64, String),
+    has_used_point: bool,
+    /// Its rows, if they are the first of a pipe.
+    top_of_pipe: Option<Part>,
+}
+
+/// Hands `sender` each batch that `record` does not count as committed, until it is closed.
 fn cut(
     source: &Source,
     schema: &SchemaRef,
     record: &LoadRecord,
     bar: &ProgressBar,
-    sender: &mpsc::Sender<(Batch, (u64, String))>,
+    sender: &mpsc::Sender<Ready>,
 ) -> Result<()> {
     let (path, part_bytes) = (&source.input.path, record.batch_bytes);
     let unreadable = || format!("cannot read {}", path.display());
-    let input = split::settled(&source.input, schema).with_context(unreadable)?;
-    let parts = Unsent::after(record, &input, schema, bar).with_context(unreadable)?;
+    let parts = Unsent::after(record, &source.input, schema, bar).with_context(unreadable)?;
     let mut parts = parts.with_context(|| format!("{} has just changed", path.display()))?;
     let (mut is_first, mut is_closed) = (true, false);
     loop {
@@ -401,12 +478,23 @@ fn cut(
         };
         is_closed = part.body.len() < part_bytes;
         check(&part, schema).with_context(|| path.display().to_string())?;
-        if std::mem::take(&mut is_first) && part.title_lines > 0 {
+        if is_first && part.title_lines > 0 {
             let (name, lines) = (path.display(), count(part.title_lines, "line"));
             bar.suspend(|| eprintln!("{name}: passing over {lines} above the header."));
         }
+        if part.format == Format::Csv && !part.body.last().is_some_and(|it| b"\r\n".contains(it)) {
+            bar.suspend(|| {
+                eprintln!(
+                    "{}: the last line has no ending, and is taken to be whole.",
+                    path.display()
+                )
+            });
+        }
+        let top_of_pipe =
+            (std::mem::take(&mut is_first) && source.input.is_pipe()).then(|| part.clone());
+        let (passed, has_used_point) = (parts.passed(), part.has_used_point);
         let batch = Batch::new(part.format, &part.body)?.read_with(part.csv);
-        if sender.blocking_send((batch, parts.passed())).is_err() {
+        if sender.blocking_send(Ready { batch, passed, has_used_point, top_of_pipe }).is_err() {
             return Ok(());
         }
     }

@@ -28,7 +28,7 @@ use crate::formats::decode::child::open_parquet;
 use crate::formats::decode::{
     CsvOptions, Decoder, Format, LEAST_DECODER_BYTES, Limits, most_decoded_bytes,
 };
-use crate::load_record::LoadRecord;
+use crate::load_record::{Gone, LoadRecord};
 
 /// A smaller file would not be sorted on its way in.
 pub(super) const LEAST_FILE_BYTES: u64 = 16 << 20;
@@ -146,7 +146,7 @@ impl BulkSender {
     /// Progress is noted under each of `places`.
     pub(super) async fn send(
         &self,
-        (file, table): (Arc<BulkFile>, &str),
+        (file, table, gone): (Arc<BulkFile>, &str, &Gone),
         (mut record, places): (LoadRecord, &[String]),
         count: impl Fn(&Ack),
     ) -> Result<()> {
@@ -154,7 +154,8 @@ impl BulkSender {
         let first = all.min(record.batches.try_into()?);
         self.bar.inc((0..first).map(|batch| file.bytes_of(batch)).sum());
         for batches in [first..1, first.max(1)..all] {
-            let sends = batches.map(|batch| self.send_batch((file.clone(), batch), table, &prefix));
+            let sends =
+                batches.map(|batch| self.send_batch((file.clone(), batch), (table, gone), &prefix));
             let mut acks = stream::iter(Vec::from_iter(sends)).buffered(self.client.node_count());
             while let Some(ack) = acks.next().await.transpose()? {
                 count(&ack);
@@ -169,7 +170,7 @@ impl BulkSender {
     async fn send_batch(
         &self,
         (file, batch): (Arc<BulkFile>, usize),
-        table: &str,
+        (table, gone): (&str, &Gone),
         key_prefix: &str,
     ) -> Result<Ack> {
         let (key, bytes) = (format!("{key_prefix}-{batch}"), file.bytes_of(batch));
@@ -177,13 +178,14 @@ impl BulkSender {
         if batch == 0 {
             return self
                 .client
-                .write(table, &key, &tokio::task::spawn_blocking(read).await??)
+                .write_anew(table, key, &tokio::task::spawn_blocking(read).await??, gone)
                 .await;
         }
         let _permit = self.permits.acquire().await?;
         let free = self.nodes.iter().find_map(|node| node.try_lock().ok());
         let node = free.expect("each permit has a node");
-        let ack = node.write(table, &key, &tokio::task::spawn_blocking(read).await??).await?;
+        let ack =
+            node.write_anew(table, key, &tokio::task::spawn_blocking(read).await??, gone).await?;
         self.bar.inc(bytes);
         Ok(ack)
     }

@@ -3,80 +3,120 @@
 //! Each file has a [`LoadRecord`] under the hash of its contents. The record is also kept under the hash of the
 //! file's *opening*, which is its header and first row, and under that of its opening and its name. A file that has
 //! grown or been mended finds it there: by the first if it has been renamed, and by the second if another file opens alike.
+//! Under its name alone it tells of a file that has been saved anew or rolled over, whose rows are then
+//! [looked for in the table](super::load_overlap).
 //! A table has one more record, whose version is the last at which a load found the table empty.
 
 use std::collections::BTreeSet;
-use std::iter::Fuse;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::AsArray;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::util::display::array_value_to_string;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use reqwest::Method;
+use tokio::sync::OnceCell;
 
 use super::client::Client;
 use super::load::MOST_BATCH_BYTES;
-use super::split::{self, Input, Part, Parts};
+use super::load_overlap::{Keys, Overlap, Suspicion, Verdict};
+use super::load_stored::Stored;
+use super::load_unsent::{Unsent, end_of_rows, half_row};
+use super::split::{self, Input, Part};
 use crate::formats::decode::Format;
-use crate::load_record::LoadRecord;
-
-const EMPTIED: &str = "0000000000000000000000000000000000000000000000000000000000000000";
+use crate::load_record::{EMPTIED, Gone, LoadRecord, hash_of_name};
 
 pub(super) struct History {
     client: Client,
     table: String,
-    /// The table holds no row that was committed by this version.
-    emptied_at: u64,
+    pub(super) gone: Gone,
     /// The hash of each file of this load so far.
     seen: BTreeSet<String>,
+    was_empty: bool,
+    has_primary_key: OnceCell<bool>,
+    /// Whether `--id` was given.
+    pub(super) has_chosen_id: bool,
+}
+
+/// What the records say of one file.
+pub(super) struct Known {
+    pub(super) record: LoadRecord,
+    /// The hashes under which to note its progress. A pipe has none.
+    pub(super) places: Vec<String>,
+    pub(super) suspicion: Suspicion,
+    pub(super) keys: Keys,
 }
 
 impl History {
-    pub(super) async fn read(client: &Client, table: &str) -> Result<History> {
+    pub(super) async fn read(client: &Client, table: &str, has_chosen_id: bool) -> Result<History> {
         let any_row = format!("SELECT 1 FROM \"{table}\" LIMIT 1");
         let answer = client.sql(&any_row, &client.fresh_id()).await?;
-        let (method, version) = match answer.versions.rsplit_once('=') {
-            Some((_, version)) if answer.rows == 0 => (Method::PUT, version.parse()?),
+        let (method, version) = match answer.version() {
+            Some(version) if answer.rows == 0 => (Method::PUT, version),
             _ => (Method::POST, 0),
         };
         let empty = LoadRecord { version, ..LoadRecord::default() };
         let emptied = client.record_load(method, (table, EMPTIED), &empty).await?;
-        let (client, table, emptied_at) = (client.clone(), table.to_owned(), emptied.version);
-        Ok(History { client, table, emptied_at, seen: BTreeSet::new() })
+        let (client, table, gone) =
+            (client.clone(), table.to_owned(), Gone::new(emptied.record.version, emptied.undone));
+        Ok(History {
+            client,
+            table,
+            gone,
+            seen: BTreeSet::new(),
+            was_empty: answer.rows == 0,
+            has_chosen_id,
+            has_primary_key: OnceCell::new(),
+        })
     }
 
-    /// The record to follow for the file that has `hash`, and the hashes under which to note its progress. A pipe
-    /// has none. `fresh` is the record if the file is new to the table, or is to be added `again`.
+    /// The record to follow for the file that has `hash`.
+    /// `fresh` is the record if the file is new to the table, or is to be added `again`.
     pub(super) async fn record_of(
         &mut self,
         hash: Option<&str>,
         file: (Input, SchemaRef),
         fresh: LoadRecord,
         again: bool,
-    ) -> Result<(LoadRecord, Vec<String>)> {
-        let Some(hash) = hash else { return Ok((fresh, Vec::new())) };
+    ) -> Result<Known> {
+        let unsuspected = |record, places| Known {
+            record,
+            places,
+            suspicion: Suspicion::None,
+            keys: Keys::Unused,
+        };
+        let Some(hash) = hash else { return Ok(unsuspected(fresh, Vec::new())) };
         let opened = file.clone();
         let opening =
             tokio::task::spawn_blocking(move || opening_hash(&opened.0, &opened.1)).await?;
         let named = opening.as_deref().map(|opening| hash_with_name(opening, &fresh.file));
+        let name = hash_of_name(&fresh.file);
         let places = Vec::from_iter(
-            [hash.to_owned()].into_iter().chain(opening.clone()).chain(named.clone()),
+            [hash.to_owned()]
+                .into_iter()
+                .chain(opening.clone())
+                .chain(named.clone())
+                .chain([name.clone()]),
         );
         if again {
-            return self.note(&places, &fresh).await.map(|()| (fresh, places));
+            return self.note(&places, &fresh).await.map(|()| unsuspected(fresh, places));
         }
-        let (alike, namesake) = tokio::try_join!(
+        let (alike, namesake, last_of_name) = tokio::try_join!(
             self.earlier(opening.as_deref(), &fresh),
             self.earlier(named.as_deref(), &fresh),
+            self.earlier(Some(&name), &fresh),
         )?;
-        let mut continued = continuing(&namesake, file.clone(), &fresh).await?;
+        let was_loaded = self.gone.has_rows_of(&namesake);
+        let [alike, namesake, last_of_name] = [alike, namesake, last_of_name]
+            .map(|it| if self.gone.has_rows_of(&it) { fresh.clone() } else { it });
+        let mut continued = continuing(&namesake, file.clone(), &fresh, self.has_chosen_id).await?;
         let differs = continued.is_none() && namesake.has_begun();
         let progress = |it: &LoadRecord| (it.sent_bytes, !it.is_complete);
         if !differs && progress(&alike) > progress(&namesake) {
-            continued = continuing(&alike, file, &fresh).await?.or(continued);
+            continued =
+                continuing(&alike, file.clone(), &fresh, self.has_chosen_id).await?.or(continued);
         }
         let is_under_this_id = namesake.key_prefix == fresh.key_prefix;
         let must_be_known = differs && (is_under_this_id || !self.has_primary_key().await?);
@@ -95,6 +135,15 @@ impl History {
                 "this --id was already used for other contents of it, so nothing was sent. If it has \
                  only grown, load it without --id"
             );
+            if let Some(record) = self.resaved(&namesake, &file).await? {
+                self.note(&places, &record).await?;
+                return Ok(Known {
+                    record,
+                    places,
+                    suspicion: Suspicion::Grown,
+                    keys: Keys::Unused,
+                });
+            }
             bail!(
                 "it has been edited since {} of it went into {}, so nothing was sent. Delete those and give \
                  --again, or give the table a primary key",
@@ -109,14 +158,133 @@ impl History {
             // The copy of a loaded file sends nothing, but may grow later.
             self.note(named.as_slice(), &record).await?;
         }
-        Ok((record, places))
+        let suspicion = match last_of_name.rows {
+            _ if record.rows > 0 => Suspicion::Grown,
+            _ if was_loaded => Suspicion::Undone,
+            0 => Suspicion::None,
+            rows => Suspicion::Namesake(rows),
+        };
+        let is_inherited = record.key_prefix != fresh.key_prefix && !namesake.is_complete;
+        let keys = match (record.was_refused, is_inherited, self.has_chosen_id) {
+            (false, true, _) => Keys::BrokenOff,
+            (false, false, true) => Keys::Chosen,
+            _ => Keys::Unused,
+        };
+        Ok(Known { record, places, suspicion, keys })
     }
 
-    /// The record under `place` if the table still has its rows, or else `fresh`.
+    /// The record that goes on from `earlier`, if `file` still begins with those rows, though not with those bytes.
+    /// If the last was made of half a line, it is deleted, where its time makes sure that it is no other's.
+    async fn resaved(
+        &self,
+        earlier: &LoadRecord,
+        (file, schema): &(Input, SchemaRef),
+    ) -> Result<Option<LoadRecord>> {
+        if !matches!(file.format, Format::Csv | Format::Ndjson) {
+            return Ok(None);
+        }
+        let (earlier, file, mut table) = (earlier.clone(), file.clone(), self.stored(schema));
+        let compare = move || {
+            let file = split::settled(&file, &table.schema, earlier.has_used_point)?;
+            let mut rows = earlier.rows;
+            let start =
+                LoadRecord { rows: 0, sent_bytes: 0, is_complete: false, ..earlier.clone() };
+            let is_same = match half_row(&earlier, &file, &table.schema) {
+                Some(half) => {
+                    rows -= 1;
+                    let mut filled = half.columns().iter().filter(|it| it.is_valid(0));
+                    filled.any(|it| matches!(it.data_type(), DataType::Timestamp(..) | DataType::Date32))
+                        && table.take_back(&half).context("half of a line was loaded as it was being written, and its row cannot be deleted")?
+                }
+                None => overlap(&start, &file, &mut table)?.leading >= rows,
+            };
+            if !is_same || rows == 0 {
+                return Ok(is_same.then_some(start));
+            }
+            let end = end_of_rows(rows, &start, &file, &table.schema)?;
+            Ok(end.map(|(sent_bytes, sent_hash)| LoadRecord {
+                rows,
+                sent_bytes,
+                sent_hash,
+                ..start
+            }))
+        };
+        tokio::task::spawn_blocking(compare).await?
+    }
+
+    /// `record`, moved past those of the next rows of `file` that the table turns out to have. A refusal is noted under `places`.
+    pub(super) async fn caught_up(
+        &self,
+        record: &LoadRecord,
+        (file, schema): (&Input, &SchemaRef),
+        (suspicion, keys): (Suspicion, Keys),
+        places: &[String],
+    ) -> Result<LoadRecord> {
+        // Under a primary key no row is doubled, and an equal one may be there to undo a correction.
+        let has_key =
+            async || anyhow::Ok(suspicion != Suspicion::Refused && self.has_primary_key().await?);
+        let is_first = self.was_empty
+            && (record.is_bulk || self.seen.len() == 1 && suspicion == Suspicion::None);
+        if is_first || record.is_bulk && record.has_begun() || has_key().await? {
+            return Ok(record.clone());
+        }
+        let refused = LoadRecord { was_refused: true, ..record.clone() };
+        let (mut record, file, mut table) = (record.clone(), file.clone(), self.stored(schema));
+        let compare = move || {
+            let found = overlap(&record, &file, &mut table)?;
+            match found.verdict(suspicion, keys) {
+                Verdict::AllNew => return Ok(Ok(record)),
+                Verdict::GoesOn if record.is_bulk && found.leading == found.rows => {
+                    record.is_complete = true
+                }
+                Verdict::GoesOn
+                    if !record.is_bulk
+                        && let Some(end) =
+                            end_of_rows(found.leading, &record, &file, &table.schema)? =>
+                {
+                    (record.sent_bytes, record.sent_hash) = end
+                }
+                _ => return Ok(Err(in_doubt(found, &table))),
+            }
+            (record.rows, record.version) =
+                (record.rows + found.leading, record.version.max(table.version));
+            anyhow::Ok(Ok(record))
+        };
+        let outcome = tokio::task::spawn_blocking(compare).await??;
+        if outcome.is_err()
+            && let [own @ .., _name] = places
+        {
+            self.note(own, &refused).await?;
+        }
+        outcome
+    }
+
+    /// Fails if the table seems to have had the pipe that begins with `part`.
+    pub(super) async fn check_pipe(&self, part: Part, schema: &SchemaRef) -> Result<()> {
+        if self.was_empty || self.has_primary_key().await? {
+            return Ok(());
+        }
+        let mut table = self.stored(schema);
+        let compare = move || match Overlap::of([Ok(part)].into_iter(), 0, &mut table)? {
+            found if found.verdict(Suspicion::None, Keys::Unused) == Verdict::AllNew => Ok(()),
+            found => Err(in_doubt(found, &table)),
+        };
+        tokio::task::spawn_blocking(compare).await?
+    }
+
+    fn stored(&self, schema: &SchemaRef) -> Stored {
+        Stored {
+            client: self.client.clone(),
+            table: self.table.clone(),
+            schema: schema.clone(),
+            version: 0,
+        }
+    }
+
+    /// The record under `place` or else `fresh`.
     async fn earlier(&self, place: Option<&str>, fresh: &LoadRecord) -> Result<LoadRecord> {
         let Some(place) = place else { return Ok(fresh.clone()) };
-        let record = self.claim(place, fresh).await?;
-        Ok(if self.is_gone(&record) { fresh.clone() } else { record })
+        self.claim(place, fresh).await
     }
 
     /// The record of the contents that have `hash`, which is `start` unless an earlier one still counts.
@@ -141,11 +309,11 @@ impl History {
             };
             return Ok(LoadRecord { key_prefix, ..start });
         }
+        if self.gone.has_rows_of(&record) {
+            return Ok(start);
+        }
         if is_repeat || record.key_prefix == fresh.key_prefix {
             return Ok(record);
-        }
-        if self.is_gone(&record) {
-            return Ok(start);
         }
         // If the contents had another place under this id, the files have changed, and the keys will show it.
         let has_moved = record.is_complete && (has_one_id(&record, fresh) || record.rows == 0);
@@ -154,16 +322,17 @@ impl History {
 
     /// The record under `hash`, which is `first` unless there was one.
     async fn claim(&self, hash: &str, first: &LoadRecord) -> Result<LoadRecord> {
-        let record = self.client.record_load(Method::POST, (&self.table, hash), first).await?;
+        let record =
+            self.client.record_load(Method::POST, (&self.table, hash), first).await?.record;
         ensure!((1..=MOST_BATCH_BYTES).contains(&record.batch_bytes), "its record is wrong");
         Ok(record)
     }
 
-    fn is_gone(&self, record: &LoadRecord) -> bool {
-        record.rows > 0 && record.version <= self.emptied_at
+    async fn has_primary_key(&self) -> Result<bool> {
+        self.has_primary_key.get_or_try_init(|| self.ask_for_primary_key()).await.copied()
     }
 
-    async fn has_primary_key(&self) -> Result<bool> {
+    async fn ask_for_primary_key(&self) -> Result<bool> {
         let show = format!("SHOW CREATE TABLE \"{}\"", self.table);
         let mut answer = self.client.sql(&show, &self.client.fresh_id()).await?;
         let shown = answer.batches()?.next().context("the table is not shown")??;
@@ -175,6 +344,36 @@ impl History {
     pub(super) async fn note(&self, places: &[String], record: &LoadRecord) -> Result<()> {
         note(&self.client, (&self.table, places), record).await
     }
+}
+
+/// Which of the rows of `file` after those of `record` the table has.
+fn overlap(record: &LoadRecord, file: &Input, table: &mut Stored) -> Result<Overlap> {
+    let mut after = |start: &LoadRecord| {
+        // What cannot be read is left for the load to report.
+        let mut parts =
+            Unsent::after(start, file, &table.schema, &ProgressBar::hidden()).ok().flatten();
+        let parts = std::iter::from_fn(|| parts.as_mut()?.next().transpose());
+        Overlap::of(parts, (record.rows - start.rows) as usize, table)
+    };
+    let found = match after(record) {
+        // A new row may equal one that the file had before.
+        Ok(found) if found.leading > 0 && record.rows > 0 => {
+            after(&LoadRecord { rows: 0, sent_bytes: 0, ..record.clone() })
+        }
+        found => found,
+    };
+    found.context(
+        "cannot tell whether the table has its rows already (--again adds them regardless)",
+    )
+}
+
+fn in_doubt(found: Overlap, table: &Stored) -> anyhow::Error {
+    anyhow::anyhow!(
+        "{} has {} of it already, or equal ones, so no more were sent. Give --again to add all its rows, \
+         or give the table a primary key to add only the new ones",
+        table.table,
+        super::count(found.stored, "row")
+    )
 }
 
 fn has_one_id(one: &LoadRecord, other: &LoadRecord) -> bool {
@@ -221,6 +420,7 @@ async fn continuing(
     earlier: &LoadRecord,
     (file, table): (Input, SchemaRef),
     fresh: &LoadRecord,
+    has_chosen_id: bool,
 ) -> Result<Option<LoadRecord>> {
     // A finished file may not grow under its id, since the new rows could be those of that load's next file.
     let is_finished_under_this_id = earlier.is_complete && earlier.key_prefix == fresh.key_prefix;
@@ -230,60 +430,16 @@ async fn continuing(
         return Ok(None);
     }
     // A load that was cut short may have committed one more batch than it noted, which only its key can show.
-    // A new id counts its batches from 0, so that no other file can take this one's place under it unnoticed.
+    // Loads that go on from one record at once also share its keys, so that only one of them commits each batch.
+    // But a chosen id counts its batches from 0, so that no other file can take this one's place under it unnoticed.
     let LoadRecord { key_prefix, batches, .. } =
-        if earlier.is_complete { fresh } else { earlier }.clone();
+        if earlier.is_complete && has_chosen_id { fresh } else { earlier }.clone();
     let record = LoadRecord { key_prefix, batches, is_complete: false, ..earlier.clone() };
     let check = move || {
         let unsent = Unsent::after(&record, &file, &table, &ProgressBar::hidden());
         unsent.is_ok_and(|it| it.is_some()).then_some(record)
     };
     Ok(tokio::task::spawn_blocking(check).await?)
-}
-
-/// The parts of a file that are still to be sent.
-pub(super) struct Unsent {
-    parts: Fuse<Parts>,
-    passed: blake3::Hasher,
-}
-
-impl Unsent {
-    /// `None` unless `file` begins with the very rows that `record` counts as sent.
-    pub(super) fn after(
-        record: &LoadRecord,
-        file: &Input,
-        table: &SchemaRef,
-        bar: &ProgressBar,
-    ) -> Result<Option<Unsent>> {
-        let LoadRecord { sent_bytes, sent_hash, batch_bytes, .. } = record;
-        let mut parts = split::parts_cut_at(*sent_bytes, file, table, *batch_bytes, bar)?.fuse();
-        let mut passed = blake3::Hasher::new();
-        while passed.count() < *sent_bytes {
-            let Some(part) = parts.next().transpose()? else { return Ok(None) };
-            let (bytes, missing) = (part.own_bytes(), sent_bytes - passed.count());
-            let (sent, more) = bytes.split_at((bytes.len() as u64).min(missing) as usize);
-            let is_last = passed.update(sent).count() == *sent_bytes;
-            // The last row that was sent may have lacked the end of its line, but nothing else.
-            let is_same = passed.finalize().to_string() == *sent_hash
-                && more.iter().all(|it| b"\r\n".contains(it));
-            if is_last && !is_same {
-                return Ok(None);
-            }
-            passed.update(more);
-        }
-        Ok(Some(Unsent { parts, passed }))
-    }
-
-    pub(super) fn next(&mut self) -> Result<Option<Part>> {
-        let part = self.parts.next().transpose()?;
-        self.passed.update(part.as_ref().map_or(&[], Part::own_bytes));
-        Ok(part)
-    }
-
-    /// The size and the hash of the file, up to the end of the last part.
-    pub(super) fn passed(&self) -> (u64, String) {
-        (self.passed.count(), self.passed.finalize().to_string())
-    }
 }
 
 /// Replaces the record of a file of `table` under each of `places`.

@@ -255,7 +255,7 @@ fn statement(
 
 /// Decodes the top of `input`, and returns its first rows as they will be stored.
 fn try_out(input: &Input, schema: &SchemaRef, sample_bytes: usize) -> Result<Option<String>> {
-    let input = &split::settled(input, schema)?;
+    let input = &split::settled(input, schema, false)?;
     let Some(part) = split::parts(input, schema, sample_bytes, &ProgressBar::hidden())?.next()
     else {
         return Ok(None);
@@ -265,5 +265,5 @@ fn try_out(input: &Input, schema: &SchemaRef, sample_bytes: usize) -> Result<Opt
     batches.try_for_each(|batch| batch.map(drop))?;
     let shown = first.slice(0, first.num_rows().min(SHOWN_ROWS));
     let text = Encoder::new(encode::Format::Csv, schema)?.encode(&shown)?;
-    Ok(Some(String::from_utf8_lossy(&text).into_owned()))
+    Ok(Some(String::from_utf8_lossy(&text).into_owned() + "\n"))
 }

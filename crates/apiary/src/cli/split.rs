@@ -53,6 +53,7 @@ impl Input {
 }
 
 /// Some rows of a file, as a body.
+#[derive(Clone)]
 pub(super) struct Part {
     pub(super) format: Format,
     pub(super) body: Bytes,
@@ -64,6 +65,8 @@ pub(super) struct Part {
     pub(super) repeated_bytes: usize,
     /// How many of its lines stand above the header.
     pub(super) title_lines: u64,
+    /// Whether it or an earlier part has numbers like 1.234, which for want of a decimal mark are read with a point.
+    pub(super) has_used_point: bool,
 }
 
 impl Part {
@@ -76,12 +79,18 @@ impl Part {
             skipped,
             repeated_bytes: 0,
             title_lines: 0,
+            has_used_point: false,
         }
     }
 
     /// The body, without what an earlier part had too.
     pub(super) fn own_bytes(&self) -> &[u8] {
         &self.body[self.repeated_bytes..]
+    }
+
+    /// The same, with its body cut at `end`.
+    pub(super) fn up_to(&self, end: usize) -> Part {
+        Part { body: self.body.slice(..end), ..self.clone() }
     }
 
     /// Starts to decode it as a node will.
@@ -149,8 +158,8 @@ pub(super) fn parts_cut_at(
 }
 
 /// `file` with the options that its rows show, so that all its parts are read alike.
-/// Of a pipe that is learnt only as it is sent.
-pub(super) fn settled(file: &Input, table: &SchemaRef) -> Result<Input> {
+/// Of a pipe that is learnt only as it is sent. It fails if the rows show a comma, and an earlier load `has_used_point`.
+pub(super) fn settled(file: &Input, table: &SchemaRef, has_used_point: bool) -> Result<Input> {
     if file.format != Format::Csv || file.is_pipe() {
         return Ok(file.clone());
     }
@@ -162,7 +171,13 @@ pub(super) fn settled(file: &Input, table: &SchemaRef) -> Result<Input> {
     {
         evidence.gather(&part.body[header.len()..], first_line + part.skipped)?;
     }
-    Ok(Input { csv: evidence.options(), ..file.clone() })
+    let csv = evidence.options();
+    ensure!(
+        !has_used_point || csv.has_decimal_comma() == file.csv.has_decimal_comma(),
+        "it now shows a decimal comma, but its earlier numbers like 1.234 were stored with a decimal point. \
+         Mend those if they are wrong, and give --decimal"
+    );
+    Ok(Input { csv, ..file.clone() })
 }
 
 /// The hash of a file's contents once decompressed, or `None` for a pipe, which can be read only once.
@@ -300,6 +315,7 @@ impl<R: Read> Text<R> {
             skipped,
             repeated_bytes,
             title_lines,
+            has_used_point: self.evidence.as_ref().is_some_and(|it| it.has_used_point),
         }))
     }
 

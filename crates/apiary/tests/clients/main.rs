@@ -138,6 +138,16 @@ async fn files_are_loaded_as_people_save_them() {
     run(&start(1, Profile::DIRECT, &[]).await, "files").await;
 }
 
+#[tokio::test]
+async fn a_file_adds_only_the_rows_that_its_table_lacks() {
+    run(&start(1, Profile::DIRECT, &[]).await, "reloads").await;
+}
+
+#[tokio::test]
+async fn a_random_table_is_stored_alike_in_any_spelling_by_any_door() {
+    run(&start(1, Profile::DIRECT, &[]).await, "spellings").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn postgres_sessions_have_time_zones_in_the_swarm_too() {
     // Compaction would soon leave the table one file, and one file is never spread.

@@ -395,9 +395,6 @@ class Commands(WithFiles):
         with gateway(lambda body: b"HTTP/1.0 200 OK\r\n\r\n" + body, refuses, takes_put=True) as failing:
             self.assertNotEqual(self.apiary("load", self.log("unnoted.csv", 1, 2), url=failing).returncode, 0)
         self.assertEqual(column("SELECT x FROM unnoted ORDER BY x"), [1, 2])
-        self.fail_with("already used", "load", self.log("unnoted.csv", 1, 2, 3))
-        # The file is loaded as it was, and then as it is.
-        self.succeed("load", self.log("unnoted.csv", 1, 2))
         self.succeed("load", self.log("unnoted.csv", 1, 2, 3))
         self.assertEqual(column("SELECT x FROM unnoted ORDER BY x"), [1, 2, 3])
 

@@ -1,5 +1,7 @@
 """The console with replies that are slow, lost or failed, and a user who does not wait for them."""
 
+import tempfile
+
 import console
 from console import URL, apiary
 from playwright.sync_api import expect
@@ -97,6 +99,15 @@ class Mishaps(console.Console):
         self.upload()
         expect(self.page.locator("#upload")).to_contain_text("Added 2 rows")
         self.assertEqual((rows_of("north"), rows_of("south")), (1, 2))
+
+    def test_a_file_that_the_command_has_loaded_is_not_added_again(self):
+        with tempfile.NamedTemporaryFile(suffix=".csv", buffering=0) as file:
+            file.write(FILE["buffer"])
+            apiary("load", file.name, "--table", "loaded", "--create")
+        self.open_table("loaded")
+        self.upload()
+        expect(self.page.locator("#upload")).to_contain_text("has had rain.csv before")
+        self.assertEqual(rows_of("loaded"), 2)
 
     def test_a_missing_table_takes_no_file(self):
         self.page.goto(f"{URL}/#tables/missing")

@@ -86,6 +86,7 @@ impl Tables {
         } else {
             Definition::clone(now)
         };
+        let after = after.restored((old.version(), then), latest.next);
         let after = Arc::new(self.with_expiries_of(old, now, after).await?);
         Ok(Redefinition::Alter { before: now.clone(), after })
     }

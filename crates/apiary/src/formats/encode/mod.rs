@@ -101,7 +101,8 @@ pub struct Encoder(State);
 
 enum State {
     Json(json::Writer),
-    /// The header, until it has gone out.
+    /// What goes before the next row: the header, and then the end of the last line. CSV has no end marker, so
+    /// only a whole answer is to end with a whole line.
     Csv(Vec<u8>),
     Arrow(Box<StreamWriter<Vec<u8>>>, SchemaRef),
 }
@@ -128,9 +129,18 @@ impl Encoder {
     pub fn defer(&mut self, batch: RecordBatch) -> Result<Part, ArrowError> {
         Ok(match &mut self.0 {
             State::Json(writer) => writer.rows(batch),
-            State::Csv(header) => {
-                let header = std::mem::take(header);
-                Box::new(move || csv::rows(&batch, header))
+            State::Csv(before)
+                if before.is_empty() && batch.num_columns() * batch.num_rows() == 0 =>
+            {
+                Box::new(|| Ok(Vec::new()))
+            }
+            State::Csv(before) => {
+                let before = std::mem::replace(before, b"\n".into());
+                Box::new(move || {
+                    let mut text = csv::rows(&batch, before)?;
+                    text.pop();
+                    Ok(text)
+                })
             }
             State::Arrow(writer, schema) => {
                 writer.write(&cast_batch(&batch, schema)?)?;
@@ -144,7 +154,7 @@ impl Encoder {
     pub fn finish(self) -> Result<Bytes, ArrowError> {
         let part = match self.0 {
             State::Json(writer) => writer.finish(),
-            State::Csv(header) => header,
+            State::Csv(before) => before,
             State::Arrow(writer, _) => writer.into_inner()?,
         };
         Ok(part.into())

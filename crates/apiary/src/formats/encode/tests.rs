@@ -139,3 +139,12 @@ fn a_client_on_loopback_gets_compression_only_by_asking_for_it() {
     assert_eq!(negotiate("gzip, deflate", true), None);
     assert_eq!(negotiate("gzip", true), Some(Gzip));
 }
+
+#[test]
+fn csv_that_is_cut_between_its_parts_lacks_the_end_of_its_last_line() {
+    let numbers = Arc::new(arrow::array::Int8Array::from(vec![1, 2]));
+    let batch = RecordBatch::try_from_iter([("n", numbers as _)]).unwrap();
+    let mut encoder = Encoder::new(Format::Csv, &batch.schema()).unwrap();
+    let parts = [encoder.encode(&batch), encoder.encode(&batch), encoder.finish()];
+    assert_eq!(parts.map(Result::unwrap), ["n\n1\n2", "\n1\n2", "\n"]);
+}

@@ -28,9 +28,13 @@ pub(super) async fn append(
     let Path(name) = name.map_err(|problem| ApiError::new(Code::InvalidRequest, problem))?;
     let table = TableName::parse(&name)?;
     let (format, encoding, key) = (format(&headers)?, encoding(&headers)?, key(&headers)?);
-    let Query(parameters) = parameters.map_err(|it| ApiError::new(Code::InvalidRequest, it))?;
+    let Query(mut parameters) = parameters.map_err(|it| ApiError::new(Code::InvalidRequest, it))?;
+    let file = parameters.extract_if(.., |(name, _)| name == "unless-loaded").last();
     let csv = csv_options(format, parameters)?;
     let (body, reservation) = receive(&node, Scope::Write, body, MAX_BODY_BYTES).await?;
+    if let Some((_, file)) = file {
+        super::loads::refuse_if_loaded(&node, &table, &file, &body).await?;
+    }
     let ack =
         node.ingest.write(&table, Batch { format, csv, encoding, key, body }, reservation).await?;
     Ok(Json(json!({ "version": ack.version, "rows": ack.rows })))

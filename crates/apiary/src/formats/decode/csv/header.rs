@@ -23,6 +23,8 @@ const MOST_TITLE_LINES: usize = 32;
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A line is compared with so many rows.
 const COMPARED_ROWS: usize = 4;
+pub(super) const ONE_COLUMN: &str =
+    "if the file has one column, set the option delimiter to one that it lacks, such as ;";
 /// More than any table has columns.
 const MOST_FIELDS: usize = 16 << 10;
 
@@ -148,7 +150,7 @@ impl Header {
                 match above.map(<[u8]>::trim_ascii) {
                     None | Some([] | [b'#', ..]) => Ok(()),
                     Some([.., last]) if [b'\t', *last].contains(&self.syntax.delimiter) => Ok(()),
-                    _ => Err(could_be_a_row(self.title_lines(body))),
+                    _ => Err(could_be_a_row(self.title_lines(body)).advising(Some(ONE_COLUMN))),
                 }
             }
         }

@@ -139,11 +139,10 @@ impl Shape {
         }
         if fields.next().is_some() {
             let expected = self.targets.len();
-            let advice = "if the file has one column, set the option delimiter to one that it lacks, such as ;";
             return Err(Flaw::new(format!(
                 "the line has more fields than the header's {expected}"
             ))
-            .advising((expected == 1).then_some(advice)));
+            .advising((expected == 1).then_some(header::ONE_COLUMN)));
         }
         rows.end_row()
     }

@@ -30,7 +30,7 @@ pub struct Evidence {
     /// How many rows have had a number like 1.234, for want of a mark read with a point.
     doubtful_rows: usize,
     /// Whether some of those have been stored.
-    has_used_point: bool,
+    pub has_used_point: bool,
 }
 
 impl Evidence {

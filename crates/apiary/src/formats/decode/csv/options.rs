@@ -152,6 +152,11 @@ impl CsvOptions {
         })
     }
 
+    /// Whether the decimal mark is given, as a comma.
+    pub fn has_decimal_comma(&self) -> bool {
+        matches!(self.decimal(), Ok(Some(Mark::Comma)))
+    }
+
     pub(super) fn skip(&self) -> Result<Option<usize>, Flaw> {
         read("skip", self.skip.as_ref(), "a number of lines", |it| it.parse().ok())
     }
