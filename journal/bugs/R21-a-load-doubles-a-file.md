@@ -17,7 +17,7 @@ or also uploaded in the console. A file that ended in `10` of `1013.25` left a f
 | Hold back a last line while some process has the file open | A program that writes a temporary file and loads it looks just the same, and would lose its last row. |
 
 **Fix.** The records stay, and whatever they do not account for is looked for in the table (`load_overlap.rs`). A run of stored rows at the top of a file is left out, and a file in doubt is refused.
-`RESTORE` commits the range of versions that it undoes, so a record follows its rows. Loads of one growing file share one sequence of keys, so the ledger lets only one commit each batch; the loser looks at the table and goes on.
+`RESTORE` commits the range of versions that it undoes, so a record follows its rows, and backups hold the records. Loads of one growing file share one sequence of keys, so the ledger lets only one commit each batch; the loser looks at the table and goes on.
 The row of half a line is deleted when the line turns out longer. The console asks the node to refuse what `apiary load` has loaded.
 
 **Tests.** `tests/clients/reloads.py`, and the seeded `spellings.py`.

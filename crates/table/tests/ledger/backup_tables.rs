@@ -173,3 +173,14 @@ async fn the_last_backup_of_a_ledger_that_was_lost_and_written_anew_is_kept() ->
     assert_eq!(restored(&archive, &last_good).await?[0], batches(0..1));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_the_records_of_loaded_files() -> Result<()> {
+    let (store, _node, archive) = two_tables(1).await?;
+    let key = format!("loads/a/id/{}", "a".repeat(64));
+    store.connect().0.put(&key, "{}".into()).await?;
+    let spare = SimStore::new(99, Profile::default());
+    restore(&archive, &nightly(&archive, &store).await?, &spare.connect().0).await?;
+    assert!(spare.contents("loads/").contains_key(&key));
+    Ok(())
+}

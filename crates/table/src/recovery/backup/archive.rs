@@ -99,7 +99,7 @@ pub struct Manifest {
     pub(super) tables: BTreeMap<TableName, Option<TableSummary>>,
     /// By their keys in the bucket.
     pub(super) objects: BTreeMap<String, Stored>,
-    /// The slots of SQL statements' ids, which are too many and too small to be objects here.
+    /// The slots of SQL statements' ids and the records of loads, which are too many and too small to be objects here.
     pub(super) statements: BTreeMap<String, String>,
     /// The tables that could not be copied. It has the previous backup's copy of each, if there was one.
     #[serde(default)]
