@@ -10,6 +10,7 @@
 Giving the restored table its old first id would have been shorter, but such a batch would then be acknowledged and not stored.
 The planning of `UPDATE`, `DELETE` and `DO UPDATE` goes through `Catalog::explain`, as queries do, and so starts again.
 
-**Test.** `a_dropped_table_that_is_restored_has_the_keys_of_just_its_restored_rows` in `table/tests/ledger`; `a_write_that_is_paused_beyond_the_history_of_what_it_reads_starts_again` in `query/tests/engine`.
+**Test.** `a_dropped_table_that_is_restored_has_the_keys_of_just_its_restored_rows` in `table/tests/ledger`; `a_write_that_outlasts_the_history_of_what_it_reads_starts_again` in `query/tests/engine`.
+The first form of that test paused the node within a request. On a busy machine the pause passed the 15 s after which a request rightly fails, so the test now hands the write an old version and needs no pause.
 
 **Cost.** One more key to look up for each batch to such a table, for each time that it has been restored, up to 32. A table that b51c7532 restored, or a node of that build, knows nothing of it.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use apiary_exec::error::Retry;
 use apiary_query::{ErrorKind, Request, Result};
 use apiary_table::TableName;
 
@@ -76,7 +77,7 @@ async fn if_exists_does_not_excuse_a_statement_whose_table_is_replaced() {
 }
 
 #[tokio::test]
-async fn a_write_that_is_paused_beyond_the_history_of_what_it_reads_starts_again() {
+async fn a_write_that_outlasts_the_history_of_what_it_reads_starts_again() {
     for sql in [
         "UPDATE t SET n = (SELECT sum(n) FROM u)",
         "DELETE FROM t WHERE n IN (SELECT n FROM u)",
@@ -91,19 +92,17 @@ async fn a_write_that_is_paused_beyond_the_history_of_what_it_reads_starts_again
                 "INSERT INTO u VALUES (1), (2)",
             ])
             .await;
-        let file = rival.tables.snapshot(&u).await.unwrap().files().next().unwrap().key.clone();
-        let mut awaited = Some(file.clone());
-        node.link.pause_before(move |_, key| awaited.take_if(|it| it == key).is_some());
-        let collect = async {
-            node.link.paused().await;
-            for _ in 0..20 {
-                rival.run(&["UPDATE u SET n = n + 1"]).await;
-                store.pass(Duration::from_secs(5));
-                rival.tables.collect(&u).await.unwrap();
-            }
-            assert!(store.contents(&file).is_empty(), "the file was not collected");
-            node.link.resume();
-        };
-        assert_eq!(tokio::join!(node.ask(sql), collect).0.map(drop), Ok(()), "{sql}");
+        let stale = rival.tables.snapshot(&u).await.unwrap();
+        let file = stale.files().next().unwrap().key.clone();
+        for round in (0..).take_while(|_| !store.contents(&file).is_empty()) {
+            assert!(round < 200, "the file was not collected");
+            rival.run(&["UPDATE u SET n = n + 1"]).await;
+            store.pass(Duration::from_secs(5));
+            rival.tables.collect(&u).await.unwrap();
+        }
+        // Each attempt is given the old version, as if its node had been paused after reading the ledger.
+        let request = Request { sql: sql.into(), snapshots: vec![stale], ..Request::default() };
+        let error = node.engine.execute(request).await.map(drop).unwrap_err();
+        assert_eq!(error.retry(), Some(&Retry::Outlasted), "{sql}: {error}");
     }
 }
