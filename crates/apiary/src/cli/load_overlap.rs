@@ -3,7 +3,7 @@
 //! A record knows a file by its bytes, and is written after its rows. So it misses a file that has been saved anew,
 //! rolled over or sent by another door, and a batch that was committed as its load died. The table's own rows miss
 //! none of those. But two files may also have equal rows by chance, and those must both count. So rows are left
-//! out only where a run of them at the top of the file can hardly be chance, and a file that is in doubt is refused.
+//! out only where a record vouches for them too, and a file that is in doubt is refused.
 
 use anyhow::Result;
 use arrow::array::{RecordBatch, UInt64Array};
@@ -122,12 +122,12 @@ impl Overlap {
     pub(super) fn verdict(&self, suspicion: Suspicion, keys: Keys) -> Verdict {
         let &Overlap { rows, stored, leading, trailing, telling, .. } = self;
         let is_namesake = matches!(suspicion, Suspicion::Namesake(_));
-        // Rows that agree in their time and in all else are one reading.
+        // Rows that agree in their time and in all else are likely to be one reading.
         let is_timed = self.has_timestamps || self.has_dates && is_namesake;
         let (is_run, is_all) = (leading == stored, self.is_whole && stored == rows);
         let (goes_on, is_in_doubt) = match suspicion {
             _ if stored == 0 => (false, false),
-            _ if is_all && telling >= BEYOND_CHANCE_ROWS => (true, false),
+            _ if keys == Keys::Chosen && is_all && telling >= BEYOND_CHANCE_ROWS => (true, false),
             _ if keys == Keys::BrokenOff
                 && is_run
                 && stored > 1
@@ -138,14 +138,14 @@ impl Overlap {
             Suspicion::Refused => (leading > 0 && (is_timed || telling == stored), true),
             Suspicion::Undone if self.has_dates => (is_run, stored > 1),
             Suspicion::Undone => (is_run && telling >= 2, false),
-            Suspicion::Namesake(_) if is_timed => (is_run, true),
+            Suspicion::Namesake(earlier) if is_timed => (is_run && leading == earlier, true),
             Suspicion::Namesake(earlier) => (
                 leading == earlier && 2 * telling > stored,
                 telling >= 3 && (is_run || 2 * telling >= rows),
             ),
-            Suspicion::Grown => (is_run && is_timed, false),
+            Suspicion::Grown => (false, false),
             Suspicion::None if is_timed && (stored > 1 || is_all) => {
-                (is_run, trailing == stored || 2 * stored > rows)
+                (false, is_run || trailing == stored || 2 * stored > rows)
             }
             Suspicion::None => {
                 (false, is_all && telling >= 2 || is_run && self.is_whole && telling >= 8)

@@ -70,12 +70,12 @@ impl Stored {
         Ok(found.collect())
     }
 
-    /// Deletes the one `row`, unless the table has others like it. Says whether it is now gone.
+    /// Deletes the one `row`, unless it has been changed or the table has others like it. Says whether it did.
     pub(super) fn take_back(&mut self, row: &RecordBatch) -> Result<bool> {
         let all = Option::<Vec<_>>::from_iter(conditions(row));
         match (self.find(row, &mut Seen::new())?[0], all) {
             (Found::Yes, Some(all)) => self.run("DELETE", all.into_iter()).map(|_| true),
-            (found, _) => Ok(found == Found::No),
+            _ => Ok(false),
         }
     }
 

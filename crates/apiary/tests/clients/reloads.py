@@ -37,10 +37,11 @@ class Reloads(WithFiles):
         self.load(log(0, 25).replace(",", ";").replace("2026-07-01", "01.07.2026"))
         self.has(*range(25))
 
-    def test_a_log_that_rolls_over(self) -> None:
-        for start, end, name in [(0, 20, "t.csv"), (5, 25, "t.csv"), (24, 30, "t.csv"), (27, 40, "t.week.csv")]:
-            self.load(log(start, end), name)
-            self.has(*range(end))
+    def test_a_log_that_rolls_over_could_be_another_sensors(self) -> None:
+        self.load(log(0, 20))
+        for start, name in [(5, "t.csv"), (19, "t.csv"), (17, "t.week.csv")] * 2:
+            self.fail_with("of it already", "load", self.write(log(start, 25), name))
+        self.has(*range(20))
 
     def test_a_file_that_is_in_doubt_is_refused(self) -> None:
         self.load(log(5, 10))
@@ -58,6 +59,8 @@ class Reloads(WithFiles):
 
     def test_a_file_that_came_by_another_door(self) -> None:
         self.assertEqual(post("t", log(0, 5).encode(), "text/csv")[0], 200)
+        self.fail_with("has 5 rows of it already", "load", self.write(log(0, 10)))
+        sql("DELETE FROM t")
         self.load(log(0, 10))
         for name, end in [("copy.csv", 10), ("t.csv", 12)]:
             url = f"{URLS[0]}/v1/tables/t/rows?unless-loaded={name}"
@@ -73,12 +76,18 @@ class Reloads(WithFiles):
         self.load(log(0, 10))
         [good] = column("SELECT max(version) FROM t$history")
         restore = f"RESTORE TABLE t TO VERSION {good}"
-        for script in (["DELETE FROM t"], [restore], ["CREATE OR REPLACE TABLE t AS SELECT * FROM t"], ["DROP TABLE t", restore]):
-            for statement in script:
-                sql(statement)
+        for statement in ("DELETE FROM t", restore):
+            sql(statement)
             self.load(log(0, 15))
             self.load(log(15, 20), "t.july.csv")
             self.has(*range(20))
+        sql("CREATE OR REPLACE TABLE t AS SELECT * FROM t")
+        self.fail_with("has 15 rows of it already", "load", "t.csv")
+
+    def test_half_a_line_whose_row_has_been_changed_is_not_added_beside_it(self) -> None:
+        self.load(log(0, 13)[:-2])
+        sql("UPDATE t SET n = n + 100")
+        self.fail_with("has been edited", "load", self.write(log(0, 20)))
 
     def test_rows_that_were_deleted_on_purpose_stay_away(self) -> None:
         self.load(log(0, 10))
@@ -113,7 +122,7 @@ class Reloads(WithFiles):
         sql(f"CREATE TABLE t AS SELECT * FROM (SELECT {values} FROM range(50)) AS v(a, b, c, d, e, f, g, h, i)")
         for name in ("t.csv", "t.parquet"):
             self.succeed("sql", "SELECT * FROM t", "--output", name)
-            self.succeed("load", name)
+            self.fail_with("has 50 rows of it already", "load", name)
         pq.write_table(pa.table({"i": [1]}), self.folder / "t.new.parquet")
         self.succeed("load", "t.new.parquet")
         self.assertEqual(column("SELECT count(*) FROM t"), [51])
