@@ -83,6 +83,8 @@ pub enum Retry {
     CutShort,
     /// The worker died. If the statement was the cause, it has since been told how to use less memory.
     WorkerLost { was_cause: bool },
+    /// The statement ran out of memory while it was keeping partial results, and may fit if it keeps none.
+    WithoutPartials,
 }
 
 /// An error on its way from the worker to the node. Unlike a stored one, it keeps all its fields.

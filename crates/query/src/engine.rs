@@ -15,7 +15,7 @@ use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot, likely_behind_views
 use apiary_planner::optimizer::Keeping;
 use apiary_planner::optimizer::summaries::SearchAbove;
 use apiary_planner::resources::{Load, Resources};
-use apiary_planner::sql::{Source, Statement};
+use apiary_planner::sql::{Source, Statement, with_past_in_utc};
 use apiary_planner::summary;
 use apiary_planner::summary::restorer::Restorer;
 use apiary_swarm::Member;
@@ -135,7 +135,8 @@ impl Engine {
     }
 
     /// Returns when the first rows are ready, or a write has been committed.
-    pub async fn execute(&self, request: Request) -> Result<Answer> {
+    pub async fn execute(&self, mut request: Request) -> Result<Answer> {
+        request.sql = with_past_in_utc(&request.sql, &request.time_zone).unwrap_or(request.sql);
         let rewrites = Rewrites::default();
         if request.without_histograms {
             rewrites.forgo(Rewrite::Histograms);
@@ -178,7 +179,7 @@ impl Engine {
             let run = |permit| self.attempt(&request, &rewrites, attempt.is_first, permit);
             let error = match client.serve(attempt.class, &request.sql, run).await {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
-                Err(error) => error,
+                Err(error) => rewrites.blame_partials(error),
             };
             attempt.reads_partials = rewrites.allows(Rewrite::KeptPartials);
             attempt.has_joined = rewrites.has_joined();
@@ -187,6 +188,10 @@ impl Engine {
                 Preparation::Nothing => {}
                 Preparation::DiscardPartial(key) => {
                     client.call(DiscardSummary(key)).await.ok();
+                    rewrites.forgo(Rewrite::KeptPartials);
+                    rewrites.abandon_job();
+                }
+                Preparation::ForgoPartials => {
                     rewrites.forgo(Rewrite::KeptPartials);
                     rewrites.abandon_job();
                 }

@@ -38,6 +38,8 @@ pub(crate) enum Preparation {
     Nothing,
     /// Discard this kept partial result, and read no others.
     DiscardPartial(Arc<str>),
+    /// Keep no partial results, and read none.
+    ForgoPartials,
     /// Discard this pack. The summaries that it was made of are read instead.
     DiscardPack(Arc<str>),
     /// Have this summary rebuilt in the background. Raw rows are read instead.
@@ -68,6 +70,10 @@ impl Attempt {
             Retry::LostSummary(key) if is_partial_key(key) && self.reads_partials => {
                 next.reads_partials = false;
                 Preparation::DiscardPartial(Arc::clone(key))
+            }
+            Retry::WithoutPartials if self.reads_partials => {
+                next.reads_partials = false;
+                Preparation::ForgoPartials
             }
             Retry::LostSummary(key) if is_pack_key(key) && self.is_first => {
                 Preparation::DiscardPack(Arc::clone(key))
@@ -125,6 +131,19 @@ mod tests {
         let classes = attempts(&Error::crowded_out(true)).into_iter().map(|it| it.class);
         assert_eq!(Vec::from_iter(classes), [Class::Light, Class::Alone]);
         assert_eq!(attempts(&Error::crowded_out(false)).len(), 1);
+    }
+
+    #[test]
+    fn a_statement_that_is_too_large_with_kept_partials_runs_once_more_without() {
+        use apiary_exec::error::ErrorKind::TooLarge;
+        use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
+        let (rewrites, refusal) = (Rewrites::default(), Error::new(TooLarge, "it needs more"));
+        assert_eq!(attempts(&rewrites.withhold_refusal(refusal.clone())).len(), 1);
+        rewrites.note_use(vec![Rewrite::KeptPartials]);
+        let attempts = attempts(&rewrites.withhold_refusal(refusal.clone()));
+        assert_eq!(Vec::from_iter(attempts.iter().map(|it| it.reads_partials)), [true, false]);
+        rewrites.forgo(Rewrite::KeptPartials);
+        assert_eq!(rewrites.withhold_refusal(refusal.clone()), refusal);
     }
 
     #[test]

@@ -7,6 +7,13 @@
 //! 7 north -36
 //! ```
 //!
+//! ```sql
+//! SELECT doc ->> '1', doc -> '0', doc ->> 1, doc #>> '{1}' FROM (VALUES ('[7, 8]'), ('{"1": 5}')) AS t(doc)
+//! ----
+//! NULL NULL 8 8
+//! 5 NULL NULL 5
+//! ```
+//!
 //! There is no type for JSON: a part of a document is its text as it was written.
 
 use std::borrow::Cow;
@@ -25,23 +32,35 @@ use super::own::{Call, Own, Types, is_text};
 
 const OF_A_PATH: &str = "JSON in text, and then keys or positions";
 
-/// `doc -> step` is planned as a call of this, and `doc ->> step` of the next.
+/// `doc #> path` is planned as a call of this, and `doc #>> path` of the next.
 pub(super) const EXTRACT_PATH: Own = Own::new("json_extract_path", OF_A_PATH, path_types, |call| {
-    texts(call, |it| Ok(Some(it.into())))
+    texts(call, Text::KeyOrPosition, as_written)
 })
 .with_aliases(&["jsonb_extract_path"])
 .nullable();
 
 pub(super) const EXTRACT_PATH_TEXT: Own =
-    Own::new("json_extract_path_text", OF_A_PATH, path_types, |call| texts(call, as_text))
-        .with_aliases(&["jsonb_extract_path_text"])
+    Own::new("json_extract_path_text", OF_A_PATH, path_types, |call| {
+        texts(call, Text::KeyOrPosition, as_text)
+    })
+    .with_aliases(&["jsonb_extract_path_text"])
+    .nullable();
+
+/// `doc -> step`.
+pub(crate) const CHILD: Own =
+    Own::new("json_child", OF_A_PATH, path_types, |call| texts(call, Text::Key, as_written))
+        .nullable();
+
+/// `doc ->> step`.
+pub(crate) const CHILD_TEXT: Own =
+    Own::new("json_child_text", OF_A_PATH, path_types, |call| texts(call, Text::Key, as_text))
         .nullable();
 
 pub(super) const TYPEOF: Own = Own::new(
     "json_typeof",
     "JSON in text",
     |given| path_types(given).filter(|_| given.len() == 1),
-    |call| texts(call, |it| Ok(Some(kind_of(it).into()))),
+    |call| texts(call, Text::Key, |it| Ok(Some(kind_of(it).into()))),
 )
 .with_aliases(&["jsonb_typeof"]);
 
@@ -51,11 +70,18 @@ pub(super) const ARRAY_LENGTH: Own = Own::new(
     |given| matches!(given, [it] if is_text(it)).then(|| (vec![Utf8], Int64)),
     |call| {
         let arguments = arguments(call)?;
-        let lengths = each(&arguments, |it| length(it).map(Some));
+        let lengths = each(&arguments, Text::Key, |it| length(it).map(Some));
         Ok(Arc::new(lengths.collect::<Result<Int64Array>>()?))
     },
 )
 .with_aliases(&["jsonb_array_length"]);
+
+/// What a step that is text can be.
+#[derive(Clone, Copy, PartialEq)]
+enum Text {
+    Key,
+    KeyOrPosition,
+}
 
 type Read<T> = serde_json::Result<Option<T>>;
 
@@ -70,13 +96,14 @@ fn arguments(call: &Call) -> Result<Vec<ArrayRef>> {
     (0..call.original.args.len()).map(|at| call.array(at)).collect()
 }
 
-fn texts(call: &Call, read: fn(&str) -> Read<Cow<'_, str>>) -> Result<ArrayRef> {
-    Ok(Arc::new(each(&arguments(call)?, read).collect::<Result<StringArray>>()?))
+fn texts(call: &Call, text: Text, read: fn(&str) -> Read<Cow<'_, str>>) -> Result<ArrayRef> {
+    Ok(Arc::new(each(&arguments(call)?, text, read).collect::<Result<StringArray>>()?))
 }
 
 /// What `read` makes of the part of each document to which its path leads.
 fn each<'a, T>(
     arguments: &'a [ArrayRef],
+    text: Text,
     read: impl Fn(&'a str) -> Read<T>,
 ) -> impl Iterator<Item = Result<Option<T>>> {
     let (documents, path) = (arguments[0].as_string::<i32>(), &arguments[1..]);
@@ -87,7 +114,7 @@ fn each<'a, T>(
         let mut part = serde_json::from_str::<&RawValue>(documents.value(row))?.get();
         for step in path {
             let (key, position) = match step.as_string_opt::<i32>().map(|it| it.value(row)) {
-                Some(key) => (Some(key), key.parse().ok()),
+                Some(key) => (Some(key), key.parse().ok().filter(|_| text == Text::KeyOrPosition)),
                 None => (None, Some(step.as_primitive::<Int64Type>().value(row))),
             };
             let Some(inner) = child(part, key, position)? else { return Ok(None) };
@@ -148,6 +175,10 @@ impl<'de> Visitor<'de> for Child<'_> {
 
 fn length(array: &str) -> serde_json::Result<i64> {
     serde_json::from_str::<Vec<IgnoredAny>>(array).map(|items| items.len() as i64)
+}
+
+fn as_written(part: &str) -> Read<Cow<'_, str>> {
+    Ok(Some(part.into()))
 }
 
 fn as_text(part: &str) -> Read<Cow<'_, str>> {

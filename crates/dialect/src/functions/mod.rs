@@ -16,7 +16,7 @@ mod elapsed;
 mod extremes;
 pub(crate) mod grouping_sets;
 pub mod instants;
-mod json;
+pub(crate) mod json;
 mod letters;
 pub(crate) mod matching;
 mod math;

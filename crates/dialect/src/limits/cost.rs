@@ -96,6 +96,8 @@ impl Model {
             }
             "json_extract_path"
             | "json_extract_path_text"
+            | "json_child"
+            | "json_child_text"
             | "json_typeof"
             | "json_array_length" => plain(|row| Cost {
                 bytes: 2.0 * row.all(),

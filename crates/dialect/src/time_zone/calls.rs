@@ -87,6 +87,24 @@ impl Localizer<'_> {
         }
         let by_type = || expr.get_type(schema).unwrap_or(DataType::Null);
         match name {
+            "named_struct" | "struct" if let Expr::ScalarFunction(call) = &*expr => {
+                let name_of = |at: usize| match name {
+                    "struct" => Some(format!("c{at}")),
+                    _ => constant_text(&call.args[at.checked_sub(1)?]).map(str::to_owned),
+                };
+                let in_utc = (0..parts.len()).filter(|&at| parts[at].kind == Kind::Utc);
+                Meaning {
+                    utc_fields: in_utc.filter_map(name_of).collect(),
+                    ..inherited(expr, parts, schema)
+                }
+            }
+            "get_field"
+                if let Expr::ScalarFunction(call) = &*expr
+                    && let Some(field) = call.args.get(1).and_then(constant_text)
+                    && parts[0].utc_fields.iter().any(|it| it == field) =>
+            {
+                of_field(&Kind::Utc.into(), &by_type())
+            }
             "get_field" | "arrow_cast" | "arrow_try_cast" | "first_time" | "last_time" => {
                 of_field(&parts[0], &by_type())
             }
@@ -257,7 +275,7 @@ fn at_time_zone(expr: &mut Expr, time: &Meaning) -> Meaning {
     }
     let grid = Some(&call.args[0]).filter(|it| is_constant(it)).map(|it| Arc::from([it.clone()]));
     let kind = if time.kind == Kind::Local { Kind::Zoned } else { Kind::Local };
-    Meaning { kind, grid, is_of_utc_column: time.kind == Kind::Utc, is_by_clock: false }
+    Meaning { kind, grid, is_of_utc_column: time.kind == Kind::Utc, ..Meaning::default() }
 }
 
 fn uncast(expr: &Expr) -> &Expr {

@@ -57,6 +57,8 @@ pub struct Meaning {
     /// If it may be the start of a bucket, the arguments of `time_bucket` that follow the time. For a
     /// local time that is only its zone.
     pub(super) grid: Option<Arc<[Expr]>>,
+    /// If it is a struct, the names of those fields that are of the kind [`Kind::Utc`] whatever the others are.
+    pub(super) utc_fields: Vec<String>,
 }
 
 impl From<Kind> for Meaning {
@@ -74,6 +76,7 @@ impl Meaning {
             is_by_clock: a.is_by_clock && b.is_by_clock,
             is_of_utc_column: a.is_of_utc_column && b.is_of_utc_column,
             grid: a.grid.filter(|it| b.grid.as_ref() == Some(it)),
+            utc_fields: a.utc_fields.into_iter().filter(|it| b.utc_fields.contains(it)).collect(),
         };
         known.reduce(either).unwrap_or_default()
     }

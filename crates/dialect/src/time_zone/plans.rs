@@ -141,6 +141,13 @@ impl Localizer<'_> {
                     .struct_type_columns
                     .contains(&at)
                 {
+                    true if inputs[0].1[at]
+                        .utc_fields
+                        .iter()
+                        .any(|it| field.name().ends_with(&format!(".{it}"))) =>
+                    {
+                        Kind::Utc.into()
+                    }
                     true => calls::of_field(&inputs[0].1[at], field.data_type()),
                     false => inputs[0].1[at].clone(),
                 };

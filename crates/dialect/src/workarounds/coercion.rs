@@ -66,6 +66,7 @@ const DIGITS_OF_A_DOUBLE: u8 = 15;
 /// If `plan` has been transformed, the schemas of its operators may be out of date.
 pub(crate) fn choose_types(plan: Transformed<LogicalPlan>) -> Result<LogicalPlan> {
     let plan = plan.transform_data(quotients::keep_fractions)?;
+    let plan = plan.transform_data(super::total_spans::keep_parts)?;
     Chooser { has_changed: plan.transformed, outer: Vec::new() }.choose(plan.data)
 }
 

@@ -61,6 +61,7 @@ mod table_calls;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod total_spans;
 mod totals;
 mod unknowns;
 mod untyped;

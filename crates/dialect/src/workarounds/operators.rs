@@ -33,15 +33,15 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{
-    ArrowAt, AtArrow, Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Modulo, Multiply, NotEq, PGOverlap,
-    PGStartsWith, Plus, StringConcat,
+    Arrow, ArrowAt, AtArrow, Divide, Eq, Gt, GtEq, LongArrow, Lt, LtEq, Minus, Modulo, Multiply,
+    NotEq, PGOverlap, PGStartsWith, Plus, StringConcat,
 };
 
 use super::coercion::{as_type, unify};
 use super::{literals, named_draws, substrings, untyped};
 use crate::functions::arrays::CONTAINS;
 use crate::functions::time::wall_clock;
-use crate::functions::{named, span};
+use crate::functions::{json, named, span};
 
 /// Must come before DataFusion's own planners.
 #[derive(Debug)]
@@ -96,6 +96,10 @@ impl ExprPlanner for Operators {
                 Ordering::Equal => return Ok(PlannerResult::Original(raw)),
             };
             return Ok(PlannerResult::Planned(named(function).call(vec![raw.left, raw.right])));
+        }
+        if matches!(raw.op, Arrow | LongArrow) {
+            let function = if raw.op == Arrow { json::CHILD } else { json::CHILD_TEXT };
+            return Ok(PlannerResult::Planned(function.call(vec![raw.left, raw.right])));
         }
         if raw.op == PGStartsWith {
             return Ok(PlannerResult::Planned(

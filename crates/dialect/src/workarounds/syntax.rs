@@ -129,12 +129,6 @@ impl Respell {
                 let fails = any(left, &opposite(&compare_op)?, *right);
                 Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(fails) }
             }
-            Expr::BinaryOp { left, op: BinaryOperator::Arrow, right } => {
-                call("json_extract_path", vec![*left, *right])
-            }
-            Expr::BinaryOp { left, op: BinaryOperator::LongArrow, right } => {
-                call("json_extract_path_text", vec![*left, *right])
-            }
             Expr::BinaryOp { left, op: BinaryOperator::HashArrow, right } => {
                 call("json_extract_path", with_path(*left, *right)?)
             }

@@ -17,7 +17,7 @@ use datafusion::config::{ConfigEntry, ConfigExtension, ConfigOptions, ExtensionO
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Error, ErrorKind};
+use crate::error::{Error, ErrorKind, Retry};
 
 /// A change to a plan that the query can do without.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -259,9 +259,24 @@ impl Rewrites {
         self.0.lock().abandoned_jobs
     }
 
+    /// `error`, unless it says that a plan which keeps partial results is too large. Those are kept by period,
+    /// and so can have many times the groups that the query has.
+    pub fn blame_partials(&self, error: Error) -> Error {
+        match (error.kind(), error.retry()) {
+            (ErrorKind::TooLarge, None)
+                if self.has_used(Rewrite::KeptPartials) && self.allows(Rewrite::KeptPartials) =>
+            {
+                Error::new(ErrorKind::Overloaded, error.to_string())
+                    .with_retry(Retry::WithoutPartials)
+            }
+            _ => error,
+        }
+    }
+
     /// A write's refusal is recorded as the end of every attempt with its id. So if `error` is about
     /// to be followed by an attempt without some rewrites, it must not be taken for one.
     pub fn withhold_refusal(&self, error: Error) -> Error {
+        let error = self.blame_partials(error);
         let state = &mut *self.0.lock();
         if !state.suspects(&error).is_empty() {
             return Error::of_the_plan(ErrorKind::Internal, error.to_string());

@@ -73,7 +73,7 @@ impl Catalog {
                 catalog.listed = pinned.listed;
             }
         }
-        Box::pin(catalog.add_figures()).await?;
+        Box::pin(catalog.add_figures(needs)).await?;
         for table in system {
             catalog.system.insert(table, Box::pin(system::read(table, tables)).await?);
         }
@@ -81,7 +81,7 @@ impl Catalog {
     }
 
     /// Names the figures of each materialized view, once they are known to go with the rows of its table.
-    async fn add_figures(&mut self) -> Result<()> {
+    async fn add_figures(&mut self, needs: &Needs) -> Result<()> {
         let mut figures = Vec::new();
         for view in self.snapshots() {
             let materialized = view.definition().materialized();
@@ -93,6 +93,16 @@ impl Catalog {
                 let table = self.tables.snapshot(table.name()).await?;
                 self.tables.snapshot(view.name()).await?.check_figures_for(table.definition())?;
                 return Err(Error::outlasted(format!("{} changed while it was read", view.name())));
+            }
+            if view.is_unsettled(table.definition()) && !needs.held.contains_key(view.name()) {
+                self.tables.settle_view(view.name()).await?;
+                let later = self.tables.snapshot(table.name()).await?;
+                if later.definition().last_expiry() != table.definition().last_expiry() {
+                    return Err(Error::outlasted(format!(
+                        "{} changed while it was read",
+                        view.name()
+                    )));
+                }
             }
             let name = format!("{}{FIGURES_SUFFIX}", view.name());
             figures.push((name, (view.figures()?, self.tables.pin(view))));

@@ -197,7 +197,7 @@ fn parse_name(parser: &mut Parser, kind: TableKind) -> Result<TableName> {
 }
 
 /// The index in `sql` of the byte at `place`.
-fn offset(sql: &str, place: Location) -> usize {
+pub(super) fn offset(sql: &str, place: Location) -> usize {
     let line: usize = sql.split_inclusive('\n').take(place.line as usize - 1).map(str::len).sum();
     line + sql[line..].chars().take(place.column as usize - 1).map(char::len_utf8).sum::<usize>()
 }

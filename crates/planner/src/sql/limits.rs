@@ -5,6 +5,8 @@
 //! which ends the process.
 
 use apiary_exec::error::{Error, Result};
+use arrow::array::timezone::Tz;
+use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
 };
@@ -52,8 +54,32 @@ pub(super) fn check_named_type(expr: &Expr) -> Result<()> {
         if text.matches('(').count() > MAX_TYPE_BRACKETS {
             return Err(Error::invalid("the type is nested too deeply"));
         }
+        text.parse().map_or(Ok(()), |it| check_zones(&it))?;
     }
     Ok(())
+}
+
+/// DataFusion panics when it shows a value whose zone it does not know.
+fn check_zones(data_type: &DataType) -> Result<()> {
+    use DataType::{FixedSizeList, LargeList, LargeListView, List, ListView, Map, RunEndEncoded};
+    match data_type {
+        DataType::Timestamp(_, Some(zone)) if zone.parse::<Tz>().is_err() => {
+            Err(Error::invalid(format!("there is no time zone {zone:?}")))
+        }
+        List(it)
+        | LargeList(it)
+        | ListView(it)
+        | LargeListView(it)
+        | FixedSizeList(it, _)
+        | Map(it, _)
+        | RunEndEncoded(_, it) => check_zones(it.data_type()),
+        DataType::Dictionary(_, values) => check_zones(values),
+        DataType::Struct(fields) => fields.iter().try_for_each(|it| check_zones(it.data_type())),
+        DataType::Union(fields, _) => {
+            fields.iter().try_for_each(|it| check_zones(it.1.data_type()))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A row that is compared becomes a chain of as many conditions as it has values.

@@ -39,7 +39,7 @@ pub use self::create::{Columns, CreateTable};
 pub use self::create_as::{CreateAs, Created, IfExists, header_of_create_as, origin_of_webhook};
 pub use self::materialized::{FIGURES_SUFFIX, Split};
 pub use self::on_conflict::{OnConflict, Target};
-pub use self::past::Past;
+pub use self::past::{Past, with_past_in_utc};
 use self::survey::{Named, resolve};
 pub use self::tokens::tokenize;
 use self::tokens::tokens_within_limits;

@@ -8,13 +8,18 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use apiary_dialect::text::parse;
+use apiary_dialect::time_zone::TimeZone;
 use apiary_dialect::walk::visit_relations;
+use apiary_dialect::workarounds::Grammar;
 use apiary_exec::error::{Error, Result};
 use apiary_table::{AsOf, TableName, Version};
 use chrono::DateTime;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+
+use super::create_as::{is_word, offset};
+use super::survey::MAX_RELATIONS;
 
 const HISTORY: &str = "$history";
 
@@ -66,6 +71,35 @@ pub(super) fn fold_clauses(tokens: &[TokenWithSpan]) -> (Vec<TokenWithSpan>, BTr
         }
     }
     (folded, places)
+}
+
+/// `sql`, with each time after `TIMESTAMP AS OF` or in a `RESTORE` as the instant that it is in `zone`. `None` if
+/// there is none. Those are read before there is a session, and a view keeps them in its text.
+pub fn with_past_in_utc(sql: &str, zone: &TimeZone) -> Option<String> {
+    let is_sign = |word: &str| ["of", "restore"].iter().any(|it| word.eq_ignore_ascii_case(it));
+    (!zone.is_utc() && sql.split(|it: char| !it.is_alphanumeric()).any(is_sign)).then_some(())?;
+    let tokens = super::tokens_within_limits(&Grammar, sql).ok()?;
+    let is_restore = is_word(&tokens.first()?.token, "restore");
+    let (mut rewritten, mut copied) = (String::new(), 0);
+    let times = tokens.iter().enumerate().filter_map(|(at, token)| {
+        let Token::SingleQuotedString(text) = &token.token else { return None };
+        let ends_clause = |length: usize| {
+            let start = (at + 1).checked_sub(length)?;
+            Some(clause(&tokens[start..])?.1 == length)
+        };
+        (is_restore || [4, 5].into_iter().any(|it| ends_clause(it) == Some(true))).then_some(())?;
+        Some((
+            token.span,
+            DateTime::from_timestamp_micros(parse::timestamp_in(text, zone.zone())?)?,
+        ))
+    });
+    // A statement with more is refused.
+    for (span, instant) in times.take(MAX_RELATIONS) {
+        rewritten +=
+            &format!("{}'{}'", &sql[copied..offset(sql, span.start)], instant.to_rfc3339());
+        copied = offset(sql, span.end);
+    }
+    (copied > 0).then(|| rewritten + &sql[copied..])
 }
 
 /// Refuses a clause that was folded into anything but the name of a table, such as an alias. The

@@ -18,7 +18,7 @@ use super::{FIGURES_SUFFIX, Mention, Needs, Past, clauses, limits};
 
 /// A `WITH` query is planned again wherever it is named, so thirty that each name the last one
 /// twice make a billion. Planning cannot be interrupted, and so must be bounded beforehand.
-const MAX_RELATIONS: usize = 512;
+pub(super) const MAX_RELATIONS: usize = 512;
 
 pub(super) enum Named {
     Table(Mention),

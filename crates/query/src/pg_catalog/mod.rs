@@ -217,6 +217,8 @@ impl Inspector {
         seen: &TablesSeen,
         permit: &Permit,
     ) -> Result<(Question, Catalog)> {
+        let in_utc = sql::with_past_in_utc(sql, &self.time_zone);
+        let sql = in_utc.as_deref().unwrap_or(sql);
         let (mut is_update, mut clauses) = (false, Vec::new());
         let (source, about) = match inspection {
             Some(inspection) => (permit.call(ParseInspection(sql.into())).await?, Some(inspection)),

@@ -104,6 +104,10 @@ impl Engine {
         permit: Permit,
     ) -> Result<Report> {
         let (table, if_absent) = (write.table().clone(), write.if_absent());
+        let is_materialized = matches!(
+            write,
+            Write::CreateAs(CreateAs { what: Created::MaterializedView { .. }, .. })
+        );
         let transaction = request.transaction.as_ref();
         let id = request.query_id.as_ref();
         if returns_rows(&write) && id.is_some() {
@@ -198,6 +202,13 @@ impl Engine {
             }
             None => attempt(None).await.map_err(|it| rewrites.withhold_refusal(it))?,
         };
+        // The attempt that made it may have died before this.
+        if is_materialized && transaction.is_none() {
+            self.tables.settle_view(&table).await.map_err(|error| {
+                let message = format!("{table} was made, but send the statement again: {error}");
+                Error::new(ErrorKind::Unavailable, message)
+            })?;
+        }
         reported.versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
         Ok(Report { count: ack.map_or(0, |ack| ack.rows), ..reported })
     }

@@ -71,8 +71,8 @@ async fn a_view_sees_its_tables_with_the_columns_that_they_had() {
     assert_eq!(node.must("FROM v5").await, ["1 20 80", "3 22 82"]);
 }
 
-#[tokio::test]
-async fn a_view_that_was_stored_with_only_the_columns_that_it_names_keeps_those() {
+/// The views have no zone, and list only the columns of `south` that they name or give.
+async fn farm_with_older_views() -> Node {
     let node = farm().await;
     for (number, (query, named)) in VIEWS.iter().enumerate() {
         node.must(&format!("CREATE VIEW v{number} AS {query}")).await;
@@ -88,7 +88,20 @@ async fn a_view_that_was_stored_with_only_the_columns_that_it_names_keeps_those(
         transaction.commit_with_key(&name, None).await.unwrap();
         assert_eq!(node.must(&format!("FROM {name}")).await, node.must(query).await);
     }
-    check_answers_stay(&node, 5).await;
+    node
+}
+
+#[tokio::test]
+async fn a_view_that_was_stored_with_only_the_columns_that_it_names_keeps_those() {
+    check_answers_stay(&farm_with_older_views().await, 5).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn an_older_view_keeps_a_column_that_it_knows_only_by_position() {
+    let node = farm_with_older_views().await;
+    node.must("ALTER TABLE south DROP celsius").await;
+    assert!(node.ask("FROM v6").await.is_err(), "a known issue");
 }
 
 #[tokio::test]

@@ -34,6 +34,13 @@ async fn a_recursion_may_start_from_a_union_of_two_types() {
     assert_eq!(rows.expect("a recursion from a union of two types was refused"), ["4"]);
 }
 
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn a_negative_zero_keeps_its_sign_when_it_is_truncated() {
+    let sql = "SELECT trunc(x) FROM (VALUES (CAST('-0' AS DOUBLE)), (1e0)) t(x)";
+    assert_eq!(answer(sql).await, "-0.0 1.0", "a known issue");
+}
+
 /// Each test names a statement, the words with which it is refused, and the answer that it should get.
 macro_rules! refused {
     ($($name:ident: $sql:literal, $refusal:literal, $rows:expr;)*) => {$(

@@ -23,6 +23,7 @@ mod stories;
 mod summaries;
 mod transactions;
 mod verdicts;
+mod zones;
 
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Link, Profile, SimStore};

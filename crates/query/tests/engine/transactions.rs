@@ -3,7 +3,7 @@
 use apiary_lab::peers::{Postgres, Rows};
 use apiary_lab::queries::random;
 use apiary_query::{Request, Result};
-use apiary_table::{Error as TableError, SortedFile, TableName, Transaction};
+use apiary_table::{DataFile, Error as TableError, SortedFile, TableName, Transaction};
 use arrow::compute::concat_batches;
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -42,9 +42,19 @@ impl Node {
 
     /// Merges all the files of a table that has neither a time column nor a series.
     pub(crate) async fn compact_all_of(&self, table: &TableName) {
+        self.compact_files_of(table, |_| true).await;
+    }
+
+    pub(crate) async fn compact_files_of(
+        &self,
+        table: &TableName,
+        is_taken: impl Fn(&DataFile) -> bool,
+    ) {
         let snapshot = self.tables.snapshot(table).await.unwrap();
-        let (definition, inputs) =
-            (snapshot.definition(), Vec::from_iter(snapshot.files().cloned()));
+        let (definition, inputs) = (
+            snapshot.definition(),
+            Vec::from_iter(snapshot.files().filter(|it| is_taken(it)).cloned()),
+        );
         if inputs.is_empty() {
             return;
         }

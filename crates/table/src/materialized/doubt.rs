@@ -12,7 +12,7 @@ const STRIDE: u64 = 1_000_000;
 
 impl Definition {
     /// The last expiry whose rows a table lacks, or whose figures a materialized view has.
-    pub(crate) fn last_expiry(&self) -> u64 {
+    pub fn last_expiry(&self) -> u64 {
         let of_view = self.materialized().map(|it| it.progress.last);
         of_view.or(self.expiries().map(|it| it.committed)).unwrap_or(0)
     }

@@ -12,7 +12,8 @@ use crate::commit::commit_request::{Operation, Request};
 use crate::commit::transact::Transact;
 use crate::ledger::{Change, State};
 use crate::{
-    Alteration, Append, Bound, Condition, DataFile, Error, Result, Snapshot, Tables, Workspace,
+    Alteration, Append, Bound, Condition, DataFile, Error, Result, Snapshot, Tables, Transaction,
+    Workspace,
 };
 
 /// The rest are left to the next attempt, so that a failure wastes little.
@@ -34,14 +35,65 @@ pub trait Aggregator: Debug + Send + Sync {
 
 impl Tables {
     /// Removes some of the `expired` files of `table`, once its views have their figures. Returns how many rows they had.
+    ///
+    /// A file with a row for which a view's query fails is kept. It fails only if there are no others.
     pub(crate) async fn expire_into_views(
+        &self,
+        table: &Snapshot,
+        seen: &Expiries,
+        expired: Vec<&Arc<DataFile>>,
+        aggregator: Option<&dyn Aggregator>,
+    ) -> Result<u64> {
+        let _pin = self.pin(table);
+        let outcome = Box::pin(self.attempt_expiry(table, seen, expired.clone(), aggregator)).await;
+        let (Err(Error::InvalidRows(_)), Some(counter), 2..) =
+            (&outcome, aggregator, expired.len())
+        else {
+            return outcome;
+        };
+        let sound = Box::pin(self.countable(table, expired, counter)).await?;
+        let later = self.snapshot(table.name()).await?;
+        let (then, now) = (table.definition(), later.definition());
+        match now.expiries() {
+            Some(seen) if !sound.is_empty() && now.id == then.id && now.options == then.options => {
+                Box::pin(self.attempt_expiry(&later, seen, sound, aggregator)).await
+            }
+            _ => outcome,
+        }
+    }
+
+    /// Some of those `files` of `table` whose rows all its views can count.
+    async fn countable<'a>(
+        &self,
+        table: &Snapshot,
+        files: Vec<&'a Arc<DataFile>>,
+        aggregator: &dyn Aggregator,
+    ) -> Result<Vec<&'a Arc<DataFile>>> {
+        let views = self.materialized_views(table.name(), table.definition()).await?;
+        let mut sound = Vec::new();
+        'files: for file in files {
+            let rows = with_only(table, &[file])?;
+            for view in &views {
+                match figures_of(&self.transaction(), view, &rows, 0, aggregator).await {
+                    Err(Error::InvalidRows(_)) => continue 'files,
+                    trial => drop(trial?),
+                }
+            }
+            sound.push(file);
+            if sound.len() == MOST_FILES {
+                break;
+            }
+        }
+        Ok(sound)
+    }
+
+    async fn attempt_expiry(
         &self,
         table: &Snapshot,
         seen: &Expiries,
         mut expired: Vec<&Arc<DataFile>>,
         aggregator: Option<&dyn Aggregator>,
     ) -> Result<u64> {
-        let _pin = self.pin(table);
         expired.truncate(MOST_FILES);
         let rows = with_only(table, &expired)?;
         let views = self.materialized_views(table.name(), table.definition()).await?;
@@ -97,15 +149,26 @@ impl Tables {
         }
         let step = Step::AddFigures { seen, committed, number };
         transaction.alter(view, Alteration::of_expiry(step))?;
-        let mut figures = transaction.append(&view.figures()?).await?;
-        let query = view.definition().with_materialized(|it| it.gives_figures = true)?;
-        let workspace = aggregator
-            .aggregate(view.defined_as(query)?, rows.clone(), number, &mut figures)
-            .await?;
+        let (figures, workspace) = figures_of(&transaction, view, rows, number, aggregator).await?;
         transaction.insert(view, figures).await?;
         drop(workspace);
         transaction.commit_with_key(view.name(), None).await.map(drop)
     }
+}
+
+/// The figures that the attempt `number` would add to `view` for these `rows`.
+async fn figures_of(
+    transaction: &Transaction,
+    view: &Snapshot,
+    rows: &Snapshot,
+    number: u64,
+    aggregator: &dyn Aggregator,
+) -> Result<(Append, Option<Workspace>)> {
+    let mut figures = transaction.append(&view.figures()?).await?;
+    let query =
+        view.defined_as(view.definition().with_materialized(|it| it.gives_figures = true)?)?;
+    let workspace = aggregator.aggregate(query, rows.clone(), number, &mut figures).await?;
+    Ok((figures, workspace))
 }
 
 /// A [`Step`] that has been overtaken fails as any unfit alteration does.

@@ -18,6 +18,7 @@
 
 mod doubt;
 pub(crate) mod expiry;
+mod joining;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -57,9 +58,9 @@ pub struct Materialized {
 /// Which expiries a view has the figures of.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    /// The last attempt that added figures, or 0.
+    /// The last attempt that added figures or came before the view was [settled](joining), or else 0.
     last: u64,
-    /// The numbers below that whose figures were discarded, in order.
+    /// The numbers below that whose figures were discarded or never added, in order.
     discarded: Vec<Range<u64>>,
     /// Holds until the next attempt.
     pub(crate) ignores_missing: bool,
@@ -133,9 +134,7 @@ impl Progress {
     fn after(&self, committed: u64, number: u64) -> Progress {
         let mut discarded = self.discarded.clone();
         discarded.retain(|range| range.end <= committed);
-        if self.last > committed {
-            discarded.push(committed + 1..number);
-        }
+        discarded.extend(Some(committed + 1..number).filter(|it| !it.is_empty()));
         if discarded.len() > Progress::MOST_RANGES {
             let oldest = discarded.remove(0);
             discarded[0].start = oldest.start;
@@ -297,12 +296,6 @@ impl Tables {
     pub async fn check_alteration(&self, table: &Snapshot, alteration: &Alteration) -> Result<()> {
         let Ok(after) = table.definition().altered(alteration) else { return Ok(()) };
         self.check_materialized_views(table.name(), table.definition(), Some(&after)).await
-    }
-
-    /// Makes every later expiry of `table` take account of the materialized view with this name, if there is one.
-    pub(crate) async fn register(&self, view: &TableName, table: &TableName) -> Result<()> {
-        let (table, step) = (self.snapshot(table).await?, Step::Register(view.clone()));
-        self.alter(&table, Alteration::of_expiry(step), None).await.map(drop)
     }
 
     /// `restored`, which is to have the rows that the table had `then`, counting just the figures that it did then.

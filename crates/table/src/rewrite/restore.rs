@@ -70,7 +70,8 @@ impl Tables {
                 now.require(then.kind(), name)?;
                 self.check_materialized_views(name, now, None).await?;
             }
-            return Ok(Redefinition::Replace(Some(Arc::new(then.anew(old.version(), env)?))));
+            let anew = Box::pin(self.rejoined(old, then.anew(old.version(), env)?)).await?;
+            return Ok(Redefinition::Replace(Some(Arc::new(anew))));
         };
         let primary_key = &now.options.primary_key;
         let after = if let Some(Materialized { table, .. }) = now.materialized() {

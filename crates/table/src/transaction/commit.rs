@@ -198,11 +198,10 @@ impl Transaction {
             Error::NotFound(name) => Error::Dropped(name),
             other => other,
         })?;
-        // An expiry that is under way has not seen the view. If this fails, the view may lose those rows, as if
-        // they had expired just before it was made.
-        let materialized = held.definition.as_ref().and_then(|it| it.materialized());
-        if let Some(view) = materialized.filter(|_| held.is_anew()) {
-            Box::pin(self.0.tables.register(&held.name, &view.table)).await.ok();
+        // If this fails, the view's first reader does it.
+        if held.is_anew() && held.definition.as_ref().is_some_and(|it| it.materialized().is_some())
+        {
+            self.0.tables.settle_view(&held.name).await.ok();
         }
         let is_view =
             |it: &Option<Arc<Definition>>| it.as_ref().is_some_and(|it| it.view().is_some());

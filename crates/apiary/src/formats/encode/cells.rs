@@ -2,10 +2,10 @@
 
 use std::fmt::Write;
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, ArrayData, AsArray, make_array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit, TimestampSecondType};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use chrono::{Datelike, NaiveDate};
@@ -49,7 +49,10 @@ impl<'a> Cells<'a> {
                 }
             }
             DataType::Date32 => Values::Days(column.as_primitive::<Date32Type>().values().clone()),
-            _ => Values::Other(ArrayFormatter::try_new(column, &OPTIONS)?),
+            _ => {
+                check_local_times(&column.to_data())?;
+                Values::Other(ArrayFormatter::try_new(column, &OPTIONS)?)
+            }
         };
         Ok(Cells { nulls: column.logical_nulls(), values })
     }
@@ -73,6 +76,21 @@ impl<'a> Cells<'a> {
             }
             Values::Other(formatter) => formatter.value(row).write(out),
         }
+    }
+}
+
+/// Arrow's formatter panics on an instant that is within its calendar if the local time is not.
+fn check_local_times(values: &ArrayData) -> Result<(), ArrowError> {
+    let DataType::Timestamp(_, Some(zone)) = values.data_type() else {
+        return values.child_data().iter().try_for_each(check_local_times);
+    };
+    let seconds = DataType::Timestamp(TimeUnit::Second, Some(zone.clone()));
+    let seconds = cast(&make_array(values.clone()), &seconds)?;
+    let ends = [NaiveDate::MIN, NaiveDate::MAX].map(|it| i64::from(it.to_epoch_days()));
+    let mut seconds = seconds.as_primitive::<TimestampSecondType>().iter().flatten();
+    match &**zone != "UTC" && seconds.any(|it| ends.contains(&it.div_euclid(SECONDS_PER_DAY))) {
+        true => Err(ArrowError::CastError(format!("a time is too far off to be shown in {zone}"))),
+        false => Ok(()),
     }
 }
 

@@ -67,6 +67,12 @@ fn every_timestamp_can_be_written() {
 }
 
 #[test]
+fn a_local_time_beyond_the_calendar_is_an_error() {
+    let times = TimestampMicrosecondArray::from(vec![8_210_266_876_799_999_999]);
+    assert!(super::cells::Cells::new(&times.with_timezone("Europe/Madrid")).is_err());
+}
+
+#[test]
 fn every_date_can_be_written() {
     let days: ArrayRef = Arc::new(Date32Array::from(vec![-1, 105_200_797, i32::MAX, i32::MIN]));
     let dates = ["1969-12-31", "+290000-01-01", "+5881580-07-11", "-5877641-06-23"];

@@ -1,6 +1,7 @@
 //! A materialized view gives what its query would if no row had ever expired.
 
 mod generated;
+mod missed_expiries;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -89,8 +90,13 @@ impl Node {
 
     /// A version of `r` in which every file has expired.
     async fn aged(&self) -> Snapshot {
+        self.compact_all_of(&TableName::parse("r").unwrap()).await;
+        self.older().await
+    }
+
+    /// Likewise, for the files that have been compacted.
+    async fn older(&self) -> Snapshot {
         let name = TableName::parse("r").unwrap();
-        self.compact_all_of(&name).await;
         // The store's dates are whole seconds, and it takes two versions to show that they have passed.
         self.bucket.env().sleep(Duration::from_millis(2_100)).await;
         for _ in 0..2 {
