@@ -19,7 +19,17 @@ const PREFIX: &str = "apiary_";
 pub(crate) struct Token {
     pub(crate) name: String,
     pub(crate) scope: Scope,
+    /// Whether a token of the `write` scope is kept from replacing values.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) only_adds: bool,
     pub(crate) created: DateTime<Utc>,
+}
+
+impl Token {
+    /// What its holder may do.
+    pub(crate) fn rights(&self) -> Scope {
+        if self.scope == Scope::Write && !self.only_adds { Scope::Replace } else { self.scope }
+    }
 }
 
 /// The hash of a secret. How long it takes to compare two says nothing of use about either secret.

@@ -254,6 +254,7 @@ impl From<apiary_table::Error> for Error {
             _ if matches!(error, apiary_table::Error::Cancelled) => ErrorKind::Cancelled,
             _ if matches!(error, apiary_table::Error::TooWide { .. }) => ErrorKind::TooLarge,
             apiary_table::ErrorKind::Invalid => ErrorKind::Invalid,
+            apiary_table::ErrorKind::Forbidden => ErrorKind::Forbidden,
             apiary_table::ErrorKind::NotFound => ErrorKind::NotFound,
             apiary_table::ErrorKind::Conflict => ErrorKind::Conflict,
             apiary_table::ErrorKind::Overloaded => ErrorKind::Overloaded,

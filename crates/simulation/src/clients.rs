@@ -394,7 +394,9 @@ impl Call {
             (ErrorKind::Damaged, _) => self.damaged(&error).map(|()| Reply::TryAgain),
             (_, Error::KeyReused) => broken!(W5, "{error}"),
             (ErrorKind::NotFound | ErrorKind::Conflict, _) => Ok(Reply::Final),
-            (ErrorKind::Invalid | ErrorKind::Internal, _) => broken!(S1, "{error}"),
+            (ErrorKind::Invalid | ErrorKind::Forbidden | ErrorKind::Internal, _) => {
+                broken!(S1, "{error}")
+            }
         }
     }
 

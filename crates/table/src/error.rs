@@ -12,6 +12,8 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum ErrorKind {
     /// The request is wrong in itself. Nothing was applied.
     Invalid,
+    /// Its sender may not do that.
+    Forbidden,
     /// There is no such table, or version of it. Nothing was applied.
     NotFound,
     /// The request is at odds with the table's history. Nothing was applied.
@@ -55,6 +57,9 @@ pub enum Error {
     /// A write that updates the rows that it matches has two rows with this key.
     #[error("ON CONFLICT DO UPDATE cannot affect a row a second time: {0}")]
     KeyTwice(String),
+    /// A write that [keeps stored values](crate::Append::keep_stored_values) would change one in the row with this key.
+    #[error("this token may add values but not replace them, and another is stored for {0}")]
+    WouldReplace(String),
     /// The key was first used for something else.
     #[error("this idempotency key or query id was already used with different content")]
     KeyReused,
@@ -159,6 +164,7 @@ impl Error {
             | Error::KeyTwice(_)
             | Error::TransactionTooLarge { .. }
             | Error::TooWide { .. } => ErrorKind::Invalid,
+            Error::WouldReplace(_) => ErrorKind::Forbidden,
             Error::NotFound(_) | Error::NoSuchVersion { .. } => ErrorKind::NotFound,
             Error::AlreadyExists(_)
             | Error::Dropped(_)

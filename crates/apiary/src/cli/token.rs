@@ -41,6 +41,10 @@ enum Action {
         /// read asks questions; write also adds rows; admin also updates and deletes rows and changes tables.
         #[arg(long, default_value = "read", value_parser = scope())]
         scope: Scope,
+
+        /// Let a write token replace stored values: by a later line, a row with the same key, or ON CONFLICT DO UPDATE.
+        #[arg(long)]
+        may_replace: bool,
     },
     /// Show each token's name and scope.
     List,
@@ -61,11 +65,14 @@ pub async fn run(options: Options) -> Result<()> {
     let settings = SettingsChain::new(&bucket);
     let found = settings.read().await?.settings;
     match options.action {
-        Action::Create { name, scope } => {
+        Action::Create { name, scope, may_replace } => {
+            ensure!(scope != Scope::Read || !may_replace, "--may-replace needs --scope write");
+            let only_adds = scope == Scope::Write && !may_replace;
             bucket.probe().await?;
             // Slot 0 is never news to a node, so no token may go there.
             settings.record_format().await?;
-            create(&settings, Token { name, scope, created: bucket.store_time() }).await?;
+            create(&settings, Token { name, scope, only_adds, created: bucket.store_time() })
+                .await?;
             eprintln!("It opens the tables in {}.", bucket.address());
             if !found.requires_tokens() {
                 eprintln!("It is the first, so within {TRUST_LIMIT:?} every client will need one.");
@@ -111,12 +118,19 @@ async fn revoke(settings: &SettingsChain, name: &str) -> Result<()> {
 }
 
 fn list(settings: &Settings, out: &mut impl Write) -> io::Result<()> {
-    let row = |Token { name, scope, created }: &Token| {
-        vec![name.clone(), scope.to_string(), created.format("%F %R UTC").to_string()]
+    let row = |token @ Token { name, scope, created, .. }: &Token| {
+        let replaces = if token.rights() >= Scope::Replace { "yes" } else { "no" };
+        vec![
+            name.clone(),
+            scope.to_string(),
+            created.format("%F %R UTC").to_string(),
+            replaces.into(),
+        ]
     };
     let mut rows: Vec<_> = settings.tokens.iter().flat_map(|it| it.values()).map(row).collect();
     rows.sort();
-    Layout::new([("name", false), ("scope", false), ("created", false)]).print(&rows, out)
+    Layout::new([("name", false), ("scope", false), ("created", false), ("may replace", false)])
+        .print(&rows, out)
 }
 
 fn scope() -> impl TypedValueParser<Value = Scope> {

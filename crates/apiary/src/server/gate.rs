@@ -156,5 +156,5 @@ impl Gate {
 }
 
 fn scope_of(digest: &Digest, reading: &Reading) -> Option<Scope> {
-    Some(reading.settings.tokens.as_ref()?.get(digest)?.scope)
+    Some(reading.settings.tokens.as_ref()?.get(digest)?.rights())
 }

@@ -61,7 +61,7 @@ async fn a_line_that_is_named_like_a_view_is_rejected_and_holds_up_no_other() {
 }
 
 /// The status of the first final answer, and how many lines it counts as not applied.
-async fn post(client: &Client, path: &str, lines: &str) -> (u16, usize) {
+pub(crate) async fn post(client: &Client, path: &str, lines: &str) -> (u16, usize) {
     eventually("a final answer", async || {
         let reply = client.request(Method::POST, path).body(lines.to_owned()).send().await.unwrap();
         let unapplied = reply.headers().get("Apiary-Unapplied-Lines");

@@ -13,6 +13,7 @@ mod readers;
 mod rewrites;
 mod storm;
 mod tables;
+mod tokens;
 mod zombies;
 
 use std::time::Duration;

@@ -21,14 +21,23 @@ use apiary_exec::error::{Error, ErrorKind, Result};
 pub enum Scope {
     /// Ask questions.
     Read,
-    /// Add rows, but take none away: this is what a board in an unlocked shed carries.
+    /// Add rows and fill NULLs, but take no value away: this is what a gateway in an unlocked shed carries.
     Write,
+    /// Also replace the values of a row by sending its key, or of a point by sending a line.
+    Replace,
     /// Update and delete rows, and create, alter and drop tables.
     #[default]
     Admin,
 }
 
 impl Scope {
+    /// Keeps `append` from doing more than this allows.
+    pub fn limit(self, append: &mut apiary_table::Append) {
+        if self < Scope::Replace {
+            append.keep_stored_values();
+        }
+    }
+
     /// Fails unless this scope includes `needed`.
     pub fn require(self, needed: Scope) -> Result<()> {
         if self >= needed {
@@ -44,6 +53,7 @@ impl fmt::Display for Scope {
         formatter.write_str(match self {
             Scope::Read => "read",
             Scope::Write => "write",
+            Scope::Replace => "write",
             Scope::Admin => "admin",
         })
     }

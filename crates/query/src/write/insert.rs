@@ -49,6 +49,7 @@ impl Engine {
             Some(transaction) => transaction.append(&snapshot).await?,
             None => self.tables.append(&snapshot).await?,
         };
+        request.scope.limit(&mut append);
         append.on_match(rule.for_table(table, snapshot.definition())?);
         let Answer { versions, stream, .. } =
             self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;

@@ -50,6 +50,7 @@ pub struct Append {
     time_column: Option<TimeColumn>,
     former_key: Option<IdempotencyKey>,
     rule: OnMatch,
+    keeps_values: bool,
     /// If its rows are matched by a key.
     keys: Option<Keys>,
     rows: u64,
@@ -135,6 +136,7 @@ impl Append {
             time_column: None,
             former_key: None,
             rule: OnMatch::default(),
+            keeps_values: false,
             rows: 0,
             rows_distinct: 0,
             pending: Vec::new(),
@@ -164,6 +166,11 @@ impl Append {
     pub fn on_match(&mut self, rule: OnMatch) {
         assert_eq!(self.rows, 0, "the rule is chosen first");
         (self.keys, self.rule) = (Keys::of(&self.definition, &rule), rule);
+    }
+
+    /// Has the write fail with [`Error::WouldReplace`] if its rule would change a stored value that is not NULL.
+    pub fn keep_stored_values(&mut self) {
+        self.keeps_values = true;
     }
 
     /// Has the write count as a repeat also if `key` has been used for the same rows.
@@ -308,6 +315,7 @@ impl Append {
             definition: self.definition,
             time_column: self.time_column,
             rule: self.rule,
+            keeps_values: self.keeps_values,
             proposed,
             files: self.uploaded,
             distinct_keys,

@@ -77,7 +77,10 @@ pub trait AttemptError: From<Error> {
 
 impl AttemptError for Error {
     fn is_refusal(&self) -> bool {
-        matches!(self.kind(), ErrorKind::Invalid | ErrorKind::NotFound | ErrorKind::Conflict)
+        matches!(
+            self.kind(),
+            ErrorKind::Invalid | ErrorKind::Forbidden | ErrorKind::NotFound | ErrorKind::Conflict
+        )
     }
 
     fn denies_applying(&self) -> bool {

@@ -74,6 +74,7 @@ impl Insert {
     pub(super) fn of(write: &Write, count: u64) -> Result<Option<Insert>> {
         let rule = match &write.rule {
             OnMatch::Fail | OnMatch::Ignore => Some(write.rule.clone()),
+            OnMatch::Update(_) if write.keeps_values => None,
             OnMatch::Update(resolver) => resolver.for_later().map(OnMatch::Update),
             OnMatch::Replace | OnMatch::MergeFields | OnMatch::KeepPoints => None,
         };

@@ -23,10 +23,34 @@ pub(crate) struct Merged {
     /// The rows to write: those that matched nothing, and what the `replaced` ones have become.
     pub(crate) rows: RecordBatch,
     pub(crate) replaced: Vec<usize>,
+    /// For each of those, which of `rows` it has become.
+    successors: Vec<usize>,
     /// Those and the other stored rows that were matched.
     pub(crate) matched: Vec<usize>,
     /// How many rows count as inserted or updated.
     pub(crate) count: u64,
+}
+
+impl Merged {
+    /// The rows of `stored` that lose a value.
+    pub(crate) fn overwritten(
+        &self,
+        stored: &RecordBatch,
+        table: &Definition,
+    ) -> Result<Vec<usize>> {
+        let mut loses_value = vec![false; self.replaced.len()];
+        for (old, new) in
+            stored.columns().iter().zip(self.rows.columns()).take(table.schema.fields().len())
+        {
+            let compare = make_comparator(old, new, SortOptions::default());
+            let (compare, pairs) =
+                (compare.map_err(Error::internal)?, self.replaced.iter().zip(&self.successors));
+            for (loses, (&row, &successor)) in loses_value.iter_mut().zip(pairs) {
+                *loses |= old.is_valid(row) && compare(row, successor).is_ne();
+            }
+        }
+        Ok(self.replaced.iter().zip(loses_value).filter(|it| it.1).map(|it| *it.0).collect())
+    }
 }
 
 /// New rows, as the batch and the row from which each column takes each of its values.
@@ -143,7 +167,9 @@ impl<'a> Meeting<'a> {
     pub(crate) fn merge(&self, rule: &OnMatch, sent_for: &Definition) -> Result<Merged> {
         let mut picks = Picks::new(self.proposed);
         let (mut replaced, mut matched, mut to_resolve) = (Vec::new(), Vec::new(), Vec::new());
+        let mut successors = Vec::new();
         for (row, matches) in self.matches()?.into_iter().enumerate() {
+            let first = picks.0[0].len();
             match rule {
                 _ if matches.is_empty() => picks.push(|_| (PROPOSED, row)),
                 OnMatch::Fail => {
@@ -159,6 +185,8 @@ impl<'a> Meeting<'a> {
                 }
                 OnMatch::MergeFields => self.merge_fields(row, &matches, &mut picks, &mut replaced),
             }
+            let places = (first..).take(replaced.len() - successors.len());
+            successors.extend(places.map(|place| place.min(picks.0[0].len() - 1)));
             matched.extend(matches);
         }
         let mut rows = picks.build(&[self.proposed, self.stored])?;
@@ -166,9 +194,10 @@ impl<'a> Meeting<'a> {
             && !to_resolve.is_empty()
         {
             let updated = self.resolve(&**resolver, sent_for, &to_resolve, &mut replaced)?;
+            successors.extend((rows.num_rows()..).take(updated.num_rows()));
             rows = concat_batches(rows.schema_ref(), [&rows, &updated]).map_err(Error::internal)?;
         }
-        Ok(Merged { count: rows.num_rows() as u64, rows, replaced, matched })
+        Ok(Merged { count: rows.num_rows() as u64, rows, replaced, successors, matched })
     }
 
     /// For each proposed row, the stored rows that it matches. No stored row is matched twice.

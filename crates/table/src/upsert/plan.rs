@@ -210,10 +210,21 @@ impl Planner<'_> {
             Result::Ok((merged, stored))
         };
         // A resolver evaluates a user's SQL, which takes a deep stack.
-        let (Merged { rows, replaced, matched, count }, stored) = match self.write.rule {
+        let (merged, stored) = match self.write.rule {
             OnMatch::Update(_) => ledger.bucket.env().compute_at_low_priority(merge).await?,
             _ => ledger.bucket.env().compute(merge).await?,
         };
+        if self.write.keeps_values {
+            // Its own earlier rows may change, unless they have taken over values of stored ones.
+            let has_only_added = self.dropped.keys().all(|path| self.own_paths.contains(path));
+            let is_own =
+                |row: usize| has_only_added && self.own_paths.contains(places[row].0.path());
+            let overwritten = merged.overwritten(&stored, &self.searcher.definition)?;
+            if let Some(row) = overwritten.into_iter().find(|&row| !is_own(row)) {
+                return Err(Error::WouldReplace(self.searcher.key.describe(&stored, row)));
+            }
+        }
+        let Merged { rows, replaced, matched, count, .. } = merged;
         for row in matched {
             let path = places[row].0.path();
             if !self.own_paths.contains(path) {

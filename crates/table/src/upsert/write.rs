@@ -42,6 +42,8 @@ pub(crate) struct Write {
     pub(crate) definition: Arc<Definition>,
     pub(crate) time_column: Option<TimeColumn>,
     pub(crate) rule: OnMatch,
+    /// Whether it fails rather than change a stored value.
+    pub(crate) keeps_values: bool,
     pub(crate) proposed: Proposed,
     /// The files that hold the rows, if they are too many for a commit request.
     pub(crate) files: Vec<Upload>,
@@ -104,7 +106,8 @@ impl Write {
     pub(crate) async fn commit(mut self, identity: &Identity) -> Result<(Decision, u64)> {
         let is_keyed = self.definition.row_key_for(&self.rule).is_some();
         // The committer matches rows that come in a commit request, if their rule allows it.
-        let rule = PlainRule::of(&self.rule).filter(|_| self.files.is_empty());
+        let rule =
+            PlainRule::of(&self.rule).filter(|_| self.files.is_empty() && !self.keeps_values);
         if is_keyed && rule.is_none() && !self.may_be_new() {
             return self.persist(identity).await;
         }

@@ -80,7 +80,7 @@ impl FromRequestParts<Arc<Front>> for Writing {
 
 /// `GET /v1/access`.
 pub(super) async fn scope(Extension(scope): Extension<Scope>) -> Json<Value> {
-    Json(json!({ "scope": scope }))
+    Json(json!({ "scope": scope.to_string() }))
 }
 
 /// InfluxDB's clients say `Token` for `Bearer`.

@@ -180,6 +180,7 @@ impl From<apiary_table::Error> for ApiError {
         use apiary_table::ErrorKind;
         let code = match error.kind() {
             ErrorKind::Invalid => Code::InvalidRequest,
+            ErrorKind::Forbidden => Code::Forbidden,
             ErrorKind::NotFound => Code::NotFound,
             ErrorKind::Conflict => Code::Conflict,
             ErrorKind::Overloaded => Code::Overloaded,

@@ -1,6 +1,7 @@
 //! `POST /api/v2/write` and `POST /write`, as the clients of InfluxDB 2 and 1 know them.
 
 use apiary_query::Scope;
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
@@ -75,26 +76,29 @@ impl Parameters {
 
 pub(super) async fn write(
     Writing(node): Writing,
+    Extension(scope): Extension<Scope>,
     parameters: Result<Query<Parameters>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let committed = commit(&node, parameters, false, &headers, body).await;
+    let committed = commit(&node, scope, parameters, false, &headers, body).await;
     committed.unwrap_or_else(ApiError::into_influx_response)
 }
 
 pub(super) async fn write_v1(
     Writing(node): Writing,
+    Extension(scope): Extension<Scope>,
     parameters: Result<Query<Parameters>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let committed = commit(&node, parameters, true, &headers, body).await;
+    let committed = commit(&node, scope, parameters, true, &headers, body).await;
     committed.unwrap_or_else(ApiError::into_influx_v1_response)
 }
 
 async fn commit(
     node: &Node,
+    scope: Scope,
     parameters: Result<Query<Parameters>, QueryRejection>,
     is_v1: bool,
     headers: &HeaderMap,
@@ -111,8 +115,10 @@ async fn commit(
     if let Some(encoding) = encoding {
         body = node.ingest.inflate(encoding, body, &mut reservation).await?;
     }
-    let (bad, unapplied) =
-        node.ingest.write_lines(body, (envelope, is_v1), key.as_deref(), reservation).await?;
+    let (bad, unapplied) = node
+        .ingest
+        .write_lines(body, (envelope, is_v1), key.as_deref(), scope, reservation)
+        .await?;
     let counts = [(REJECTED_HEADER, bad.to_string()), (UNAPPLIED_HEADER, unapplied.to_string())];
     Ok((StatusCode::NO_CONTENT, counts).into_response())
 }

@@ -2,11 +2,11 @@
 
 use apiary_query::Scope;
 use apiary_table::TableName;
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
+use axum::{Extension, Json};
 use serde_json::{Value, json};
 
 use super::Writing;
@@ -20,6 +20,7 @@ const LONGEST_KEY_BYTES: usize = 1024;
 
 pub(super) async fn append(
     Writing(node): Writing,
+    Extension(scope): Extension<Scope>,
     name: Result<Path<String>, PathRejection>,
     parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
     headers: HeaderMap,
@@ -35,8 +36,10 @@ pub(super) async fn append(
     if let Some((_, file)) = file {
         super::loads::refuse_if_loaded(&node, &table, &file, &body).await?;
     }
-    let ack =
-        node.ingest.write(&table, Batch { format, csv, encoding, key, body }, reservation).await?;
+    let ack = node
+        .ingest
+        .write(&table, Batch { format, csv, encoding, key, body, scope }, reservation)
+        .await?;
     Ok(Json(json!({ "version": ack.version, "rows": ack.rows })))
 }
 

@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::{Env, Task};
-use apiary_query::Compute;
+use apiary_query::{Compute, Scope};
 use apiary_table::{
     Ack, Append, AttemptError, Definition, IdempotencyKey, TableName, Tables, Workspace,
 };
@@ -47,6 +47,8 @@ pub(super) struct Batch {
     pub(super) encoding: Option<Encoding>,
     pub(super) key: Option<String>,
     pub(super) body: Bytes,
+    /// What its sender may do.
+    pub(super) scope: Scope,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -135,7 +137,7 @@ impl Ingest {
         batch: Batch,
         mut reservation: Reservation,
     ) -> Result<Ack, Error> {
-        let Batch { format, csv, encoding, key, mut body } = batch;
+        let Batch { format, csv, encoding, key, mut body, scope } = batch;
         if let Some(encoding) = encoding {
             body = self.inflate(encoding, body, &mut reservation).await?;
         }
@@ -162,12 +164,14 @@ impl Ingest {
         let _turn = self.opener.open(table, 0).await?;
         let (source, reservation) =
             (Source::Body(format, csv.into(), body), Mutex::new(reservation));
-        let ack = match (self.append(table, &source, |_| {}, key, &reservation).await, key) {
-            (Err(unfit), Some(key)) if unfit.is_refusal() => {
-                self.tables.earlier_ack(table, key).await?.ok_or(unfit)?
-            }
-            (outcome, _) => outcome?.0,
-        };
+        let ack =
+            match (self.append(table, &source, |it| scope.limit(it), key, &reservation).await, key)
+            {
+                (Err(unfit), Some(key)) if unfit.is_refusal() => {
+                    self.tables.earlier_ack(table, key).await?.ok_or(unfit)?
+                }
+                (outcome, _) => outcome?.0,
+            };
         self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
         Ok(ack)
     }

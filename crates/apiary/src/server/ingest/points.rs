@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use apiary_query::Scope;
 use apiary_table::{
     Alteration, Append, Definition, IdempotencyKey, LineNames, OlderTable, OnMatch, Snapshot,
     TableKind, TableName, TableTurn,
@@ -33,6 +34,8 @@ type TableError = apiary_table::Error;
 const TABLES_AT_ONCE: usize = 32;
 /// A round is lost only to a node that changed the table, so few are needed.
 const MOST_ROUNDS: usize = 8;
+const MAY_NOT_REPLACE: &str =
+    "its point has another value, and this token was made without --may-replace";
 
 /// What must be done to a table before it can take its lines.
 enum Change {
@@ -57,6 +60,7 @@ struct Plan {
 /// One request on its way.
 struct Request<'a> {
     key: Option<&'a str>,
+    scope: Scope,
     reservation: Mutex<Reservation>,
     /// What that covers apart from decoded rows.
     held_bytes: usize,
@@ -75,6 +79,7 @@ impl Ingest {
         body: Bytes,
         (envelope, is_v1): (Envelope, bool),
         key: Option<&str>,
+        scope: Scope,
         mut reservation: Reservation,
     ) -> Result<(usize, usize), Error> {
         let (survey_bytes, body) = self.run(move || (lines::survey_bytes(&body), body)).await;
@@ -87,7 +92,7 @@ impl Ingest {
 
         let (reservation, rejected) = (Mutex::new(reservation), Mutex::new(rejected));
         let request =
-            Request { key, reservation, held_bytes, rejected, unapplied: Mutex::default() };
+            Request { key, scope, reservation, held_bytes, rejected, unapplied: Mutex::default() };
         // Too many bad lines for one table must show before another is written.
         let may_assume = tables.len() == 1 || Rejected::has_room_for(lines, body.len());
         self.write_tables(tables, &request, may_assume).await?;
@@ -219,7 +224,7 @@ impl Ingest {
             let _turn = self.open_for(&measurement).await?;
             let write = async {
                 self.prepare(&measurement.table, change).await?;
-                self.commit(&measurement.table, &good, request).await
+                self.commit_allowed(&measurement.table, &good, request).await
             };
             match write.await {
                 Ok(()) => {}
@@ -270,6 +275,28 @@ impl Ingest {
         }
     }
 
+    /// Commits those of `points` that their sender may, and rejects the others.
+    async fn commit_allowed(
+        &self,
+        table: &TableName,
+        points: &Points,
+        request: &Request<'_>,
+    ) -> Result<(), Error> {
+        let refusal = match self.commit(table, points, request).await {
+            Err(Error::Table(refusal @ TableError::WouldReplace(_))) => refusal,
+            outcome => return outcome,
+        };
+        let (adding, replacing) = self.split_by_replacing(table, points).await?;
+        if replacing.count() == 0 {
+            return Err(TableError::InvalidRows(refusal.to_string()).into());
+        }
+        if adding.count() > 0 {
+            self.commit(table, &adding, request).await.map_err(|error| error.or_conflict(table))?;
+        }
+        request.rejected.lock().merge(replacing.reject(MAY_NOT_REPLACE));
+        Ok(())
+    }
+
     /// Merges `points` into the table. If the very same ones have been committed before, a later line may
     /// have corrected them, so they are [written with care](super::resent).
     async fn commit(
@@ -280,16 +307,24 @@ impl Ingest {
     ) -> Result<(), Error> {
         let (clients_key, of) = (request.key.map(str::to_owned), points.clone());
         let (key, format_1_key) = self.run(move || resend_keys(&of, clients_key.as_deref())).await;
-        let (source, reservation) = (Source::Points(points.clone()), &request.reservation);
+        let reservation = &request.reservation;
         let prepare = |append: &mut Append| {
             append.on_match(OnMatch::MergeFields);
+            request.scope.limit(append);
             if let Some(key) = format_1_key
                 && may_have_format_1_keys(append.definition(), points.received_micros() / 1_000)
             {
                 append.also_repeats(key);
             }
         };
-        let (first, is_repeat) = self.append(table, &source, prepare, key, reservation).await?;
+        let source = Source::Points(points.clone());
+        let (first, is_repeat) =
+            match (self.append(table, &source, prepare, key, reservation).await, key) {
+                (Err(refusal @ Error::Table(TableError::WouldReplace(_))), Some(key)) => {
+                    (self.tables.earlier_ack(table, key).await?.ok_or(refusal)?, true)
+                }
+                (outcome, _) => outcome?,
+            };
         if !is_repeat || self.may_be_stored_otherwise(table, points).await? {
             return Ok(());
         }
@@ -297,7 +332,7 @@ impl Ingest {
         let (timed, untimed) = self.run(move || again.split_by_timing()).await;
         let unapplied = self.write_again(table, (&timed, first.version), reservation).await?;
         if request.key.is_none() {
-            self.append_points(table, untimed, OnMatch::MergeFields, reservation).await?;
+            self.append_points(table, untimed, OnMatch::KeepPoints, reservation).await?;
         }
         request.unapplied.lock().merge(unapplied);
         Ok(())
@@ -390,6 +425,16 @@ impl Plan {
 }
 
 impl Error {
+    /// For lines that replaced nothing when they were compared with `table`: if they do now, it has changed.
+    pub(super) fn or_conflict(self, table: &TableName) -> Error {
+        match self {
+            Error::Table(TableError::WouldReplace(_)) => {
+                TableError::Conflicted(table.clone()).into()
+            }
+            other => other,
+        }
+    }
+
     /// A refusal says that nothing was applied, which is untrue once another table has its lines.
     fn unfinished_if(self, may_have_written: bool) -> Error {
         if may_have_written { Error::Unfinished(self.to_string()) } else { self }

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use apiary_table::{Definition, Likeness, OnMatch, PointId, Snapshot, TableName, Version};
+use apiary_table::{Append, Definition, Likeness, OnMatch, PointId, Snapshot, TableName, Version};
 use arrow::array::{Array, RecordBatch};
 use parking_lot::Mutex;
 
@@ -69,6 +69,20 @@ impl Ingest {
         Ok(unapplied.reject(REASON))
     }
 
+    /// Those of `points` that would change no stored value, and the others.
+    pub(super) async fn split_by_replacing(
+        &self,
+        table: &TableName,
+        points: &Points,
+    ) -> Result<(Points, Points), Error> {
+        let (now, mut replaces) = (self.tables.snapshot_for_definition(table).await?, Vec::new());
+        let note = |_: &RecordBatch, _, likeness: Option<Likeness>| {
+            replaces.push(likeness.is_some_and(|it| !it.differing.is_empty()));
+        };
+        self.compare(points, &now, now.definition(), note).await?;
+        Ok((points.filter(|line| !replaces[line]), points.filter(|line| replaces[line])))
+    }
+
     pub(super) async fn append_points(
         &self,
         table: &TableName,
@@ -78,7 +92,12 @@ impl Ingest {
     ) -> Result<(), Error> {
         if points.count() > 0 {
             let source = Source::Points(points);
-            self.append(table, &source, |it| it.on_match(rule.clone()), None, reservation).await?;
+            let prepare = |append: &mut Append| {
+                append.on_match(rule.clone());
+                append.keep_stored_values();
+            };
+            let appended = self.append(table, &source, prepare, None, reservation).await;
+            appended.map_err(|error| error.or_conflict(table))?;
         }
         Ok(())
     }
@@ -90,17 +109,29 @@ impl Ingest {
         snapshot: &Snapshot,
         table: &Arc<Definition>,
     ) -> Result<Vec<Standing>, Error> {
+        let mut tally = Tally::default();
+        self.compare(points, snapshot, table, |lines, row, it| tally.add(lines, row, it)).await?;
+        Ok(tally.finish())
+    }
+
+    /// Shows `note` each of `points`, as a row of a batch, beside its point in `snapshot`.
+    async fn compare(
+        &self,
+        points: &Points,
+        snapshot: &Snapshot,
+        table: &Arc<Definition>,
+        mut note: impl FnMut(&RecordBatch, usize, Option<Likeness>),
+    ) -> Result<(), Error> {
         let _pin = self.tables.pin(snapshot);
         let (source, definition) = (Source::Points(points.clone()), table.clone());
         let limits = self.limits_for(&source);
         let mut decoder = self.run(move || source.decoder(&definition, limits)).await?;
-        let mut tally = Tally::default();
         loop {
             let next;
             (next, decoder) = self.run(move || (decoder.next(), decoder)).await;
-            let Some(lines) = next.transpose()? else { return Ok(tally.finish()) };
+            let Some(lines) = next.transpose()? else { return Ok(()) };
             let likenesses = self.tables.compare_lines(snapshot, table, lines.clone()).await?;
-            likenesses.into_iter().enumerate().for_each(|(row, it)| tally.add(&lines, row, it));
+            likenesses.into_iter().enumerate().for_each(|(row, it)| note(&lines, row, it));
         }
     }
 }

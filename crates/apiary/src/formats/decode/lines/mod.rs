@@ -117,22 +117,23 @@ impl Points {
 
     /// Those that have a timestamp, and those that have none.
     pub fn split_by_timing(&self) -> (Points, Points) {
-        let mut line = Line::default();
-        let (timed, untimed): (Vec<_>, Vec<_>) = self.spans.iter().cloned().partition(|span| {
-            self.untimed == 0 || {
-                read(&self.body, span, &mut line);
-                line.timestamp.is_some()
-            }
-        });
-        let part = |spans, untimed| Points { spans: Arc::new(spans), untimed, ..self.clone() };
-        (part(timed, 0), part(untimed, self.untimed))
+        (self.filter(|at| self.is_timed(at)), self.filter(|at| !self.is_timed(at)))
     }
 
-    /// Those at the places that are `wanted`. All have a timestamp.
+    fn is_timed(&self, at: usize) -> bool {
+        self.untimed == 0 || {
+            let mut line = Line::default();
+            read(&self.body, &self.spans[at], &mut line);
+            line.timestamp.is_some()
+        }
+    }
+
+    /// Those at the places that are `wanted`.
     pub fn filter(&self, wanted: impl Fn(usize) -> bool) -> Points {
-        assert_eq!(self.untimed, 0);
-        let spans = (0..self.count()).filter(|&at| wanted(at)).map(|at| self.spans[at].clone());
-        Points { spans: Arc::new(spans.collect()), ..self.clone() }
+        let places = (0..self.count()).filter(|&at| wanted(at));
+        let untimed = places.clone().filter(|&at| !self.is_timed(at)).count();
+        let spans = Arc::new(places.map(|at| self.spans[at].clone()).collect());
+        Points { spans, untimed, ..self.clone() }
     }
 
     /// When they arrived, by the store's clock.

@@ -48,7 +48,8 @@ pub(super) async fn supply(
 impl Session {
     /// Returns how many rows it added.
     pub(super) async fn copy_in(&mut self, target: &Target, options: &CopyOptions) -> Result<u64> {
-        self.admit_write().await?.require(Scope::Write)?;
+        let scope = self.admit_write().await?;
+        scope.require(Scope::Write)?;
         let held = self.held_writes()?;
         // If an earlier attempt has committed the table, the data is only hashed. It may no longer fit.
         let view = match held.is_committed(&target.table).await? && !held.is_scratch(&target.table)
@@ -69,6 +70,7 @@ impl Session {
             }
             None => (None, None),
         };
+        append.iter_mut().for_each(|it| scope.limit(it));
 
         let format = i8::from(options.format == CopyFormat::Binary);
         let formats = vec![format.into(); names.len()];
