@@ -821,3 +821,26 @@ async fn many_wide_tables_are_listed_by_the_smallest_node() {
     assert_eq!(listed["tables"].as_array().map(Vec::len), Some(129), "{listed:.300}");
     board.assert_within_limit();
 }
+
+#[tokio::test]
+async fn a_write_whose_rows_come_slowly_holds_up_no_other() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    board.ask("CREATE TABLE slow (n BIGINT)").await;
+    let endless = "INSERT INTO slow SELECT value FROM range(1000000000000)
+                   WHERE value < 500000 OR md5(value::text) = 'a'";
+    let rows: String = (0..500_000).map(|row| format!("{row}\n")).collect();
+    let other = async {
+        sleep(Duration::from_secs(3)).await;
+        let request =
+            || board.client.request(Method::POST, "/v1/tables/small/rows").timeout(PATIENCE);
+        let send =
+            || request().header("Content-Type", "text/csv").body(format!("n\n{rows}")).send();
+        while send().await.expect("it is answered").status() == 429 {
+            sleep(POLL).await;
+        }
+    };
+    tokio::select! {
+        ended = board.client.sql(endless) => panic!("it ended: {:?}", ended.err()),
+        () = other => assert_eq!(board.client.table("small").await.unwrap().rows, 500_000),
+    }
+}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use apiary_bucket::Env;
+use apiary_bucket::{Env, Moment};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Definition;
@@ -27,6 +27,8 @@ const SUMMARIES_PART: usize = 8;
 const MOST_SUMMARY_BYTES: usize = 64 << 20;
 const SMALL_SUMMARY_BYTES: usize = 8 << 20;
 const POLL: Duration = Duration::from_millis(20);
+/// A shorter turn would leave a write that takes turns with many small files.
+const FAIR_TURN: Duration = Duration::from_secs(5);
 
 /// What writing a file of any size takes.
 const LEAST_WRITER_BYTES: usize = 1 << 20;
@@ -54,6 +56,8 @@ pub struct Memory {
     claimed_bytes: AtomicUsize,
     workspace_kib: Arc<Semaphore>,
     workspaces: AtomicUsize,
+    /// Cloned by each write that waits for a workspace.
+    waiters: Arc<()>,
     summary_bytes: Arc<Semaphore>,
 }
 
@@ -73,6 +77,7 @@ impl Memory {
             claimed_bytes: AtomicUsize::new(0),
             workspace_kib: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             workspaces: AtomicUsize::new(0),
+            waiters: Arc::default(),
             summary_bytes: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
         }
     }
@@ -130,6 +135,7 @@ impl Memory {
     /// Waits its turn for `bytes` in which to write files, or for all that there is. One write can
     /// always go on, so the queue moves as long as no holder waits for more.
     pub async fn workspace(self: &Arc<Self>, env: &Env, bytes: usize) -> Workspace {
+        let _waiter = self.waiters.clone();
         let kib = (bytes.min(self.workspace_pool_bytes()) >> 10).min(u32::MAX as usize) as u32;
         let permit = self.workspace_kib.clone().acquire_many_owned(kib).await;
         let permit = permit.expect("the semaphore is never closed");
@@ -137,7 +143,7 @@ impl Memory {
             env.sleep(POLL).await;
         }
         self.workspaces.fetch_add(1, Relaxed);
-        Workspace { permit, claim: self.claim(bytes) }
+        Workspace { permit, claim: self.claim(bytes), taken_at: env.now() }
     }
 
     /// Waits its turn to summarise a file of so many `values`. The size of a file says nothing of what that takes.
@@ -180,9 +186,18 @@ impl Drop for Claim {
 pub struct Workspace {
     permit: OwnedSemaphorePermit,
     claim: Claim,
+    taken_at: Moment,
 }
 
 impl Workspace {
+    /// Returns once its holder has had a fair turn, and another write is waiting.
+    pub async fn until_wanted(&self, env: &Env) {
+        env.sleep_until(self.taken_at + FAIR_TURN).await;
+        while Arc::strong_count(&self.claim.memory.waiters) == 1 {
+            env.sleep(POLL).await;
+        }
+    }
+
     /// Gives back all but `bytes`.
     pub fn shrink_to(&mut self, bytes: usize) {
         drop(self.permit.split(self.permit.num_permits().saturating_sub(bytes >> 10)));

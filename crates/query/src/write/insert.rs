@@ -6,6 +6,7 @@ use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::sql::{OnConflict, Source};
 use apiary_table::{Ack, Append, IdempotencyKey, Snapshot, TableName, Workspace};
 use arrow::array::{RecordBatch, new_null_array};
+use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
@@ -77,14 +78,28 @@ impl Engine {
     }
 
     /// Pushes all `rows`. Once they need a file, they queue for its memory as other writes do.
+    /// A client or a query may take any time over them, so they give it back when another write waits.
     pub async fn fill(
         &self,
         append: &mut Append,
         mut rows: BoxStream<'_, Result<RecordBatch>>,
     ) -> Result<Option<Workspace>> {
-        let (memory, mut workspace, mut decoded_bytes) = (self.tables.memory(), None, 0);
+        let (memory, mut workspace, mut decoded_bytes) =
+            (self.tables.memory(), None::<Workspace>, 0);
         let overhead_bytes = append.definition().writer_overhead_bytes();
-        while let Some(batch) = rows.try_next().await? {
+        loop {
+            let wanted = workspace.as_ref().map(|it| it.until_wanted(self.bucket.env()));
+            let next = tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(wanted) => None,
+                next = rows.try_next() => Some(next?),
+            };
+            let Some(next) = next else {
+                append.flush().await?;
+                (workspace, decoded_bytes) = (None, 0);
+                continue;
+            };
+            let Some(batch) = next else { break };
             if workspace.is_none() && !append.stays_inline_with(std::slice::from_ref(&batch)) {
                 let bytes = memory.writer_bytes().max(overhead_bytes);
                 workspace = Some(memory.workspace(self.bucket.env(), bytes).await);

@@ -214,6 +214,21 @@ impl Append {
         Ok(())
     }
 
+    /// Uploads the rows so far, so that they take no memory.
+    pub async fn flush(&mut self) -> Result<()> {
+        self.check_whole()?;
+        self.is_broken = true;
+        let rows = self.take_pending().await?;
+        if !rows.is_empty() {
+            self.encode(rows).await?;
+        }
+        if let Some(file) = self.file.take() {
+            self.upload(file).await?;
+        }
+        self.is_broken = false;
+        Ok(())
+    }
+
     /// Checks and counts the rows of `batch`, and returns them with the stored columns.
     fn admit(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
         let stored = self.definition.stored_schema();
