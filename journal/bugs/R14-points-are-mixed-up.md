@@ -15,6 +15,8 @@ A point that is deleted, put back, given a NULL by `UPDATE` and then sent a thir
 
 The comparison with InfluxDB 3's parser now passes over texts with a tab, or with a backslash that the two read differently.
 
+**Review.** An independent test sent a line with `\\` to b51c7532 and again to this code, which stored it under both spellings. An exact repeat of such a line is now put back only after a deletion. That needs both programs, so it has no test here. In a batch that is cut otherwise it still counts twice.
+
 **Still open.** Format 1 stored no bucket, so [a line of one bucket can match another's older row](K7-names-that-influxdb-keeps-apart.md). Treating those rows as the first bucket's doubled resent lines. No new attempt was made.
 
 **Cost.** A series with `\\` in a tag continues under its true spelling, beside its older rows. A repeat that meets a NULL reads up to 512 versions.

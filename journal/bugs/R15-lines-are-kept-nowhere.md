@@ -14,6 +14,8 @@ Where that shows only afterwards (a repeat with more lines than that to keep, a 
 
 Answering 400 in every case, as InfluxDB does for a partial write, would have been simpler. But an agent then drops the bad lines that were not kept.
 
+**Review.** An independent test showed that Telegraf's output for InfluxDB 1 drops its good lines on that 413. So `/write` stores them, and answers 400.
+
 **Tests.** `a_line_that_comes_again_and_is_not_applied_is_counted_and_kept` and `a_body_with_more_bad_lines_than_can_be_kept_changes_no_table`. `test_the_newest_are_kept_within_a_bound` pinned the bug, and now expects the refusal.
 
 **Cost.** A body for several tables with over 10,000 lines or 2 MiB is decoded twice, and reads each ledger first. A repeat that puts points back reads them three times, not once. Neither was timed.

@@ -112,6 +112,9 @@ async fn a_body_with_more_bad_lines_than_can_be_kept_changes_no_table() {
     assert_eq!(client.table("air").await.unwrap().rows, 1);
     assert_eq!(post(&client, "/api/v2/write", &lines(10_000)).await.0, 204);
     assert_eq!(client.table("apiary_rejected_lines").await.unwrap().rows, 10_000);
+    // The clients of InfluxDB 1 would drop the good line too.
+    assert_eq!(post(&client, "/write", &format!("air v=3 3\n{}", lines(10_001))).await.0, 400);
+    assert_eq!(client.table("air").await.unwrap().rows, 3);
 }
 
 #[tokio::test]

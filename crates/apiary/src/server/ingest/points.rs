@@ -61,6 +61,8 @@ struct Plan {
 struct Request<'a> {
     key: Option<&'a str>,
     scope: Scope,
+    /// Whether its sender would drop its good lines if it were refused as too large.
+    is_v1: bool,
     reservation: Mutex<Reservation>,
     /// What that covers apart from decoded rows.
     held_bytes: usize,
@@ -91,8 +93,15 @@ impl Ingest {
         let lines = rejected.count() + tables.iter().map(|it| it.points.count()).sum::<usize>();
 
         let (reservation, rejected) = (Mutex::new(reservation), Mutex::new(rejected));
-        let request =
-            Request { key, scope, reservation, held_bytes, rejected, unapplied: Mutex::default() };
+        let request = Request {
+            key,
+            scope,
+            is_v1,
+            reservation,
+            held_bytes,
+            rejected,
+            unapplied: Mutex::default(),
+        };
         // Too many bad lines for one table must show before another is written.
         let may_assume = tables.len() == 1 || Rejected::has_room_for(lines, body.len());
         self.write_tables(tables, &request, may_assume).await?;
@@ -146,10 +155,14 @@ impl Ingest {
     ) -> Result<Vec<Measurement>, Error> {
         let plans = stream::iter(measurements).map(|it| self.plan(it, is_first));
         let (mut plans, mut planned) = (plans.buffered(TABLES_AT_ONCE), Vec::new());
-        while let Some(plan) = plans.try_next().await? {
+        while let Some(mut plan) = plans.try_next().await? {
+            let bad = planned.iter().chain([&plan]).map(|it: &Plan| &it.rejected);
+            let room = Rejected::check_room(bad.chain([&*request.rejected.lock()]));
+            match room {
+                Err(_) if request.is_v1 => plan.rejected.keep_only_first(),
+                room => room?,
+            }
             planned.push(plan);
-            let bad = planned.iter().map(|it| &it.rejected);
-            Rejected::check_room(bad.chain([&*request.rejected.lock()]))?;
         }
         let in_one_go = planned.iter().map(|it| it.decoded_bytes.min(ONE_GO_LIMITS.total_bytes));
         request.reservation.lock().grow_to(request.held_bytes + in_one_go.sum::<usize>())?;

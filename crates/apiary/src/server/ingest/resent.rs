@@ -43,6 +43,16 @@ impl Ingest {
         let mut now = self.tables.snapshot_for_definition(table).await?;
         let mut standings = self.standings(points, &now, now.definition()).await?;
         let mut was_deleted = Vec::from_iter(standings.iter().map(|it| *it == Standing::Absent));
+        // Such a point may only seem absent, having been stored under another spelling.
+        let doubtful = (0..points.count())
+            .filter(|&line| was_deleted[line] && points.has_doubtful_escape(line));
+        let doubtful = Vec::from_iter(doubtful);
+        let mut is_left_out = vec![false; points.count()];
+        if !doubtful.is_empty() && self.tables.after_deletions(&now, first).await?.is_empty() {
+            for line in doubtful {
+                (was_deleted[line], is_left_out[line]) = (false, true);
+            }
+        }
         if was_deleted.contains(&true) {
             let absent = points.filter(|line| was_deleted[line]);
             self.append_points(table, absent, OnMatch::KeepPoints, reservation).await?;
@@ -62,7 +72,8 @@ impl Ingest {
             self.append_points(table, rest, OnMatch::MergeFields, reservation).await?;
         }
         let unapplied = points.filter(|line| match standings[line] {
-            Standing::Absent | Standing::Stored => false,
+            Standing::Absent => is_left_out[line],
+            Standing::Stored => false,
             Standing::Lacking => !was_deleted[line],
             Standing::Differing => true,
         });

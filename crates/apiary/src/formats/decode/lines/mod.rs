@@ -128,6 +128,12 @@ impl Points {
         }
     }
 
+    /// Whether the one at this place has a backslash that nodes have not always read alike.
+    pub fn has_doubtful_escape(&self, at: usize) -> bool {
+        let text = &self.body[self.spans[at].start as usize..self.spans[at].end as usize];
+        text.windows(2).any(|pair| matches!(pair, [b'\\', b'\\' | b'"' | b'=']))
+    }
+
     /// Those at the places that are `wanted`.
     pub fn filter(&self, wanted: impl Fn(usize) -> bool) -> Points {
         let places = (0..self.count()).filter(|&at| wanted(at));

@@ -61,6 +61,12 @@ impl Rejected {
         }
     }
 
+    /// Frees all but the first, since the body has more than can be kept.
+    pub fn keep_only_first(&mut self) {
+        self.kept.truncate(1);
+        self.kept.shrink_to_fit();
+    }
+
     /// How many lines are bad.
     pub fn count(&self) -> usize {
         self.count
