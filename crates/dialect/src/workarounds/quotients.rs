@@ -67,7 +67,10 @@ fn unquoted(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed<E
         operands.into_iter().partition(|it| quoted_fraction(it).is_some());
     let is_wider_in_postgres = |it: &&mut Expr| match it.get_type(schema) {
         Ok(DataType::Float32) => inputs.kind(it) == Kind::Double,
-        here => here.is_ok_and(|it| it.is_integer()) && inputs.kind(it) >= Kind::Numeric,
+        here => {
+            here.is_ok_and(|it| it.is_integer())
+                && matches!(inputs.kind(it), Kind::Numeric | Kind::Double)
+        }
     };
     if quoted.is_empty() || !others.iter().any(is_wider_in_postgres) {
         return Transformed::no(expr);
