@@ -22,5 +22,6 @@ So about twice the live heap stays resident. A table that was already open also 
 The wait for a turn now ends only when the queue has stood still for 15 s. Before, one late table threw away the work on all of its body's others.
 
 **Test.** That test, unchanged. It passed twenty runs in a row, three at a time beside builds and other suites, with peaks of 190 to 212 MiB. Its earlier peaks were [234 to 274](../the-nodes-heap.md#wide-tables-still-pass-the-limit). The longer wait has no test of its own.
+`the_upkeep_of_wide_tables_that_are_being_written_fits_the_smallest_node`, which was expected to fail, now passes with 101 of its 128 MiB.
 
 **Cost.** Half as many wide tables stay open, or are written at once. The test took 51 to 103 s on a busy machine, and b51c7532 took 48 s in one run; they were not alternated.

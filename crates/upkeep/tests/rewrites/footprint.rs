@@ -171,7 +171,6 @@ async fn the_upkeep_of_wide_tables_fits_the_smallest_node() {
 
 /// As above, but each table has a few more rows and columns, and so files to merge.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the merging of wide tables fills a node")]
 async fn the_upkeep_of_wide_tables_that_are_being_written_fits_the_smallest_node() {
     const TABLES: usize = 64;
     let store = SimStore::new(0, Profile::near());
