@@ -862,6 +862,8 @@ async fn cursors_that_nobody_reads_stay_within_memory() {
         sessions.push(session);
     }
     assert!(declared >= 32, "only {declared} cursors were allowed");
+    let error = Session::open(&target).await.ask("SELECT 1").await.unwrap_or_default();
+    assert!(!error.contains(" until "), "a client with no cursor was refused: {error}");
     assert_eq!(target.write(CSV, "n\n1\n").await.status, 200);
     for session in &mut sessions {
         assert_eq!(session.ask("ROLLBACK").await, None);

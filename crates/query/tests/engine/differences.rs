@@ -41,6 +41,16 @@ async fn a_negative_zero_keeps_its_sign_when_it_is_truncated() {
     assert_eq!(answer(sql).await, "-0.0 1.0", "a known issue");
 }
 
+#[tokio::test]
+#[should_panic(expected = "a column kept more digits than it was declared to")]
+async fn a_column_of_whole_seconds_rounds_what_it_is_given() {
+    let node = Node::start(&store());
+    node.ask("CREATE TABLE t (ts TIMESTAMP(0))").await.unwrap();
+    node.ask("INSERT INTO t VALUES ('2026-07-01 12:00:00.6')").await.unwrap();
+    let found = node.ask("SELECT ts = '2026-07-01 12:00:01' FROM t").await.unwrap();
+    assert_eq!(found, ["true"], "a column kept more digits than it was declared to");
+}
+
 /// Each test names a statement, the words with which it is refused, and the answer that it should get.
 macro_rules! refused {
     ($($name:ident: $sql:literal, $refusal:literal, $rows:expr;)*) => {$(

@@ -32,11 +32,7 @@ pub(super) struct Unread {
 impl Backlog {
     /// Counts rows that their client has not asked for yet.
     pub(super) fn keep(&self, node: &Arc<Node>, bytes: usize) -> Result<Unread> {
-        if self.is_full(node) {
-            let why = "this node has no memory for these rows until clients have read theirs";
-            return Err(Error::new(State::INSUFFICIENT_RESOURCES, why));
-        }
-        Ok(self.add(node, bytes))
+        if self.is_full(node) { Err(refusal()) } else { Ok(self.add(node, bytes)) }
     }
 
     /// Counts rows that are about to be sent. Those may pass the share if they are few, or the node has room.
@@ -47,7 +43,8 @@ impl Backlog {
         }
     }
 
-    fn add(&self, node: &Arc<Node>, bytes: usize) -> Unread {
+    /// Counts rows that are in memory already.
+    pub(super) fn add(&self, node: &Arc<Node>, bytes: usize) -> Unread {
         self.0.fetch_add(bytes, Relaxed);
         let _claim = node.tables.memory().claim(bytes);
         Unread { backlog: self.clone(), node: Arc::clone(node), bytes, _claim }
@@ -57,9 +54,15 @@ impl Backlog {
         self.0.load(Relaxed) >= node.tables.memory().limit_bytes() / PART_OF_MEMORY
     }
 
-    fn is_in_the_way(&self, node: &Node, of_bytes: usize) -> bool {
+    /// Whether it has its whole share, and the node no room for so many bytes more.
+    pub(super) fn is_in_the_way(&self, node: &Node, of_bytes: usize) -> bool {
         self.is_full(node) && !node.tables.memory().has_room_for(of_bytes)
     }
+}
+
+pub(super) fn refusal() -> Error {
+    let why = "this node has no memory for these rows until clients have read theirs";
+    Error::new(State::INSUFFICIENT_RESOURCES, why)
 }
 
 impl Unread {

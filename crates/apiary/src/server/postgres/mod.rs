@@ -53,8 +53,6 @@ struct Door {
     sessions: Sessions,
     unsettled: Unsettled,
     backlog: Backlog,
-    /// Each cursor that is left part read has a weak reference to this.
-    idle_cursors: Arc<()>,
     env: Env,
     draining: CancellationToken,
 }
@@ -67,17 +65,8 @@ pub(super) async fn serve(
     env: Env,
     draining: CancellationToken,
 ) {
-    let (sessions, unsettled, backlog, idle_cursors) = Default::default();
-    let door = Arc::new(Door {
-        readiness,
-        tls,
-        sessions,
-        unsettled,
-        backlog,
-        idle_cursors,
-        env,
-        draining,
-    });
+    let (sessions, unsettled, backlog) = Default::default();
+    let door = Arc::new(Door { readiness, tls, sessions, unsettled, backlog, env, draining });
     let talk = |socket, standing| talk(socket, standing, door.clone());
     server::accept(listener, MOST_CONNECTIONS, &door.env, &door.draining, talk).await;
 }

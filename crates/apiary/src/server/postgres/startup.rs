@@ -95,16 +95,6 @@ async fn log_in(
     let full = || Error::new(State::TOO_MANY_CONNECTIONS, "this node has too many connections");
     let seat = door.sessions.enter(scope, &door.env).ok_or_else(full)?;
     let settings = Settings::at_startup(&startup.parameters)?;
-    let (unsettled, idle_cursors) = (door.unsettled.clone(), door.idle_cursors.clone());
-    Ok(Login {
-        node,
-        token,
-        scope,
-        seat,
-        settings,
-        client,
-        unsettled,
-        backlog: door.backlog.clone(),
-        idle_cursors,
-    })
+    let (unsettled, backlog) = (door.unsettled.clone(), door.backlog.clone());
+    Ok(Login { node, token, scope, seat, settings, client, unsettled, backlog })
 }

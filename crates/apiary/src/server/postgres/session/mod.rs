@@ -61,7 +61,6 @@ pub(super) struct Login {
     pub(super) client: IpAddr,
     pub(super) unsettled: Unsettled,
     pub(super) backlog: Backlog,
-    pub(super) idle_cursors: Arc<()>,
 }
 
 pub(super) struct Session {

@@ -6,15 +6,15 @@ use apiary_query::{Account, Inspection, Inspector, Request, Rows, Scope, User};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use bytes::BytesMut;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pgwire::messages::PgWireBackendMessage as Reply;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 
-use super::{Login, Session};
+use super::Session;
 use crate::formats::encode::bytes_to_write;
 use crate::server::memory::Reservation;
-use crate::server::postgres::backlog::Unread;
+use crate::server::postgres::backlog::{self, Unread};
 use crate::server::postgres::columns::{Columns, Formats, Shape};
 use crate::server::postgres::error::{Error, Result, State, notice};
 use crate::server::postgres::settings::Term;
@@ -22,9 +22,10 @@ use crate::server::postgres::statement::{Command, Names, SET_CONFIG, Statement};
 
 /// Each may hold a query that is part read.
 const MOST_PORTALS: usize = 16;
-/// The rows of a query that has ended wait in memory that is no longer counted. So a node that is short of
-/// memory begins no query while this many cursors of its clients are left part read.
-const MOST_IDLE_CURSORS: usize = 32;
+/// About what the stream of an answer holds, unless one row is longer.
+const STREAM_BYTES: usize = 1 << 20;
+/// An answer of this size is given even by a node that unread rows have filled.
+const SHORT_ANSWER_BYTES: usize = 64 << 10;
 
 pub(super) struct Portal {
     /// Once it has been carried out, it is [`Command::Empty`].
@@ -61,8 +62,8 @@ pub(super) struct Cursor {
     pub(super) schema: SchemaRef,
     rest_of_batch: Option<RecordBatch>,
     batches: Rows,
-    /// Counts it among the node's, while it has rows that nobody has asked for.
-    idle: Option<Weak<()>>,
+    /// Counts the rows of a query, while it has some that nobody has asked for.
+    idle: Option<Unread>,
     /// Counts the rows of a `RETURNING`, which are all in memory.
     _returned: Option<Unread>,
 }
@@ -355,14 +356,13 @@ impl Session {
         self.admit().await?;
         self.settle().await?;
         self.fix_start_time();
-        let Login { node, idle_cursors, .. } = &self.login;
-        if Arc::weak_count(idle_cursors) >= MOST_IDLE_CURSORS
-            && !node.tables.memory().has_room_for(0)
+        let is_full = self.login.backlog.is_in_the_way(&self.login.node, 0);
+        if is_full
+            && (portal.command != Command::Query
+                || self.portals.values().any(|it| it.cursor.is_some()))
         {
-            let why = "this node has no memory for another query until some cursors are closed";
-            return Err(Error::new(State::INSUFFICIENT_RESOURCES, why));
+            return Err(backlog::refusal());
         }
-        let idle = Some(Arc::downgrade(idle_cursors));
         let inspected = match portal.inspection.clone() {
             Some(inspection) => Some(self.inspector().ask(portal.sql.clone(), inspection).await),
             None => None,
@@ -374,13 +374,19 @@ impl Session {
             }
             _ => self.login.node.engine.execute(self.request(&portal.sql, Scope::Read)).await?,
         };
-        Ok(Cursor {
-            idle,
-            ..Cursor::new(
-                portal.names.apply(answer.schema),
-                crate::formats::encode::in_pieces(answer.stream),
-            )
-        })
+        let rows = crate::formats::encode::in_pieces(answer.stream);
+        let rows = if is_full { whole_if_short(rows).await? } else { rows };
+        let mut cursor = Cursor::new(portal.names.apply(answer.schema), rows);
+        // As a rule its first batch has come with it.
+        cursor.next(0).now_or_never().transpose()?;
+        cursor.idle = Some(self.count_unread(&cursor));
+        Ok(cursor)
+    }
+
+    fn count_unread(&self, cursor: &Cursor) -> Unread {
+        let columns = cursor.rest_of_batch.iter().flat_map(RecordBatch::columns);
+        let bytes: usize = columns.flat_map(|it| it.to_data().get_slice_memory_size()).sum();
+        self.login.backlog.add(&self.login.node, bytes.max(STREAM_BYTES))
     }
 
     async fn declare(&mut self, name: String, portal: &mut Portal) -> Result<()> {
@@ -401,7 +407,7 @@ impl Session {
     /// filling the node. Returns how many rows were sent.
     async fn send(&mut self, cursor: &mut Cursor, formats: &Formats, most: usize) -> Result<usize> {
         let (columns, mut rows) = (Columns::new(&cursor.schema, formats)?, 0);
-        let idle = cursor.idle.take();
+        let was_idle = cursor.idle.take().is_some();
         while rows < most
             && let Some(batch) = cursor.next(most - rows).await?
         {
@@ -409,7 +415,7 @@ impl Session {
             let columns = columns.clone();
             self.send_piece(bytes_to_write(&batch), move || columns.encode(&batch)).await?;
         }
-        cursor.idle = idle.filter(|_| rows == most);
+        cursor.idle = (was_idle && rows == most).then(|| self.count_unread(cursor));
         Ok(rows)
     }
 
@@ -425,6 +431,18 @@ impl Session {
         self.outbox.unread = Some(unread);
         self.outbox.flush_if_full().await
     }
+}
+
+async fn whole_if_short(mut rows: Rows) -> Result<Rows> {
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    while let Some(batch) = rows.try_next().await? {
+        bytes += bytes_to_write(&batch);
+        if bytes > SHORT_ANSWER_BYTES {
+            return Err(backlog::refusal());
+        }
+        batches.extend((batch.num_rows() > 0).then_some(Ok(batch)));
+    }
+    Ok(stream::iter(batches).boxed())
 }
 
 fn one_text(name: &str, value: &str) -> Result<RecordBatch> {
