@@ -18,7 +18,7 @@ Looking for the same mistake found five more:
 - `RETURNING` saw only the changed table, so `*` left out the others' columns. They are now looked up with the match that the statement used.
 - A subquery of `ON CONFLICT` read a table in the place of a `WITH` query of the same name. That is refused.
 
-The first four were found by reading, and were not run on the old build.
+These were found by reading, and were not run on the old build. An independent test of the fix found that an `UPDATE` looked its match up by the row's new values; it now carries them from the old row.
 
 **Tests.** `stories::writes_name_other_tables`, `deletes::any_end_of_a_line_ends_a_comment`, and the example that opens `ambiguous_names.rs`.
 

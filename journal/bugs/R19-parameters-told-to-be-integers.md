@@ -8,6 +8,8 @@
 now with every width, and the same account of `TIMESTAMP` columns as the session's zone does. `ON CONFLICT` and `RETURNING` are read in turn with their statement; the parameters of the latter had been text.
 The code that typed placeholders during coercion and assignment is gone.
 
+An independent test of the fix found that it read all aggregates before the list of columns, and a `WITH` query only where it was used. Both now have Postgres's turn.
+
 A statement was also described with `CAST(1 AS BIGINT)` for an integer and run with a bare `2`, so `sum(n * $1) / 7` changed its type and was refused.
 
 **What differs from Postgres.** Beside a quotient of decimals, which is a float here, a parameter is a `float8`. Beside `sign` it is a `numeric`, and beside a series or a recursion's counter an `int8`. None is narrower in a way that drops a fraction.

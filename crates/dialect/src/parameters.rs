@@ -61,9 +61,22 @@ impl Parameters {
         self.types
     }
 
-    /// Must be given the plan as it was written, with no casts but its own.
-    pub(crate) fn learn_from(&mut self, plan: &LogicalPlan, to: Destination) -> Result<()> {
+    /// Must be given the plan as it was written, with no casts but its own. Its `with_queries` are read first.
+    pub(crate) fn learn_from(
+        &mut self,
+        plan: &LogicalPlan,
+        with_queries: &[String],
+        to: Destination,
+    ) -> Result<()> {
         self.outer.extend(outer_kinds(plan, |_| true)?);
+        for name in with_queries {
+            plan.apply_with_subqueries(|node| match node {
+                LogicalPlan::SubqueryAlias(it) if it.alias.table() == name => {
+                    self.of_query(node, Destination::default()).map(|()| TreeNodeRecursion::Stop)
+                }
+                _ => Ok(TreeNodeRecursion::Continue),
+            })?;
+        }
         self.of_query(plan, to)
     }
 
@@ -71,8 +84,10 @@ impl Parameters {
         use LogicalPlan::{Aggregate, Distinct, Filter, Limit, Projection, Sort, Unnest, Window};
         let turn = |clause: &&LogicalPlan| match clause {
             Filter(_) if to.is_update => 1,
-            Aggregate(_) | Window(_) | Unnest(_) | Projection(_) | Distinct(_) => 2,
-            Filter(_) | Sort(_) | Limit(_) => 3,
+            Unnest(_) | Projection(_) | Distinct(_) => 2,
+            Filter(_) | Sort(_) => 3,
+            // Each of their calls has been read where it was written.
+            Aggregate(_) | Window(_) | Limit(_) => 4,
             _ => 0,
         };
         let mut clauses = vec![query];
@@ -151,6 +166,9 @@ impl Parameters {
         match value {
             Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
                 self.give(expr, field.data_type().clone())
+            }
+            Expr::Column(column) if let Some((call, of)) = written_as(column, clause) => {
+                self.of_value(call, of)?;
             }
             Expr::BinaryExpr(operation) => self.of_operation(operation, clause),
             Expr::Not(it)
@@ -271,6 +289,22 @@ impl Parameters {
         let columns = kinds(query, &self.outer).into_iter().zip(query.schema().fields());
         columns.map(|(kind, field)| kind.type_in_postgres(field.data_type().clone())).collect()
     }
+}
+
+/// The aggregate, window function or key that was written where `clause` has `column`, and the operator that has it now.
+fn written_as<'a>(column: &Column, clause: &'a LogicalPlan) -> Option<(&'a Expr, &'a LogicalPlan)> {
+    let [below] = clause.inputs()[..] else { return None };
+    let at = below.schema().maybe_index_of_column(column)?;
+    let from_end = below.schema().fields().len() - 1 - at;
+    let call = match below {
+        LogicalPlan::Aggregate(groups) => {
+            Some(groups.aggr_expr.iter().nth_back(from_end).or(groups.group_expr.get(at))?)
+        }
+        LogicalPlan::Window(window) => window.window_expr.iter().nth_back(from_end),
+        LogicalPlan::Filter(_) => None,
+        _ => return None,
+    };
+    call.map(|call| (call, below)).or_else(|| written_as(column, below))
 }
 
 /// A cell of `VALUES` without the cast that the planner has given it. One that was written has been doubled.

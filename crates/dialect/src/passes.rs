@@ -24,6 +24,8 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use datafusion::sql::parser::Statement as Tree;
+use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::sqlparser::ast::Statement;
 use futures::FutureExt;
 
 use crate::functions::grouping_sets::NameGroupingKeys;
@@ -79,16 +81,25 @@ pub async fn type_parameters(
     (mut tree, is_update): (Tree, bool),
     parameters: &mut Parameters,
 ) -> Result<()> {
-    let (plan, columns) = match Insertion::take_rows(&mut tree)? {
-        Some((insertion, rows)) => {
-            let rows = plan_as_written(state, rows).await?.0.data;
-            let columns = insertion.declared_columns(state, tree, &rows).await?;
-            (rows, columns)
-        }
-        None => (plan_as_written(state, tree).await?.0.data, Vec::new()),
+    let (insertion, query) = match Insertion::take_rows(&mut tree)? {
+        Some((insertion, rows)) => (Some((insertion, tree)), rows),
+        None => (None, tree),
     };
+    let mut with_queries = Vec::new();
+    if let Tree::Statement(statement) = &query
+        && let Statement::Query(query) = &**statement
+    {
+        let tables = query.with.iter().flat_map(|it| &it.cte_tables);
+        with_queries
+            .extend(tables.map(|it| IdentNormalizer::default().normalize(it.alias.name.clone())));
+    }
+    let plan = plan_as_written(state, query).await?.0.data;
     check_expansion(&plan)?;
-    parameters.learn_from(&plan, Destination { columns: &columns, is_update })
+    let columns = match insertion {
+        Some((insertion, tree)) => insertion.declared_columns(state, tree, &plan).await?,
+        None => Vec::new(),
+    };
+    parameters.learn_from(&plan, &with_queries, Destination { columns: &columns, is_update })
 }
 
 async fn plan_with_our_types(

@@ -58,6 +58,11 @@ STATEMENTS = """
     SELECT i FROM rain ORDER BY i LIMIT $1
     WITH late AS (SELECT * FROM rain WHERE at >= $1) SELECT count(*) FROM late WHERE day <= $1
     SELECT count(*) FROM (SELECT * FROM rain WHERE d > $1) t WHERE i > $1
+    SELECT avg(d) * $1, count(*) FILTER (WHERE i > $1) FROM rain
+    SELECT avg(d) * $1 FROM rain HAVING sum(i * $1) > 0
+    SELECT d * $1, sum(i * $1) OVER () FROM rain
+    WITH x AS (SELECT d * $1 AS m FROM rain), y AS (SELECT i FROM rain WHERE i < $1) SELECT m FROM y, x AS z
+    WITH x AS (SELECT d * $1 AS m FROM rain) SELECT i * $1 FROM rain WHERE i < (SELECT max(m) FROM x)
     SELECT d * $1 FROM rain WHERE i >= $1
     SELECT sum(d * $1) FROM rain WHERE i >= $1 HAVING count(*) < $1
     SELECT sqrt($1) FROM rain WHERE i >= $1

@@ -32,6 +32,8 @@ pub(super) struct Assignments {
     inputs: SchemaRef,
     /// The position of each column that is assigned, and its new value.
     values: Vec<(usize, Arc<dyn PhysicalExpr>)>,
+    /// How many of the looked-up values are for its `RETURNING`. They come first.
+    pub(super) returned: usize,
 }
 
 impl Assignments {
@@ -44,6 +46,7 @@ impl Assignments {
         let Assigned { columns, values, rows } = Assigned::plan(&state, tree).await?;
         let table = Arc::clone(table_of(&rows).ok_or_else(unsupported)?.schema());
         let mut looked_up = returned_from_others(&state, returning, &rows).await?;
+        let returned = looked_up.len();
         let values = values.into_iter().map(|it| look_up_foreign_parts(it, &table, &mut looked_up));
         let values = values.collect::<Result<Vec<_>>>()?;
         let condition = Where::of(&state, rows, looked_up).await?;
@@ -57,7 +60,7 @@ impl Assignments {
         let compiled =
             columns.into_iter().zip(compile_all(&state, values, &schema).await?).collect();
         let inputs = Arc::clone(schema.inner());
-        Ok(Assignments { condition: Arc::new(condition), inputs, values: compiled })
+        Ok(Assignments { condition: Arc::new(condition), inputs, values: compiled, returned })
     }
 
     /// The names of the columns that are set.
@@ -65,10 +68,11 @@ impl Assignments {
         self.values.iter().map(|(at, _)| self.inputs.field(*at).name().clone()).collect()
     }
 
-    /// The columns that become of `rows`, which have passed the condition.
+    /// The columns that become of `rows`, which have passed the condition, and then those that are returned from their matches.
     pub(super) fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let seen = self.condition.as_queries_see(rows)?;
-        let inputs = [seen.columns(), &self.condition.looked_up_for(&seen)?].concat();
+        let mut looked_up = self.condition.looked_up_for(&seen)?;
+        let inputs = [seen.columns(), &looked_up].concat();
         let inputs = RecordBatch::try_new(Arc::clone(&self.inputs), inputs)?;
         let mut columns = rows.columns().to_vec();
         for (at, value) in &self.values {
@@ -76,8 +80,9 @@ impl Assignments {
             columns[*at] = cast(&values, columns[*at].data_type())?;
         }
         // NOT NULL is checked as the rows are written.
-        let names = rows.schema_ref().fields().iter().map(|field| field.name());
-        Ok(RecordBatch::try_from_iter(names.zip(columns))?)
+        let names = rows.schema_ref().fields().iter().map(|field| field.name().clone());
+        columns.extend(looked_up.drain(..self.returned));
+        Ok(RecordBatch::try_from_iter(names.chain((0..).map(looked_up_name)).zip(columns))?)
     }
 }
 

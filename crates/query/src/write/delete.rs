@@ -89,7 +89,8 @@ impl Engine {
         let delete =
             calls.during(transaction.delete(view, condition, permit.memory_bytes(), deleted));
         let ((), rows) = tokio::try_join!(biased; note, delete)?;
-        report.returned = returning.answer_of_matches(request, &catalog, matched, permit).await?;
+        report.returned =
+            returning.answer_of_matches(request, &catalog, Some(matched), permit).await?;
         report.versions = catalog.versions();
         Ok(Ack { version: view.version(), rows })
     }

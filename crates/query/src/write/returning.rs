@@ -69,17 +69,18 @@ impl Returning {
         Ok(Some(permit.call(ReturnRows { session, query, changed, condition: None }).await?.0))
     }
 
-    /// The same for a statement whose rows have passed `condition`, which was planned on `catalog`.
+    /// The same for a statement that was planned on `catalog`. What it takes from other tables is looked up by
+    /// the `condition` that its rows have passed. Rows that have changed since must have it as their last columns.
     pub(super) async fn answer_of_matches(
         self,
         request: &Request,
         catalog: &Catalog,
-        condition: Held<Where>,
+        condition: Option<Held<Where>>,
         permit: &Permit,
     ) -> Result<Option<RecordBatch>> {
         let Some(query) = self.query else { return Ok(None) };
         let session = Session::with(catalog, request.time_zone.clone(), permit.client()).await?;
-        let (changed, condition) = (self.changed.into_inner().0, Some(condition));
+        let changed = self.changed.into_inner().0;
         Ok(Some(permit.call(ReturnRows { session, query, changed, condition }).await?.0))
     }
 }
@@ -170,6 +171,8 @@ impl Call for ReturnRows {
                 seen.truncate(inputs.fields().len() - of_others.len());
                 if let Some(condition) = condition.as_ref().filter(|_| !of_others.is_empty()) {
                     seen.extend(condition.looked_up_for(&condition.as_queries_see(&rows)?)?);
+                } else {
+                    seen.extend_from_slice(&rows.columns()[rows.num_columns() - of_others.len()..]);
                 }
                 let seen = seen.iter().zip(inputs.fields());
                 let seen =

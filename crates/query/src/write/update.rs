@@ -105,7 +105,7 @@ impl Engine {
     ) -> Result<apiary_table::Result<Ack>> {
         let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
         let returning = Returning::new(source.returning.clone());
-        let PlannedUpdate { assignments, condition, assigned } = explained(
+        let PlannedUpdate { assignments, condition, assigned, returned } = explained(
             &catalog,
             permit.call(PlanUpdate { session, tree: source.tree, returning: source.returning }),
         )
@@ -114,13 +114,16 @@ impl Engine {
 
         let (deleted, old_rows) = mpsc::channel(0);
         let calls = BlockingCalls::new(permit.clone());
-        let (matched, condition) = (condition.condition.clone(), condition.through(&calls));
+        let condition = condition.through(&calls);
         let delete =
             calls.during(transaction.delete(view, condition, permit.memory_bytes(), Some(deleted)));
         let new_rows = old_rows.then(|rows| {
             let assign =
                 permit.call(Assign { assignments: assignments.clone(), rows: Batch(rows) });
-            async { returning.note(assign.await?.0) }
+            async {
+                let rows = returning.note(assign.await?.0)?;
+                Ok(rows.project(&Vec::from_iter(0..rows.num_columns() - returned))?)
+            }
         });
         let mut append = transaction.append(view).await?;
         let (_workspace, rows) =
@@ -133,7 +136,7 @@ impl Engine {
         if inserted.as_ref().is_ok_and(|inserted| *inserted != rows) {
             return Err(Error::new(ErrorKind::Internal, "an UPDATE changed the number of rows"));
         }
-        report.returned = returning.answer_of_matches(request, &catalog, matched, permit).await?;
+        report.returned = returning.answer_of_matches(request, &catalog, None, permit).await?;
         report.versions = catalog.versions();
         Ok(inserted.map(|rows| Ack { version: view.version(), rows }))
     }
@@ -152,6 +155,8 @@ pub(crate) struct PlannedUpdate {
     condition: PlannedCondition,
     /// The names of the columns that are set.
     assigned: Vec<String>,
+    /// How many columns of other tables follow those of each new row, for its `RETURNING`.
+    returned: usize,
 }
 
 impl Call for PlanUpdate {
@@ -165,6 +170,7 @@ impl Call for PlanUpdate {
         Ok(PlannedUpdate {
             condition,
             assigned: assignments.assigned(),
+            returned: assignments.returned,
             assignments: Held::new(assignments),
         })
     }
