@@ -194,8 +194,9 @@ class EveryDoor(WithFiles):
                 self.succeed("sql", query, "--output", "out.parquet")
                 for answer in (apiary.Client(URLS).sql(query).table, pq.read_table(self.folder / "out.parquet")):
                     self.assertEqual([tuple(row.values()) for row in answer.to_pylist()], self.ROWS, outcome)
-                # A REAL is sent as its shortest text, which Python reads as a double.
-                for row, wanted in zip(db.execute(query).fetchall(), self.ROWS, strict=True):
+                # A REAL is sent as its shortest text, which Python reads as a double, and a TIMESTAMP without a zone.
+                for row, (ts, *rest) in zip(db.execute(query).fetchall(), self.ROWS, strict=True):
+                    wanted = (ts and ts.replace(tzinfo=None), *rest)
                     self.assertEqual((*row[:5], pa.scalar(row[5], pa.float32()).as_py(), *row[6:]), wanted)
                 as_text = as_text or sql(query)
                 self.assertEqual(sql(query), as_text)
