@@ -396,6 +396,11 @@ impl Definition {
         self.metadata.configuration.contains_key(INFERRED_SERIES)
     }
 
+    /// Whether `column` is the time of a table that lines made. Nobody has declared it, and its values are instants.
+    pub fn is_time_of_lines(&self, column: &str) -> bool {
+        self.has_inferred_series() && self.options.time_column.as_deref() == Some(column)
+    }
+
     /// Whether `column` was declared `TIMESTAMPTZ`, as opposed to `TIMESTAMP` or another type.
     pub fn has_time_zone(&self, column: &str) -> bool {
         self.with_time_zone.contains(column)

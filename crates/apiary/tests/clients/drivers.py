@@ -16,6 +16,7 @@ import asyncpg
 import psycopg
 import sqlalchemy
 
+from cluster import URLS, call, eventually
 from postgres import address
 
 SEED, ROUNDS = int(os.environ.get("SEED", "1")), int(os.environ.get("ROUNDS", "1"))
@@ -215,6 +216,12 @@ class Values(unittest.TestCase):
                 times = [datetime(2026, 1, 1) + timedelta(days=chance.uniform(0, 365)) for _ in range(3)]
                 with self.subTest(program.__name__, zone=zone, seed=SEED):
                     self.assertEqual(*(outcome(*it, program, zone, times) for it in zip(self.both, SERVERS)))
+
+    def test_the_time_of_lines_is_an_instant(self):
+        eventually(lambda: call(f"{URLS[0]}/write?precision=s", b"tagged,a=b v=1 1782907200\nbare v=1 1782907200")[0] == 204)
+        for table in ("tagged", "bare"):
+            query = f"SELECT time, date_trunc('hour', time), time_bucket('1 hour', time) FROM {table} WHERE time = %s"
+            self.assertEqual(self.both[0].execute(query, ["2026-07-01 14:00+02"]).fetchall(), [(ARGUMENTS["timestamptz"],) * 3])
 
     def test_a_parameter_without_a_type_keeps_its_fraction(self):
         rows = "(VALUES (CAST(31 AS BIGINT), CAST(0.5 AS REAL), TIME '06:10')) t(b, r, t)"

@@ -139,6 +139,12 @@ class Ids(unittest.TestCase):
         self.db.execute("INSERT INTO twice VALUES (1)")
         self.assertEqual(values("twice"), [1, 1])
 
+    def test_an_id_that_is_set_just_before_a_commit_ends_there(self):
+        sql("CREATE TABLE counter AS SELECT 0 AS n")
+        for name in "abcc":
+            self.db.execute(f"BEGIN; UPDATE counter SET n = n + 1; SET apiary.query_id = '{name}'; COMMIT")
+        self.assertEqual(values("counter"), [3])
+
     def test_one_transaction_cannot_write_under_two(self):
         sql("CREATE TABLE neither (n INT)")
         script = "; ".join(f"SET apiary.query_id = 'id {n}'; INSERT INTO neither VALUES ({n})" for n in (1, 2))

@@ -246,7 +246,7 @@ class Held(Case):
             db.execute("CREATE TABLE u (x INT)")
             db.execute("INSERT INTO t VALUES (5)")
             db.execute("SET apiary.query_id = 'another'")
-            self.assertRaisesRegex(psycopg.Error, "already used", db.commit)
+            self.assertRaisesRegex(psycopg.Error, "has one apiary.query_id", db.commit)
         self.assertEqual((values(), values("u")), ([1, 4, 12, 13], [1, 2, 2]))
 
 

@@ -64,9 +64,12 @@ pub fn for_columns(
 
 /// A `column` of `table`, as a wall-clock time if it was declared `TIMESTAMP`.
 pub fn as_declared(column: FieldRef, table: &dyn TableSource, state: &SessionState) -> FieldRef {
-    let has_time_zone = Localizer::of(&TimeZone::default()).with_tables_of(state).has_time_zone;
+    let Localizer { has_time_zone, is_of_lines, .. } =
+        Localizer::of(&TimeZone::default()).with_tables_of(state);
     match (column.data_type(), has_time_zone(table, column.name())) {
-        (Timestamp(..), Some(false)) => Field::clone(&column).with_data_type(wall_clock()).into(),
+        (Timestamp(..), Some(false)) if !is_of_lines(table, column.name()) => {
+            Field::clone(&column).with_data_type(wall_clock()).into()
+        }
         _ => column,
     }
 }

@@ -28,7 +28,9 @@ pub(super) fn depends_on_origin(expr: &Expr) -> bool {
 /// The meaning of a field of this type, of a struct that has the meaning `whole`.
 pub(super) fn of_field(whole: &Meaning, data_type: &DataType) -> Meaning {
     match (Kind::of(data_type), whole.kind) {
-        (Kind::Zoned, Kind::Utc | Kind::Local) => Kind::Utc.into(),
+        (Kind::Zoned, Kind::Utc | Kind::Local) => {
+            Meaning { is_of_lines: whole.is_of_lines, ..Kind::Utc.into() }
+        }
         (kind, _) => kind.into(),
     }
 }
@@ -68,7 +70,12 @@ impl Localizer<'_> {
             }
             ("date_bin" | "date_bin_gapfill", _) => {
                 let met = meet(arguments, &|at| at > 0);
-                Some(Meaning { kind: met.kind, grid: Some(Arc::from([])), ..Meaning::default() })
+                Some(Meaning {
+                    kind: met.kind,
+                    is_of_lines: met.is_of_lines,
+                    grid: Some(Arc::from([])),
+                    ..Meaning::default()
+                })
             }
             ("date_diff", _) => Some(meet(arguments, &|at| at > 0)),
             ("compare_any", _) => Some(meet(arguments, &|at| at != 1)),
@@ -110,7 +117,7 @@ impl Localizer<'_> {
             }
             "date_trunc" => match inherited(expr, parts, schema) {
                 local @ Meaning { kind: Kind::Local, .. } => local,
-                instant => instant.kind.into(),
+                instant => Meaning { is_of_lines: instant.is_of_lines, ..instant.kind.into() },
             },
             _ if name.starts_with("to_") => Kind::of(&by_type()).into(),
             _ => inherited(expr, parts, schema),
@@ -225,7 +232,12 @@ impl Localizer<'_> {
             Kind::Local => parts[1].grid.clone(),
             _ => Some(Arc::from(alignment)).filter(|_| alignment.iter().all(is_constant)),
         };
-        Meaning { kind: if has_zone { Kind::Zoned } else { kind }, grid, ..Meaning::default() }
+        Meaning {
+            kind: if has_zone { Kind::Zoned } else { kind },
+            grid,
+            is_of_lines: parts[1].is_of_lines,
+            ..Meaning::default()
+        }
     }
 
     /// Gives `interpolated_delta(aggregate, start, width, ...)` and its like the two ends of their bucket

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 
 use super::meaning::{Kind, Meaning};
 use super::plans::Scope;
-use super::{Declarations, HasTimeZone, TimeZone};
+use super::{Declarations, HasTimeZone, IsOfLines, TimeZone};
 use crate::functions::session_functions::{ADD, CAST, SUBTRACT};
 use crate::functions::time::{instant, wall_clock};
 use crate::functions::zone::TIMEZONE;
@@ -31,17 +31,22 @@ pub(super) struct Localizer<'a> {
     /// The session's zone, unless that is UTC.
     pub(super) zone: Option<&'a str>,
     pub(super) has_time_zone: HasTimeZone,
+    pub(super) is_of_lines: IsOfLines,
 }
 
 impl Localizer<'_> {
     pub(super) fn of(session: &TimeZone) -> Localizer<'_> {
-        Localizer { zone: session.argument.as_deref(), has_time_zone: |_, _| None }
+        Localizer {
+            zone: session.argument.as_deref(),
+            has_time_zone: |_, _| None,
+            is_of_lines: |_, _| false,
+        }
     }
 
     /// This, for plans that read the tables of `state`.
     pub(super) fn with_tables_of(self, state: &SessionState) -> Self {
-        let declarations = state.config().get_extension::<Declarations>();
-        Localizer { has_time_zone: declarations.map_or(self.has_time_zone, |it| it.0), ..self }
+        let Some(declared) = state.config().get_extension::<Declarations>() else { return self };
+        Localizer { has_time_zone: declared.0, is_of_lines: declared.1, ..self }
     }
 
     pub(super) fn expr(
@@ -186,7 +191,10 @@ impl Localizer<'_> {
         let is_led_by_utc = meanings.iter().find(|it| it.kind >= Kind::Utc);
         let is_led_by_utc = is_led_by_utc.is_some_and(|it| it.kind == Kind::Utc);
         let to = if is_led_by_utc { Kind::Utc } else { common.kind };
-        operands.into_iter().for_each(|operand| self.convert(operand, to, schema));
+        for (value, from) in operands {
+            let is_instant = common.is_of_lines && to == Kind::Utc && parameter(value).is_some();
+            self.convert((value, from), if is_instant { Kind::Zoned } else { to }, schema);
+        }
         common
     }
 

@@ -54,6 +54,8 @@ pub struct Meaning {
     pub(super) is_by_clock: bool,
     /// Whether it is the local time of a `TIMESTAMP` column.
     pub(super) is_of_utc_column: bool,
+    /// Whether it comes from the time of lines, which acts as a `TIMESTAMP` but is an instant to Postgres clients.
+    pub(super) is_of_lines: bool,
     /// If it may be the start of a bucket, the arguments of `time_bucket` that follow the time. For a
     /// local time that is only its zone.
     pub(super) grid: Option<Arc<[Expr]>>,
@@ -75,6 +77,7 @@ impl Meaning {
             kind: a.kind.max(b.kind),
             is_by_clock: a.is_by_clock && b.is_by_clock,
             is_of_utc_column: a.is_of_utc_column && b.is_of_utc_column,
+            is_of_lines: a.is_of_lines || b.is_of_lines,
             grid: a.grid.filter(|it| b.grid.as_ref() == Some(it)),
             utc_fields: a.utc_fields.into_iter().filter(|it| b.utc_fields.contains(it)).collect(),
         };
@@ -92,7 +95,9 @@ pub fn with_zones(columns: SchemaRef, meanings: &[Meaning], zone: &TimeZone) -> 
         let mut column = Field::clone(column);
         column.metadata_mut().extend(match meanings.get(at).map(|it| it.kind) {
             Some(Kind::Zoned) => zone.argument.clone().map(|zone| (SHOWN_IN.to_owned(), zone)),
-            Some(Kind::Utc) => Some((SHOWN_AS_DECLARED.to_owned(), "true".to_owned())),
+            Some(Kind::Utc) if !meanings[at].is_of_lines => {
+                Some((SHOWN_AS_DECLARED.to_owned(), "true".to_owned()))
+            }
             _ => None,
         });
         column

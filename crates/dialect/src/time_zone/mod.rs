@@ -46,8 +46,10 @@ const SHOWN_IN: &str = "apiary.time_zone";
 const SHOWN_AS_DECLARED: &str = "apiary.without_time_zone";
 
 /// An extension of a session that says whether a column of a table was declared `TIMESTAMPTZ`. It gives
-/// `None` for what is not a stored table, such as a series.
-pub struct Declarations(pub HasTimeZone);
+/// `None` for what is not a stored table, such as a series. The second function says whether it is the time of lines.
+pub struct Declarations(pub HasTimeZone, pub IsOfLines);
+
+type IsOfLines = fn(&dyn TableSource, &str) -> bool;
 
 type HasTimeZone = fn(&dyn TableSource, &str) -> Option<bool>;
 

@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 
 use super::expressions::Localizer;
 use super::meaning::{Kind, Meaning};
-use super::{HasTimeZone, TimeZone, calls, series};
+use super::{TimeZone, calls, series};
 use crate::workarounds::is_set_operation;
 use crate::{rewrite, views};
 
@@ -101,7 +101,7 @@ impl Localizer<'_> {
         let node = match node {
             LogicalPlan::RecursiveQuery(query) => return self.recursion(query, outer),
             LogicalPlan::TableScan(ref scan) => {
-                let meanings = of_scan(scan, outer, self.has_time_zone);
+                let meanings = of_scan(scan, outer, self);
                 return Ok((node, meanings));
             }
             node => node,
@@ -279,13 +279,16 @@ fn in_microseconds(cell: &mut Expr) {
     }
 }
 
-fn of_scan(scan: &TableScan, scope: &Scope, has_time_zone: HasTimeZone) -> Vec<Meaning> {
+fn of_scan(scan: &TableScan, scope: &Scope, localizer: &Localizer) -> Vec<Meaning> {
+    let Localizer { has_time_zone, is_of_lines, .. } = localizer;
     let work_table = scope.work_table(scan.table_name.table());
     let of_column = |(at, field): (usize, &FieldRef)| match (
         Kind::of(field.data_type()),
         has_time_zone(&*scan.source, field.name()),
     ) {
-        (Kind::Zoned, Some(false)) => Kind::Utc.into(),
+        (Kind::Zoned, Some(false)) => {
+            Meaning { is_of_lines: is_of_lines(&*scan.source, field.name()), ..Kind::Utc.into() }
+        }
         (_, None) if let Some(meaning) = work_table.and_then(|it| it.get(at)) => meaning.clone(),
         (kind, _) => Meaning { is_by_clock: series::is_by_clock(scan), ..kind.into() },
     };

@@ -20,7 +20,7 @@ use super::create_statement;
 pub struct Listed {
     pub name: TableName,
     pub columns: Columns,
-    /// The names of those that were declared `TIMESTAMPTZ`.
+    /// The names of those that Postgres clients know as `timestamptz`.
     pub with_time_zone: Vec<String>,
     pub primary_key: Vec<String>,
     pub create_statement: Box<str>,
@@ -36,7 +36,10 @@ impl Listed {
         let names = instants.map(|it| it.name());
         let has_time_zone = |name: &&String| match snapshot.definition().view() {
             Some(view) => !view.without_time_zone.contains(name),
-            None => snapshot.definition().has_time_zone(name),
+            None => {
+                snapshot.definition().has_time_zone(name)
+                    || snapshot.definition().is_time_of_lines(name)
+            }
         };
         Listed {
             with_time_zone: names.filter(has_time_zone).cloned().collect(),

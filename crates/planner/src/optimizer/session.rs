@@ -16,9 +16,15 @@ use crate::summary::variance::merged_m2;
 
 /// Adds them to the [dialect's session](apiary_dialect::session::builder), and tells that how columns were declared.
 pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
-    let declarations = Declarations(|table, column| {
-        Some(PinnedTable::of_source(table)?.snapshot.definition().has_time_zone(column))
-    });
+    let declarations = Declarations(
+        |table, column| {
+            Some(PinnedTable::of_source(table)?.snapshot.definition().has_time_zone(column))
+        },
+        |table, column| {
+            PinnedTable::of_source(table)
+                .is_some_and(|it| it.snapshot.definition().is_time_of_lines(column))
+        },
+    );
     let config = builder.config().as_mut().expect("the dialect sets it");
     config.set_extension(Arc::new(declarations));
     config.set_extension(Arc::new(BareColumns(|table, column| {

@@ -68,6 +68,6 @@ impl Dialect for AsPostgres {
         is_delimited_identifier_start(letter) is_identifier_start(letter) is_identifier_part(letter)
         supports_nested_comments() supports_numeric_literal_underscores()
         supports_quote_delimited_string() supports_string_escape_constant()
-        supports_unicode_string_literal()
+        supports_unicode_string_literal() supports_pipe_operator()
     }
 }

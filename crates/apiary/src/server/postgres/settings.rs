@@ -13,7 +13,7 @@ use super::transaction::Step;
 /// Drivers choose their SQL for `pg_catalog` by this.
 const SERVER_VERSION: &str = "16.0";
 const READ_ONLY: &str = "default_transaction_read_only";
-const QUERY_ID: &str = "apiary.query_id";
+pub(super) const QUERY_ID: &str = "apiary.query_id";
 const MAX_VALUE_BYTES: usize = 256;
 const TIME_ZONE: &str = "TimeZone";
 

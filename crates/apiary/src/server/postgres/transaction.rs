@@ -81,7 +81,7 @@ impl Writes {
             (Some(first), Some(id)) if id != first => {
                 return Err(Error::unsupported(format!(
                     "a transaction has one apiary.query_id, and this one has written under {first:?}; \
-                     COMMIT before writing under {id:?}"
+                     COMMIT before setting {id:?}"
                 )));
             }
             _ => {}
@@ -90,9 +90,10 @@ impl Writes {
         Ok(())
     }
 
-    /// Gives them the id under which they were made, or if there is none, `otherwise`.
-    pub(super) fn settle_id(&self, otherwise: Option<&str>) {
-        self.held.set_id(self.id().or(otherwise));
+    /// Gives them the id under which they were made, or else the `late` one. Returns whether it was that.
+    pub(super) fn settle_id(&mut self, late: Option<&str>) -> Result<bool> {
+        let is_late = self.id().is_none() && late.is_some();
+        self.make_under(late).map(|()| is_late)
     }
 
     fn log_discarded_since(&self, kept: &Savepoint, reason: &str) {

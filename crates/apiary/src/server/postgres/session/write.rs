@@ -10,6 +10,7 @@ use futures::TryStreamExt;
 
 use super::Session;
 use crate::server::postgres::error::{Error, Result, State};
+use crate::server::postgres::settings::{QUERY_ID, Term};
 use crate::server::postgres::transaction::Writes;
 
 /// A commit that is under way, whose outcome would be unknown if it were dropped.
@@ -82,7 +83,10 @@ impl Session {
         self.admit().await?;
         self.settle().await?;
         let (held, tables) = (writes.held.clone(), writes.held.written());
-        writes.settle_id(id.as_deref());
+        if writes.settle_id(id.as_deref())? {
+            // The next transaction would make its writes under it, before it had set its own.
+            self.login.settings.set(QUERY_ID, Some(""), Term::UntilReset)?;
+        }
         // Whatever can be known to fail does so before any table has changed.
         for table in tables.iter().filter(|_| tables.len() > 1) {
             held.prepare(table).await?;
