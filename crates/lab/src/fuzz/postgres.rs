@@ -74,7 +74,7 @@ impl Attack for Postgres {
         }
         let (format, length) = ([0, 1, 0, u8::from(is_binary)], (value.len() as u32).to_be_bytes());
         let mut messages: Vec<(&[u8], Vec<u8>)> =
-            vec![(b"", b"\0\x03\0\0user\0me\0database\0apiary\0options\0-c a=1\0\0".into())];
+            vec![(b"", b"\0\x03\0\0user\0me\0database\0apiary\0options\0-c jit=1\0\0".into())];
         if sql.contains('$') {
             messages.extend([
                 (&b"P"[..], [b"s\0", sql.as_bytes(), b"\0\0\x01", &oid.to_be_bytes()].concat()),
