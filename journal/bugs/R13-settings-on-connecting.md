@@ -5,7 +5,7 @@
 **Cause.** `Settings::at_startup` dropped every error, and cut `options` at an escaped space.
 
 **Fix.** It refuses the connection wherever `SET` would refuse. The exception is `client_encoding`, which psql sends unasked, and of which the client is told.
-So that harmless options still connect, `SET` now also takes any `search_path` that has `public`, `read uncommitted`, `work_mem` and `synchronous_commit`.
+So that harmless options still connect, `SET` now also takes any `search_path` that has `public`, `read uncommitted`, and some that change no answer, such as `work_mem`.
 
 **Test.** `sessions.Settings`.
 

@@ -79,6 +79,7 @@ class Settings(unittest.TestCase):
             ("search_path", ['"$user", public', "mine,public"], ["staging"]),
             ("statement_timeout", ["5 min"], ["soon"]),
             ("standard_conforming_strings", ["on"], ["off"]),
+            ("row_security", ["off"], []),
             ("DateStyle", ["ISO,MDY"], ["German"]),
             ("apiary.query_id", ["shed 3"], ["x" * 300]),
             ("default_transaction_readonly", [], ["on"]),

@@ -74,6 +74,19 @@ const SETTINGS: &[Setting] = {
         setting("synchronous_commit", "on", Free),
         setting("transaction_isolation", "read committed", Fixed(&["read uncommitted"])),
         setting("work_mem", "4MB", Free),
+        // These concern things that Apiary lacks, and tools set them unasked.
+        setting("check_function_bodies", "on", Free),
+        setting("default_transaction_deferrable", "off", Free),
+        setting("geqo", "on", Free),
+        setting("idle_session_timeout", "0", Free),
+        setting("lc_messages", "C", Free),
+        setting("lc_monetary", "C", Free),
+        setting("plan_cache_mode", "auto", Free),
+        setting("row_security", "on", Free),
+        setting("tcp_keepalives_count", "0", Free),
+        setting("tcp_keepalives_idle", "0", Free),
+        setting("tcp_keepalives_interval", "0", Free),
+        setting("tcp_user_timeout", "0", Free),
     ]
 };
 
