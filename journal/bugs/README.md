@@ -267,3 +267,71 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A job that was cancelled before any task began could run after it was swept](new-a-cancelled-job-is-swept-unannounced.md) | fixed |
 | [An id failed for good after two of its jobs had met a damaged summary](new-an-id-fails-for-good-after-a-damaged-summary.md) | fixed |
 | [An `UPDATE ... FROM` of three million keys is refused](new-a-large-update-is-refused.md) | **fixed for that size; the matches must still fit in memory** |
+
+## Seen on b51c7532
+
+| | |
+| --- | --- |
+| [R1: an ambiguous name, or a comment that ends in CR, makes a DELETE take every row](R01-delete-using-and-comments.md) | fixed |
+| [R2: in a transaction, a view of a written table reads as empty](R02-a-view-of-a-written-table-reads-as-empty.md) | fixed |
+| [R3: `now()` moves within a transaction](R03-now-moves-within-a-transaction.md) | fixed |
+| [R4: a change of columns passes for a drop](R04-a-change-of-columns-passes-for-a-drop.md) | fixed |
+| [R5: an upsert beside another client's `ADD COLUMN` overwrites the wrong column](R05-an-upsert-overwrites-the-wrong-column.md) | fixed |
+| [R6: a held `DELETE` or `UPDATE` takes another writer's equal row](R06-a-held-delete-takes-another-writers-row.md) | fixed |
+| [R7: a primary key has duplicates after lines without timestamps](R07-untimed-lines-escape-a-primary-key.md) | fixed |
+| [R8: `SET apiary.query_id; INSERT; RESET` drops the id, so a resend doubles the rows](R08-reset-takes-the-id-away.md) | fixed |
+| [R9: a `COMMIT` of several tables can stay half applied](R09-a-commit-of-several-tables-stays-half-applied.md) | **partly fixed: a second attempt no longer runs on top of the first, but the `COMMIT` is not atomic** |
+| [R10: a redone upsert loses its unchanged rows, and its count can be false](R10-a-redone-upsert-loses-rows.md) | fixed |
+| [R11: a write that was applied is told "not applied" when it is sent again](R11-an-applied-write-is-told-not-applied.md) | **partly fixed** |
+| [R12: `DELETE ... RETURNING` commits, and then fails with a code that means "not applied"](R12-returning-fails-after-its-commit.md) | fixed |
+| [R13: a setting that is asked for on connecting is ignored](R13-settings-on-connecting.md) | fixed |
+| [R14: lines lost fields, or were taken for other points](R14-points-are-mixed-up.md) | **partly fixed: rows from before format 2 still do not record their bucket** |
+| [R15: lines got 204 and were kept nowhere](R15-lines-are-kept-nowhere.md) | fixed |
+| [R16: a batch doubles after `RESTORE` of a dropped table, and a paused write reports damage](R16-keys-after-a-restore-and-false-damage.md) | fixed |
+| [R17: rows of a CSV file are taken for a title or a header](R17-rows-taken-for-a-title.md) | fixed |
+| [R18: numbers, times and line ends in files are misread](R18-values-are-misread.md) | fixed |
+| [R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25](R19-parameters-told-to-be-integers.md) | fixed |
+| [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | **partly fixed: a *cast* of a column of floats or text to a bare `NUMERIC` still rounds to ten places** |
+| [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | **partly fixed** |
+| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | **partly fixed** |
+| [R23: empty text comes back from CSV as NULL, and a cut CSV answer can look whole](R23-csv-empty-text-and-cut-answers.md) | **partly fixed: a reader that takes a last line without its ending still cannot tell a cut** |
+| [R23: drivers read infinity as NaN or throw, and SQLAlchemy cannot list schemas](R23-forms-that-drivers-read.md) | fixed |
+| [R24: a materialized view differs from its own query](R24-a-materialized-view-differs-from-its-query.md) | fixed |
+| [R25: a view shows other columns once its table gains, loses or regains one](R25-a-view-changes-its-meaning.md) | fixed |
+| [R26: `DISTINCT ON` invents rows from ties, and a `WITH` query gives two results](R26-ties-and-with-queries.md) | fixed |
+| [R27: a repair doubles or loses rows beside a change of columns, a RESTORE or an expiry](R27-repair-knows-every-kind-of-version.md) | fixed |
+| [R28: after the upgrade a column reads as the clock, and lines double or go to other columns](R28-the-upgrade-changes-meanings.md) | **partly fixed: a batch of format 1 that is cut anew can still double, for two rare mixes of names** |
+| [R29: a materialized view loses or doubles expired rows](R29-a-materialized-view-misses-an-expiry.md) | **partly fixed: a keyed row that is sent again after it has expired still counts twice** |
+| [R30: sums of durations wrap at a day, and other rare wrong answers](R30-rare-wrong-answers.md) | **partly fixed: DataFusion's rare forms, and a day in a `RANGE` frame, are as they were** |
+| [R31: alerts stay silent, or post from a trial restore](R31-alerts.md) | fixed |
+| [R31: the upgrade leaves a false lost shed](R31-the-upgrade-leaves-a-lost-shed.md) | fixed |
+| [R32: one damaged table fails every table's backup](R32-one-damaged-table-fails-the-backup.md) | fixed |
+| [R32: rows expire early after a restore; late mounts; other Delta readers](R32-rows-expire-early-after-a-restore.md) | **partly fixed: both early expiries are, but not the late mount, NaN in older files, or a stream's missed rows** |
+| [R33: a damaged, forgetful or split store gives stale answers, or lets work happen twice](R33-a-store-that-forgets.md) | **open** |
+| [R34: lines for many wide tables took a small node past its memory, and might never finish](R34-wide-tables-pass-a-small-nodes-memory.md) | fixed |
+| [R35: each query of `pg_catalog` leaks 5 MiB](R35-catalog-queries-leak.md) | fixed |
+| [R36: a line named like a view got its batch 503 for ever](R36-a-line-named-like-a-view.md) | fixed |
+| [R37: a `write` token, which "can destroy nothing", overwrote any keyed row or point](R37-a-write-token-overwrites.md) | fixed |
+| [R38: savepoints take a node past its memory, and unread answers give others 422](R38-what-a-connection-holds.md) | fixed |
+| [R39: one slow write held up those of other tables](R39-a-slow-write-holds-up-others.md) | **partly fixed: a slow `DELETE` still holds up its own table, and begins again on each node** |
+| [R40 to R42: late queries, a crash that spreads, and nodes that grow](R40-to-R42-late-queries-crashes-and-growth.md) | **open** |
+| [R43: a reader bars a write, a webhook's path shows, and tokens travel in the clear](R43-tokens-and-webhooks.md) | fixed |
+| [R44: the console wrote to the wrong table, doubled an INSERT, and showed what was not so](R44-the-console-misleads.md) | fixed |
+| [The loss of the floor's checkpoint costs sound later writes](new-a-lost-checkpoint-costs-later-writes.md) | fixed |
+| [A repair leaves two rows for one point of line protocol](new-a-repair-doubles-points.md) | fixed |
+| [A repair ignores a backup that has every row](new-a-repair-ignores-the-newest-backup.md) | fixed |
+| [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | **open** |
+| [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
+| [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
+| [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | **partly fixed: a `COMMIT` of several tables that is under way at the backup's instant is still in only its first tables (R9)** |
+| [New: a backup of a damaged bucket deletes the good one](new-backup-of-a-damaged-bucket.md) | fixed |
+| [`interval - 1` is minus one second, where a column has that name](new-column-called-interval.md) | fixed |
+| [An `executemany` stores its rows twice on a busy node](new-executemany-doubles-on-a-busy-node.md) | fixed |
+| [A small `GROUP BY` is refused because the node keeps its partial results](new-keeping-partials-refuses-a-group-by.md) | fixed |
+| [new: a load after an interrupted one and a TRUNCATE leaves out a batch](new-load-after-truncate-loses-a-batch.md) | fixed |
+| [New: replacing an alert loses a notice, and a line blocks an alert's name](new-replacing-an-alert-loses-a-notice.md) | fixed |
+| [After a primary key is dropped, other nodes still merge a batch's rows by it](new-rows-are-merged-by-a-dropped-key.md) | fixed |
+| [Four small faults of statements that define tables](new-small-faults-of-definitions.md) | fixed |
+| [Steady updates keep untouched rows from expiring](new-steady-updates-hold-up-expiry.md) | **open** |
+| [Telegraf's output for InfluxDB 1 dropped a batch of over 128 measurements](new-telegraf-drops-a-batch-of-many-measurements.md) | fixed up to 1,024 measurements |
+| [Telegraf's Postgres output drops its readings while the store is away](new-telegraf-drops-readings-in-an-outage.md) | fixed |
