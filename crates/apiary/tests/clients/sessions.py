@@ -85,11 +85,11 @@ class Settings(unittest.TestCase):
             ("default_transaction_readonly", [], ["on"]),
         ]:
 
-            def on_connecting(value):
+            def on_connecting(value, name=name):
                 with connect(options=f"-c {name}=" + value.replace(" ", "\\ ")) as db:
                     return db.execute(f"SHOW {name}").fetchone()
 
-            def by_set(value):
+            def by_set(value, name=name):
                 with connect() as db:
                     db.execute(f"SET {name} = '{value}'")
                     return db.execute(f"SHOW {name}").fetchone()

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use apiary_bucket::Env;
+use apiary_bucket::sim::SimStore;
 use apiary_exec::error::Retry;
 use apiary_query::{ErrorKind, Request, Result};
-use apiary_table::TableName;
+use apiary_table::{Snapshot, TableName};
 
 use crate::{Node, store};
 
@@ -76,33 +78,66 @@ async fn if_exists_does_not_excuse_a_statement_whose_table_is_replaced() {
     assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Conflict);
 }
 
+const WRITES_THAT_READ_U: [&str; 3] = [
+    "UPDATE t SET n = (SELECT sum(n) FROM u)",
+    "DELETE FROM t WHERE n IN (SELECT n FROM u)",
+    "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = (SELECT sum(n) FROM u)",
+];
+
+/// Makes `t` and `u`, and returns `u` with the key of its one file.
+async fn with_short_history(node: &Node) -> (Snapshot, String) {
+    node.run(&[
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT)",
+        "CREATE TABLE u (n INT) WITH (history = '5 seconds')",
+        "INSERT INTO u VALUES (1), (2)",
+    ])
+    .await;
+    let u = node.tables.snapshot(&TableName::parse("u").unwrap()).await.unwrap();
+    let file = u.files().next().unwrap().key.clone();
+    (u, file)
+}
+
+async fn until_collected(store: &SimStore, node: &Node, file: &str) {
+    for round in (0..).take_while(|_| !store.contents(file).is_empty()) {
+        assert!(round < 200, "the file was not collected");
+        node.run(&["UPDATE u SET n = n + 1"]).await;
+        store.pass(Duration::from_secs(5));
+        node.tables.collect(&TableName::parse("u").unwrap()).await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn a_write_that_outlasts_the_history_of_what_it_reads_starts_again() {
-    for sql in [
-        "UPDATE t SET n = (SELECT sum(n) FROM u)",
-        "DELETE FROM t WHERE n IN (SELECT n FROM u)",
-        "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = (SELECT sum(n) FROM u)",
-    ] {
-        let (store, u) = (store(), TableName::parse("u").unwrap());
+    for sql in WRITES_THAT_READ_U {
+        let store = store();
         let (node, rival) = (Node::start(&store), Node::start(&store));
-        rival
-            .run(&[
-                "CREATE TABLE t (id INT PRIMARY KEY, n INT)",
-                "CREATE TABLE u (n INT) WITH (history = '5 seconds')",
-                "INSERT INTO u VALUES (1), (2)",
-            ])
-            .await;
-        let stale = rival.tables.snapshot(&u).await.unwrap();
-        let file = stale.files().next().unwrap().key.clone();
-        for round in (0..).take_while(|_| !store.contents(&file).is_empty()) {
-            assert!(round < 200, "the file was not collected");
-            rival.run(&["UPDATE u SET n = n + 1"]).await;
-            store.pass(Duration::from_secs(5));
-            rival.tables.collect(&u).await.unwrap();
-        }
+        let (stale, file) = with_short_history(&rival).await;
+        until_collected(&store, &rival, &file).await;
         // Each attempt is given the old version, as if its node had been paused after reading the ledger.
         let request = Request { sql: sql.into(), snapshots: vec![stale], ..Request::default() };
         let error = node.engine.execute(request).await.map(drop).unwrap_err();
         assert_eq!(error.retry(), Some(&Retry::Outlasted), "{sql}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_is_paused_beyond_the_history_of_what_it_reads_succeeds() {
+    for sql in WRITES_THAT_READ_U {
+        let (store, env) = (store(), Env::system());
+        let (node, rival) = (Node::start(&store), Node::start(&store));
+        let (_, file) = with_short_history(&rival).await;
+        let mut awaited = Some(file.clone());
+        node.link.pause_before(move |_, key| awaited.take_if(|it| it == key).is_some());
+        let collect = async {
+            node.link.paused().await;
+            until_collected(&store, &rival, &file).await;
+            node.link.resume();
+        };
+        let began = env.now();
+        if let (Err(error), ()) = tokio::join!(node.ask(sql), collect) {
+            // On a starved machine the pause passes the time after which a request rightly fails.
+            let has_timed_out = env.since(began) >= Duration::from_secs(15);
+            assert!(has_timed_out && error.kind() == ErrorKind::Unavailable, "{sql}: {error}");
+        }
     }
 }
