@@ -133,6 +133,15 @@ class Reloads(WithFiles):
         self.fail_with("stored with a decimal point", "load", self.write("n\tlitres\n1\t1.234\n2\t999,5\n"))
 
     @unittest.expectedFailure
+    def test_a_file_that_is_saved_anew_after_its_rows_were_updated(self) -> None:
+        sql("CREATE TABLE calibrated (ts TIMESTAMP, n INT)")
+        self.load(log(0, 5), "calibrated.csv")
+        sql("UPDATE calibrated SET n = n + 100")
+        # To refuse the file would be as good as to skip it.
+        self.apiary("load", self.write(log(0, 5).replace("\n", "\r\n"), "calibrated.csv"))
+        self.assertEqual(column("SELECT n FROM calibrated ORDER BY n"), list(range(100, 105)))
+
+    @unittest.expectedFailure
     def test_a_short_overlap_of_rows_without_a_time(self) -> None:
         self.load("n\n1\n2\n3\n")
         self.load("n\n3\n4\n")

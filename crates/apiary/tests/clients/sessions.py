@@ -155,6 +155,23 @@ class Ids(unittest.TestCase):
             self.db.execute(script.replace("; SET", "; COMMIT; SET"))
         self.assertEqual(values("neither"), [1, 2])
 
+    @unittest.expectedFailure
+    def test_a_time_with_an_offset_is_resent_after_a_rename(self):
+        sql("CREATE TABLE renamed (ts TIMESTAMP, v INT)")
+
+        def send():
+            with connect() as db:
+                db.execute("SET apiary.query_id = 'renamed'")
+                try:
+                    db.execute("INSERT INTO renamed (ts, v) VALUES (%s, 1)", ["2026-07-01 14:00:00+02"])
+                except errors.ObjectNotInPrerequisiteState as refusal:
+                    return str(refusal)
+            return "applied"
+
+        first = send()
+        sql("ALTER TABLE renamed RENAME COLUMN v TO n")
+        self.assertEqual((first, send(), values("renamed")), ("applied", "applied", [1]))
+
 
 class Memory(unittest.TestCase):
     def test_questions_about_the_catalog_leave_nothing_behind(self):

@@ -104,6 +104,14 @@ class Zones(unittest.TestCase):
 
         asyncio.run(described_first())
 
+    @unittest.expectedFailure
+    def test_a_timestamp_drops_the_offset_of_a_parameter_in_an_ordered_select(self) -> None:
+        sql("CREATE TABLE ordered (ts TIMESTAMP, s TEXT)")
+        insert = "INSERT INTO ordered SELECT %s, s FROM (VALUES ('a', 1)) AS v(s, n) ORDER BY n LIMIT 1"
+        with connect() as db:
+            db.execute(insert, ["2026-07-01 14:00:00+02"])
+        self.assertEqual(sql("SELECT extract(hour FROM ts) FROM ordered"), [(14,)])
+
     def test_a_timestamp_keeps_its_day_west_of_greenwich(self) -> None:
         sql("CREATE TABLE midnight (ts TIMESTAMP)")
         sql("INSERT INTO midnight VALUES ('2026-07-01 00:00')")
