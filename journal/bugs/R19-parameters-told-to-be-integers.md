@@ -1,6 +1,6 @@
 # R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25
 
-**Status:** fixed. Found by an independent test of drivers: `SELECT sum(tips) * $1` gave 0, and `INSERT ... SELECT` stored it.
+**Status:** partly fixed: a parameter that is a bare column of some `INSERT ... SELECT` gets no type. Found by an independent test of drivers: `SELECT sum(tips) * $1` gave 0, and `INSERT ... SELECT` stored it.
 
 **Causes.** A parameter took DataFusion's type of what it met, which is an integer for `sum` of `BIGINT`s, `extract` and `round`. Of several uses, the one nearest the top of the plan won.
 

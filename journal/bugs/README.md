@@ -290,7 +290,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R16: a batch doubles after `RESTORE` of a dropped table, and a paused write reports damage](R16-keys-after-a-restore-and-false-damage.md) | fixed |
 | [R17: rows of a CSV file are taken for a title or a header](R17-rows-taken-for-a-title.md) | fixed |
 | [R18: numbers, times and line ends in files are misread](R18-values-are-misread.md) | fixed |
-| [R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25](R19-parameters-told-to-be-integers.md) | fixed |
+| [R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25](R19-parameters-told-to-be-integers.md) | **partly fixed: a parameter that is a bare column of some `INSERT ... SELECT` gets no type** |
 | [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | **partly fixed: a *cast* of a column of floats or text to a bare `NUMERIC` still rounds to ten places** |
 | [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | **partly fixed** |
 | [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | **partly fixed** |
