@@ -15,6 +15,7 @@ Where that shows only afterwards (a repeat with more lines than that to keep, a 
 Answering 400 in every case, as InfluxDB does for a partial write, would have been simpler. But an agent then drops the bad lines that were not kept.
 
 **Review.** An independent test showed that Telegraf's output for InfluxDB 1 drops its good lines on that 413. So `/write` stores them, and answers 400.
+Another showed that a keyed table dropped a line without a time, with no word, if its request was a repeat. Such a line is a new reading each time, and is now committed as one (`a_line_without_a_time_is_applied_though_its_request_has_come_before`).
 
 **Tests.** `a_line_that_comes_again_and_is_not_applied_is_counted_and_kept` and `a_body_with_more_bad_lines_than_can_be_kept_changes_no_table`. `test_the_newest_are_kept_within_a_bound` pinned the bug, and now expects the refusal.
 

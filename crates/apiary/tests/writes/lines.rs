@@ -89,6 +89,41 @@ async fn a_line_that_comes_again_and_is_not_applied_is_counted_and_kept() {
 }
 
 #[tokio::test]
+async fn a_line_without_a_time_is_applied_though_its_request_has_come_before() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    ask("CREATE TABLE valve (id VARCHAR PRIMARY KEY, time TIMESTAMP, open DOUBLE)").await;
+    let both = "valve,id=a open=1 1000\nvalve,id=b open=1";
+    for lines in [both, "valve,id=b open=0", both] {
+        assert_eq!(post(&client, "/api/v2/write", lines).await, (204, 0));
+    }
+    assert_eq!(ask("SELECT id, open FROM valve ORDER BY id").await, ["a,1.0", "b,1.0"]);
+}
+
+#[tokio::test]
+async fn a_request_is_known_again_though_one_of_its_lines_has_become_good_or_bad() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    let lines = "rain,g=a mm=500i 200\nrain mm=0.5 200";
+    send(&client, "s", "rain,g=a mm=1i 200").await;
+    send(&client, "s", lines).await;
+    ask("UPDATE rain SET mm = 5").await;
+    ask("ALTER TABLE rain ALTER COLUMN mm TYPE DOUBLE").await;
+    send(&client, "s", lines).await;
+    assert_eq!(ask("SELECT mm FROM rain ORDER BY mm").await, ["0.5", "5.0"]);
+
+    let lines = "rain,g=a mm=7 200\nrain mm=1 300";
+    send(&client, "s", lines).await;
+    ask("DELETE FROM rain WHERE g IS NULL").await;
+    ask("UPDATE rain SET mm = 5").await;
+    ask("ALTER TABLE rain ADD PRIMARY KEY (g, time)").await;
+    send(&client, "s", lines).await;
+    assert_eq!(ask("SELECT mm FROM rain").await, ["5.0"]);
+}
+
+#[tokio::test]
 async fn lines_that_come_again_put_back_all_the_fields_of_a_deleted_point() {
     let rig = start(1, Profile::DIRECT).await;
     let client = rig.client();

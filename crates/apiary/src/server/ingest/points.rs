@@ -237,7 +237,7 @@ impl Ingest {
             let _turn = self.open_for(&measurement).await?;
             let write = async {
                 self.prepare(&measurement.table, change).await?;
-                self.commit_allowed(&measurement.table, &good, request).await
+                self.commit_allowed(&measurement.table, (&good, &measurement.points), request).await
             };
             match write.await {
                 Ok(()) => {}
@@ -292,10 +292,10 @@ impl Ingest {
     async fn commit_allowed(
         &self,
         table: &TableName,
-        points: &Points,
+        (points, sent): (&Points, &Points),
         request: &Request<'_>,
     ) -> Result<(), Error> {
-        let refusal = match self.commit(table, points, request).await {
+        let refusal = match self.commit(table, (points, sent), request).await {
             Err(Error::Table(refusal @ TableError::WouldReplace(_))) => refusal,
             outcome => return outcome,
         };
@@ -304,22 +304,33 @@ impl Ingest {
             return Err(TableError::InvalidRows(refusal.to_string()).into());
         }
         if adding.count() > 0 {
-            self.commit(table, &adding, request).await.map_err(|error| error.or_conflict(table))?;
+            let added = self.commit(table, (&adding, sent), request).await;
+            added.map_err(|error| error.or_conflict(table))?;
         }
         request.rejected.lock().merge(replacing.reject(MAY_NOT_REPLACE));
         Ok(())
     }
 
-    /// Merges `points` into the table. If the very same ones have been committed before, a later line may
-    /// have corrected them, so they are [written with care](super::resent).
+    /// Merges `points`, which are among the lines that were `sent` for the table. If the very same ones have been
+    /// sent before, a later line may have corrected them, so they are [written with care](super::resent).
     async fn commit(
         &self,
         table: &TableName,
-        points: &Points,
+        (points, sent): (&Points, &Points),
         request: &Request<'_>,
     ) -> Result<(), Error> {
-        let (clients_key, of) = (request.key.map(str::to_owned), points.clone());
-        let (key, format_1_key) = self.run(move || resend_keys(&of, clients_key.as_deref())).await;
+        let keys_of = |lines: &Points| {
+            let (clients_key, lines) = (request.key.map(str::to_owned), lines.clone());
+            self.run(move || resend_keys(&lines, clients_key.as_deref()))
+        };
+        let (mut key, format_1_key) = keys_of(sent).await;
+        // The good lines may have come by themselves. Format 2 also knew a request only by those.
+        if points.count() < sent.count()
+            && let (Some(theirs), _) = keys_of(points).await
+            && self.tables.earlier_ack(table, theirs).await?.is_some()
+        {
+            key = Some(theirs);
+        }
         let reservation = &request.reservation;
         let prepare = |append: &mut Append| {
             append.on_match(OnMatch::MergeFields);
@@ -344,8 +355,8 @@ impl Ingest {
         let again = points.clone();
         let (timed, untimed) = self.run(move || again.split_by_timing()).await;
         let unapplied = self.write_again(table, (&timed, first.version), reservation).await?;
-        if request.key.is_none() {
-            self.append_points(table, untimed, OnMatch::KeepPoints, reservation).await?;
+        if request.key.is_none() && untimed.count() > 0 {
+            Box::pin(self.commit_allowed(table, (&untimed, &untimed), request)).await?;
         }
         request.unapplied.lock().merge(unapplied);
         Ok(())

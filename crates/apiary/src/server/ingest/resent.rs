@@ -94,7 +94,7 @@ impl Ingest {
         Ok((points.filter(|line| !replaces[line]), points.filter(|line| replaces[line])))
     }
 
-    pub(super) async fn append_points(
+    async fn append_points(
         &self,
         table: &TableName,
         points: Points,

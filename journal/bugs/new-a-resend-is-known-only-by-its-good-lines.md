@@ -1,0 +1,15 @@
+# Lines that are sent again undo a correction, once one of them has become good or bad
+
+**Status:** fixed
+
+**Found by** an independent test of the core.
+
+**How it showed.** A body had one line that its column could not hold. The column was widened and the body sent again, which silently undid a correction, and counted lines without times twice under one `Idempotency-Key`. `ADD PRIMARY KEY` did the same by making a line bad.
+
+**Cause.** A repeat was known by the lines that were committed, and those depend on the table and on the token.
+
+**Fix.** It is known by all the lines that were sent for the table. A record of just its good lines, which is what b51c7532 wrote, still counts.
+
+**Test.** `a_request_is_known_again_though_one_of_its_lines_has_become_good_or_bad`.
+
+**Cost.** One more look-up of a key for a body with bad lines. A line without a time that was bad at first is not added by a repeat under the same `Idempotency-Key`; it stays among the rejected lines.
