@@ -60,6 +60,16 @@ pub enum Error {
     /// A write that [keeps stored values](crate::Append::keep_stored_values) would change one in the row with this key.
     #[error("this token may add values but not replace them, and another is stored for {0}")]
     WouldReplace(String),
+    /// A time names no one version of a table.
+    #[error(
+        "the store's clock was wrong around version {version} of table {table}, so that time names no one version; find yours with DESCRIBE HISTORY, and give its number"
+    )]
+    DatesInDisorder {
+        /// The table.
+        table: TableName,
+        /// The first version that is dated after that time.
+        version: crate::Version,
+    },
     /// The key was first used for something else.
     #[error("this idempotency key or query id was already used with different content")]
     KeyReused,
@@ -162,6 +172,7 @@ impl Error {
             | Error::InvalidDefinition(_)
             | Error::InvalidRows(_)
             | Error::KeyTwice(_)
+            | Error::DatesInDisorder { .. }
             | Error::TransactionTooLarge { .. }
             | Error::TooWide { .. } => ErrorKind::Invalid,
             Error::WouldReplace(_) => ErrorKind::Forbidden,

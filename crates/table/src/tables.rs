@@ -303,7 +303,7 @@ impl Tables {
         let newest = head.next.previous().ok_or_else(|| Error::NotFound(name.clone()))?;
         let version = match wanted {
             AsOf::Version(version) => Some(version).filter(|&version| version <= newest),
-            AsOf::Time(time) => ledger.version_at(time, newest).await?,
+            AsOf::Time(time) => ledger.version_as_of(time, newest).await?,
         };
         if let Some(version) = version {
             let pin = Pin::after(Duration::ZERO, &self.0.member, name, version);

@@ -24,7 +24,7 @@ use crate::{Error, Result, Version};
 
 const YEAR: Duration = Duration::from_secs(366 * 24 * 60 * 60);
 /// The machines of one store agree on the time to within this.
-const MOST_DISORDER: TimeDelta = TimeDelta::seconds(60);
+pub(super) const MOST_DISORDER: TimeDelta = TimeDelta::seconds(60);
 /// An earlier date that is further ahead than this would put off every expiry for decades. Rule 3
 /// covers the case that it is the right one.
 const MOST_AHEAD_MS: i64 = 10 * YEAR.as_millis() as i64;

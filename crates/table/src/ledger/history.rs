@@ -108,8 +108,8 @@ impl Ledger {
         Ok(state)
     }
 
-    /// The last version up to `head` that the store had written by `time`. `None` if that is before
-    /// the floor.
+    /// The last version up to `head` that the store had written by `time`, if its dates rise. `None` if that
+    /// is before the floor. [`Ledger::version_as_of`] does not assume so, and costs more.
     pub(crate) async fn version_at(
         &self,
         time: DateTime<Utc>,

@@ -7,6 +7,7 @@
 //! How the end is told from a version that the store has lost is in [`losses`].
 
 pub(crate) mod acknowledged;
+mod as_of;
 mod catch_up;
 mod change;
 mod checkpoints;

@@ -127,6 +127,31 @@ async fn a_version_can_be_read_for_the_length_of_the_history_and_is_then_refused
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_time_names_the_right_version_or_none_though_dates_are_out_of_order() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::hostile(), 1, "10 days").await;
+    let mut versions = Vec::new();
+    for batch in 0..9 {
+        let version = nodes[0].write(batch).await?.version;
+        versions.push((version, nodes[0].bucket().store_time() + seconds(20)));
+        sleep(seconds(60)).await;
+    }
+    let version_at = async |time| {
+        Result::Ok(nodes[0].tables.snapshot_as_of(&readings(), AsOf::Time(time)).await?.0.version())
+    };
+    let key = |batch: usize| format!("tables/readings/_delta_log/{:020}.json", versions[batch].0.0);
+    // As if a repair had put it back.
+    store.misdate(&key(4), 1);
+    for &(version, time) in &versions {
+        assert_eq!(version_at(time).await?, version);
+    }
+    // As if the store's clock had been behind.
+    (4..8).for_each(|batch| store.misdate(&key(batch), -2));
+    assert!(matches!(version_at(versions[1].1).await, Err(Error::DatesInDisorder { .. })));
+    assert_eq!(version_at(versions[8].1).await?, versions[8].0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pin_keeps_replaced_files_and_their_summaries_until_its_node_dies() -> Result<()> {
     let (store, mut nodes) = farm(0, Profile::hostile(), 3, "5 seconds").await;
     let _collecting = nodes[1].collect();
