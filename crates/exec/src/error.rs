@@ -85,6 +85,8 @@ pub enum Retry {
     WorkerLost { was_cause: bool },
     /// The statement ran out of memory while it was keeping partial results, and may fit if it keeps none.
     WithoutPartials,
+    /// The statement was planned on the columns that its transaction had last seen, and the table has others now.
+    NewColumns,
 }
 
 /// An error on its way from the worker to the node. Unlike a stored one, it keeps all its fields.
@@ -150,6 +152,11 @@ impl Error {
 
     pub fn outlasted(message: String) -> Error {
         Error::new(ErrorKind::Unavailable, message).with_retry(Retry::Outlasted)
+    }
+
+    pub fn new_columns() -> Error {
+        let message = "the table's columns keep changing; nothing was applied";
+        Error::new(ErrorKind::Overloaded, message).with_retry(Retry::NewColumns)
     }
 
     pub(crate) fn cut_short() -> Error {

@@ -91,7 +91,7 @@ impl Attempt {
                 next.class = Class::Alone;
                 Preparation::Nothing
             }
-            Retry::WorkerLost { .. } if self.reruns < MOST_RERUNS => {
+            Retry::WorkerLost { .. } | Retry::NewColumns if self.reruns < MOST_RERUNS => {
                 next.reruns += 1;
                 Preparation::Nothing
             }

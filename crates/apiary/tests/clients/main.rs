@@ -105,6 +105,13 @@ async fn drivers_are_told_and_store_what_they_would_by_postgres() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn interleaved_transactions_do_what_their_clients_are_told() {
+    let (rig, postgres) = tokio::join!(start(2, Profile::DIRECT, &[]), Postgres::start());
+    let postgres = postgres.unwrap();
+    run_with(&rig, "interleavings", &[("POSTGRES", postgres.dir().to_owned())]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_postgres_session_keeps_what_it_should_and_no_more() {
     run(&start(1, Profile::DIRECT, &[]).await, "sessions").await;
 }

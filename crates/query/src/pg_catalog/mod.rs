@@ -44,7 +44,7 @@ use crate::engine::Engine;
 use crate::query::Query;
 use crate::request::Answer;
 use crate::worker::{Call, Client, Context, Permit, Piece, Session};
-use crate::write::transaction::views;
+use crate::write::transaction::{unless_columns_are_new, views};
 
 /// Marks a statement as being about Postgres itself.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -185,7 +185,7 @@ impl Inspector {
     ) -> Result<SchemaRef> {
         let attempt = |permit: Permit| {
             let about = about.clone();
-            async move {
+            let described = async move {
                 let (question, _pins) = match self.prepare(sql, about, aspect, seen, &permit).await
                 {
                     Err(error) if Inspector::leaves_to_engine(sql, &error) => {
@@ -194,7 +194,8 @@ impl Inspector {
                     prepared => prepared?,
                 };
                 Ok(permit.call(Describe { question, aspect }).await?.0)
-            }
+            };
+            async { unless_columns_are_new(self.transaction.as_ref(), described.await).await }
         };
         self.client().serve_through_deaths(sql, attempt).await
     }

@@ -23,7 +23,10 @@ impl Engine {
     ) -> Result<Option<Ack>> {
         let transaction = request.transaction.as_ref();
         let snapshot = match transaction {
-            Some(transaction) => transaction.view_of_columns(&alter.table).await?,
+            Some(transaction) => {
+                transaction.follow_columns().await?;
+                transaction.view_of_columns(&alter.table).await?
+            }
             None => self.tables.snapshot(&alter.table).await?,
         };
         let outcome = if let Some(columns) = &alter.new_key {

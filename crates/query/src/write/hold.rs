@@ -45,6 +45,11 @@ pub(super) async fn hold(
         _ => {
             let before = transaction.savepoint();
             match write.await.inspect_err(|_| transaction.roll_back_to(before)) {
+                // The rollback has taken the new columns with it.
+                Err(error) if error == Error::new_columns() => {
+                    transaction.follow_columns().await?;
+                    Err(error)
+                }
                 Err(error) if error.denies_applying() => {
                     transaction.ask_again();
                     match transaction.recall(table, texts).await? {

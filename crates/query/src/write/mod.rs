@@ -43,6 +43,7 @@ use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::catalog::Catalog;
 use apiary_planner::sql::{CreateAs, Created, Write};
 
+use self::transaction::unless_columns_are_new;
 use crate::engine::Engine;
 use crate::request::{Answer, Request};
 use crate::worker::Permit;
@@ -83,6 +84,7 @@ impl Engine {
             Some(transaction) => {
                 let texts = request.identities();
                 let texts = Vec::from_iter(texts.iter().map(|text| &**text));
+                let run = async { unless_columns_are_new(Some(transaction), run.await).await };
                 hold::hold(transaction, &table, &texts, returns_rows, run).await?
             }
             None => run.await?,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use apiary_exec::error::{Error, Result};
+use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
 use apiary_planner::sql::{Needs, Statement};
 use apiary_table::{Error as TableError, Snapshot, TableName, Transaction};
@@ -32,6 +32,20 @@ impl Request {
         }
         Ok(statement)
     }
+}
+
+/// `outcome`, unless it is a refusal that may come only of the columns that `transaction` remembers.
+pub(crate) async fn unless_columns_are_new<T>(
+    transaction: Option<&Transaction>,
+    outcome: Result<T>,
+) -> Result<T> {
+    if let Some(transaction) = transaction
+        && outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Invalid)
+        && Box::pin(transaction.follow_columns()).await?
+    {
+        return Err(Error::new_columns());
+    }
+    outcome
 }
 
 /// What [`Needs::held`] is in `transaction`. Only the tables that `is_read` have their rows.

@@ -16,9 +16,10 @@ use crate::ledger::State;
 use crate::upsert::check::KeyCheck;
 use crate::upsert::key::RowKey;
 use crate::upsert::merge::collapse;
+use crate::upsert::plan::Plan;
 use crate::upsert::search::Searcher;
 use crate::upsert::write::{Proposed, Write};
-use crate::{Alteration, DataFile, Error, OnMatch, Result, Snapshot, TableName};
+use crate::{Alteration, DataFile, Error, OnMatch, Result, TableName};
 
 impl Transaction {
     /// Holds the addition of a primary key. Unless the transaction has created the table, that must be
@@ -42,14 +43,14 @@ impl Transaction {
         self.keep_write(held)
     }
 
-    /// `held`, and a view that has every row with which `write` could share a key. The rows that are in
-    /// memory stay there if it shares none with them, or each row of an `executemany` would take a file.
-    pub(super) async fn view_for_matching(
+    /// `held` as it applies to the newest version, and then as [matched](Transaction::matched) with `write`. The rows
+    /// that are in memory stay there if it shares no key with them, or each row of an `executemany` would take a file.
+    pub(super) async fn matched_by_key(
         &self,
         held: &Held,
         write: &Write,
         key: &RowKey,
-    ) -> Result<(Held, Snapshot)> {
+    ) -> Result<(Held, (Held, Plan))> {
         let (mut held, latest) = self.brought_up_to_date(held).await?;
         let is_apart = match (held.inline_rows()?, &write.proposed) {
             (Some(earlier), Proposed::Rows(rows)) if write.files.is_empty() => {
@@ -65,7 +66,16 @@ impl Transaction {
             held = self.upload_rows(held).await?;
         }
         let view = held.applied_to(&latest)?;
-        Ok((held, view))
+        let _pin = self.0.tables.pin(&view);
+        let matched = match self.matched(held.clone(), &view, write).await {
+            // Another writer has taken a key that the transaction holds too, and `write` has met both rows.
+            Err(Error::DuplicateKey(_)) if matches!(write.rule, OnMatch::Update(_)) => {
+                held = self.with_rows_in_files(self.redo(&held, &latest).await?).await?;
+                Box::pin(self.matched(held.clone(), &held.applied_to(&latest)?, write)).await
+            }
+            matched => matched,
+        };
+        Ok((held, matched?))
     }
 
     /// `held` with its rows in files. Fails with [`Error::RowsChanged`] if `latest` has the key of one.

@@ -178,6 +178,24 @@ impl Transaction {
         }
     }
 
+    /// Has [`Transaction::view_of_columns`] show what others have since done to the definitions of the
+    /// tables that this transaction has written. Returns whether any has other columns now.
+    pub async fn follow_columns(&self) -> Result<bool> {
+        let mut has_any_changed = false;
+        for held in self.savepoint().tables {
+            let Some(seen) = &held.definition else { continue };
+            if !self.is_known_committed(&held.name) {
+                let mut followed = Held::clone(&held);
+                followed.follow_definition(&*self.latest(&held.name).await?)?;
+                if followed.definition.is_some_and(|now| now.schema != seen.schema) {
+                    self.brought_up_to_date(&held).await?;
+                    has_any_changed = true;
+                }
+            }
+        }
+        Ok(has_any_changed)
+    }
+
     /// Holds the creation of a table. With `if_absent`, a table that somebody else creates before
     /// the commit takes its place, provided that it has the same columns and options.
     pub async fn create(
@@ -251,9 +269,7 @@ impl Transaction {
         let Some(key) = view.definition().row_key_for(&write.rule) else {
             return self.hold_unmatched(held, write).await;
         };
-        let (before, view) = self.view_for_matching(&held, &write, &key).await?;
-        let _pin = self.0.tables.pin(&view);
-        let (mut held, plan) = self.matched(before.clone(), &view, &write).await?;
+        let (before, (mut held, plan)) = self.matched_by_key(&held, &write, &key).await?;
         let count = plan.rows;
         held.has_upserts |= !matches!(write.rule, OnMatch::Fail);
         held.redo_log = Insert::of(&write, count)?.and_then(|it| self.log_after(&before, it));

@@ -172,11 +172,11 @@ impl<'a> Meeting<'a> {
             let first = picks.0[0].len();
             match rule {
                 _ if matches.is_empty() => picks.push(|_| (PROPOSED, row)),
-                OnMatch::Fail => {
+                OnMatch::Update(_) if matches.len() == 1 => to_resolve.push((row, matches[0])),
+                OnMatch::Fail | OnMatch::Update(_) => {
                     return Err(Error::DuplicateKey(self.key.describe(self.proposed, row)));
                 }
                 OnMatch::Ignore | OnMatch::KeepPoints => {}
-                OnMatch::Update(_) => to_resolve.push((row, matches[0])),
                 OnMatch::Replace => {
                     if !self.comparators.iter().all(|compare| compare(row, matches[0]).is_eq()) {
                         picks.push(|_| (PROPOSED, row));

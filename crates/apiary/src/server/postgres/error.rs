@@ -43,6 +43,7 @@ impl State {
     pub(super) const SYNTAX_OR_ACCESS_RULE: State = State("42000");
     pub(super) const INSUFFICIENT_PRIVILEGE: State = State("42501");
     pub(super) const SYNTAX_ERROR: State = State("42601");
+    pub(super) const DUPLICATE_COLUMN: State = State("42701");
     pub(super) const UNDEFINED_COLUMN: State = State("42703");
     pub(super) const UNDEFINED_OBJECT: State = State("42704");
     pub(super) const UNDEFINED_FUNCTION: State = State("42883");
@@ -67,7 +68,7 @@ impl State {
 
 /// The engine has one kind for all that is the statement's fault. Only its words tell more, and if
 /// those change, the state is merely less exact.
-const BY_WORDS: [(&str, State); 14] = [
+const BY_WORDS: [(&str, State); 15] = [
     // These come first, since they quote users' values.
     ("duplicate key value violates", State::UNIQUE_VIOLATION),
     ("cannot affect a row a second time", State::CARDINALITY_VIOLATION),
@@ -76,6 +77,7 @@ const BY_WORDS: [(&str, State); 14] = [
     ("ON CONFLICT needs", State::INVALID_COLUMN_REFERENCE),
     ("syntax error", State::SYNTAX_ERROR),
     ("No field named", State::UNDEFINED_COLUMN),
+    ("two columns named", State::DUPLICATE_COLUMN),
     ("Invalid function", State::UNDEFINED_FUNCTION),
     ("cannot be called with", State::UNDEFINED_FUNCTION),
     ("Divide by zero", State::DIVISION_BY_ZERO),

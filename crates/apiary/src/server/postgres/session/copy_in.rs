@@ -55,7 +55,10 @@ impl Session {
         let view = match held.is_committed(&target.table).await? && !held.is_scratch(&target.table)
         {
             true => None,
-            false => Some(held.view_of_columns(&target.table).await?),
+            false => {
+                held.follow_columns().await?;
+                Some(held.view_of_columns(&target.table).await?)
+            }
         };
         let names = match &target.columns[..] {
             [] => held.columns_to_copy(&target.table, view.as_ref()).await?,
