@@ -13,3 +13,5 @@ Independent tests of the tokens found the first two, and a review of K25 the thi
 Refusing to start without TLS was rejected: the board would leave the swarm, and a node behind a tunnel is sound. One that is started by hand on such an address still only warns.
 
 **Cost.** A reader no longer joins a query that another kind of token began under the same id. Clients cannot reach such a board after its upgrade until it has a certificate, or `ALLOW_PLAIN_HTTP=yes`.
+
+**Review.** An independent test found that `apiary-setup` left `APIARY_PG_LISTEN` open. It now moves both listeners, on any port and with either spelling of "all addresses".

@@ -88,7 +88,8 @@ async fn an_upgraded_board_takes_no_token_in_the_clear_unless_it_is_told_to() ->
         ("APIARY_TLS_CERT=/etc/apiary/node.pem", "0.0.0.0"),
         ("ALLOW_PLAIN_HTTP=yes", "0.0.0.0"),
     ] {
-        let listening_on = |host| format!("APIARY_LISTEN={host}:8470\n{line}\n");
+        let listening_on =
+            |host| format!("APIARY_LISTEN={host}:8470\nAPIARY_PG_LISTEN=\"{host}:5432\"\n{line}\n");
         std::fs::write(&settings, listening_on("0.0.0.0"))?;
         let setup = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/apiary-setup");
         output(Command::new(setup).env("DESTDIR", root.path())).await?;
