@@ -7,6 +7,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
 - [Checking the promises again](checking-the-promises-again.md)
 - [Checking the fixes to e253b37, keys and the worker](checking-format-2.md)
+- [Transactions in random interleavings](interleaved-transactions.md)
 - [A hunt for wrong answers](a-hunt-for-wrong-answers.md)
 - [Reviewing the shortcuts](reviewing-the-shortcuts.md)
 - [Attacking a node with each kind of token](attacking-a-node.md)

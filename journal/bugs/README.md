@@ -318,6 +318,10 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R43: a reader bars a write, a webhook's path shows, and tokens travel in the clear](R43-tokens-and-webhooks.md) | fixed |
 | [R44: the console wrote to the wrong table, doubled an INSERT, and showed what was not so](R44-the-console-misleads.md) | fixed |
 | [The loss of the floor's checkpoint costs sound later writes](new-a-lost-checkpoint-costs-later-writes.md) | fixed |
+| [Lines that are sent again undo a correction, once one of them has become good or bad](new-a-resend-is-known-only-by-its-good-lines.md) | fixed |
+| [A transaction sees a primary key twice after its second upsert](new-a-second-upsert-doubles-a-key.md) | fixed |
+| [`TIMESTAMP AS OF` takes the wrong version](new-a-time-names-the-wrong-version.md) | fixed |
+| [A transaction cannot write a column that was added after its first write](new-a-transaction-misses-a-new-column.md) | fixed |
 | [A repair leaves two rows for one point of line protocol](new-a-repair-doubles-points.md) | fixed |
 | [A repair ignores a backup that has every row](new-a-repair-ignores-the-newest-backup.md) | fixed |
 | [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | **open** |
