@@ -163,6 +163,39 @@ async fn a_board_that_is_alone_gets_most_of_the_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_short_upload_does_not_spend_most_of_its_time_gaining_speed() {
+    let mut took_s = 0.0;
+    for seed in 0..4 {
+        let shed = Shed::rural(seed, 1).await;
+        took_s += shed.run("short upload", async |it| upload(&it.bulk(), 1).await).await.took_s;
+    }
+    assert!(took_s < 2.3 * (20 * MB) as f64 / UP_BYTES_PER_S);
+}
+
+#[tokio::test(start_paused = true)]
+async fn boards_keep_a_quarter_of_their_link_under_a_delay_that_begins_with_their_transfers() {
+    let shed = Shed::rural(0, BOARDS).await;
+    let [median, p99] = [180, 580].map(Duration::from_millis);
+    shed.store.set_profile(Profile { median, p99, ..Profile::default() });
+    let outcome = shed.run("delayed uploads", async |it| upload(&it.bulk(), 1).await).await;
+    assert!(outcome.took_s < 4.0 * (BOARDS as u64 * 5 * MB) as f64 / UP_BYTES_PER_S);
+}
+
+/// Each of 40 tasks, four at a time, reads a few rows from each of 16 others.
+#[tokio::test(start_paused = true)]
+async fn a_small_shuffle_keeps_moving_under_a_delay_that_begins_with_it() {
+    let shed = Shed::rural(0, 2).await;
+    let [median, p99] = [180, 580].map(Duration::from_millis);
+    shed.store.set_profile(Profile { median, p99, ..Profile::default() });
+    let shuffle = async |board: &Bucket| {
+        let bulk = board.bulk();
+        let task = |_| join_all((0..16).map(|_| bulk.get_range("data", 0..300)));
+        stream::iter(0..40).map(task).buffer_unordered(4).count().await;
+    };
+    assert!(shed.run("small shuffle", shuffle).await.took_s < 25.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_query_that_takes_the_link_has_it_at_once_and_leaves_look_ups_quick() {
     let least_s = (40 * MB) as f64 / DOWN_BYTES_PER_S;
     for seed in 0..3 {

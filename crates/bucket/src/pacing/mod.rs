@@ -17,7 +17,7 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, select_all};
 use parking_lot::Mutex;
 
 use self::base_delay::{BaseDelay, Uptime};
@@ -31,6 +31,12 @@ use crate::{Env, Moment, Watched};
 /// A board's share of what a rural link carries in one round trip.
 const FIRST_DOWNLOAD_WINDOW_BYTES: u64 = 96 << 10;
 const FIRST_UPLOAD_WINDOW_BYTES: u64 = 14 << 10;
+/// No window shrinks below these. A shed's boards then leave at least half of their link free, so a delay that is
+/// still there is not of their making.
+const LEAST_DOWNLOAD_WINDOW_BYTES: u64 = FIRST_DOWNLOAD_WINDOW_BYTES / 4;
+const LEAST_UPLOAD_WINDOW_BYTES: u64 = FIRST_UPLOAD_WINDOW_BYTES / 2;
+/// The same for reads that are mostly headers, such as a small shuffle's. Their task does little but wait for them.
+const LEAST_WINDOW_FOR_TINY_READS_BYTES: u64 = FIRST_DOWNLOAD_WINDOW_BYTES / 2;
 
 /// Requests cost money, so a download is not cut finer than this. A smaller window leaves pauses instead.
 const SHORTEST_PIECE_BYTES: u64 = 64 << 10;
@@ -126,7 +132,10 @@ impl Drop for Piece {
 impl Downloads {
     /// How much of `wanted_bytes` may be asked for now, if any.
     fn next_piece_bytes(&self, least_window_bytes: u64, wanted_bytes: u64) -> Option<u64> {
-        let window_bytes = self.window.bytes().max(least_window_bytes);
+        let mut window_bytes = self.window.bytes().max(least_window_bytes);
+        if wanted_bytes <= REQUEST_BYTES {
+            window_bytes = window_bytes.max(LEAST_WINDOW_FOR_TINY_READS_BYTES);
+        }
         let longest = LONG_PIECE_BYTES.max(window_bytes / PIECES_PER_WINDOW);
         let free = window_bytes.saturating_sub(self.bytes_in_flight);
         let has_room =
@@ -140,7 +149,8 @@ impl Downloads {
 impl Pacer {
     pub(crate) fn new(clock: StoreClock) -> Pacer {
         let env = clock.env().clone();
-        let (window, now) = (Window::new(FIRST_DOWNLOAD_WINDOW_BYTES), env.now());
+        let (window, now) =
+            (Window::new(FIRST_DOWNLOAD_WINDOW_BYTES, LEAST_DOWNLOAD_WINDOW_BYTES), env.now());
         Pacer {
             env,
             clock,
@@ -149,7 +159,10 @@ impl Pacer {
             total: Meter::default(),
             downloads: Watched::new(Downloads { window, bytes_in_flight: 0, not_before: now }),
             download_queue: tokio::sync::Mutex::default(),
-            upload_window: Mutex::new(Window::new(FIRST_UPLOAD_WINDOW_BYTES)),
+            upload_window: Mutex::new(Window::new(
+                FIRST_UPLOAD_WINDOW_BYTES,
+                LEAST_UPLOAD_WINDOW_BYTES,
+            )),
             upload_queue: tokio::sync::Mutex::new(now),
             measuring: tokio::sync::Mutex::default(),
         }
@@ -357,14 +370,32 @@ impl Pacer {
     where
         F: Future<Output = Option<Duration>>,
     {
-        const AT_MOST_EVERY: Duration = Duration::from_millis(50);
         /// An upload that the window does not hold back is mostly over by then.
         const AT_LATEST_AFTER: Duration = Duration::from_secs(1);
+        /// One answer moves the window only a little, so a board that has the link to itself needs several at once.
+        /// One more is made from each of these sizes of window.
+        const READS_FROM_BYTES: [u64; 4] = [0, 18 << 10, 28 << 10, 42 << 10];
         self.env.timeout(AT_LATEST_AFTER, progress.until_held_back()).await;
         let _alone = self.measuring.lock().await;
+        let readers =
+            READS_FROM_BYTES.map(|bytes| Box::pin(self.measure_above(bytes, &time_a_read)));
+        select_all(readers).await.0
+    }
+
+    /// Times one read after another, whenever the window for uploads has at least `least_window_bytes`.
+    async fn measure_above<Never, F>(
+        &self,
+        least_window_bytes: u64,
+        time_a_read: &impl Fn() -> F,
+    ) -> Never
+    where
+        F: Future<Output = Option<Duration>>,
+    {
+        const AT_MOST_EVERY: Duration = Duration::from_millis(50);
         loop {
             let began = self.env.now();
-            if let Some(took) = time_a_read().await {
+            let is_needed = self.upload_window.lock().bytes() >= least_window_bytes;
+            if is_needed && let Some(took) = time_a_read().await {
                 let is_window_full = self.upload_queue.try_lock().map_or(true, |due| *due > began);
                 let answer = Answer { bytes: u64::MAX, took, is_window_full };
                 let window = &mut self.upload_window.lock();

@@ -49,6 +49,7 @@ pub(super) struct Answer {
 #[derive(Debug)]
 pub(super) struct Window {
     first_bytes: f64,
+    least_bytes: f64,
     bytes: f64,
     /// The mean time of the latest requests.
     round_trip: Duration,
@@ -58,11 +59,19 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub(super) fn new(first_bytes: u64) -> Window {
-        let first_bytes = first_bytes as f64;
+    pub(super) fn new(first_bytes: u64, least_bytes: u64) -> Window {
+        let (first_bytes, least_bytes) = (first_bytes as f64, least_bytes as f64);
         let (round_trip, last_used, very_slow_in_a_row, slow_since) = Default::default();
         let bytes = first_bytes;
-        Window { first_bytes, bytes, round_trip, last_used, very_slow_in_a_row, slow_since }
+        Window {
+            first_bytes,
+            least_bytes,
+            bytes,
+            round_trip,
+            last_used,
+            very_slow_in_a_row,
+            slow_since,
+        }
     }
 
     pub(super) fn bytes(&self) -> u64 {
@@ -107,7 +116,7 @@ impl Window {
             (self.bytes, self.very_slow_in_a_row) =
                 ((self.bytes / 2.0).min(self.first_bytes * MOST_SHARES_AFTER_JAM), 0);
         }
-        self.bytes = self.bytes.clamp(self.first_bytes / 4.0, MOST_BYTES);
+        self.bytes = self.bytes.clamp(self.least_bytes, MOST_BYTES);
         self.round_trip = (self.round_trip * 7 + took) / 8;
         self.last_used = Some(now);
         self.slow_since = (took > target).then(|| self.slow_since.unwrap_or(now));
