@@ -12,6 +12,7 @@
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
 //! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
 //!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
+//!   Their waits come from one [`budget`].
 //!   One that takes a task over asks the nodes that have its data for [`parts`] of it.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
@@ -30,6 +31,7 @@
 mod assignment;
 mod attempt;
 mod board;
+mod budget;
 pub(crate) mod garbage;
 mod holders;
 mod job;
@@ -72,6 +74,7 @@ use self::worker::Worker;
 use crate::membership::fence::Fencer;
 use crate::{Member, Node};
 
+pub use self::budget::PROMISE;
 pub use self::garbage::pins;
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;

@@ -18,7 +18,7 @@ use super::manifest::Manifest;
 use super::reports::Reports;
 use super::task::{Cursor, Ending, Interest, State};
 use super::worker::back_off;
-use super::{Failure, Input, Plan, Results, TaskId};
+use super::{AttemptState, Failure, Input, Plan, Results, TaskId};
 use crate::NodeId;
 
 /// A stage of more tasks than this is read only by the tasks that need it, each in part.
@@ -193,6 +193,26 @@ impl View {
         };
         self.known.read(|known| known.of_stage(task.stage).filter(was_taken).count())
             >= BEHIND_AFTER
+    }
+
+    /// Whether `node` finished nothing in the last stage before `stage` that says anything of it, and was overtaken
+    /// at a task there.
+    pub(super) fn was_outrun(&self, node: NodeId, stage: usize) -> bool {
+        self.known.read(|known| known.was_outrun(node, stage))
+    }
+
+    /// Waits, without polling, until that is known of the owner of `task`.
+    pub(super) async fn until_owner_was_outrun(&self, task: TaskId) {
+        let owner = self.job.placement.owner(task);
+        self.known.until(|known| known.was_outrun(owner?, task.stage).then_some(())).await;
+    }
+
+    /// Whether others did all the tasks of the owner of `task`, in the last earlier stage in which it had any.
+    pub(super) fn was_owner_absent(&self, task: TaskId) -> bool {
+        let placement = &self.job.placement;
+        let Some(owner) = placement.owner(task) else { return false };
+        let is_its = |task, _: &State| placement.owner(task) == Some(owner);
+        self.known.read(|known| known.has_only_lost(owner, task.stage, is_its))
     }
 
     /// Reads `task`'s chain.
@@ -486,6 +506,28 @@ impl Known {
 
     fn of_stage(&self, stage: usize) -> impl Iterator<Item = (&TaskId, &Cursor)> {
         self.cursors.range(TaskId { stage, index: 0 }..TaskId { stage: stage + 1, index: 0 })
+    }
+
+    fn was_outrun(&self, node: NodeId, stage: usize) -> bool {
+        self.has_only_lost(node, stage, |_, state| {
+            let mut earlier = state.attempts.iter().take_while(|it| it.state != AttemptState::Won);
+            earlier.any(|attempt| attempt.node == node)
+        })
+    }
+
+    /// Whether `node` won nothing in the last stage before `stage` in which it won or `was_to_win` a task.
+    fn has_only_lost(
+        &self,
+        node: NodeId,
+        stage: usize,
+        was_to_win: impl Fn(TaskId, &State) -> bool,
+    ) -> bool {
+        let has_won = |(task, at): (&TaskId, &Cursor)| {
+            let has_won = at.state.winner()? == node;
+            (has_won || was_to_win(*task, &at.state)).then_some(has_won)
+        };
+        (0..stage).rev().find_map(|stage| self.of_stage(stage).filter_map(has_won).max())
+            == Some(false)
     }
 
     fn any_result(&self, stage: usize) -> Option<&Bytes> {

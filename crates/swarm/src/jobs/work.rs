@@ -13,7 +13,8 @@
 //! task whose data its own node has cached, and for a node that [reports progress](super::reports).
 //!
 //! A node that is slow with the first of several tasks will be slower still with the rest. So as soon as
-//! that one is overdue they all are, and each goes to another node.
+//! that one is overdue they all are, and each goes to another node. Likewise one that has finished nothing in
+//! a stage is hardly waited for in the next, or a single failure would spend the [budget](super::budget) in each.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::attempt::{PendingHold, Run};
+use super::budget::{FOR_FIRST_HOLDER, FOR_LATER_HOLDER, FOR_OUTRUN_HOLDER};
 use super::holders::Holders;
 use super::placement::{self, NAMED};
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
@@ -58,13 +60,11 @@ const LONGEST_OVERRUN: Duration = Duration::from_secs(8);
 /// A node with this many tasks of a stage runs them in several rounds.
 const SEVERAL: usize = 3;
 /// Stands in for the usual time while no task of the stage is known to be done.
-const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(6);
-/// A slow attempt may be a dead node, and the task what killed it. So once two attempts have come to
-/// nothing, another node is risked only after their deaths would have been noticed.
-const BEFORE_THIRD_NODE: Duration = Duration::from_secs(15);
-/// The wait before a fourth node runs a task beside three others. If all three stay alive for this
-/// long, the task is simply long, and a fourth will hardly be quicker.
-const BEFORE_FOURTH_HOLDER: Duration = Duration::from_secs(75);
+const UNKNOWN_USUAL_TIME: Duration =
+    Duration::from_secs(FOR_FIRST_HOLDER.as_secs() / SLOW_FACTOR as u64);
+/// The wait for holders whose deaths would fail the task, and for three that are at a merge, which has no
+/// quarantine for a fourth to run in. Deaths are noticed long before this.
+const BEFORE_LAST_RESORT: Duration = Duration::from_secs(75);
 /// How long others go first, at a task that this node has tried in vain or that might kill it.
 const HOLD_BACK: Duration = Duration::from_secs(4);
 /// Each repeated failure on this node doubles `HOLD_BACK`, at most this many times. The failure
@@ -213,7 +213,7 @@ impl Work {
     /// Looks after `task` until it has ended. `rank` says how long to leave it to others.
     async fn stand_by(&self, task: TaskId, rank: usize) {
         let stand_by = async {
-            let Some(inputs) = self.view.inputs(task, Pace::Lazy).await else { return };
+            let Some(inputs) = self.inputs_for_stand_by(task, rank).await else { return };
             let ready = self.env().now();
             self.view.note_watching(task.stage);
             if rank > 1 && self.needs_few_watchers(task.stage) {
@@ -230,6 +230,17 @@ impl Work {
             biased;
             () = self.view.until(task, |state| state.ending.is_some()) => {}
             () = stand_by => {}
+        }
+    }
+
+    /// The next in line after a node that may be stuck is as eager for the inputs as that node.
+    async fn inputs_for_stand_by(&self, task: TaskId, rank: usize) -> Option<Results> {
+        tokio::select! {
+            biased;
+            inputs = self.view.inputs(task, Pace::Lazy) => inputs,
+            () = self.view.until_owner_was_outrun(task), if rank == 1 => {
+                self.view.inputs(task, Pace::Eager).boxed().await
+            }
         }
     }
 
@@ -398,6 +409,8 @@ impl Work {
         state: &State,
         since: Moment,
     ) -> Moment {
+        // Everybody moves up in line behind an owner that may be stuck.
+        let rank = rank.saturating_sub(usize::from(self.was_owner_outrun(task)));
         let (node, turn) = (self.node(), self.step() * rank as u32);
         let fetching = self.view.plan.cached_bytes(task) as f64 / FETCHED_BYTES_PER_SECOND;
         let fetching = Duration::from_secs_f64(fetching);
@@ -413,6 +426,9 @@ impl Work {
         // take turns at a task that neither can do.
         let has_tried = state.attempts.iter().any(|attempt| attempt.node == node);
         let repeats = state.count_at(node, AttemptState::Failed).saturating_sub(1);
+        // One that may be stuck itself goes after the adopters.
+        let is_suspect = self.view.was_outrun(node, task.stage);
+        let turn = if is_suspect { turn + self.step() * (NAMED * 2 + 1) as u32 } else { turn };
         let turn = turn + HOLD_BACK * (u32::from(has_tried) << repeats.min(MOST_DOUBLINGS));
         if state.holders().all(|holder| holder == node) {
             // A task that has lost a node might kill a client's, unless others have since lived through it.
@@ -422,17 +438,35 @@ impl Work {
                 && !matches!(last.state, AttemptState::Failed | AttemptState::HandedBack);
             return since + turn + if is_risky { HOLD_BACK } else { Duration::ZERO };
         }
-        let usual = self.usual_time(task.stage);
-        let slow = slow_time(usual);
-        let is_owners = self.view.job.placement.owner(task) == Some(last.node);
-        let holders = state.holders().count() as u32;
-        let patience = match state.unexplained() {
-            1 if is_owners && self.view.is_owner_behind(task) => grace,
+        since + turn + self.patience(task, state, grace)
+    }
+
+    /// How long `task` is left to its holders. One that has its data cached gets a `grace`.
+    fn patience(&self, task: TaskId, state: &State, grace: Duration) -> Duration {
+        let (view, usual) = (&self.view, self.usual_time(task.stage));
+        let (slow, holders) = (slow_time(usual), state.holders().count() as u32);
+        let is_owners = view.job.placement.owner(task) == state.attempts.last().map(|it| it.node);
+        let is_upkeep = view.job.kind == Kind::Upkeep;
+        // The more nodes stay alive at a task, the likelier that it is simply long.
+        let crowding = holders.max(3) - 2;
+        match state.unexplained() {
+            1 if is_owners && (view.is_owner_behind(task) || self.was_owner_outrun(task)) => grace,
+            _ if state.is_at_death_limit() || is_upkeep && holders > 2 => {
+                BEFORE_LAST_RESORT.max(slow * 4) * crowding
+            }
+            _ if state.holders().all(|holder| view.was_outrun(holder, task.stage)) => {
+                (view.usual_time(task.stage).map_or(FOR_OUTRUN_HOLDER, slow_time) + grace)
+                    * crowding
+            }
             0 | 1 => slow.max(usual + SLOW_MARGIN + grace),
-            _ if holders <= 2 && !state.is_at_death_limit() => BEFORE_THIRD_NODE.max(slow * 2),
-            _ => BEFORE_FOURTH_HOLDER.max(slow * 4) * (holders.max(3) - 2),
-        };
-        since + turn + patience
+            _ if is_upkeep => FOR_LATER_HOLDER.max(slow * 2),
+            _ => FOR_LATER_HOLDER.max(slow) * crowding,
+        }
+    }
+
+    fn was_owner_outrun(&self, task: TaskId) -> bool {
+        let owner = self.view.job.placement.owner(task);
+        owner.is_some_and(|owner| self.view.was_outrun(owner, task.stage))
     }
 
     /// While no task of `stage` is known to be done and this node is still at its own, as in a cold scan
@@ -467,11 +501,12 @@ impl Work {
         self.worker.bucket().slow_poll() * SLOW_POLLS_PER_LOOK
     }
 
-    /// Whether the node that `task` was dealt to has since left, or been fenced.
+    /// Whether the node that `task` was dealt to has since left or been fenced, or has missed a whole stage.
     fn has_lost_owner(&self, task: TaskId) -> bool {
         let roster = self.worker.member.roster();
         let owner = self.view.job.placement.owner(task).and_then(|owner| roster.node(owner));
         owner.is_some_and(|owner| owner.state != NodeState::Alive)
+            || self.view.was_owner_absent(task)
     }
 
     async fn take_over(&self, task: TaskId, seen: &State, inputs: &Results) {

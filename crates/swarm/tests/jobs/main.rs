@@ -9,6 +9,7 @@ mod garbage;
 mod on_call;
 mod overload;
 mod parts;
+mod promise;
 mod reports;
 mod scale;
 mod scheduling;

@@ -24,6 +24,7 @@ mod repair;
 mod returns;
 mod statements;
 mod strangers;
+mod takeovers;
 mod thin_links;
 mod transactions;
 mod upserts;
