@@ -123,6 +123,9 @@ pub enum Error {
         /// The newest.
         newest: crate::Version,
     },
+    /// A slow change has reserved a file that this one would replace.
+    #[error("a long statement is rewriting the same files of table {0}; nothing was applied")]
+    Reserved(TableName),
     /// Too many writes are waiting on this node.
     #[error("too many writes to table {0} are waiting on this node")]
     Overloaded(TableName),
@@ -185,6 +188,7 @@ impl Error {
             | Error::Cancelled
             | Error::Recovery(_) => ErrorKind::Conflict,
             Error::Overloaded(_)
+            | Error::Reserved(_)
             | Error::TooManyToList
             | Error::Conflicted(_)
             | Error::ColumnsChanged(_)

@@ -203,7 +203,8 @@ impl Compaction {
         Ok(())
     }
 
-    /// Swaps the files. Fails with [`Error::Conflicted`] if an input has been replaced meanwhile.
+    /// Swaps the files. Fails with [`Error::Conflicted`] if an input has been replaced meanwhile, or stays
+    /// [reserved](crate::Tables::reserved_files).
     pub async fn commit(self) -> Result<Version> {
         let Compaction {
             swapper,
@@ -223,7 +224,7 @@ impl Compaction {
         let table = &swapper.table;
         if table.has_right_of_way(Party::Delete).await {
             right_of_way.get_or_insert_with(|| claim_right_of_way(&swapper));
-            table.give_way_to(Party::Delete).await;
+            table.give_way_to_deletes(&Vec::from_iter(&inputs)).await?;
         }
         let uploads = uploads.iter_mut().collect();
         let swapped =

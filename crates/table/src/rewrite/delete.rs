@@ -12,14 +12,16 @@
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use arrow::array::{Array, BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, not, prep_null_mask_filter};
 use futures::channel::mpsc::Sender;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::reserved::Reserved;
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::Writer;
@@ -63,6 +65,38 @@ enum Fate {
     Replaced(Upload),
 }
 
+/// How one DELETE stands towards others that replace files.
+#[derive(Default)]
+struct Turn {
+    /// Whether another had reserved files when this one began.
+    is_second: bool,
+    restarts: AtomicUsize,
+    /// The files that its attempt may replace, by key. `None` while it is being planned.
+    needed: Mutex<Option<BTreeMap<String, Arc<DataFile>>>>,
+    has_claimed: AtomicBool,
+}
+
+impl Turn {
+    fn reserved(&self) -> Option<Reserved> {
+        let needed = self.needed.lock();
+        (self.restarts.load(Ordering::Relaxed) > 1)
+            .then(|| needed.as_ref().map_or(Reserved::All, |files| Reserved::files(files.values())))
+    }
+
+    /// A table has one claim, so this one's must not take the place of the other's.
+    async fn claim<Never>(&self, table: &Table) -> Never {
+        if self.is_second {
+            table.outlast_reservation().await;
+        }
+        self.has_claimed.store(true, Ordering::Relaxed);
+        table.claim_and_reserve(Party::Delete, || self.reserved()).await
+    }
+
+    fn gives_way(&self) -> bool {
+        self.is_second && !self.has_claimed.load(Ordering::Relaxed)
+    }
+}
+
 impl Tables {
     /// Deletes the rows that match `condition` from the table of which `snapshot` is a version, and
     /// says how many they were. The condition must depend on nothing but the row.
@@ -95,17 +129,17 @@ impl Tables {
         let table = self.table(snapshot.name());
         let deletion = Deletion::new(self, snapshot.name(), memory_bytes).await?;
 
-        table.give_way_before_rewriting().await;
+        let turn = Turn { is_second: table.give_way_before_deleting().await, ..Turn::default() };
         let mut fates = BTreeMap::new();
-        match deletion.attempt(&snapshot, &condition, &mut fates, key).await {
+        match deletion.attempt(&snapshot, &condition, &mut fates, key, &turn).await {
             Err(Error::Conflicted(_)) => {}
             outcome => return Ok(outcome?),
         }
-        let restarts = AtomicUsize::new(0);
         let persist = async {
             loop {
+                *turn.needed.lock() = None;
                 let (newer, replanned) = replan().await?;
-                restarts.fetch_add(1, Ordering::Relaxed);
+                turn.restarts.fetch_add(1, Ordering::Relaxed);
                 if newer.definition().id != snapshot.definition().id {
                     return Err(newer.state().why_not(snapshot.definition().first_id()).into());
                 }
@@ -113,19 +147,20 @@ impl Tables {
                     condition = replanned;
                     fates.clear();
                 }
-                match deletion.attempt(&newer, &condition, &mut fates, key).await {
+                match deletion.attempt(&newer, &condition, &mut fates, key, &turn).await {
                     Err(Error::Conflicted(_)) => {}
                     outcome => return Ok(outcome?),
                 }
             }
         };
-        let is_urgent = || restarts.load(Ordering::Relaxed) > 1;
         let outcome = tokio::select! {
             biased;
             outcome = persist => outcome,
-            never = table.claim_right_of_way(Party::Delete, is_urgent) => never,
+            never = turn.claim(&table) => never,
         };
-        table.release_right_of_way(Party::Delete).await;
+        if turn.has_claimed.load(Ordering::Relaxed) {
+            table.release_right_of_way(Party::Delete).await;
+        }
         outcome
     }
 }
@@ -249,14 +284,20 @@ impl Deletion {
         condition: &Arc<dyn Condition>,
         fates: &mut BTreeMap<String, Fate>,
         key: Option<IdempotencyKey>,
+        turn: &Turn,
     ) -> Result<Ack> {
         fates.retain(|key, _| snapshot.file(key).is_some());
         let mut new = self.candidates(snapshot, condition.clone()).await;
+        new.retain(|file| !matches!(fates.get(&file.key), Some(Fate::Kept)));
+        *turn.needed.lock() = Some(new.iter().map(|it| (it.key.clone(), it.clone())).collect());
         new.retain(|file| !fates.contains_key(&file.key));
         let judge = |file| self.judge(file, snapshot.definition(), condition.clone(), None);
         let judgements: Vec<_> = new.iter().map(judge).collect();
         let mut judged = stream::iter(judgements).buffer_unordered(CONCURRENT_FILES);
         while let Some((key, fate)) = judged.try_next().await? {
+            if let (Fate::Kept, Some(needed)) = (&fate, &mut *turn.needed.lock()) {
+                needed.remove(&key);
+            }
             fates.insert(key, fate);
         }
 
@@ -272,6 +313,9 @@ impl Deletion {
         // With a key even this must be recorded, or a second copy could delete later rows.
         if remove.is_empty() && key.is_none() {
             return Ok(Ack { version: snapshot.version(), rows: 0 });
+        }
+        if turn.gives_way() {
+            self.swapper.table.until_free(&remove).await?;
         }
         self.swapper.swap(snapshot, Reason::Delete, remove.into_iter(), uploads, key).await
     }

@@ -12,6 +12,7 @@
 mod columns;
 mod compaction;
 mod delete;
+mod reserved;
 mod restore;
 mod retention;
 mod tally;

@@ -11,7 +11,6 @@ use std::time::Duration;
 use apiary_bucket::MeasuredTime;
 
 use super::Swapper;
-use super::turns::Party;
 use crate::commit::commit_request::Reason;
 use crate::ledger::dates;
 use crate::{Aggregator, DataFile, Result, Snapshot, Tables};
@@ -112,7 +111,7 @@ impl Tables {
             .map(|it| it.0)
             .collect();
         if !expired.is_empty() {
-            swapper.table.give_way_to(Party::Delete).await;
+            swapper.table.give_way_to_deletes(&expired).await?;
             if let Some(seen) = snapshot.definition().expiries() {
                 return Box::pin(self.expire_into_views(snapshot, seen, expired, aggregator)).await;
             }

@@ -7,22 +7,28 @@
 //!
 //! A DELETE whose condition changes with each snapshot keeps nothing of a lost attempt, and may need
 //! longer than upkeep usually waits. A slow one may lose to quicker DELETEs again and again. So once
-//! any has had to start over twice, its claim is *urgent*: upkeep waits for as long as that is
-//! renewed, and so do the DELETEs that have not begun.
+//! any has had to start over twice, its claim is *urgent*, and [reserves](Reserved) the files that it
+//! may replace. Upkeep leaves those alone and goes on with the rest. So do the DELETEs that have not begun.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Object;
 use bytes::Bytes;
 
+use super::reserved::Reserved;
 use crate::ledger::Ledger;
 use crate::table::Table;
+use crate::{DataFile, Error, Result, Snapshot, Tables};
 
 const CLAIM_EVERY: Duration = Duration::from_secs(2);
 const CLAIM_LASTS: Duration = Duration::from_secs(10);
 const ASK_AGAIN: Duration = Duration::from_millis(500);
-const URGENT: &str = "urgent";
-const URGENT_WAITED_FOR: Duration = Duration::from_secs(6 * 60 * 60);
+/// A change that has not ended by then may never.
+const LONGEST_CLAIM: Duration = Duration::from_secs(6 * 60 * 60);
+/// A DELETE that needs a reserved file is refused after this long.
+const RESERVED_WAITED_FOR: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Party {
@@ -47,19 +53,44 @@ impl Party {
     }
 }
 
+impl Tables {
+    /// The keys of the files of `snapshot` that a slow change has reserved. No merge of them would be committed.
+    pub async fn reserved_files(&self, snapshot: &Snapshot) -> BTreeSet<String> {
+        let claim = self.table(snapshot.name()).claim_of(Party::Delete).await;
+        // One that is dated ahead may be a dead node's, which only waiting for it can show.
+        let claim =
+            claim.filter(|it| it.last_modified < self.member().bucket().store_time() + CLAIM_LASTS);
+        let Some(reserved) = claim.and_then(|it| Reserved::decode(&it.bytes)) else {
+            return BTreeSet::new();
+        };
+        snapshot.files().filter(|file| reserved.has(file)).map(|file| file.key.clone()).collect()
+    }
+}
+
 impl Table {
-    /// Claims the right of way for as long as it is polled.
+    /// Claims the right of way for as long as it is polled. While it `is_urgent` it reserves every file.
     pub(crate) async fn claim_right_of_way<Never>(
         &self,
         party: Party,
         is_urgent: impl Fn() -> bool,
     ) -> Never {
+        self.claim_and_reserve(party, || is_urgent().then_some(Reserved::All)).await
+    }
+
+    /// The same for a claim that is urgent while there are `reserved` files.
+    pub(super) async fn claim_and_reserve<Never>(
+        &self,
+        party: Party,
+        reserved: impl Fn() -> Option<Reserved>,
+    ) -> Never {
         let bucket = &self.ledger.bucket;
-        loop {
-            let claim = if is_urgent() { URGENT } else { party.name() };
-            bucket.put(&self.right_of_way_key(party), claim.into()).await.ok();
+        let began = bucket.env().now();
+        while bucket.env().since(began) < LONGEST_CLAIM {
+            let claim = reserved().map_or(party.name().into(), |it| it.encode());
+            bucket.put(&self.right_of_way_key(party), claim).await.ok();
             bucket.env().sleep(CLAIM_EVERY).await;
         }
+        std::future::pending().await
     }
 
     pub(crate) async fn release_right_of_way(&self, party: Party) {
@@ -74,29 +105,59 @@ impl Table {
         claim_of(&self.ledger, party).await
     }
 
-    /// Waits as a change must before it begins to rewrite files, and says whether it had to.
+    async fn reserved(&self) -> Option<Reserved> {
+        Reserved::decode(&self.claim_of(Party::Delete).await?.bytes)
+    }
+
+    /// Waits as a change must before it begins to rewrite files that it has yet to find, and says whether it had to.
     pub(crate) async fn give_way_before_rewriting(&self) -> bool {
-        let (upkeep, delete) =
-            futures::join!(self.claim_of(Party::Upkeep), self.claim_of(Party::Delete));
-        let must_wait = upkeep.is_some() || delete.is_some_and(|claim| claim.bytes == URGENT);
+        let to_a_slow_change = async {
+            let must_wait = self.reserved().await.is_some();
+            if must_wait {
+                self.outlast_reservation().await;
+            }
+            must_wait
+        };
+        let (one, other) = futures::join!(self.give_way_to_upkeep(), to_a_slow_change);
+        one || other
+    }
+
+    /// Waits as a DELETE must before it begins, and says whether some files are reserved.
+    pub(super) async fn give_way_before_deleting(&self) -> bool {
+        futures::join!(self.give_way_to_upkeep(), self.reserved()).1.is_some()
+    }
+
+    async fn give_way_to_upkeep(&self) -> bool {
+        let (env, party) = (self.ledger.bucket.env(), Party::Upkeep);
+        let must_wait = self.has_right_of_way(party).await;
         if must_wait {
-            futures::join!(self.give_way_to(Party::Upkeep), self.give_way_if_urgent(Party::Delete));
+            env.timeout(party.waited_for(), self.outlast(party, |_| true)).await;
         }
         must_wait
     }
 
-    /// Waits while `party` has the right of way.
-    pub(super) async fn give_way_to(&self, party: Party) {
-        let env = self.ledger.bucket.env();
-        if env.timeout(party.waited_for(), self.outlast(party, |_| true)).await.is_none() {
-            self.give_way_if_urgent(party).await;
-        }
+    /// Waits as upkeep must before it swaps `files`. Fails if one of them stays reserved.
+    pub(super) async fn give_way_to_deletes(&self, files: &[&Arc<DataFile>]) -> Result<()> {
+        let (env, party) = (self.ledger.bucket.env(), Party::Delete);
+        let wait =
+            self.outlast(party, |it| Reserved::decode(it).is_none_or(|it| it.has_any(files)));
+        let is_reserved = env.timeout(party.waited_for(), wait).await.is_none()
+            && self.reserved().await.is_some_and(|it| it.has_any(files));
+        if is_reserved { Err(Error::Conflicted(self.ledger.table.clone())) } else { Ok(()) }
     }
 
-    /// Waits while the claim of `party` is urgent.
-    pub(super) async fn give_way_if_urgent(&self, party: Party) {
-        let wait = self.outlast(party, |claim| claim == URGENT);
-        self.ledger.bucket.env().timeout(URGENT_WAITED_FOR, wait).await;
+    /// Waits as a DELETE must before it swaps `files`. Fails if one of them stays reserved.
+    pub(super) async fn until_free(&self, files: &[&Arc<DataFile>]) -> Result<()> {
+        let counts = |claim: &Bytes| Reserved::decode(claim).is_some_and(|it| it.has_any(files));
+        let wait = self.outlast(Party::Delete, counts);
+        let waited = self.ledger.bucket.env().timeout(RESERVED_WAITED_FOR, wait).await;
+        waited.ok_or_else(|| Error::Reserved(self.ledger.table.clone()))
+    }
+
+    /// Waits, though not for ever, until no file is reserved.
+    pub(super) async fn outlast_reservation(&self) {
+        let wait = self.outlast(Party::Delete, |claim| Reserved::decode(claim).is_some());
+        self.ledger.bucket.env().timeout(RESERVED_WAITED_FOR, wait).await;
     }
 
     /// Waits while `party` renews a claim that `counts`. The date on a dead node's claim may be far

@@ -63,7 +63,7 @@ pub(super) struct Backlog {
 #[serde(rename_all = "snake_case")]
 pub(super) enum Ending {
     Committed,
-    /// Somebody else replaced one of its inputs first.
+    /// Somebody else replaced one of its inputs first, or has reserved it.
     Overtaken,
     /// The input at this key cannot be read.
     Damaged(String),

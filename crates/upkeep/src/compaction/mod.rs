@@ -79,6 +79,8 @@ struct Desk {
     /// The files that cannot be read, and when to try each again.
     damaged: BTreeMap<String, Moment>,
     overtaken_at: Option<Moment>,
+    /// Whether the last round found files that are reserved.
+    has_reserved: bool,
 }
 
 impl Compactor {
@@ -93,8 +95,13 @@ impl Compactor {
         let (bucket, env, sizes) = (member.bucket(), member.bucket().env(), merger.sizes());
         desk.damaged.retain(|_, until| env.now() < *until);
         let (table, now_ms) = (snapshot.clone(), bucket.store_time().timestamp_millis());
-        let is_being_corrected = snapshot.definition().has_key()
-            && desk.overtaken_at.is_some_and(|at| env.since(at) < AFTER_OVERTAKING);
+        let was_overtaken = desk.overtaken_at.is_some_and(|at| env.since(at) < AFTER_OVERTAKING);
+        let is_being_corrected = snapshot.definition().has_key() && was_overtaken;
+        let reserved = match was_overtaken || desk.has_reserved {
+            true => merger.tables().reserved_files(snapshot).await,
+            false => BTreeSet::new(),
+        };
+        desk.has_reserved = !reserved.is_empty();
         let young = snapshot.files().filter(|file| {
             let age_ms = now_ms.abs_diff(file.uploaded_ms());
             is_being_corrected
@@ -105,11 +112,13 @@ impl Compactor {
             taken: desk.taken.clone(),
             young: young.map(|file| file.key.clone()).collect(),
             damaged: desk.damaged.keys().cloned().collect(),
+            reserved,
         };
         let plan = move || {
             let due = policy::plan(&table, sizes, now_ms, &left_out);
             let is_tidy = due.is_empty()
                 && left_out.young.is_empty()
+                && left_out.reserved.is_empty()
                 && policy::plan(&table, sizes, i64::MAX, &left_out).is_empty();
             (due, is_tidy)
         };

@@ -190,6 +190,8 @@ pub(super) struct LeftOut {
     /// New files whose rows may yet be corrected.
     pub(super) young: BTreeSet<String>,
     pub(super) damaged: BTreeSet<String>,
+    /// Those that a slow statement is rewriting.
+    pub(super) reserved: BTreeSet<String>,
 }
 
 /// The keys of the files that are due to be merged, and of those that a load under way may add neighbours to.
@@ -225,6 +227,7 @@ pub(super) fn plan(
     let moved_on_ms = newest_in_a_cell.map_or(i64::MIN, |item| item.arrived_ms - MOVED_ON_MS);
 
     items.retain(|item| !left_out.damaged.contains(&item.file.key));
+    items.retain(|item| !left_out.reserved.contains(&item.file.key));
     let has_retention = snapshot.definition().options.retention.is_some();
     let is_outdated = |it: &Item| {
         it.file.is_outdated()

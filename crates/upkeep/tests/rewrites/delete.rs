@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_table::{Ack, Condition, Error, Result};
+use apiary_table::{Ack, Condition, Error, ErrorKind, Result};
 use tokio::time::{sleep, timeout};
 
 use crate::audit::Audit;
@@ -254,4 +254,58 @@ async fn a_long_delete_whose_node_dies_holds_up_nobody_whatever_the_date_on_its_
         let ack = timeout(seconds(60), nodes[0].delete("next", |id| id == 1)).await;
         assert_eq!(ack.expect("it ends").expect("it is applied").rows, 1);
     }
+}
+
+/// It loses twice, and then needs ten seconds for each of a hundred files.
+#[tokio::test(start_paused = true)]
+async fn a_slow_delete_holds_up_only_what_needs_its_files_and_no_client_for_long() {
+    static PLANS: AtomicI64 = AtomicI64::new(0);
+    let (store, nodes) = farm(0, Profile::near(), 2, SENSOR_DATA).await;
+    let (quick, slow, mut tending) = (&nodes[0], &nodes[1], Node::start(&store));
+    for file in 0..100 {
+        quick.write(&rows(file * 10..(file + 1) * 10)).await;
+    }
+    let plan = || async {
+        let (snapshot, earlier) = (slow.snapshot().await, PLANS.fetch_add(1, Relaxed));
+        if earlier < 2 {
+            quick.delete(&earlier.to_string(), |id| id == PLANS.load(Relaxed)).await?;
+        }
+        Ok::<_, Error>((snapshot, Arc::new(WhereId(|id| id % 10 == 9)) as Arc<dyn Condition>))
+    };
+    let delete = async { slow.tables.delete_as_planned(plan().await?, plan, None, 1).await };
+    let hold_up_reads = async {
+        loop {
+            slow.link.hold_back(|verb, key| {
+                PLANS.load(Relaxed) > 2 && verb == Verb::Get && key.contains("/data/")
+            });
+            sleep(seconds(10)).await;
+            slow.link.heal();
+        }
+    };
+    let others = async {
+        while PLANS.load(Relaxed) < 3 {
+            sleep(seconds(1)).await;
+        }
+        sleep(seconds(5)).await;
+        tending.begin_upkeep();
+        trickle(quick, 100..160, 10).await;
+        sleep(seconds(300)).await;
+        let files = quick.snapshot().await.files().len();
+        assert!(files < 110, "the new files were not merged: there are {files}");
+        let of_a_new_row = timeout(seconds(5), quick.delete("new", |id| id == 1_000)).await;
+        assert_eq!(of_a_new_row.expect("it does not wait").expect("it is applied").rows, 1);
+        let of_an_old_row = timeout(seconds(320), quick.delete("old", |id| id == 500)).await;
+        let refusal = of_an_old_row.expect("it has an answer").expect_err("its file is reserved");
+        assert_eq!(refusal.kind(), ErrorKind::Overloaded);
+    };
+    let ack = tokio::select! {
+        biased;
+        (ack, ()) = futures::future::join(delete, others) => ack.expect("it is applied"),
+        never = hold_up_reads => never,
+    };
+    assert_eq!((ack.rows, PLANS.load(Relaxed)), (100, 3));
+    assert_eq!(quick.delete("old", |id| id == 500).await.expect("it is applied").rows, 1);
+    tending.until_tidy(seconds(120)).await;
+    let is_deleted = |id| id % 10 == 9 && id < 1_000 || [1, 2, 500, 1_000].contains(&id);
+    Audit::of(&store).assert_holds((0..1_600).filter(|&id| !is_deleted(id)));
 }
