@@ -23,7 +23,8 @@ use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
 use apiary_table::{Memory, Prefetcher, Tables};
 use apiary_upkeep::partials::{Limits, Partials};
 use datafusion::execution::SessionState;
-use futures::future::OptionFuture;
+use futures::channel::oneshot;
+use futures::future::{OptionFuture, Shared};
 use futures::{FutureExt, StreamExt};
 
 use crate::distributed::swarm::{
@@ -135,7 +136,17 @@ impl Engine {
     }
 
     /// Returns when the first rows are ready, or a write has been committed.
-    pub async fn execute(&self, mut request: Request) -> Result<Answer> {
+    pub async fn execute(&self, request: Request) -> Result<Answer> {
+        self.execute_for(request, false).await
+    }
+
+    /// The same for a client that may hang up and ask another node. If this is dropped, a long write that has an id
+    /// goes on, and is committed if that id is sent again.
+    pub async fn execute_joinably(&self, request: Request) -> Result<Answer> {
+        self.execute_for(request, true).await
+    }
+
+    async fn execute_for(&self, mut request: Request, may_move_on: bool) -> Result<Answer> {
         request.sql = with_past_in_utc(&request.sql, &request.time_zone).unwrap_or(request.sql);
         let rewrites = Rewrites::default();
         if request.without_histograms {
@@ -151,11 +162,14 @@ impl Engine {
         }
         let (env, account) = (self.bucket.env(), request.account.clone());
         let (started, id) = (env.now(), request.query_id.clone());
-        let answer = match self.swarm.as_ref().zip(id.clone()) {
-            Some((swarm, id)) => {
-                let (engine, its_rewrites) = (self.clone(), rewrites.clone());
+        let write = self.swarm.as_ref().and_then(|swarm| swarm.long_write(&request));
+        let answer = match self.swarm.as_ref().zip(id.clone().zip(write)) {
+            Some((swarm, (id, write))) => {
+                let (engine, its_rewrites, seen) =
+                    (self.clone(), rewrites.clone(), rewrites.clone());
+                let _attending = write.attend(move || seen.is_long_write());
                 let attempts = async move { engine.execute_with(request, its_rewrites).await };
-                swarm.see_through(id, rewrites, attempts).await
+                swarm.see_through(id, rewrites, may_move_on.then_some(write), attempts).await
             }
             None => self.execute_with(request, rewrites).await,
         };
@@ -253,13 +267,14 @@ impl Engine {
                 let doubts = Doubts::default();
                 let swarm = self.swarm.as_ref().filter(|_| is_first);
                 let watch = swarm.and_then(|swarm| swarm.watch_for_job(request));
+                let (has_no_job, no_job) = oneshot::channel();
                 let planned = self.plan(
                     request,
                     rewrites,
                     source,
                     &permit,
                     is_first.then_some(&doubts),
-                    true,
+                    Some(no_job.shared()),
                 );
                 let id = request.query_id.as_deref();
                 let checked = OptionFuture::from(id.map(|id| self.tables.check_id_for_query(id)));
@@ -273,6 +288,10 @@ impl Engine {
                                 Ok(Some(answer)) => Err(answer.give(first)),
                                 other => Ok(other.map(|_| Some(first))),
                             }
+                        }
+                        Ok(None) => {
+                            has_no_job.send(()).ok();
+                            Ok(Ok(None))
                         }
                         other => Ok(other),
                     }
@@ -303,7 +322,13 @@ impl Engine {
                 let watch = watch.filter(|_| !rewrites.is_posted());
                 self.agree_on_answer(request, rewrites, watch, answer, read_snapshot).await
             }
-            Statement::Write(write) => self.write(request, rewrites, write, permit).await,
+            Statement::Write(write) => {
+                let (permit, _working) = match &self.swarm {
+                    Some(swarm) => swarm.begin_write(request, rewrites, &write, permit).await?,
+                    None => (permit, None),
+                };
+                self.write(request, rewrites, write, permit).await
+            }
         }
     }
 
@@ -382,6 +407,8 @@ impl Engine {
         }
     }
 
+    /// A query, unlike the source of a write, gives `no_job`, and opens no file until that says that its id has no job.
+    /// If the file kills whoever reads it, only the job's tasks may, since their deaths are counted.
     pub(crate) async fn plan(
         &self,
         request: &Request,
@@ -389,8 +416,10 @@ impl Engine {
         source: Source,
         permit: &Permit,
         doubts: Option<&Doubts>,
-        is_query: bool,
+        no_job: Option<Shared<oneshot::Receiver<()>>>,
     ) -> Result<(Catalog, Planned)> {
+        let is_query = no_job.is_some();
+        let has_job = || OptionFuture::from(no_job.clone()).map(|it| matches!(it, Some(Err(_))));
         // If an earlier job has this query id, its snapshots are read again: a client may have had
         // that job's answer, and one id must not give two answers.
         let read_snapshot = async {
@@ -442,7 +471,11 @@ impl Engine {
             let read_ahead = async {
                 let is_a_job =
                     self.swarm.as_ref().is_some_and(|it| it.spreading == Spreading::Always);
-                if doubts.is_some() && !is_a_job && anticipate.clone().await.is_ok() {
+                if doubts.is_some()
+                    && !is_a_job
+                    && !has_job().await
+                    && anticipate.clone().await.is_ok()
+                {
                     Box::pin(read_ahead(&self.worker, &self.tables, request, &likely)).await.ok();
                 }
                 std::future::pending().await
@@ -458,6 +491,9 @@ impl Engine {
             Ok::<_, Error>((catalog, Session { start_time, ..session }))
         };
         let (catalog, session) = request.account.time(|profile| &mut profile.ledger, pin).await?;
+        if has_job().await {
+            return Err(Error::new(ErrorKind::Internal, "a query that has a job needs no plan"));
+        }
         let plan = Plan {
             session,
             tree: source.tree,

@@ -42,6 +42,7 @@ pub use append::{Ack, Append, MAX_ROW_BYTES, SortedAppend};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use column_names::{BoundColumn, ColumnNames};
+pub use commit::withheld::withholding;
 pub use data_file::{
     Checksums, Contents, DataFile, FileChecksum, FileTags, Incompressible, PageFilters,
     ParquetWriter, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes, WholeChecksum,

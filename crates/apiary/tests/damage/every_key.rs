@@ -157,7 +157,7 @@ async fn choose(rig: &Rig, kind: &Kind) -> Result<Vec<String>> {
         Choice::Planted(text) => {
             let end = keys_like(rig, "jobs/*/end").await.pop().context("there is no job")?;
             let (run, _) = end.rsplit_once('/').context("a key has folders")?;
-            let job = if kind.pattern.ends_with("note") { &run[..run.len() - 17] } else { run };
+            let job = if kind.documented.contains("NONCE") { run } else { &run[..run.len() - 17] };
             keys = vec![kind.pattern.replace("{job}", job)];
             rig.bucket().put(&keys[0].as_str().into(), text.into()).await?;
         }

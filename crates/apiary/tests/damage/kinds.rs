@@ -127,6 +127,8 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("jobs/KEY/NONCE/answered.copy", "jobs/*/answered.copy", All, CostsOnlyTime),
     kind("jobs/KEY/NONCE/kept.copy", "jobs/*/kept.copy", All, CostsOnlyTime),
     kind("jobs/KEY/note", "{job}/note", Planted("{}"), CostsOnlyTime),
+    kind("jobs/KEY/working", "{job}/working", Planted("0"), CostsOnlyTime),
+    kind("jobs/KEY/awaited", "{job}/awaited", Planted("[0,0]"), CostsOnlyTime),
 ];
 
 /// The keys in the first column of the table in `page` whose first heading is `key`.

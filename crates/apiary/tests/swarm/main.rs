@@ -9,6 +9,7 @@ mod control;
 mod failures;
 mod farm;
 mod ids;
+mod joining;
 mod lost_versions;
 mod membership;
 mod quarantine;

@@ -12,6 +12,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
+use apiary_bucket::Moment;
 use datafusion::common::{Result, internal_err};
 use datafusion::config::{ConfigEntry, ConfigExtension, ConfigOptions, ExtensionOptions};
 use parking_lot::Mutex;
@@ -73,6 +74,9 @@ struct State {
     /// How many earlier attempts handed it over. A job's outcome is for ever, so each needs an id of its own.
     abandoned_jobs: usize,
     is_write: bool,
+    /// Whether it rewrites files under an id, and since when this node has been at that.
+    is_long_write: bool,
+    rewriting_since: Option<Moment>,
     /// Whether an attempt has had the results of a job, to make its answer of.
     has_reached_last_step: bool,
     /// Whether an attempt has found the files of its versions gone.
@@ -224,6 +228,22 @@ impl Rewrites {
 
     pub fn is_write(&self) -> bool {
         self.0.lock().is_write
+    }
+
+    pub fn note_long_write(&self) {
+        self.0.lock().is_long_write = true;
+    }
+
+    pub fn is_long_write(&self) -> bool {
+        self.0.lock().is_long_write
+    }
+
+    pub fn note_rewriting(&self, now: Moment) {
+        self.0.lock().rewriting_since = Some(now);
+    }
+
+    pub fn rewriting_since(&self) -> Option<Moment> {
+        self.0.lock().rewriting_since
     }
 
     pub fn note_last_step(&self) {

@@ -142,7 +142,7 @@ impl Engine {
         apiary_table::check_definition(&schema, &options)?;
         let (earlier, planned) = tokio::join!(
             self.earlier(request, rewrites),
-            self.plan(request, rewrites, source, &permit, None, false)
+            self.plan(request, rewrites, source, &permit, None, None)
         );
         let Answer { versions, schema: found, stream } =
             self.run(request, rewrites, earlier?, planned, permit, async { Ok(()) }).await?;

@@ -37,7 +37,7 @@ impl Engine {
         let client = permit.client().clone();
         let (earlier, planned) = tokio::join!(
             self.earlier(request, rewrites),
-            self.plan(request, rewrites, source, &permit, None, false)
+            self.plan(request, rewrites, source, &permit, None, None)
         );
         let earlier = earlier?;
         let is_earlier = earlier.is_some();

@@ -20,6 +20,8 @@
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
 //! jobs/KEY/NONCE/out/answer.RANDOM/       the rows of a long answer, as one node made them
 //! jobs/KEY/note                           which node is doing some work alone; KEY is of the id only
+//! jobs/KEY/working                        for how long a node has been at a write; KEY is of its id and text
+//! jobs/KEY/awaited                        that a client still waits for such a write
 //! ```
 //!
 //! A job is collected by deleting one folder. The nonce is drawn when it is submitted, so that a
@@ -74,7 +76,7 @@ impl JobKey {
         let [JOBS, job, rest @ ..] = &parts[..] else { return None };
         let job = JobKey(hex::decode(job).ok().filter(|_| is_hex(job, 32))?.try_into().ok()?);
         match rest {
-            ["job" | "job.copy" | "note"] => Some((job, None)),
+            ["job" | "job.copy" | "note" | "working" | "awaited"] => Some((job, None)),
             [nonce, "end" | "last-step" | "attended" | "refused"]
             | [nonce, "answered" | "answered.copy" | "kept" | "kept.copy"]
             | [nonce, "tasks" | "asked", _, _]
@@ -113,6 +115,14 @@ impl JobKey {
 
     pub(super) fn note(self) -> String {
         format!("{JOBS}/{self}/note")
+    }
+
+    pub(super) fn working(self) -> String {
+        format!("{JOBS}/{self}/working")
+    }
+
+    pub(super) fn awaited(self) -> String {
+        format!("{JOBS}/{self}/awaited")
     }
 
     pub(super) fn end(self, nonce: u64) -> String {

@@ -24,7 +24,8 @@
 //!
 //! The [last step](last_step), which makes an answer of the results, is left to each node that waits for it.
 //!
-//! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
+//! Work too small for all this stays where it arrived, and is only reported on ([`local`]). So does a
+//! [`long_write`], which its client can wait for at any node.
 //!
 //! A job that is off the board is deleted in time ([`garbage`]), and its id can then be used again.
 
@@ -38,6 +39,7 @@ mod job;
 mod keys;
 mod last_step;
 mod local;
+mod long_write;
 mod manifest;
 mod participant_set;
 mod parts;
@@ -80,6 +82,7 @@ pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
 pub use self::last_step::LastStep;
 pub use self::local::LocalJob;
+pub use self::long_write::{LongWrite, Working};
 pub use self::parts::Part;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
 pub use self::reports::Activity;

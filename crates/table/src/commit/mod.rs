@@ -54,6 +54,7 @@ mod range_fetcher;
 mod takeover_timer;
 pub(crate) mod transact;
 mod wake_hints;
+pub(crate) mod withheld;
 mod writer;
 
 pub(crate) use fence::fence;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::commit::commit_request::Request;
+use crate::commit::withheld;
 use crate::commit::{Decision, Writer};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
@@ -52,6 +53,7 @@ impl Upload {
     ) -> Result<Decision> {
         let add: Option<Vec<Add>> = uploads.iter().map(|upload| upload.add.clone()).collect();
         let request = request(add.ok_or_else(Upload::offered_twice)?)?;
+        withheld::until_released().await;
         // From here on a version may add the files, so they are no longer ours to delete.
         let add = Vec::from_iter(uploads.iter_mut().map(|upload| upload.add.take()));
         let decision = writer.submit(request).await;

@@ -87,7 +87,7 @@ pub(super) async fn run(
         scope,
         account: account.clone(),
     };
-    let answer = node.engine.execute(request).await?;
+    let answer = node.engine.execute_joinably(request).await?;
     let timing = account.profile().to_string();
     let versions = versions_header(&answer.versions);
     let mut parts =

@@ -1,30 +1,36 @@
-//! What becomes of a job's last step when its client is given an error, or hangs up.
+//! What becomes of a job's last step when its client is given an error, and of that or a [long write](super::long_write)
+//! when its client hangs up.
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use apiary_bucket::Bucket;
+use apiary_bucket::Watched;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_swarm::jobs::Jobs;
+use apiary_swarm::jobs::{Jobs, LongWrite, PROMISE};
+use apiary_table::withholding;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 
-use super::Swarm;
+use super::{Swarm, long_write};
 use crate::request::Answer;
 
-/// How long a last step goes on without its client, on a slow store.
-const GOES_ON_FOR: Duration = Duration::from_secs(60);
+/// A node goes on with at most so many last steps whose clients have gone.
+pub(super) const MOST_UNATTENDED: usize = 4;
 
 impl Swarm {
-    /// Waits for `attempts`, which are all that this node makes at the statement with this `id`.
+    /// Waits for `attempts`, which are all that this node makes at the statement with this `id`. It goes on
+    /// without its client as a long write only if it has the hints of such a `write`.
     pub(crate) async fn see_through(
         &self,
         id: String,
         rewrites: Rewrites,
+        write: Option<LongWrite>,
         attempts: impl Future<Output = Result<Answer>> + Send + 'static,
     ) -> Result<Answer> {
         let attempts = noting_refusal(self.jobs.clone(), id, rewrites.clone(), attempts.boxed());
-        let mut waiting = Waiting { attempts: None, rewrites, bucket: self.member.bucket() };
+        let is_withheld = Arc::<Watched<bool>>::default();
+        let attempts = withholding(Arc::clone(&is_withheld), attempts);
+        let mut waiting = Waiting { attempts: None, rewrites, write, is_withheld, swarm: self };
         let outcome = waiting.attempts.insert(attempts.boxed()).await;
         waiting.attempts = None;
         outcome
@@ -63,25 +69,40 @@ async fn noting_refusal(
     Ok(Answer { stream: rows.boxed(), ..answer })
 }
 
-/// On a slow store a query's last step can take longer than a client gives any one node, and each would begin it
-/// again. So if this is dropped the step goes on, and leaves its answer in the slot for the next node.
+/// A query's last step can take longer than a client gives any one node, and each would begin it again. So if this
+/// is dropped the step goes on, and leaves its answer in the bucket for the next node.
 struct Waiting<'a> {
     attempts: Option<BoxFuture<'static, Result<Answer>>>,
     rewrites: Rewrites,
-    bucket: &'a Bucket,
+    write: Option<LongWrite>,
+    is_withheld: Arc<Watched<bool>>,
+    swarm: &'a Swarm,
 }
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        if let Some(attempts) = self.attempts.take()
-            && self.rewrites.has_reached_last_step()
-            && !self.rewrites.is_write()
-            && self.bucket.slowness().is_some()
-            && !std::thread::panicking()
+        let Some(attempts) = self.attempts.take().filter(|_| !std::thread::panicking()) else {
+            return;
+        };
+        let bucket = self.swarm.member.bucket();
+        if let Some((write, since)) = self.write.take().zip(self.rewrites.rewriting_since())
+            && LongWrite::can_be_joined_at(bucket.env().since(since))
         {
-            let env = self.bucket.env().clone();
-            let finish = async move { env.timeout(GOES_ON_FOR, attempts.map(drop)).await };
-            self.bucket.spawn(finish).detach();
+            bucket
+                .spawn(long_write::go_on(write, Arc::clone(&self.is_withheld), attempts))
+                .detach();
+        } else if self.rewrites.has_reached_last_step()
+            && !self.rewrites.is_write()
+            && let Ok(place) = Arc::clone(&self.swarm.unattended).try_acquire_owned()
+        {
+            // A long answer is written to the bucket only for as long as it is read.
+            let finish = async move {
+                let (_place, mut rows) = (place, attempts.await?.stream);
+                while rows.next().await.transpose()?.is_some() {}
+                Result::Ok(())
+            };
+            let env = bucket.env().clone();
+            bucket.spawn(async move { env.timeout(PROMISE, finish).await }).detach();
         }
     }
 }

@@ -10,6 +10,7 @@ mod answered;
 mod job_watch;
 mod kept;
 mod last_step;
+mod long_write;
 mod prefetch;
 mod quarantine;
 mod staging;
@@ -31,6 +32,7 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 pub(crate) use self::answered::ShortAnswer;
 pub(crate) use self::job_watch::JobWatch;
@@ -76,6 +78,8 @@ pub(crate) struct Swarm {
     member: Member,
     pub(crate) jobs: Jobs,
     pub(crate) spreading: Spreading,
+    /// Places for the last steps that go on without their clients.
+    unattended: Arc<Semaphore>,
     _prefetching: Task<()>,
 }
 
@@ -142,7 +146,18 @@ impl Swarm {
         let prefetching =
             prefetch::run(worker.clone(), tables.clone(), member.clone(), jobs.clone());
         let _prefetching = member.bucket().spawn(prefetching);
-        Swarm { worker, tables, buffers, admission_class, member, jobs, spreading, _prefetching }
+        let unattended = Arc::new(Semaphore::new(last_step::MOST_UNATTENDED));
+        Swarm {
+            worker,
+            tables,
+            buffers,
+            admission_class,
+            member,
+            jobs,
+            spreading,
+            unattended,
+            _prefetching,
+        }
     }
 
     /// How many queries wait for leave to become jobs.
@@ -262,17 +277,6 @@ impl Swarm {
             Some(id) => in_the_open(self.jobs.start_local(id, &request.identity()), rows).await,
             None => rows.await,
         }
-    }
-
-    /// The same for `work` that gives no rows.
-    pub(crate) async fn follow_work<T>(
-        &self,
-        request: &Request,
-        work: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let Some(id) = &request.query_id else { return work.await };
-        let job = self.jobs.start_local(id, &request.identity());
-        step(&job, work).await.inspect(|_| job.succeed())
     }
 
     /// The query cut into stages, unless it is better run here.

@@ -1,0 +1,126 @@
+//! A client that hangs up, and sends its id to another node, joins the work and does not begin it again.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use apiary_lab::{Match, NodeConfig, Profile, Rig, Stage, Verb};
+use tokio::time::{sleep, timeout};
+
+use crate::farm::node_config;
+use crate::ids::{PATIENCE, rig};
+
+const SUM: &str = "SELECT sum(x + 1) FROM t";
+
+async fn nodes_with_a_table(nodes: usize) -> Result<Rig> {
+    let rig = rig(nodes, node_config()).await?;
+    let client = rig.node(0).client();
+    client.sql_patiently("CREATE TABLE t (x BIGINT, y INT)").await?;
+    for half in ["range(100)", "range(100, 200)"] {
+        client.sql_patiently(&format!("INSERT INTO t SELECT value, 0 FROM {half}")).await?;
+    }
+    Ok(rig)
+}
+
+fn reads_of_data(node: usize) -> Match {
+    Match::any().node(node).verb(Verb::Get).key("tables/t/data/*")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_last_step_is_finished_without_its_client_though_the_store_is_well() -> Result<()> {
+    let rig = nodes_with_a_table(2).await?;
+    let client = rig.node(0).client().timeout(PATIENCE);
+    let outputs = Match::any().node(0).verb(Verb::Get).key("jobs/*/out/*");
+    let mut outputs = rig.proxy().trap(outputs, Stage::BeforeStore);
+    let mut answers = rig.proxy().watch(Match::any().verb(Verb::Put).key("jobs/*/answered"));
+    tokio::select! {
+        answer = client.sql_with_id(SUM, "q") => bail!("it was not held: {answer:?}"),
+        _ = outputs.caught() => {}
+    }
+    sleep(Duration::from_secs(2)).await;
+    drop(outputs);
+    let answered = timeout(PATIENCE / 4, answers.next_success()).await;
+    answered.context("the last step was lost with its client")?;
+    ensure!(
+        rig.node(1).client().timeout(PATIENCE).sql_with_id(SUM, "q").await?.lines() == ["20100"]
+    );
+    Ok(())
+}
+
+/// If a file kills whoever reads it, only the deaths of those that hold its task are counted.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_joins_a_job_opens_no_file_to_plan_its_query() -> Result<()> {
+    let rig = nodes_with_a_table(2).await?;
+    rig.client().sql_patiently("CREATE TABLE u AS SELECT 0 AS z").await?;
+    let sql = "SELECT sum(1000 / (x - 150)) FROM t JOIN u ON y = z";
+    let is_refused = async |node| {
+        let outcome = rig.node(node).client().timeout(PATIENCE).sql_with_id(sql, "q").await;
+        outcome.is_err_and(|error| error.status() == Some(400))
+    };
+    ensure!(is_refused(0).await);
+    rig.proxy().set_profile(Profile::RURAL).await?;
+    let joiner = rig.add_node(NodeConfig::default().args(["--no-upkeep"])).await?;
+    joiner.client().sql_patiently("SELECT x FROM t WHERE false").await?;
+    sleep(Duration::from_secs(3)).await;
+    let mut reads = rig.proxy().watch(reads_of_data(2));
+    let looks = Match::any().node(2).verb(Verb::Get).key("jobs/*/job");
+    let mut look = rig.proxy().trap(looks, Stage::BeforeStore);
+    let find_the_job_late = async move {
+        look.caught().await;
+        sleep(Duration::from_secs(5)).await;
+    };
+    ensure!(tokio::join!(is_refused(2), find_the_job_late).0);
+    ensure!(reads.drain().is_empty(), "it has read a file outside any task");
+    Ok(())
+}
+
+/// Sends `write` to node 0, and hangs up once that has been at it for some seconds. It can then go on.
+async fn hang_up_on(rig: &Rig, write: &str) -> Result<()> {
+    let client = rig.node(0).client().timeout(PATIENCE);
+    let uploads = Match::any().node(0).verb(Verb::Put).key("tables/t/data/*");
+    let mut upload = rig.proxy().trap(uploads, Stage::BeforeStore);
+    tokio::select! {
+        answer = client.sql_with_id(write, "w") => bail!("it was not held: {answer:?}"),
+        () = async { upload.caught().await; sleep(Duration::from_secs(9)).await } => {}
+    }
+    sleep(Duration::from_secs(2)).await;
+    Ok(())
+}
+
+async fn is_joined(write: &str, sum_after: &str) -> Result<()> {
+    let rig = nodes_with_a_table(3).await?;
+    let version = async || anyhow::Ok(rig.node(2).client().sql_patiently(SUM).await?.versions["t"]);
+    let before = version().await?;
+    hang_up_on(&rig, write).await?;
+    sleep(Duration::from_secs(3)).await;
+    ensure!(version().await? == before, "{write} was committed while nobody waited for it");
+
+    let mut commits = rig.proxy().watch(Match::any().node(0).verb(Verb::Put).key("lanes/t/*"));
+    let _held = rig.proxy().trap(reads_of_data(1), Stage::BeforeStore);
+    let joined = rig.node(1).client().timeout(PATIENCE).sql_with_id(write, "w").await;
+    let joined = joined.with_context(|| format!("{write} was begun again"))?;
+    ensure!(!commits.drain().is_empty());
+    ensure!(write.starts_with("ALTER") || joined.lines() == ["100"], "{:?}", joined.lines());
+    ensure!(rig.node(2).client().sql_patiently(SUM).await?.lines() == [sum_after]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_write_is_joined_and_is_not_committed_while_nobody_waits() -> Result<()> {
+    is_joined("DELETE FROM t WHERE x % 2 = 0", "10100").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_write_is_applied_once_if_it_returns_to_its_node_or_that_has_died() -> Result<()> {
+    let resend_to = async |node| {
+        let (rig, write) = (nodes_with_a_table(2).await?, "UPDATE t SET x = x + 1 WHERE x % 2 < 2");
+        hang_up_on(&rig, write).await?;
+        if node != 0 {
+            rig.node(0).kill();
+        }
+        let client = rig.node(node).client().timeout(PATIENCE);
+        ensure!(client.sql_with_id(write, "w").await?.lines() == ["200"]);
+        ensure!(client.sql_patiently(SUM).await?.lines() == ["20300"]);
+        anyhow::Ok(())
+    };
+    tokio::try_join!(resend_to(0), resend_to(1)).map(drop)
+}
