@@ -72,7 +72,11 @@ async fn sweep_when_due(member: &Member, age: Duration) {
             let patience = if place == 0 { age } else { age * 2 };
             let last = bucket.get_range(keys::SWEPT, 0..0).await?;
             let is_due = match last {
-                Some(last) => last.last_modified + patience <= bucket.store_time(),
+                // A date that is far ahead is from before the store's clock was put right.
+                Some(last) => {
+                    let apart = (bucket.store_time() - last.last_modified).abs();
+                    apart.to_std().is_ok_and(|apart| apart >= patience)
+                }
                 None => place == 0,
             };
             if is_due { sweep(member, age).await } else { Ok(Vec::new()) }

@@ -351,6 +351,18 @@ async fn a_store_that_takes_seconds_buries_the_dead_and_nobody_else() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sweeps_go_on_after_the_stores_clock_has_been_put_right() {
+    let swarm = Swarm::start(3, Profile::near(), Some(seconds(5))).await;
+    let _sweeping = swarm.sweep(&swarm.members, seconds(30));
+    swarm.store.leap(seconds(3_600));
+    sleep(seconds(120)).await;
+    swarm.store.turn_back(seconds(3_600));
+    sleep(seconds(600)).await;
+    // They have since written 360 heartbeats.
+    assert!(swarm.objects() < 100, "{} objects", swarm.objects());
+}
+
+#[tokio::test(start_paused = true)]
 async fn sweeps_go_on_though_the_settings_change_more_often_than_one_can_be_made() {
     let swarm = Swarm::start(3, Profile::rural(), Some(seconds(5))).await;
     let _sweeping = swarm.sweep(&swarm.members, seconds(30));
