@@ -399,23 +399,23 @@ async fn a_program_that_is_too_old_for_a_bucket_says_so_and_touches_nothing() {
     let rig = rig(1, alert()).await;
     let first = rig.bucket_dir().join(format!("settings/{:020}", 0));
     let first: serde_json::Value = serde_json::from_slice(&fs::read(first).unwrap()).unwrap();
-    assert_eq!(first["format"], 2);
-    let (key, newer) = (format!("settings/{:020}", 1), r#"{"format":3,"tokens":"otherwise"}"#);
+    assert_eq!(first["format"], 3);
+    let (key, newer) = (format!("settings/{:020}", 1), r#"{"format":4,"tokens":"otherwise"}"#);
     rig.bucket().put(&key.into(), newer.into()).await.unwrap();
 
     let mut requests = rig.proxy().watch(Match::any().node(1));
     let late = rig.launch_node(small()).unwrap();
     assert_eq!(late.exited().await.unwrap().code(), Some(1));
-    assert!(late.log_tail(1).contains("the bucket has format 3"), "{}", late.log_tail(5));
+    assert!(late.log_tail(1).contains("the bucket has format 4"), "{}", late.log_tail(5));
     assert!(requests.drain().iter().all(|request| !request.verb.writes()));
     assert!(!late.cache_dir().exists());
     for command in [&["token", "create", "a"][..], &["check"]] {
-        assert!(apiary(&rig, command, &[]).await.unwrap_err().contains("the bucket has format 3"));
+        assert!(apiary(&rig, command, &[]).await.unwrap_err().contains("the bucket has format 4"));
     }
 
     // A node that was running already stops at its next heartbeat.
     let floors = r#"{"next":1,"roster":0,"board":0,"leases":{},"jobs":[],"settings":1}"#;
     rig.bucket().put(&format!("floors/_swarm/{:020}", 0).into(), floors.into()).await.unwrap();
     assert_eq!(rig.node(0).exited().await.unwrap().code(), Some(1));
-    assert!(rig.node(0).log_tail(5).contains("the bucket has format 3"));
+    assert!(rig.node(0).log_tail(5).contains("the bucket has format 4"));
 }

@@ -58,4 +58,4 @@ pub use watched::Watched;
 
 /// The layout of the bucket that this program writes. It reads what all earlier formats stored, but
 /// never runs beside their nodes. Raise it with any change that an older node would misread or damage.
-pub const FORMAT: u64 = 2;
+pub const FORMAT: u64 = 3;

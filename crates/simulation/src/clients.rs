@@ -17,7 +17,7 @@ use apiary_table::{
 };
 use apiary_upkeep::packs::is_pack_key;
 use arrow::datatypes::{DataType, Field};
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 
 use crate::node::{Health, Node, SEATS};
 use crate::packs::cover;
@@ -28,7 +28,7 @@ use crate::rows::{Batch, table};
 use crate::scenario::Dice;
 use crate::verdict::{Checked, broken, require};
 use crate::world::World;
-use crate::{histograms, keyed, partials};
+use crate::{histograms, joint, keyed, partials};
 
 /// How long after the healing every client must have had its answer.
 const ANSWER_WITHIN: Duration = Duration::from_secs(180);
@@ -79,10 +79,18 @@ pub(crate) async fn serve_through(world: &Arc<World>, storm: impl Future) -> Dur
             env.sleep(env.jitter(world.scenario.think)).await;
         }
     };
+    let joint_client = async |_| {
+        joint::prepare(world).await;
+        while !is_healed.load(Ordering::Relaxed) {
+            joint::change_something(world).await;
+            env.sleep(env.jitter(world.scenario.think)).await;
+        }
+    };
     let keyed_clients = world.scenario.keying.map_or(0, |_| KEYED_CLIENTS);
-    let mut clients = std::pin::pin!(join(
+    let mut clients = std::pin::pin!(join3(
         join_all((0..world.scenario.clients).map(client)),
-        join_all((0..keyed_clients).map(keyed_client))
+        join_all((0..keyed_clients).map(keyed_client)),
+        join_all((0..world.scenario.joint_clients).map(joint_client))
     ));
     tokio::select! {
         biased;

@@ -115,7 +115,7 @@ pub(crate) async fn try_something(world: &World, tables: &Tables) {
     }
 }
 
-fn may_be_retried(world: &World, error: &Error) -> Checked {
+pub(crate) fn may_be_retried(world: &World, error: &Error) -> Checked {
     match error.kind() {
         ErrorKind::Unavailable | ErrorKind::Overloaded => Ok(()),
         ErrorKind::Damaged => world.record.lock().check_damage(&error.to_string()),
@@ -280,7 +280,7 @@ impl Resolver for AddToB {
     }
 }
 
-struct HasValue(i64);
+pub(crate) struct HasValue(pub(crate) i64);
 
 impl Condition for HasValue {
     fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>> {

@@ -15,6 +15,7 @@ mod clients;
 mod faults;
 mod fuzz;
 mod histograms;
+mod joint;
 mod keyed;
 mod node;
 mod packs;
@@ -71,6 +72,10 @@ pub struct Outcome {
     pub table_manifest_reads: u64,
     /// How many versions of the table with a key replaced rows.
     pub corrections: u64,
+    /// How many transactions changed several tables.
+    pub joint_commits: u64,
+    /// How often one was applied to a table by another node than its own.
+    pub finished_by_others: u64,
     /// How many outputs tasks left in the bucket.
     pub outputs: u64,
     /// How many stages had a manifest written.

@@ -63,8 +63,11 @@ fn is_at_rest(world: &World) -> Checked {
     if let Some(node) = alive.symmetric_difference(&record.swarm.roster).next() {
         return broken!(S2, "the roster is wrong about {node}");
     }
+    record.joint.check_at_rest()?;
     let packs = packs_in_use(&record.stored, &record.ledger)?;
-    let is_live = |key: &str| record.ledger.is_live(key) || record.keyed.is_live(key);
+    let is_live = |key: &str| {
+        record.ledger.is_live(key) || record.keyed.is_live(key) || record.joint.is_live(key)
+    };
     let is_garbage = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
         ["nodes", node, _] => !alive.contains(node),
         ["tables", _, "data", _] => !is_live(key),

@@ -27,6 +27,8 @@ pub enum Mode {
     Fuzz,
     /// A shed that also has a table with a key, whose writes overlap and race.
     Keys,
+    /// A shed that also has four tables which transactions change together.
+    Joint,
 }
 
 /// How the rows of that table are told apart.
@@ -64,6 +66,7 @@ pub(crate) struct Scenario {
     pub(crate) partitions: usize,
     pub(crate) has_vandal: bool,
     pub(crate) keying: Option<Keying>,
+    pub(crate) joint_clients: usize,
 }
 
 impl Scenario {
@@ -126,6 +129,7 @@ impl Scenario {
             partitions: dice.pick(&[0, 0, 0, 0, 2, 4]),
             has_vandal: false,
             keying: None,
+            joint_clients: 0,
         };
         // The other modes of a few nodes have that table too, and throw no dice for it.
         let keying =
@@ -155,6 +159,12 @@ impl Scenario {
             Mode::Keys => Scenario {
                 keying: Some(dice.pick(&[Keying::PrimaryKey, Keying::Points])),
                 think: shed.think.min(Duration::from_secs(2)),
+                ..shed
+            },
+            Mode::Joint => Scenario {
+                clients: 1,
+                joint_clients: 4,
+                think: shed.think.clamp(Duration::from_millis(400), Duration::from_secs(2)),
                 ..shed
             },
             Mode::Fuzz => Scenario { profile: Profile::near(), keying, ..shed },

@@ -96,6 +96,8 @@ impl World {
             key_index_reads: record.key_index_reads,
             histograms_read: record.histograms_read,
             corrections: record.keyed.corrections,
+            joint_commits: record.joint.commits(),
+            finished_by_others: record.joint.finished_by_others,
             outputs: record.outputs,
             manifests: record.manifests,
             recovery,

@@ -60,6 +60,16 @@ fn overlapping_and_racing_writes_leave_one_row_for_each_key() {
 }
 
 #[test]
+fn a_transaction_ends_in_all_of_its_tables_or_in_none() {
+    let outcomes = outcomes(0..40, Mode::Joint);
+    for outcome in &outcomes {
+        assert_eq!(outcome.violation, None, "seed {}", outcome.seed);
+    }
+    let sum = |count: fn(&Outcome) -> u64| outcomes.iter().map(count).sum::<u64>();
+    assert!(sum(|it| it.joint_commits) >= 400 && sum(|it| it.finished_by_others) >= 10);
+}
+
+#[test]
 fn one_write_a_second_to_a_key_breaks_no_promise() {
     for outcome in outcomes(0..20, Mode::R2) {
         assert_eq!(outcome.violation, None, "seed {}", outcome.seed);

@@ -54,16 +54,16 @@ impl Observer {
         let expired = roster.nodes().iter().filter(|node| node.state == NodeState::Expired);
         let expired = expired.filter(|node| !is_accounted_for(node)).count();
         let alive = match roster.alive().count() {
-            0 if expired == 0 => self.older_leases().await?,
+            0 if expired == 0 => self.older_formats().await?.len(),
             alive => alive,
         };
         Ok(OlderNodes { alive, expired })
     }
 
-    /// How many leases of an older format are open.
-    pub async fn older_leases(&self) -> Result<usize> {
+    /// The format of each open lease that has an older one.
+    pub async fn older_formats(&self) -> Result<Vec<u64>> {
         let formats = formats(&self.bucket, &self.leases, &*self.roster.latest().await?).await?;
-        Ok(formats.iter().filter(|(_, format)| format.is_some_and(|it| it < FORMAT)).count())
+        Ok(formats.into_iter().filter_map(|(_, format)| format).filter(|&it| it < FORMAT).collect())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use apiary_swarm::LeaseLost;
 
-use crate::TableName;
+use crate::{AttemptError, TableName};
 
 /// The result of an operation on a table.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -90,14 +90,11 @@ pub enum Error {
         "could not serialize access to table {0}: another writer changed the same rows; nothing was applied to it"
     )]
     RowsChanged(TableName),
-    /// A transaction has been committed to some of its tables, and cannot be to this one just now.
-    #[error("the transaction is partly committed, and table {table} lacks its writes: {cause}")]
-    PartlyCommitted {
-        /// The table.
-        table: TableName,
-        /// What keeps them from it.
-        cause: String,
-    },
+    /// A node of format 2 has committed a transaction to some of its tables, and not to this one.
+    #[error(
+        "an earlier release committed part of this transaction, and table {0} lacks its writes; make them under a new id"
+    )]
+    PartlyCommitted(TableName),
     /// A transaction has written more files than it can keep track of.
     #[error(
         "the transaction is too large: its list of files would exceed {most_mib} MiB; commit it in parts"
@@ -197,7 +194,7 @@ impl Error {
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,
             Error::Internal(_) => ErrorKind::Internal,
             Error::Unconfirmed
-            | Error::PartlyCommitted { .. }
+            | Error::PartlyCommitted(_)
             | Error::LeaseLost(_)
             | Error::Withheld { .. }
             | Error::Bucket(_) => ErrorKind::Unavailable,
@@ -209,9 +206,9 @@ impl Error {
         self.kind() == ErrorKind::Damaged
     }
 
-    /// The other tables of a transaction have its writes, and `cause` keeps them from `table`.
-    pub fn partly_committed(table: &TableName, cause: impl ToString) -> Error {
-        Error::PartlyCommitted { table: table.clone(), cause: cause.to_string() }
+    /// This error, for a client whose write has been committed and so must not be told otherwise.
+    pub(crate) fn after_commit(self) -> Error {
+        if self.denies_applying() { Error::Unconfirmed } else { self }
     }
 
     pub(crate) fn damaged(key: impl Into<String>, reason: impl ToString) -> Error {

@@ -21,6 +21,7 @@ use crate::memory::RESIDENT_PER_OPEN_BYTE;
 use crate::name::Origin;
 use crate::rewrite::Priority;
 use crate::series_copy::SeriesCopy;
+use crate::tables::WeakTables;
 use crate::upsert::cache::RangeCache;
 use crate::upsert::ranges::KeyRanges;
 use crate::{
@@ -33,6 +34,7 @@ const HOLD_WITHIN: Duration = Duration::from_secs(20);
 /// What all the tables of one process have in common.
 #[derive(Debug, Default)]
 pub(crate) struct Common {
+    pub(crate) tables: WeakTables,
     pub(crate) summariser: OnceLock<Arc<dyn Summariser>>,
     pub(crate) key_sizes: OnceLock<KeySizes>,
     pub(crate) most_listed_files: OnceLock<usize>,
@@ -47,6 +49,10 @@ pub(crate) struct Common {
 }
 
 impl Common {
+    pub(crate) fn of(tables: WeakTables) -> Common {
+        Common { tables, ..Common::default() }
+    }
+
     pub(crate) fn memory(&self) -> &Arc<Memory> {
         self.memory.get_or_init(|| Arc::new(Memory::unlimited()))
     }
@@ -260,7 +266,7 @@ impl Table {
             Outcome::Repeated { version, rows } => Ok(Ack { version, rows }),
             Outcome::KeyReused => Err(Error::KeyReused),
             Outcome::TableExists => Err(Error::AlreadyExists(self.ledger.table.clone())),
-            Outcome::Conflicted | Outcome::Overlaps => {
+            Outcome::Conflicted | Outcome::Overlaps | Outcome::Reserved(_) => {
                 Err(Error::Conflicted(self.ledger.table.clone()))
             }
             Outcome::Condemned => Err(Error::Condemned(self.ledger.table.clone())),

@@ -40,6 +40,16 @@ const CONCURRENT_READS: usize = 16;
 #[derive(Debug, Clone)]
 pub struct Tables(Arc<Shared>);
 
+/// Leads back to [`Tables`] from what they own.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct WeakTables(Weak<Shared>);
+
+impl WeakTables {
+    pub(crate) fn upgrade(&self) -> Option<Tables> {
+        self.0.upgrade().map(Tables)
+    }
+}
+
 #[derive(Debug)]
 struct Shared {
     member: Member,
@@ -107,11 +117,11 @@ impl Tables {
     /// The tables in `member`'s bucket. Writes are made under its lease.
     pub fn new(member: Member) -> Tables {
         let catalog = Catalog::new(member.bucket().clone());
-        let shared = Arc::new(Shared {
+        let shared = Arc::new_cyclic(|shared| Shared {
             member,
             catalog,
             found_full: Default::default(),
-            common: Arc::default(),
+            common: Arc::new(Common::of(WeakTables(shared.clone()))),
             known: Mutex::default(),
         });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
@@ -234,12 +244,14 @@ impl Tables {
 
     /// The table at a version that has every write acknowledged before the call, on any node.
     pub async fn snapshot(&self, name: &TableName) -> Result<Snapshot> {
-        Snapshot::new(self.table(name).ledger.latest_checked_thoroughly().await?)
+        let ledger = &self.table(name).ledger;
+        Snapshot::new(self.read_finished(|| ledger.latest_checked_thoroughly(), |it| it).await?)
     }
 
     /// [`Tables::snapshot`] without the table's old manifests, for a caller that seldom looks at its files.
     pub async fn snapshot_for_definition(&self, name: &TableName) -> Result<Snapshot> {
-        Snapshot::new(self.table(name).ledger.partial_latest(Care::Thorough).await?)
+        let ledger = &self.table(name).ledger;
+        Snapshot::new(self.read_finished(|| ledger.partial_latest(Care::Thorough), |it| it).await?)
     }
 
     /// [`Tables::snapshot`] for fewer requests, where no answer rests on it. It may be from before versions that
@@ -286,7 +298,9 @@ impl Tables {
     /// It is [partial](Tables::partial_snapshot).
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, SnapshotCheck)> {
         let prefetcher = self.0.common.prefetcher.get().and_then(Weak::upgrade);
-        let (state, doubt) = self.table(name).ledger.latest_with_pending_check(prefetcher).await?;
+        let ledger = &self.table(name).ledger;
+        let read = || ledger.latest_with_pending_check(prefetcher.clone());
+        let (state, doubt) = self.read_finished(read, |it| &it.0).await?;
         Ok((Snapshot::new(state)?, doubt))
     }
 
@@ -603,7 +617,9 @@ impl Closer for TableCloser {
         let close = async {
             let tables = Tables(self.0.upgrade().ok_or(Error::Unconfirmed)?);
             let table = tables.table(&TableName::parse(name)?);
-            commit::fence(table.writer().await?.context(), node).await
+            commit::fence(table.writer().await?.context(), node).await?;
+            tables.finish_parts_of(node, &table.ledger.table).await;
+            Ok(())
         };
         close.await.map_err(into_bucket_error)
     }

@@ -1,6 +1,6 @@
 //! The settings in a backup, a restore and a repair.
 
-use apiary_bucket::{Bucket, Claim, FORMAT, Fault, Findings, Slot, Survey};
+use apiary_bucket::{Bucket, Claim, Fault, Findings, Slot, Survey};
 use apiary_swarm::Observer;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
@@ -166,9 +166,11 @@ impl SettingsSurvey {
         self.chain.correct_flipped().await?;
         let mut settings = self.last_sound.clone();
         // If the format is lost, a repair must not raise it under nodes that are still running.
-        if self.chain.last_sound.is_none() && Observer::new(&self.bucket).older_leases().await? > 0
+        if self.chain.last_sound.is_none()
+            && let Some(format) =
+                Observer::new(&self.bucket).older_formats().await?.into_iter().max()
         {
-            settings.format = FORMAT - 1;
+            settings.format = format;
         }
         if self.lost_tokens(keep_tokens).is_some() {
             settings.tokens = Some(settings.tokens.filter(|_| keep_tokens).unwrap_or_default());

@@ -52,7 +52,7 @@ async fn held_writes_survive_compaction_and_are_read_by_the_swarm() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_interrupted_commit_names_its_tables_and_is_completed_under_its_id() {
+async fn a_commit_that_is_cancelled_midway_changes_no_table_and_can_be_sent_again() {
     let rig = with_tables(&["a", "b", "c"]).await;
     let writes = "SET apiary.query_id = 'move'; BEGIN; INSERT INTO a VALUES (1); \
         INSERT INTO b VALUES (1); INSERT INTO c VALUES (1)";
@@ -76,9 +76,10 @@ async fn an_interrupted_commit_names_its_tables_and_is_completed_under_its_id() 
     trap.release().await;
 
     let answer = hear(&mut link, "cancelled").await;
-    let tables = "(committed: a; may or may not be committed: b; not committed: c)";
-    assert!(answer.contains("C40003\0") && answer.contains(tables), "{answer}");
-    assert_eq!([count(&rig, "a").await, count(&rig, "c").await], ["1", "0"]);
+    assert!(answer.contains("C40003\0"), "{answer}");
+    for table in ["a", "b", "c"] {
+        assert_eq!(count(&rig, table).await, "0");
+    }
 
     hear(&mut ask_by_postgres(&rig.node(1), &format!("{writes}; COMMIT")).await, "COMMIT\0").await;
     for table in ["a", "b", "c"] {

@@ -74,7 +74,7 @@ async fn a_new_node_writes_nothing_beside_older_ones_and_serves_after_the_upgrad
         async || Ok(client.sql("SELECT state FROM system.boards").await?.lines() == ["alive"]);
     eventually("no board seems to be down", is_one_board).await?;
     old.check_answers(&client).await?;
-    ensure!(run(&old.rig, &["upgrade"]).await?.contains("has format 2 already"));
+    ensure!(run(&old.rig, &["upgrade"]).await?.contains("has format 3 already"));
     ensure!(!contents(&old.rig)?.keys().any(|key| key.contains("/fingerprints/")));
     Ok(())
 }
@@ -102,7 +102,7 @@ async fn new_nodes_upgrade_unasked_if_every_older_one_has_left() -> Result<()> {
         node.client().sql("INSERT INTO t VALUES (10)").await?;
     }
     ensure!(rig.client().sql("SELECT sum(x) FROM t").await?.lines() == ["43"]);
-    ensure!(last_settings(&rig)?["format"] == 2);
+    ensure!(last_settings(&rig)?["format"] == 3);
     check_is_sound(&rig)
 }
 
@@ -127,7 +127,7 @@ async fn an_interrupted_upgrade_is_finished_by_another_run_or_by_a_waiting_node(
             upgrade.kill().await?;
         }
         let settings = last_settings(&old.rig)?;
-        ensure!(settings["format"] == 2 && settings["upgrade"].is_u64(), "{settings}");
+        ensure!(settings["format"] == 3 && settings["upgrade"].is_u64(), "{settings}");
         let node = start_waiting(&old.rig, "is being upgraded").await?;
         if is_run_again {
             run(&old.rig, &["upgrade"]).await?;

@@ -1,7 +1,7 @@
 //! Adding a write to a [`Transaction`], unless an earlier attempt under the same id has settled it.
 
 use apiary_exec::error::{Error, ErrorKind, Result};
-use apiary_table::{AttemptError, Error as TableError, Reply, TableName, Transaction};
+use apiary_table::{AttemptError, Reply, TableName, Transaction};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use base64::prelude::{BASE64_STANDARD, Engine as _};
@@ -54,9 +54,6 @@ pub(super) async fn hold(
                     transaction.ask_again();
                     match transaction.recall(table, texts).await? {
                         Some(reply) => outcome_of(reply),
-                        None if error.is_refusal() && transaction.is_completing(table) => {
-                            Err(TableError::partly_committed(table, error).into())
-                        }
                         None => Err(error),
                     }
                 }
@@ -68,8 +65,7 @@ pub(super) async fn hold(
     if outcome.as_ref().is_err_and(|error| !error.is_refusal()) {
         return outcome;
     }
-    let read = Vec::from_iter(outcome.iter().flat_map(|it| it.versions.keys().cloned()));
-    transaction.note(table, texts, &read, reply_to(&outcome)?).await?;
+    transaction.note(table, texts, reply_to(&outcome)?).await?;
     outcome
 }
 

@@ -1,15 +1,25 @@
-//! Commits of several tables that stop after the first, and are sent again under their id.
+//! Commits of several tables that stop midway, and are sent again under their id.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use apiary_bucket::Verb;
+use apiary_bucket::sim::SimStore;
 use apiary_query::Result;
 use apiary_table::Transaction;
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 
 use crate::{Node, store};
 
 const MOVE: [&str; 2] = ["INSERT INTO a SELECT * FROM b", "DELETE FROM b"];
+/// How many requests of a commit of two tables prepare both, and how many decide it.
+const PREPARED: usize = 2;
+const DECIDED: usize = 3;
 
 impl Node {
-    async fn with_two_tables() -> Node {
-        let node = Node::start(&store());
+    async fn with_two_tables(store: &SimStore) -> Node {
+        let node = Node::start(store);
         node.run(&["CREATE TABLE a (x BIGINT)", "CREATE TABLE b (x BIGINT PRIMARY KEY)"]).await;
         node
     }
@@ -24,7 +34,28 @@ impl Node {
     }
 
     async fn send(&self, statements: &[&str]) -> Result<()> {
-        commit(&self.attempt(statements).await?, usize::MAX).await
+        Ok(self.attempt(statements).await?.commit().await?)
+    }
+
+    /// Begins a commit, of which only so many `requests` reach the bucket until the link is healed.
+    async fn send_up_to(
+        &self,
+        statements: &[&str],
+        requests: usize,
+    ) -> JoinHandle<apiary_table::Result<()>> {
+        let (transaction, stopped) =
+            (self.attempt(statements).await.unwrap(), Arc::new(Notify::new()));
+        let (mut sent, stop) = (BTreeSet::new(), stopped.clone());
+        self.link.hold_back(move |verb, key| {
+            let is_request = verb == Verb::Put && key.starts_with("lanes/");
+            if is_request && sent.len() < requests {
+                sent.insert(key.to_owned());
+            }
+            (is_request && !sent.contains(key)).then(|| stop.notify_one()).is_some()
+        });
+        let commit = tokio::spawn(async move { transaction.commit().await });
+        stopped.notified().await;
+        commit
     }
 
     async fn both(&self) -> [String; 2] {
@@ -33,61 +64,69 @@ impl Node {
     }
 }
 
-/// Commits so many of its `tables`.
-async fn commit(transaction: &Transaction, tables: usize) -> Result<()> {
-    for table in transaction.written().iter().take(tables) {
-        transaction.commit(table).await?;
-    }
-    Ok(())
-}
-
-fn is_partly_committed(outcome: Result<()>) -> bool {
-    outcome.is_err_and(|error| error.to_string().contains("partly committed"))
+async fn two_nodes() -> (Node, Node) {
+    let store = store();
+    (Node::with_two_tables(&store).await, Node::start(&store))
 }
 
 #[tokio::test]
 async fn a_second_attempt_does_not_read_its_rows_beside_those_of_the_first() {
     let statements = ["INSERT INTO a VALUES (10), (20)", "INSERT INTO b SELECT sum(x) FROM a"];
-    let node = Node::with_two_tables().await;
-    let first = node.attempt(&statements).await.unwrap();
+    let (first, node) = two_nodes().await;
     let early = node.attempt(&statements[..1]).await.unwrap();
-    commit(&first, 1).await.unwrap();
+    let _commit = first.send_up_to(&statements, DECIDED).await;
     node.ask_in(&early, statements[1]).await.unwrap();
-    assert!(is_partly_committed(commit(&early, 2).await));
+    early.commit().await.unwrap();
+    assert_eq!(node.both().await, ["10 20", "30"]);
     node.send(&statements).await.unwrap();
     assert_eq!(node.both().await, ["10 20", "30"]);
 }
 
 #[tokio::test]
 async fn a_second_attempt_does_not_delete_more_rows_than_the_first_has_copied() {
-    let node = Node::with_two_tables().await;
+    let (first, node) = two_nodes().await;
     node.run(&["INSERT INTO b VALUES (1)"]).await;
-    commit(&node.attempt(&MOVE).await.unwrap(), 1).await.unwrap();
+    let _commit = first.send_up_to(&MOVE, DECIDED).await;
     node.run(&["INSERT INTO b VALUES (2)"]).await;
-    assert!(is_partly_committed(node.send(&MOVE).await));
-    assert_eq!(node.both().await, ["1", "1 2"]);
-    node.run(&["DELETE FROM b WHERE x = 2"]).await;
     node.send(&MOVE).await.unwrap();
-    assert_eq!(node.both().await, ["1", ""]);
+    assert_eq!(node.both().await, ["1", "2"]);
 }
 
 #[tokio::test]
-async fn a_later_table_that_has_refused_its_writes_can_take_them_from_a_second_attempt() {
+async fn a_later_table_that_refuses_its_writes_keeps_them_from_the_first_too() {
     let statements = ["INSERT INTO a VALUES (1)", "INSERT INTO b VALUES (1)"];
-    let node = Node::with_two_tables().await;
+    let node = Node::with_two_tables(&store()).await;
     let first = node.attempt(&statements).await.unwrap();
     node.run(&["INSERT INTO b VALUES (1)"]).await;
-    assert!(is_partly_committed(commit(&first, 2).await));
-    assert!(is_partly_committed(node.send(&statements).await));
+    assert!(matches!(first.commit().await, Err(apiary_table::Error::DuplicateKey(_))));
     node.run(&["DELETE FROM b"]).await;
+    assert!(node.send(&statements).await.unwrap_err().to_string().contains("was refused"));
+    assert_eq!(node.both().await, ["", ""]);
+}
+
+#[tokio::test]
+async fn tables_are_made_altered_and_dropped_together() {
+    let statements = [
+        "DROP TABLE IF EXISTS a0",
+        "CREATE TABLE z (x BIGINT)",
+        "INSERT INTO z VALUES (7)",
+        "CREATE VIEW c AS SELECT x FROM z",
+        "ALTER TABLE a ADD PRIMARY KEY (x)",
+        "DROP TABLE b",
+    ];
+    let (first, node) = two_nodes().await;
+    let _commit = first.send_up_to(&statements, 6).await;
+    assert_eq!(node.ask("SELECT x FROM c").await.unwrap(), ["7"]);
+    assert!(node.ask("SELECT x FROM b").await.is_err());
+    assert!(node.ask("INSERT INTO a VALUES (1), (1)").await.is_err());
     node.send(&statements).await.unwrap();
-    assert_eq!(node.both().await, ["1", "1"]);
+    assert_eq!(node.ask("SELECT x FROM c").await.unwrap(), ["7"]);
 }
 
 #[tokio::test]
 async fn an_outage_that_the_first_attempt_got_over_does_not_fail_the_second() {
     let (undone, kept) = ("DELETE FROM b WHERE x = 1", "INSERT INTO b VALUES (3)");
-    let node = Node::with_two_tables().await;
+    let node = Node::with_two_tables(&store()).await;
     node.run(&["INSERT INTO b VALUES (1), (2)"]).await;
     for has_outage in [true, false] {
         let transaction = node.attempt(&[kept]).await.unwrap();
@@ -96,38 +135,38 @@ async fn an_outage_that_the_first_attempt_got_over_does_not_fail_the_second() {
         assert_eq!(node.ask_in(&transaction, undone).await.is_err(), has_outage);
         node.link.refuse(|_, _| false);
         transaction.roll_back_to(savepoint);
-        commit(&transaction, 1).await.unwrap();
+        transaction.commit().await.unwrap();
     }
     assert_eq!(node.both().await, ["", "1 2 3"]);
 }
 
 #[tokio::test]
 async fn each_attempt_has_its_scratch_table_and_more_returned_rows_than_are_kept() {
-    let node = Node::with_two_tables().await;
-    for tables in [1, 2, 2] {
+    let node = Node::with_two_tables(&store()).await;
+    for _attempt in 0..3 {
         let fill = ["CREATE TABLE s (x BIGINT)", "INSERT INTO s SELECT value FROM range(40000)"];
         let transaction = node.attempt(&fill).await.unwrap();
         let ask = async |sql| node.ask_in(&transaction, sql).await.unwrap();
         assert_eq!(ask("SELECT count(*) FROM s").await, ["40000"]);
         assert_eq!(ask("INSERT INTO a SELECT x FROM s RETURNING x").await.len(), 40_000);
         ask("DROP TABLE s").await;
-        commit(&transaction, tables).await.unwrap();
+        transaction.commit().await.unwrap();
     }
     assert_eq!(node.ask("SELECT count(*) FROM a").await.unwrap(), ["40000"]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "half applied")]
 async fn a_commit_of_two_tables_ends_in_both_or_in_neither() {
     let statements = ["INSERT INTO a VALUES (1)", "INSERT INTO b VALUES (1), (2)"];
-    let node = Node::with_two_tables().await;
-    let first = node.attempt(&statements).await.unwrap();
-    for table in first.written() {
-        first.prepare(&table).await.unwrap();
+    for requests in [1, PREPARED, DECIDED] {
+        let (first, node) = two_nodes().await;
+        let commit = first.send_up_to(&statements, requests).await;
+        let rival = node.ask("INSERT INTO b VALUES (2)").await;
+        first.link.heal();
+        let outcome = commit.await.unwrap();
+        assert_eq!(node.send(&statements).await.is_ok(), outcome.is_ok());
+        let [a, b] = node.both().await;
+        assert_eq!(a.contains('1'), b.contains('1'), "the transaction stays half applied");
+        assert_eq!([a.contains('1'), outcome.is_ok(), rival.is_err()], [requests == DECIDED; 3]);
     }
-    node.ask("INSERT INTO b VALUES (2)").await.ok();
-    commit(&first, 2).await.ok();
-    node.send(&statements).await.ok();
-    let [a, b] = node.both().await;
-    assert_eq!(a.contains('1'), b.contains('1'), "the transaction stays half applied");
 }

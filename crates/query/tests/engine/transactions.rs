@@ -151,7 +151,7 @@ async fn held_writes_and_updates_leave_the_rows_that_postgres_leaves() {
             }
         }
         if let Some(transaction) = transaction {
-            transaction.commit(&t()).await.unwrap();
+            transaction.commit().await.unwrap();
         }
         let same = rows_in(None).await.ensure_same_as(&postgres.ask(all).await.unwrap());
         same.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
@@ -166,7 +166,7 @@ async fn a_commit_after_compaction_deletes_as_many_copies_of_a_row_as_the_statem
     assert_eq!(node.ask_in(&transaction, "DELETE FROM t WHERE x = 1").await.unwrap(), ["2"]);
     node.run(&["INSERT INTO t VALUES (1), (3)", "DELETE FROM t WHERE x = 2"]).await;
     node.compact_all().await;
-    transaction.commit(&t()).await.unwrap();
+    transaction.commit().await.unwrap();
     assert_eq!(node.ask("SELECT x FROM t ORDER BY x").await.unwrap(), ["1", "3"]);
 }
 
@@ -182,7 +182,7 @@ async fn more_deleted_rows_than_fit_in_memory_are_found_again() {
     node.ask_in(&transaction, "DELETE FROM t WHERE x % 10 > 0").await.unwrap();
     node.run(&["INSERT INTO t VALUES (1)"]).await;
     node.compact_all().await;
-    transaction.commit(&t()).await.unwrap();
+    transaction.commit().await.unwrap();
     assert_eq!(node.ask("SELECT count(*), sum(x % 10) FROM t").await.unwrap(), ["100001 1"]);
 }
 
@@ -194,7 +194,7 @@ async fn a_commit_fails_whole_if_another_writer_has_changed_one_of_its_rows() {
         let transaction = node.tables.transaction();
         node.ask_in(&transaction, "UPDATE t SET x = x + 10").await.unwrap();
         node.run(&[rival]).await;
-        assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
+        assert!(matches!(transaction.commit().await, Err(TableError::RowsChanged(_))));
         assert_eq!(node.ask("SELECT x FROM t WHERE x <> 7").await.unwrap(), ["2"]);
     }
 }
@@ -227,7 +227,7 @@ async fn a_transaction_leaves_only_the_files_that_it_has_committed() {
         }
         assert_eq!(files(), 5);
         if commits {
-            transaction.commit(&t()).await.unwrap();
+            transaction.commit().await.unwrap();
         }
         drop(transaction);
         let deleted = async {
@@ -251,7 +251,7 @@ async fn columns_that_are_added_on_both_sides_keep_their_values() {
         node.ask_in(&transaction, sql).await.unwrap();
     }
     node.run(&["ALTER TABLE t ADD theirs INT", "INSERT INTO t VALUES (3, 30)"]).await;
-    transaction.commit(&t()).await.unwrap();
+    transaction.commit().await.unwrap();
     let rows = node.ask("SELECT x, ours, theirs FROM t ORDER BY x").await.unwrap();
     assert_eq!(rows, ["1 NULL NULL", "2 20 NULL", "3 NULL 30"]);
 }
@@ -281,7 +281,7 @@ async fn no_update_and_no_commit_breaks_a_primary_key() {
     node.ask_in(&transaction, "INSERT INTO t VALUES (1, 0)").await.unwrap();
     node.run(&["INSERT INTO t VALUES (4, 4)"]).await;
     node.compact_all().await;
-    transaction.commit(&t()).await.unwrap();
+    transaction.commit().await.unwrap();
     let all = "SELECT * FROM t ORDER BY id";
     assert_eq!(node.ask(all).await.unwrap(), ["1 0", "2 10", "3 0", "4 4"]);
 
@@ -293,10 +293,7 @@ async fn no_update_and_no_commit_breaks_a_primary_key() {
         let transaction = node.tables.transaction();
         node.ask_in(&transaction, sql).await.unwrap();
         node.run(&[&format!("INSERT INTO t VALUES ({id}, {id})")]).await;
-        assert!(
-            matches!(transaction.commit(&t()).await, Err(TableError::DuplicateKey(_))),
-            "{sql}"
-        );
+        assert!(matches!(transaction.commit().await, Err(TableError::DuplicateKey(_))), "{sql}");
     }
     assert_eq!(node.ask(all).await.unwrap(), ["1 0", "2 10", "3 0", "4 4", "5 5", "6 6", "7 7"]);
 }
@@ -309,11 +306,8 @@ async fn a_key_that_is_added_meanwhile_is_kept_by_the_commit() {
         let (transaction, keying) = (node.tables.transaction(), node.tables.transaction());
         node.ask_in(&transaction, sql).await.unwrap();
         keying.add_primary_key(&t(), &["id".into()]).await.unwrap();
-        keying.commit(&t()).await.unwrap();
-        assert!(
-            matches!(transaction.commit(&t()).await, Err(TableError::DuplicateKey(_))),
-            "{sql}"
-        );
+        keying.commit().await.unwrap();
+        assert!(matches!(transaction.commit().await, Err(TableError::DuplicateKey(_))), "{sql}");
     }
 }
 
@@ -325,9 +319,9 @@ async fn racing_transactions_may_both_create_a_table_if_it_does_not_exist() {
         node.ask_in(transaction, &format!("CREATE TABLE {clause} t (x INT)")).await.unwrap();
         node.ask_in(transaction, "INSERT INTO t VALUES (1)").await.unwrap();
     }
-    transactions[0].commit(&t()).await.unwrap();
-    transactions[1].commit(&t()).await.unwrap();
-    assert!(matches!(transactions[2].commit(&t()).await, Err(TableError::AlreadyExists(_))));
+    transactions[0].commit().await.unwrap();
+    transactions[1].commit().await.unwrap();
+    assert!(matches!(transactions[2].commit().await, Err(TableError::AlreadyExists(_))));
     assert_eq!(node.ask("SELECT sum(x) FROM t").await.unwrap(), ["2"]);
 }
 
@@ -342,18 +336,18 @@ async fn an_upsert_is_applied_again_to_the_row_of_a_writer_that_committed_first(
     for (transaction, v) in transactions.iter().zip([1, 10, 100]) {
         node.ask_in(transaction, &add(v)).await.unwrap();
     }
-    transactions[0].commit(&t()).await.unwrap();
-    transactions[1].commit(&t()).await.unwrap();
+    transactions[0].commit().await.unwrap();
+    transactions[1].commit().await.unwrap();
     assert_eq!(node.ask("SELECT * FROM t").await.unwrap(), ["1 11"]);
     node.ask_in(&transactions[2], "UPDATE t SET v = v * 2").await.unwrap();
-    transactions[2].commit(&t()).await.unwrap();
+    transactions[2].commit().await.unwrap();
     assert_eq!(node.ask("SELECT * FROM t").await.unwrap(), ["1 222"]);
 
     let transaction = node.tables.transaction();
     let divide = "INSERT INTO t VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET v = t.v / excluded.v";
     node.ask_in(&transaction, divide).await.unwrap();
     node.run(&["INSERT INTO t VALUES (2, 2)"]).await;
-    assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
+    assert!(matches!(transaction.commit().await, Err(TableError::RowsChanged(_))));
 }
 
 #[tokio::test]
@@ -392,7 +386,7 @@ async fn an_insert_sees_the_rows_of_its_own_table_through_a_view() {
         ])
         .await;
         let transaction = node.begin(&["INSERT INTO t VALUES (2, 0)", insert]).await;
-        transaction.commit(&t()).await.unwrap();
+        transaction.commit().await.unwrap();
         assert_eq!(
             node.ask("SELECT count(*), sum(n) FROM t").await.unwrap(),
             [expected],
@@ -430,14 +424,14 @@ async fn a_column_that_a_transaction_has_added_is_not_taken_for_one_that_another
     node.ask_in(&transaction, upsert).await.unwrap();
     let unset = node.ask_in(&transaction, "SELECT id FROM t WHERE theirs IS NULL").await;
     assert_eq!(unset.unwrap(), ["2"]);
-    transaction.commit(&t()).await.unwrap();
+    transaction.commit().await.unwrap();
     let rows = node.ask("SELECT id, ours, theirs FROM t ORDER BY id").await.unwrap();
     assert_eq!(rows, ["1 99 3", "2 7 NULL"]);
 
     let transaction =
         node.begin(&["ALTER TABLE t ADD a INT", "CREATE VIEW v AS SELECT a FROM t"]).await;
     node.run(&["ALTER TABLE t ADD b INT"]).await;
-    assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
+    assert!(matches!(transaction.commit().await, Err(TableError::RowsChanged(_))));
 }
 
 #[tokio::test]
@@ -455,7 +449,7 @@ async fn a_commit_does_not_take_an_equal_row_for_one_that_another_writer_has_cha
             node.run(&["CREATE TABLE t (x INT)", "INSERT INTO t VALUES (1), (2), (3)"]).await;
             let transaction = node.begin(&["UPDATE t SET x = 20 WHERE x = 2"]).await;
             if is_one_version {
-                node.begin(rival).await.commit(&t()).await.unwrap();
+                node.begin(rival).await.commit().await.unwrap();
             }
             for sql in rival.iter().filter(|_| !is_one_version) {
                 if compacts {
@@ -463,7 +457,7 @@ async fn a_commit_does_not_take_an_equal_row_for_one_that_another_writer_has_cha
                 }
                 node.run(&[sql]).await;
             }
-            let outcome = transaction.commit(&t()).await;
+            let outcome = transaction.commit().await;
             assert!(matches!(outcome, Err(TableError::RowsChanged(_))), "{rival:?}: {outcome:?}");
         }
     }
@@ -477,8 +471,8 @@ async fn two_deletes_of_one_row_leave_an_equal_row_that_was_merged_with_it() {
         (node.begin(&["DELETE FROM t"]).await, node.begin(&["DELETE FROM t"]).await);
     node.run(&["INSERT INTO t VALUES (1)"]).await;
     node.compact_all().await;
-    first.commit(&t()).await.unwrap();
-    assert!(matches!(second.commit(&t()).await, Err(TableError::RowsChanged(_))));
+    first.commit().await.unwrap();
+    assert!(matches!(second.commit().await, Err(TableError::RowsChanged(_))));
     assert_eq!(node.ask("SELECT x FROM t").await.unwrap(), ["1"]);
 }
 
@@ -492,7 +486,7 @@ async fn changes_to_other_rows_of_the_same_file_do_not_fail_a_commit() {
     .await;
     let transaction = node.begin(&["UPDATE t SET n = 1 WHERE id = 0"]).await;
     let rival = node.begin(&["DELETE FROM t WHERE id = 1", "DELETE FROM t WHERE id = 2"]).await;
-    rival.commit(&t()).await.unwrap();
+    rival.commit().await.unwrap();
     node.run(&["UPDATE t SET n = 2 WHERE id = 3"]).await;
     node.compact_all().await;
     node.run(&[
@@ -500,7 +494,7 @@ async fn changes_to_other_rows_of_the_same_file_do_not_fail_a_commit() {
         "DELETE FROM t WHERE id = 5",
     ])
     .await;
-    transaction.commit(&t()).await.unwrap();
+    transaction.commit().await.unwrap();
     assert_eq!(node.ask("SELECT * FROM t ORDER BY id").await.unwrap(), ["0 1", "3 2", "4 3"]);
 }
 
@@ -518,12 +512,12 @@ async fn an_upsert_that_is_applied_again_keeps_its_unchanged_rows_and_its_count(
     node.run(&["UPDATE t SET n = 9 WHERE id = 2"]).await;
     node.ask_in(&transaction, &upsert("(3, 8)")).await.unwrap();
     node.run(&["DELETE FROM t WHERE id = 1"]).await;
-    transaction.commit(&t()).await.unwrap();
+    transaction.commit().await.unwrap();
     assert_eq!(node.ask("SELECT * FROM t ORDER BY id").await.unwrap(), ["1 7", "2 8", "3 8"]);
 
     let transaction = node.begin(&["INSERT INTO t VALUES (4, 1) ON CONFLICT DO NOTHING"]).await;
     node.run(&["INSERT INTO t VALUES (4, 2)"]).await;
-    assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
+    assert!(matches!(transaction.commit().await, Err(TableError::RowsChanged(_))));
 }
 
 #[tokio::test]

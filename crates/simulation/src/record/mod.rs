@@ -5,6 +5,7 @@
 //! one is a *stale write* in a slot that had been deleted. It reads the formats for itself, so that a
 //! mistake in the product's own reading of them is not made twice.
 
+mod joint;
 mod keyed;
 mod ledger;
 pub(crate) mod statements;
@@ -19,10 +20,12 @@ use bytes::Bytes;
 use serde_json::Value;
 use twox_hash::XxHash64;
 
+use self::joint::Joint;
 use self::keyed::Keyed;
 pub(crate) use self::ledger::Ledger;
 use self::statements::Statements;
 use self::swarm::Swarm;
+use crate::joint::JOINT_TABLES;
 use crate::keyed::KEYED_TABLE;
 use crate::rows::TABLE;
 use crate::verdict::{Checked, require};
@@ -45,6 +48,7 @@ pub(crate) struct Record {
     pub(crate) manifests: u64,
     pub(crate) ledger: Ledger,
     pub(crate) keyed: Keyed,
+    pub(crate) joint: Joint,
     pub(crate) statements: Statements,
     pub(crate) swarm: Swarm,
     /// Leases, rosters and jobs keep their own rules only on a store that keeps its objects.
@@ -60,6 +64,8 @@ enum Key<'a> {
     KeyedVersion(u64),
     KeyedFile,
     KeyedFloor,
+    JointVersion { table: &'a str },
+    JointFile,
     Checkpoint(u64),
     DataFile,
     Summary { stem: &'a str },
@@ -88,6 +94,11 @@ impl<'a> Key<'a> {
             ["tables", KEYED_TABLE, "data", _] => Key::KeyedFile,
             ["floors", KEYED_TABLE, slot] if slot != "hint" => Key::KeyedFloor,
             [_, KEYED_TABLE, ..] => Key::Other,
+            [_, table, ref rest @ ..] if JOINT_TABLES.contains(&table) => match rest {
+                ["_delta_log", it] if it.ends_with(".json") => Key::JointVersion { table },
+                ["data", _] => Key::JointFile,
+                _ => Key::Other,
+            },
             ["tables", _, "_delta_log", it] if it.ends_with(".json") => Key::Version(number(it)?),
             ["tables", _, "_delta_log", name] => Key::Checkpoint(number(name)?),
             ["tables", _, "data", _] => Key::DataFile,
@@ -130,6 +141,7 @@ impl Record {
             manifests: 0,
             ledger: Ledger::default(),
             keyed: Keyed::default(),
+            joint: Joint::default(),
             statements: Statements::default(),
             swarm: Swarm::default(),
             judges_swarm,
@@ -192,7 +204,7 @@ impl Record {
             Key::Job(job) => swarm.job_written(job, &json(bytes), ledger.floor),
             Key::Checkpoint(_) | Key::DataFile | Key::Summary { .. } | Key::Run(_) | Key::Other => {
             }
-            Key::KeyedFile => {}
+            Key::KeyedFile | Key::JointFile => {}
             Key::Output { .. } => {
                 self.outputs += u64::from(is_first);
                 require!(J1, is_unchanged, "two attempts wrote {key}");
@@ -215,6 +227,7 @@ impl Record {
             }
             _ if !is_first => self.stale_writes += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
+            Key::JointVersion { table } => self.joint.committed(table, bytes, stored)?,
             Key::KeyedFloor => self.keyed.floor = number(&json(bytes)),
             Key::KeyedVersion(version) => self.keyed.committed(version, bytes, stored)?,
             Key::CommitRequest { node, slot } => ledger.commit_request_posted(node, slot, swarm),
@@ -262,7 +275,8 @@ impl Record {
                 require!(C2, version < self.keyed.floor, "{key} was deleted above the floor");
             }
             Key::KeyedFile => self.keyed.file_deleted(key)?,
-            Key::Pack | Key::Other => {}
+            Key::JointFile => require!(C1, !self.joint.is_live(key), "{key} was deleted in use"),
+            Key::JointVersion { .. } | Key::Pack | Key::Other => {}
         }
         Ok(())
     }

@@ -5,8 +5,8 @@
 //! committed carries a *base version*, the next version as its writer then knew it, and the ledger admits
 //! nothing whose base version is below the watermark. One rule follows:
 //!
-//! > If a file's base version is below the watermark of some state, and the file is not live in that state,
-//! > then it is live in no later one.
+//! > If a file's base version is below the watermark of some state, and the file is neither live nor
+//! > [prepared](crate::commit::joint) in that state, then it is live in no later one.
 //!
 //! So orphans and replaced files need not be told apart, and no record of either is kept. A round
 //!
@@ -51,6 +51,7 @@ const SHORTEST_HISTORY: Duration = Duration::from_secs(5);
 const LONGEST_GRACE: Duration = Duration::from_secs(60 * 60);
 /// Whoever writes a segment of the index of keys adds a part every few seconds, or has given up.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
+const LOOK_AT_PARTS_EVERY: Duration = Duration::from_secs(20);
 /// Last-Modified is in whole seconds.
 const CLOCK_GRAIN: Duration = Duration::from_secs(1);
 
@@ -68,8 +69,19 @@ impl Tables {
     /// Trims the ledger called `name` and deletes its garbage, unless some node has done so of late.
     pub async fn collect(&self, name: &TableName) -> Result<Collected> {
         let table = self.table(name);
-        let (bucket, key) = (&table.ledger.bucket, name.collected_key());
         let head = table.ledger.latest().await?;
+        let has_parts = !head.parts.is_empty();
+        if has_parts && let Err(error) = Box::pin(self.collect_parts(&head)).await {
+            tracing::warn!(table = %name, %error, "cannot finish a commit of several tables");
+        }
+        let Collected { due_in, is_finished } = self.collect_garbage(&table, head).await?;
+        let due_in = if has_parts { due_in.min(LOOK_AT_PARTS_EVERY) } else { due_in };
+        Ok(Collected { due_in, is_finished: is_finished && !has_parts })
+    }
+
+    async fn collect_garbage(&self, table: &Table, head: Arc<State>) -> Result<Collected> {
+        let Ledger { bucket, table: name, .. } = &*table.ledger;
+        let key = name.collected_key();
         if let Err(error) = Box::pin(table.ledger.checkpoint_if_passed(&head)).await {
             tracing::warn!(table = %name, %error, "cannot write a checkpoint");
         }
@@ -88,7 +100,7 @@ impl Tables {
         let history = head.history(ledger.known_floor()).max(SHORTEST_HISTORY);
         let is_finished = match head.next.previous() {
             Some(newest) => {
-                Round { table: &table, ledger, head, newest, history, now, pinned }.run().await?
+                Round { table, ledger, head, newest, history, now, pinned }.run().await?
             }
             None => true,
         };
@@ -336,9 +348,11 @@ pub(crate) fn is_spent(state: &State, node: NodeId, slot: Slot) -> Option<bool> 
     })
 }
 
-/// Whether `key` is a live file of `state`, or a summary of one.
+/// Whether `key` is a live or prepared file of `state`, or a summary of one.
 fn has_file(state: &State, key: &str) -> bool {
-    TableName::file_path_of(key).is_some_and(|path| state.files.contains_key(path.as_str()))
+    TableName::file_path_of(key).is_some_and(|path| {
+        state.files.contains_key(path.as_str()) || state.has_prepared_file(&path)
+    })
 }
 
 fn has_run(state: &State, key: &str) -> bool {

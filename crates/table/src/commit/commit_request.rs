@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::envelope;
+use super::joint::{Joint, JointId};
 use super::transact::Transact;
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName};
@@ -36,7 +37,7 @@ const FORMAT_1_REQUESTS: &[u8] = br#"{"requests":"#;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum CommitRequest {
     /// Requests to be decided together and in order. Only appends share a commit request.
-    #[serde(rename = "requests_2")]
+    #[serde(rename = "requests_3", alias = "requests_2")]
     Requests {
         /// A version that did not exist yet at a time when the write queue's owner was not fenced.
         #[serde(rename = "basis")]
@@ -66,6 +67,9 @@ pub(crate) struct Request {
     /// Needed by a request that brings new rows to a table with a primary key, or that adds one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) key_check: Option<Arc<KeyCheck>>,
+    /// If given, the request is only prepared. It then has no key, and no rows but in files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) part_of: Option<Arc<Joint>>,
 }
 
 /// The time column that a writer took the table to have, which may be none.
@@ -100,6 +104,13 @@ pub(crate) enum Operation {
         rows_removed: u64,
     },
     Transact(Transact),
+    /// Applies or drops the prepared part of a [joint commit](super::joint).
+    Finish {
+        id: JointId,
+        commits: bool,
+    },
+    /// Forgets joint commits that this table has led, and that all their tables have applied.
+    Forget(BTreeSet<JointId>),
     Append {
         /// The table that the rows were checked against, and the only one that may have them.
         table: Uuid,
@@ -150,6 +161,7 @@ impl Request {
             operation,
             is_statement: false,
             key_check: None,
+            part_of: None,
         }
     }
 

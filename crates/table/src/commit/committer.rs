@@ -21,6 +21,7 @@ use super::draft::{Draft, QueuedRequest};
 use super::loss_check::LossCheck;
 use super::overlaps::{Member, Overlaps};
 use super::post_commit_work::Won;
+use super::precedence::Precedence;
 use super::queue_poller::{QueuePoller, Queued};
 use super::range_fetcher::RangeFetcher;
 use super::writer::Context;
@@ -63,6 +64,7 @@ struct Committer<'a> {
     /// How many commit requests at the front of `waiting` could not share the last version.
     left_over: usize,
     departure: Option<Departure>,
+    precedence: Precedence,
     keys: Lookup,
     ranges: RangeFetcher<'a>,
     overlaps: Overlaps<'a>,
@@ -128,6 +130,7 @@ pub(crate) async fn run_committer(
         keys: Lookup::new(context.ledger.bucket.clone(), context.common.key_sizes()),
         left_over: 0,
         departure: None,
+        precedence: Precedence::default(),
         ranges: RangeFetcher::new(context),
         overlaps: Overlaps::new(context),
         overlapping: Vec::new(),
@@ -257,6 +260,7 @@ impl Committer<'_> {
         if let Some(departure) = &mut self.departure {
             departure.note_version(&commit_requests, ledger.bucket.env().now());
         }
+        self.precedence.note(&entry, &commit_requests, ledger.bucket.env().now());
         self.keys.warm_up(&after);
         self.ranges.learn(&after, &entry, &commit_requests);
         self.overlaps.forget(&commit_requests);
@@ -274,10 +278,17 @@ impl Committer<'_> {
         let (mut paths, all) = (Vec::new(), || self.state.files.manifests().to_vec());
         let requests = || self.waiting.iter().flat_map(|found| found.commit_request.requests());
         for request in requests() {
+            let request = match request.operation {
+                Operation::Finish { id, commits: true } => {
+                    self.state.prepared(id).unwrap_or(request)
+                }
+                _ => request,
+            };
             paths.extend(request.files().iter().map(|file| &file.path));
             paths.extend(request.key_check.iter().flat_map(|check| &check.matched));
             match &request.operation {
                 Operation::Append { .. } | Operation::Condemn(_) | Operation::Nothing => {}
+                Operation::Finish { .. } | Operation::Forget(_) => {}
                 Operation::Rewrite { remove, .. } => paths.extend(remove),
                 _ => return all(),
             }
@@ -308,6 +319,7 @@ impl Committer<'_> {
         };
         let unique_key = self.ranges.unique_key(&self.state, &self.waiting).await;
         let nearby = self.ranges.prepare(&self.state, &self.waiting);
+        let draft = draft.with_awaited_part(self.precedence.awaited_part(&ledger.bucket));
         let mut draft = draft.with_floor(ledger.known_floor()).with_key_ranges(nearby, unique_key);
 
         let admitted = self.fill(&mut draft).await;

@@ -11,6 +11,7 @@ use arrow::array::RecordBatch;
 
 use super::commit_request::{CommitRequest, Operation, Reason, Request, TimeColumn};
 use super::flaws::flaw;
+use super::joint::{Joint, JointId, Part, Parts};
 use super::overlaps::Group;
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, UsedKey};
@@ -56,6 +57,10 @@ pub(crate) struct Draft<'a> {
     checked: Vec<Arc<KeyCheck>>,
     /// A key by which the rows of `state` have been found to be unique.
     unique_key: Option<RowKey>,
+    /// The parts of joint commits, as this version has left them so far.
+    parts: Parts,
+    /// A part for which new ones must wait, because a change of the whole table [does](super::precedence).
+    awaited_part: Option<JointId>,
     watermark: Version,
     /// A version that the floor is known to have reached.
     floor: Version,
@@ -84,9 +89,11 @@ impl Purpose {
             }
             Operation::Append { .. } => Purpose::Append,
             Operation::Rewrite { remove, .. } if !remove.is_empty() => Purpose::Rewrite,
-            Operation::Rewrite { .. } | Operation::Condemn(_) | Operation::Nothing => {
-                Purpose::Housekeeping
-            }
+            Operation::Rewrite { .. }
+            | Operation::Condemn(_)
+            | Operation::Nothing
+            | Operation::Finish { .. }
+            | Operation::Forget(_) => Purpose::Housekeeping,
         }
     }
 
@@ -123,6 +130,8 @@ impl<'a> Draft<'a> {
             nearby: None,
             checked: Vec::new(),
             unique_key: None,
+            parts: state.parts.clone(),
+            awaited_part: None,
             watermark: state.watermark,
             floor: Version(0),
             purpose: Purpose::Undecided,
@@ -138,6 +147,10 @@ impl<'a> Draft<'a> {
     /// Tells the draft that no version before `floor` has to be kept any more.
     pub(crate) fn with_floor(self, floor: Version) -> Self {
         Draft { floor, ..self }
+    }
+
+    pub(crate) fn with_awaited_part(self, awaited_part: Option<JointId>) -> Self {
+        Draft { awaited_part, ..self }
     }
 
     /// Gives the draft what it needs to check primary keys: the `nearby` files, which may hold the
@@ -168,7 +181,7 @@ impl<'a> Draft<'a> {
         );
 
         let must_wait = |request: &Request| {
-            self.purpose.with(Purpose::of(&request.operation)).is_none()
+            self.purpose.with(self.purpose_of(request)).is_none()
                 && self.judge(request) == Outcome::Applied
         };
         if self.purpose == Purpose::Define || commit_request.requests().iter().any(must_wait) {
@@ -284,10 +297,37 @@ impl<'a> Draft<'a> {
         Some(Damage { key: self.state.table.commit_request_key(node, slot), reason })
     }
 
+    fn purpose_of(&self, request: &Request) -> Purpose {
+        match request.operation {
+            _ if request.part_of.is_some() && !request.needs_whole_table() => Purpose::Housekeeping,
+            Operation::Finish { id, commits: true } => {
+                Purpose::of(&self.prepared(id).unwrap_or(request).operation)
+            }
+            _ => Purpose::of(&request.operation),
+        }
+    }
+
+    fn prepared(&self, id: JointId) -> Option<&Request> {
+        self.parts.get(&id)?.request.as_ref()
+    }
+
     fn judge(&self, request: &Request) -> Outcome {
-        match self.judge_operation(request) {
-            Outcome::Applied if !self.keeps_keys_apart(request) => Outcome::Overlaps,
-            outcome => outcome,
+        let outcome = self.judge_operation(request);
+        let contends =
+            |id: &&JointId| self.prepared(**id).is_some_and(|it| it.contends_with(request));
+        if outcome != Outcome::Applied {
+            outcome
+        } else if let Some(&id) = self.parts.keys().find(contends) {
+            Outcome::Reserved(id)
+        } else if let Some(id) = self.awaited_part
+            && request.part_of.is_some()
+            && !request.needs_whole_table()
+        {
+            Outcome::Reserved(id)
+        } else if self.keeps_keys_apart(request) {
+            Outcome::Applied
+        } else {
+            Outcome::Overlaps
         }
     }
 
@@ -336,9 +376,16 @@ impl<'a> Draft<'a> {
         }
         let unless_conflicted = |holds| if holds { Outcome::Applied } else { Outcome::Conflicted };
         match (&request.operation, &self.state.definition) {
+            // One that is only prepared may follow a rewrite in its version.
+            (Operation::Transact(it), _) if !it.remove.is_disjoint(&self.removed) => {
+                Outcome::Conflicted
+            }
             (Operation::Transact(transact), _) => transact.judge(self.state),
+            (Operation::Finish { id, .. }, _) => unless_conflicted(self.prepared(*id).is_some()),
             (Operation::Create(_), None) => Outcome::Applied,
-            (Operation::Condemn(_) | Operation::Nothing, _) => Outcome::Applied,
+            (Operation::Condemn(_) | Operation::Nothing | Operation::Forget(_), _) => {
+                Outcome::Applied
+            }
             (Operation::Create(_), Some(_)) => Outcome::TableExists,
             (Operation::Drop { table }, Some(live)) if live.id == *table => Outcome::Applied,
             (Operation::Append { table, time_column, .. }, Some(live)) if live.id == *table => {
@@ -376,7 +423,44 @@ impl<'a> Draft<'a> {
         if outcome != Outcome::Applied {
             return outcome;
         }
+        self.purpose = self.purpose.with(self.purpose_of(request)).expect("it was admitted");
+        if let Some(joint) = request.part_of.clone() {
+            let request = Some(Request { part_of: None, ..request.clone() });
+            self.set_part(joint, request);
+        } else {
+            let rows = self.apply(request);
+            self.record_key(request, rows);
+        }
+        outcome
+    }
+
+    fn set_part(&mut self, joint: Arc<Joint>, request: Option<Request>) {
+        let (version, at_ms) = (self.state.next, self.stamp.at_ms);
+        self.parts.insert(joint.id, Arc::new(Part { joint, version, at_ms, request }));
+    }
+
+    /// Ends a prepared part, and returns its count.
+    fn finish_part(&mut self, id: JointId, commits: bool) -> u64 {
+        let part = self.parts.remove(&id).expect("it was judged");
+        let Some(request) = part.request.as_ref().filter(|_| commits) else { return 0 };
+        if part.joint.lead == self.state.table {
+            self.set_part(part.joint.clone(), None);
+        }
+        self.apply(request)
+    }
+
+    /// Makes the changes of `request`, and returns the count that its client is given.
+    fn apply(&mut self, request: &Request) -> u64 {
         let (operation_name, rows) = match &request.operation {
+            Operation::Finish { id, commits } => return self.finish_part(*id, *commits),
+            Operation::Forget(ids) => {
+                for &id in ids {
+                    if self.prepared(id).is_none() {
+                        self.parts.remove(&id);
+                    }
+                }
+                (OperationName::Housekeeping, 0)
+            }
             Operation::Create(definition) => {
                 let definition = self.state.bequeath_to(definition);
                 self.changes.push(Change::Define(Some(Arc::new(definition))));
@@ -424,11 +508,9 @@ impl<'a> Draft<'a> {
                 (operation_name, *rows_removed)
             }
         };
-        self.purpose = self.purpose.with(Purpose::of(&request.operation)).expect("it was admitted");
         self.checked.extend(request.key_check.clone());
         self.operation_name = self.operation_name.max(operation_name);
-        self.record_key(request, rows);
-        outcome
+        rows
     }
 
     /// Records the key of `request`, which has been applied, with the count that its client is given.
@@ -483,6 +565,13 @@ impl<'a> Draft<'a> {
             }),
         );
         changes.extend(self.fenced.into_iter().map(|node| Change::Fence { node, version, at_ms }));
+        // Delta lets a version name each domain only once.
+        for id in BTreeSet::from_iter(state.parts.keys().chain(self.parts.keys())) {
+            let part = self.parts.get(id);
+            if part.map(Arc::as_ptr) != state.parts.get(id).map(Arc::as_ptr) {
+                changes.push(Change::SetPart(*id, part.cloned()));
+            }
+        }
         if self.watermark > state.watermark {
             changes.push(Change::RaiseWatermark(self.watermark));
         }
@@ -504,5 +593,14 @@ impl<'a> Draft<'a> {
             },
             self.inline,
         )
+    }
+}
+
+impl State {
+    /// This state after a version, which is written nowhere, that applies its prepared part of `id`.
+    pub(crate) fn with_part_applied(&self, id: JointId, stamp: Stamp) -> crate::Result<State> {
+        let mut draft = Draft::new(self, stamp, BTreeMap::new());
+        draft.decide(&Request::finishing(id, true));
+        self.after(&draft.finish().0)
     }
 }

@@ -32,6 +32,9 @@ pub(super) fn flaw(state: &State, changes: &[Change], requests: &[&Request]) -> 
         (Operation::Append { inline: Some(rows), .. }, Some(table)) if !fits(rows, table) => {
             Some("its rows do not fit the table".into())
         }
+        (Operation::Append { is_inline: true, .. }, _) if request.part_of.is_some() => {
+            Some("it prepares rows that are in no file".into())
+        }
         (Operation::Condemn(watermark), _) if *watermark > state.next => {
             Some("it raises the watermark past the end of the ledger".into())
         }

@@ -23,6 +23,8 @@
 //! A request with [keys](crate::upsert) may have to wait while the committer [fetches ranges](range_fetcher) or
 //! [resolves its overlaps](overlaps). Other write queues go on meanwhile.
 //!
+//! A transaction on several tables is a [joint] commit, of which each ledger has a part.
+//!
 //! A commit request that is damaged or [cannot be applied](flaws) is refused by itself, and its writer sends
 //! it again.
 //!
@@ -43,12 +45,14 @@ mod fence;
 mod flaws;
 mod follower;
 mod head_hint;
+pub(crate) mod joint;
 mod loss_check;
 #[cfg(test)]
 mod model;
 mod overlaps;
 mod polling_rate;
 mod post_commit_work;
+mod precedence;
 mod queue_poller;
 mod range_fetcher;
 mod takeover_timer;

@@ -94,7 +94,7 @@ impl Transact {
     }
 
     /// What becomes of it in the version after `state`.
-    pub(super) fn judge(&self, state: &State) -> Outcome {
+    pub(crate) fn judge(&self, state: &State) -> Outcome {
         let is_as_seen = match &self.redefinition {
             Redefinition::Alter { before, .. } | Redefinition::ChangeColumns { before, .. } => {
                 state.definition.as_ref() == Some(before)

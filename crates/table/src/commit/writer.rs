@@ -20,12 +20,14 @@ use super::post_commit_work::{self, Won};
 use super::wake_hints::{self, WakeHints};
 use super::{HOLDING_KIND, committer};
 use crate::collect::pin;
-use crate::ledger::{Care, Ledger};
+use crate::ledger::{Care, Ledger, Outcome};
 use crate::table::Common;
 use crate::{Definition, Error, Result, Version};
 
 /// How long a client is kept waiting before it is told that the outcome is unknown.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(30);
+/// A request that has met one reservation after another for this long is given up.
+const LONGEST_RESERVED: Duration = Duration::from_secs(60);
 /// The memory that unanswered requests for one table may take.
 const MOST_WAITING_BYTES: usize = 32 << 20;
 /// A commit request takes no more requests once it is this large.
@@ -160,8 +162,25 @@ impl Writer {
 
     /// Sends `request` to be committed, and waits until a version of the ledger records its
     /// outcome. `Error::Unconfirmed` means that the outcome is unknown: the request may still be
-    /// applied.
+    /// applied. It waits for any reservation to end, so the outcome is never `Reserved`.
     pub(crate) async fn submit(&self, request: Request) -> Result<Decision> {
+        let Context { ledger, common, .. } = &*self.context;
+        let (began, mut table_when_sent) = (ledger.bucket.env().now(), None);
+        loop {
+            let decision = self.submit_once(&request).await?;
+            let table_when_sent = table_when_sent.get_or_insert(decision.table_when_sent).clone();
+            let Outcome::Reserved(id) = decision.outcome else {
+                return Ok(Decision { table_when_sent, ..decision });
+            };
+            if ledger.bucket.env().since(began) > LONGEST_RESERVED {
+                return Err(Error::Overloaded(ledger.table.clone()));
+            }
+            let tables = common.tables.upgrade().ok_or(Error::Unconfirmed)?;
+            tables.wait_for_part(&ledger.table, id, request.part_of.as_deref()).await?;
+        }
+    }
+
+    async fn submit_once(&self, request: &Request) -> Result<Decision> {
         self.context.ledger.bucket.check_may_write()?;
         let env = self.context.ledger.bucket.env();
         let began = env.now();
@@ -176,7 +195,7 @@ impl Writer {
                     decided => return decided,
                 }
             }
-            self.send(request).await
+            self.send(request.clone()).await
         };
         let since_began = |damage: &Option<(Moment, Error)>| {
             damage.as_ref().filter(|(at, _)| *at >= began).map(|(_, error)| error.clone())

@@ -1,7 +1,7 @@
 //! What a version can change, and how each change is spelled in Delta.
 //!
 //! Everything that Apiary must remember is put where the Delta protocol says that checkpoints keep
-//! it: write queues and fences in `txn`, idempotency keys and the watermark in
+//! it: write queues and fences in `txn`, idempotency keys, the watermark and the parts of joint commits in
 //! `domainMetadata`.
 
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 
+use crate::commit::joint::{JointId, Part};
 use crate::delta::actions::{Action, Add, Domain, Protocol, Remove, Txn};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
@@ -19,6 +20,7 @@ use crate::{Definition, Error, FORMAT, Result, Version};
 const WRITE_QUEUE: &str = "apiary.lane.";
 const FENCE: &str = "apiary.fence.";
 const KEYS: &str = "apiary.keys.";
+const JOINT: &str = "apiary.joint.";
 const KEY_RUNS: &str = "apiary.key-runs";
 const WATERMARK: &str = "apiary.horizon";
 const LEDGER_FORMAT: &str = "apiary.format";
@@ -69,6 +71,8 @@ pub(crate) enum Change {
     KeepHistory(Duration),
     /// The same for its `key_retention`.
     KeepKeys(Duration),
+    /// The table's part of a joint commit is now this, or with `None` is gone.
+    SetPart(JointId, Option<Arc<Part>>),
 }
 
 impl From<&Change> for Action {
@@ -117,6 +121,11 @@ impl From<&Change> for Action {
             ),
             Change::KeepHistory(history) => {
                 domain(HISTORY.to_owned(), humantime::format_duration(*history).to_string(), false)
+            }
+            Change::SetPart(JointId(id), part) => {
+                let json =
+                    part.as_ref().map(|it| serde_json::to_string(it).expect("it is plain data"));
+                domain(format!("{JOINT}{id}"), json.unwrap_or_default(), part.is_none())
             }
             Change::KeepKeys(age) => domain(
                 KEY_RETENTION.to_owned(),
@@ -177,6 +186,10 @@ fn from_domain(Domain { domain, configuration, removed }: &Domain) -> Option<Cha
             return humantime::parse_duration(configuration).ok().map(Change::KeepKeys);
         }
         _ => {}
+    }
+    if let Some(id) = domain.strip_prefix(JOINT) {
+        let part = if *removed { None } else { Some(serde_json::from_str(configuration).ok()?) };
+        return Some(Change::SetPart(JointId(id.parse().ok()?), part));
     }
     let version = Version(domain.strip_prefix(KEYS)?.parse().ok()?);
     if *removed {

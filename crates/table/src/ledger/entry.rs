@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Change;
+use crate::commit::joint::JointId;
 use crate::delta::actions::Action;
 use crate::{Error, Result, TableName, Version, compact_header};
 
@@ -103,6 +104,8 @@ pub(crate) enum Outcome {
     Condemned,
     /// A row that its writer has not seen may have one of its keys, or the table has another key.
     Overlaps,
+    /// It must wait for the prepared part of this joint commit to be finished.
+    Reserved(JointId),
 }
 
 /// The first line. Checkpoints drop it, so nothing in it may be needed for longer than a writer

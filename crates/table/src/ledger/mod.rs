@@ -145,6 +145,11 @@ impl Ledger {
         self.known.lock().as_ref().map(|known| known.state.files.clone()).unwrap_or_default()
     }
 
+    /// The parts of joint commits as they were last read, if they are in memory.
+    pub(crate) fn known_parts(&self) -> crate::commit::joint::Parts {
+        self.known.lock().as_ref().map(|known| known.state.parts.clone()).unwrap_or_default()
+    }
+
     /// The handle with which to read. A thorough reader's requests are urgent, because a client is
     /// waiting for it.
     fn bucket_for(&self, care: Care) -> Bucket {

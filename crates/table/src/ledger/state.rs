@@ -11,6 +11,7 @@ use uuid::Uuid;
 use super::files::MANIFEST_FILES;
 use super::tombstones::Tombstones;
 use super::{Change, Entry, Files, Position, Stamp};
+use crate::commit::joint::Parts;
 use crate::definition::{DEFAULT_HISTORY, DEFAULT_KEY_RETENTION, InheritedRetention, Kept};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
@@ -46,6 +47,8 @@ pub(crate) struct State {
     /// An upload whose [base version](crate::collect) is below this is either in the ledger already
     /// or will never be admitted.
     pub(crate) watermark: Version,
+    /// What the table has of [joint commits](crate::commit::joint) that are not over.
+    pub(crate) parts: Parts,
     /// What repairs have lost of this table, in case it comes back.
     pub(crate) given_up: Option<RecordId>,
     /// `None` until a table of this name has been dropped.
@@ -79,6 +82,7 @@ impl State {
             recent_keys: OrdMap::new(),
             key_runs: Arc::default(),
             watermark: Version::default(),
+            parts: Parts::new(),
             given_up: None,
             history_when_dropped: None,
             key_retention_when_dropped: DEFAULT_KEY_RETENTION,
@@ -183,8 +187,10 @@ impl State {
             let gap = Duration::from_millis(entry.stamp.at_ms.abs_diff(last.at_ms).max(1));
             state.pace = (self.pace * 7 + gap.min(self.pace * 8).min(HOUR)) / 8;
         }
+        let is_condemned =
+            |name: &&str| self.is_below_watermark(name) && !self.has_prepared_file(name);
         for change in &entry.changes {
-            if let Some(name) = self.newcomers(change).find(|name| self.is_below_watermark(name)) {
+            if let Some(name) = self.newcomers(change).find(is_condemned) {
                 return Err(damaged(format!("it adds {name}, which is from before the watermark")));
             }
             state.apply(change.clone()).map_err(|error| damaged(error.to_string()))?;
@@ -251,6 +257,8 @@ impl State {
                 self.watermark = watermark;
             }
             Change::KeepHistory(history) => self.history_when_dropped = Some(history),
+            Change::SetPart(id, Some(part)) => drop(self.parts.insert(id, part)),
+            Change::SetPart(id, None) => drop(self.parts.remove(&id)),
             Change::KeepKeys(age) => self.key_retention_when_dropped = age,
         }
         Ok(())
@@ -290,6 +298,7 @@ impl State {
         .chain(self.history_when_dropped.map(Change::KeepHistory))
         .chain(key_retention.map(Change::KeepKeys))
         .chain(self.given_up.map(Change::GiveUp))
+        .chain(self.parts.iter().map(|(&id, part)| Change::SetPart(id, Some(part.clone()))))
         .chain(write_queues)
         .chain(keys)
         .chain(self.files.adds().map(Change::AddFile))

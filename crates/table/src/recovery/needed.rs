@@ -24,6 +24,8 @@ pub(crate) struct Needed {
 pub(crate) enum Role {
     Keys(Run),
     Rows(Arc<DataFile>),
+    /// A file that a prepared part of a joint commit would add.
+    Prepared(Arc<DataFile>),
     /// The summary of that file with this index.
     Summary(Arc<DataFile>, usize),
     /// The copy of that file by series.
@@ -39,6 +41,11 @@ impl Needed {
         let files = files
             .into_iter()
             .flat_map(|file| [Needed::rows(file)].into_iter().chain(Needed::summaries(file)));
+        let prepared = state.prepared_files().filter_map(|add| {
+            let file = Arc::new(DataFile::new(&state.table, add.clone()).ok()?);
+            Some(Needed { key: file.key.clone(), role: Role::Prepared(file) })
+        });
+        let files = prepared.chain(files);
         state.key_runs.iter().rev().map(|run| Needed::keys(state, run)).chain(files).collect()
     }
 
@@ -66,6 +73,9 @@ impl Needed {
     pub(crate) fn is_in(&self, state: &State) -> bool {
         match &self.role {
             Role::Keys(run) => state.key_runs.contains(run),
+            Role::Prepared(file) => {
+                state.has_prepared_file(file.path()) || state.files.contains_key(file.path())
+            }
             Role::Rows(file) | Role::Summary(file, _) | Role::Copy(file, _) => {
                 state.files.contains_key(file.path())
             }
@@ -80,7 +90,7 @@ impl Needed {
     pub(crate) fn size_bytes(&self) -> u64 {
         match &self.role {
             Role::Keys(run) => run.size_bytes(),
-            Role::Rows(file) => file.size_bytes,
+            Role::Rows(file) | Role::Prepared(file) => file.size_bytes,
             Role::Summary(file, _) => file.size_bytes / 8,
             Role::Copy(_, copy) => copy.size_bytes,
         }
@@ -90,7 +100,9 @@ impl Needed {
     pub(crate) fn verify(&self, bytes: &Bytes) -> Result<()> {
         match &self.role {
             Role::Keys(run) => run.decode(&self.key, bytes).map(drop),
-            Role::Rows(file) => Contents::check(file.clone(), bytes.clone()).map(drop),
+            Role::Rows(file) | Role::Prepared(file) => {
+                Contents::check(file.clone(), bytes.clone()).map(drop)
+            }
             Role::Summary(file, index) if summaries::matches(file, *index, bytes) => Ok(()),
             Role::Copy(_, copy) if copy.matches(bytes) => Ok(()),
             Role::Summary(..) | Role::Copy(..) => {

@@ -1,4 +1,4 @@
-//! Committing what a transaction holds for one table, as one request to its ledger.
+//! Committing what a transaction holds. That for one table is one request to its ledger.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,96 +7,134 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use super::Transaction;
 use super::held::Held;
 use crate::commit::commit_request::{Operation, Request};
+use crate::commit::joint::Joint;
 use crate::commit::transact::{Redefinition, Transact};
 use crate::ledger::{Outcome, State};
 use crate::rewrite::Party;
 use crate::{
-    Ack, AttemptError, Definition, Error, IdempotencyKey, IfAbsent, Result, Statement, TableKind,
-    TableName,
+    Ack, Definition, Error, IdempotencyKey, IfAbsent, Result, Statement, TableKind, TableName,
 };
 
 /// A commit that has been overtaken so often fails, and its client is told to try again later.
 const MOST_LOSSES: usize = 100;
 
+/// What a table's ledger is asked to do with a request.
+#[derive(Clone, Copy)]
+pub(crate) enum Intent<'a> {
+    Apply(Option<IdempotencyKey>),
+    Prepare(&'a Arc<Joint>),
+}
+
+impl Intent<'_> {
+    /// The request for `operation` on the table `name`, which has this `first_id`.
+    pub(crate) fn request(
+        self,
+        name: &TableName,
+        first_id: uuid::Uuid,
+        operation: Operation,
+    ) -> Result<Request> {
+        Ok(match self {
+            Intent::Apply(key) => {
+                let is_statement = key.is_some_and(|key| key.is_of_statement());
+                let key = key.map(|key| key.for_table(name, first_id)).transpose()?;
+                Request { is_statement, ..Request::new(key, operation) }
+            }
+            Intent::Prepare(joint) => {
+                Request { part_of: Some(joint.clone()), ..Request::new(None, operation) }
+            }
+        })
+    }
+}
+
 impl Transaction {
-    /// Does all that a commit of `name` must do before its request, and so fails where that would
-    /// fail now. Call it for each of several tables before the first is committed.
-    pub async fn prepare(&self, name: &TableName) -> Result<()> {
-        match self.check(name).await {
-            Err(error) if error.denies_applying() => self.unless_committed(name, error).await,
-            outcome => outcome,
+    /// Applies all its writes or none, at most once under its id. Those to each table become visible in one version.
+    pub async fn commit(&self) -> Result<()> {
+        let (id, mut written) = (self.id(), self.savepoint().tables);
+        let has_several = written.len() > 1;
+        // Every attempt under an id must have the same lead, whatever it finds to do there. Going by name also
+        // keeps transactions on the same two tables from waiting for each other.
+        written.retain(|held| id.is_some() || !held.comes_to_nothing());
+        let Some(lead) = written.iter().map(|held| held.name.clone()).min() else { return Ok(()) };
+        written.retain(|held| held.name != lead && !held.comes_to_nothing());
+        let others = Vec::from_iter(written.iter().map(|held| held.name.clone()));
+        let Some(id) = id else { return self.commit_led_by(&lead, others, None).await.map(drop) };
+
+        let is_repeat = self.repeats_a_committed_attempt(self.key_for(&id)).await?;
+        if has_several && self.is_of_format_2() {
+            return Box::pin(self.complete_from_format_2(&id)).await;
+        } else if is_repeat {
+            return Ok(());
+        } else if !has_several {
+            return self.commit_once(&id, &lead, others).await;
         }
+        let tables = &self.0.tables;
+        if !tables.table(&lead).has_ledger().await? {
+            tables.enter(&lead, std::time::Duration::ZERO).await?;
+            tables.begin_ledger(&lead).await?;
+        }
+        self.commit_once(&id, &lead, others).await?;
+        // It may have been another attempt that committed, on a node that has died since.
+        tables.finish_decided(&self.written()).await.map_err(Error::after_commit)
     }
 
-    async fn check(&self, name: &TableName) -> Result<()> {
-        let held = self.written_to(name)?;
-        if held.comes_to_nothing() || self.is_known_committed(name) {
-            return Ok(());
-        }
-        let (held, latest) = self.brought_up_to_date(&held).await?;
-        match self.checked_for_commit(held, &latest).await {
-            // The commit itself will look again.
-            Ok(_) | Err(Error::Conflicted(_)) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(())
-    }
-
-    /// Makes all the writes to `name` visible in one version, at most once under the transaction's id.
-    pub async fn commit(&self, name: &TableName) -> Result<()> {
-        let Some(key) = self.key_for(name) else {
-            return self.commit_with_key(name, None).await.map(drop);
-        };
-        if !self.is_due(name, key).await? {
-            return Ok(());
-        }
-        let if_absent = match self.written_to(name)? {
+    /// Commits `lead` and the `others`, unless the lead has recorded an outcome under `id`.
+    pub(super) async fn commit_once(
+        &self,
+        id: &str,
+        lead: &TableName,
+        others: Vec<TableName>,
+    ) -> Result<()> {
+        let if_absent = match self.written_to(lead)? {
             held if held.comes_to_nothing() => IfAbsent::Skip,
             held if held.is_anew() => IfAbsent::Create,
             _ => IfAbsent::Refuse,
         };
-        let statement = Statement { table: name.clone(), key, if_absent };
-        let written = self.written();
-        let is_first = written.first() == Some(name);
-        let attempt = |key| async move {
-            match self.commit_with_key(name, Some(key)).await {
-                // A refusal would be recorded, and no later attempt could then complete the transaction.
-                Err(error) if !is_first && error.is_refusal() && !error.is_key_reused() => {
-                    self.unless_committed(name, error).await.map(|()| None)
-                }
-                outcome => outcome,
-            }
+        let statement = Statement { table: lead.clone(), key: self.key_for(id), if_absent };
+        // A lead that is left as it is need not be the table that the first attempt found.
+        let attempt = |key| {
+            let key = if if_absent == IfAbsent::Skip { statement.key } else { key };
+            self.commit_led_by(lead, others, Some(key))
         };
-        let transcript = is_first.then(|| self.transcript());
-        self.0.has_applied.store(false, Ordering::Relaxed);
-        self.0.tables.once_with(&statement, transcript, attempt).await?;
-        // If another attempt got in first, the remaining tables must go with what that one wrote.
-        if !self.0.has_applied.load(Ordering::Relaxed)
-            && if_absent != IfAbsent::Skip
-            && written.last() != Some(name)
-        {
-            self.ask_again();
-            self.is_committed(name).await?;
-        }
+        Box::pin(self.0.tables.once_with(&statement, Some(self.transcript()), attempt)).await?;
         Ok(())
     }
 
-    /// As [`Transaction::commit`], for one attempt of [`Tables::once`](crate::Tables::once). Returns
-    /// `None` if the writes come to nothing.
+    async fn commit_led_by(
+        &self,
+        lead: &TableName,
+        others: Vec<TableName>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Option<Ack>> {
+        match others.is_empty() {
+            true => Box::pin(self.commit_with_key(lead, key)).await,
+            false => self.commit_jointly(lead.clone(), others, key).await.map(Some),
+        }
+    }
+
+    /// Commits the writes to `name` alone, for one attempt of [`Tables::once`](crate::Tables::once). Returns
+    /// `None` if they come to nothing.
     pub async fn commit_with_key(
         &self,
         name: &TableName,
         key: Option<IdempotencyKey>,
     ) -> Result<Option<Ack>> {
+        self.offer(name, Intent::Apply(key)).await
+    }
+
+    /// Offers the writes to `name` to its ledger, for as long as they can be brought up to date. Returns `None`
+    /// if they come to nothing.
+    pub(super) async fn offer(&self, name: &TableName, intent: Intent<'_>) -> Result<Option<Ack>> {
         let held = self.written_to(name)?;
         if held.comes_to_nothing() {
             return Ok(None);
         } else if let Some(columns) = &held.new_key {
             let version =
-                self.0.tables.add_primary_key(&held.without_rows()?, columns, key).await?;
-            self.0.has_applied.store(true, Ordering::Relaxed);
+                self.0.tables.offer_primary_key(&held.without_rows()?, columns, intent).await?;
             return Ok(Some(Ack { version, rows: 0 }));
-        } else if held.only_inserts() && held.added.is_empty() {
+        } else if let Intent::Apply(key) = intent
+            && held.only_inserts()
+            && held.added.is_empty()
+        {
             match self.append_inline(&held, key).await {
                 Err(Error::RowsChanged(_)) if held.can_redo() => {}
                 outcome => return outcome.map(Some),
@@ -104,8 +142,8 @@ impl Transaction {
         }
         // The ledger itself checks that files are live, so its newest version need not be read first.
         let first = match held.is_redefined() || held.has_new_keys() {
-            true => self.submit_up_to_date(name, key).await,
-            false => self.submit(Held::clone(&held), None, key).await,
+            true => self.submit_up_to_date(name, intent).await,
+            false => self.submit(Held::clone(&held), None, intent).await,
         };
         if !matches!(first, Err(Error::Conflicted(_))) {
             return first;
@@ -114,7 +152,7 @@ impl Transaction {
         let (table, losses) = (self.0.tables.table(name), AtomicUsize::new(1));
         let persist = async {
             loop {
-                match self.submit_up_to_date(name, key).await {
+                match self.submit_up_to_date(name, intent).await {
                     Err(Error::Conflicted(_))
                         if losses.fetch_add(1, Ordering::Relaxed) < MOST_LOSSES => {}
                     outcome => return outcome,
@@ -137,19 +175,13 @@ impl Transaction {
         if let Some(rows) = held.inline_rows()? {
             append.push(rows).await?;
         }
-        let (decision, ack) = append.decide(key).await.map_err(|error| held.blame(error))?;
-        self.0.has_applied.store(decision.outcome == Outcome::Applied, Ordering::Relaxed);
-        ack
+        append.decide(key).await.map_err(|error| held.blame(error))?.1
     }
 
-    async fn submit_up_to_date(
-        &self,
-        name: &TableName,
-        key: Option<IdempotencyKey>,
-    ) -> Result<Option<Ack>> {
+    async fn submit_up_to_date(&self, name: &TableName, intent: Intent<'_>) -> Result<Option<Ack>> {
         let held = self.written_to(name)?;
         let (held, latest) = self.brought_up_to_date(&held).await?;
-        self.submit(held, Some(&latest), key).await
+        self.submit(held, Some(&latest), intent).await
     }
 
     /// `latest` is needed if the table has been redefined, or gains rows under a primary key.
@@ -157,11 +189,12 @@ impl Transaction {
         &self,
         held: Held,
         latest: Option<&State>,
-        key: Option<IdempotencyKey>,
+        intent: Intent<'_>,
     ) -> Result<Option<Ack>> {
+        let applies = matches!(intent, Intent::Apply(_));
         let (held, key_check) = match latest {
             Some(latest) => self.checked_for_commit(held, latest).await?,
-            None if held.only_inserts() => (held, None),
+            None if held.only_inserts() && applies => (held, None),
             None => (self.upload_rows(held).await?, None),
         };
         // Its upserts may have been applied again, and found all their rows stored.
@@ -170,10 +203,8 @@ impl Transaction {
         }
         let key_check = key_check.map(Arc::new);
         let (table, rows) = (self.0.tables.table(&held.name), held.rows());
-        let is_statement = key.is_some_and(|key| key.is_of_statement());
-        let key = key.map(|key| key.for_table(&held.name, held.first_id)).transpose()?;
-        let request =
-            Request { is_statement, key_check, ..Request::new(key, held.operation(latest)?) };
+        let request = intent.request(&held.name, held.first_id, held.operation(latest)?)?;
+        let request = Request { key_check, ..request };
         let writer = table.writer().await?;
 
         // From here on a version may add the files, so they are no longer ours to delete.
@@ -186,9 +217,8 @@ impl Transaction {
             Ok(decision) => decision.outcome != Outcome::Applied,
             Err(error) => matches!(error, Error::Overloaded(_)),
         };
-        self.0.has_applied.store(!is_turned_down, Ordering::Relaxed);
-        if is_turned_down && !offered.is_empty() {
-            self.with_uploads(&held, |paths| paths.extend(offered.into_iter().cloned()));
+        if is_turned_down {
+            self.take_files_back(&held);
         }
         let ack = table.acknowledge(held.first_id, &decision?, rows).await;
         let ack = ack.map_err(|error| match error {
@@ -198,26 +228,40 @@ impl Transaction {
             Error::NotFound(name) => Error::Dropped(name),
             other => other,
         })?;
-        // If this fails, the view's first reader does it.
-        if held.is_anew() && held.definition.as_ref().is_some_and(|it| it.materialized().is_some())
-        {
-            self.0.tables.settle_view(&held.name).await.ok();
-        }
-        let is_view =
-            |it: &Option<Arc<Definition>>| it.as_ref().is_some_and(|it| it.view().is_some());
-        let ends_a_view =
-            latest.is_some_and(|it| is_view(&it.definition)) && !is_view(&held.definition);
-        if held.found.is_nil() || held.definition.is_some_and(|it| it.kind() == TableKind::Alert) {
-            self.0.tables.announce_creation(&table).await;
-        } else if ends_a_view {
-            self.0.tables.announce_end_of_view().await;
+        if applies {
+            self.announce(&held, latest.is_some_and(|it| is_view(&it.definition))).await;
         }
         Ok(Some(ack))
     }
 
-    fn written_to(&self, name: &TableName) -> Result<Arc<Held>> {
+    /// Makes the files of `held` ours to delete again, once no ledger can add them.
+    pub(super) fn take_files_back(&self, held: &Held) {
+        if held.files().next().is_some() {
+            self.with_uploads(held, |paths| paths.extend(held.files().map(|it| it.path.clone())));
+        }
+    }
+
+    /// Tells those whom it concerns that `held` has been applied, to what `was_view` or not. If this fails, they
+    /// find out later.
+    pub(super) async fn announce(&self, held: &Held, was_view: bool) {
+        let (tables, definition) = (&self.0.tables, held.definition.as_ref());
+        if held.is_anew() && definition.is_some_and(|it| it.materialized().is_some()) {
+            tables.settle_view(&held.name).await.ok();
+        }
+        if held.found.is_nil() || definition.is_some_and(|it| it.kind() == TableKind::Alert) {
+            tables.announce_creation(&tables.table(&held.name)).await;
+        } else if was_view && !is_view(&held.definition) {
+            tables.announce_end_of_view().await;
+        }
+    }
+
+    pub(super) fn written_to(&self, name: &TableName) -> Result<Arc<Held>> {
         self.held(name).ok_or_else(|| Error::internal(format!("nothing is held for table {name}")))
     }
+}
+
+fn is_view(definition: &Option<Arc<Definition>>) -> bool {
+    definition.as_ref().is_some_and(|it| it.view().is_some())
 }
 
 impl Held {

@@ -1,21 +1,21 @@
 //! The id of a transaction, under which it can be sent again without being applied twice.
 //!
-//! Each table's commit is a [statement](crate::idempotency::statement) of its own. The first table has the
-//! transaction's id, and each other has one that is made from the id and its name. The "text" of each is a hash
-//! of all the transaction's writes, so that the id is refused for any other transaction.
+//! The commit is a [statement](crate::idempotency::statement) on one table, which is the
+//! [lead](crate::commit::joint) if there are several. Its "text" is a hash of all the transaction's writes, so
+//! that the id is refused for any other transaction.
 //!
-//! An attempt asks whether an earlier one has committed a table before its first write, and again before it
-//! reports any failure. It runs no write to such a table, and [replies](super::transcript) as the first did.
-//! It runs the others, and so completes a commit that was interrupted between tables.
+//! An attempt asks whether an earlier one has committed before its first write, and again before it reports any
+//! failure. If one has, it finishes that one's tables, runs no write, and [replies](super::transcript) as the
+//! first did.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
 
-use super::Transaction;
 use super::held::Held;
 use super::transcript::{Place, Reply, Transcript};
+use super::{Transaction, format_2};
 use crate::idempotency::Key;
 use crate::{Error, IdempotencyKey, Result, Snapshot, Standing, TableName};
 
@@ -25,9 +25,10 @@ pub(super) struct Attempts {
     id: Option<String>,
     ours: Transcript,
     has_asked: bool,
-    /// An attempt that has committed a table.
+    is_of_format_2: bool,
+    /// An attempt that has committed.
     earlier: Option<Arc<Earlier>>,
-    /// Whether each table had been committed when that was last asked.
+    /// Whether each table had its writes when that was last asked.
     committed: BTreeMap<TableName, bool>,
 }
 
@@ -35,8 +36,6 @@ pub(super) struct Attempts {
 struct Earlier {
     key: Key,
     transcript: Transcript,
-    /// Whether this attempt had written before it knew, and so may have read its own rows twice.
-    was_overlooked: bool,
 }
 
 impl Transaction {
@@ -61,7 +60,7 @@ impl Transaction {
     /// only after [`Transaction::ask_again`].
     pub async fn is_committed(&self, table: &TableName) -> Result<bool> {
         match self.earlier().await? {
-            Some(earlier) => self.is_committed_after(&earlier.transcript.tables, table).await,
+            Some(earlier) => self.has_writes_of(&earlier.transcript, table).await,
             None => Ok(false),
         }
     }
@@ -89,15 +88,9 @@ impl Transaction {
         Ok(self.is_committed(table).await?.then_some(joint))
     }
 
-    /// Records the `reply` to a write to `table`, which has `read` some tables. Unless it has failed, the table
+    /// Records the `reply` to a write to `table`. Unless it has failed, the table
     /// counts as written even if nothing changed, so every attempt has the same tables in the same order.
-    pub async fn note(
-        &self,
-        table: &TableName,
-        texts: &[&str],
-        read: &[String],
-        reply: Reply,
-    ) -> Result<()> {
+    pub async fn note(&self, table: &TableName, texts: &[&str], reply: Reply) -> Result<()> {
         let has_failed = matches!(reply, Reply::Failure(..));
         if !has_failed && self.held(table).is_none() {
             self.keep(Held::of(&*self.latest(table).await?))?;
@@ -112,7 +105,6 @@ impl Transaction {
         for text in texts {
             attempts.ours.note_reply(place(held.text.as_deref(), text), reply.clone());
             if !has_failed {
-                attempts.ours.note_write(table, read);
                 held.text = Some(joined(held.text.as_deref(), text));
                 held.statements += 1;
             }
@@ -142,13 +134,6 @@ impl Transaction {
         Ok(names)
     }
 
-    /// Whether `table` is one that an earlier attempt has written, and that attempt is known to have committed
-    /// some table. No error may then say that nothing was applied.
-    pub fn is_completing(&self, table: &TableName) -> bool {
-        let earlier = &self.0.attempts.lock().earlier;
-        earlier.as_ref().is_some_and(|it| it.transcript.tables.contains(table))
-    }
-
     /// Whether a committed attempt has created `table` and dropped it again. Writes to it must then be run, since
     /// later statements may read them.
     pub fn is_scratch(&self, table: &TableName) -> bool {
@@ -161,7 +146,6 @@ impl Transaction {
         self.ask_again();
         match self.is_committed(table).await? {
             true => Ok(()),
-            false if self.is_completing(table) => Err(Error::partly_committed(table, error)),
             false => Err(error),
         }
     }
@@ -170,33 +154,29 @@ impl Transaction {
         !self.is_scratch(table) && self.0.attempts.lock().committed.get(table) == Some(&true)
     }
 
-    /// Whether `table` is still to be committed under `key`. Fails if its writes may not go with those that an
-    /// earlier attempt has committed, as when that has copied fewer rows than this one would delete.
-    pub(super) async fn is_due(&self, table: &TableName, key: IdempotencyKey) -> Result<bool> {
-        let Some(earlier) = self.0.attempts.lock().earlier.clone() else { return Ok(true) };
-        self.ask_again();
-        if !key.has_text_of(earlier.key) {
-            return Err(Error::KeyReused);
-        } else if self.is_committed(table).await? {
-            return Ok(false);
+    /// Whether an earlier attempt is known to have committed. Fails if it had other writes than those of `key`.
+    pub(super) async fn repeats_a_committed_attempt(&self, key: IdempotencyKey) -> Result<bool> {
+        match self.earlier().await? {
+            Some(earlier) if !key.has_text_of(earlier.key) => Err(Error::KeyReused),
+            earlier => Ok(earlier.is_some()),
         }
-        let cause = match &earlier.transcript {
-            first if !first.ties_tables() || first.scratch.contains(table) => return Ok(true),
-            _ if earlier.was_overlooked => "that happened while this attempt ran, so send it again",
-            first if first.is_repeated_by(&self.0.attempts.lock().ours, table) => return Ok(true),
-            _ => "its statements no longer find the rows that they did then",
-        };
-        Err(Error::PartlyCommitted { table: table.clone(), cause: cause.into() })
     }
 
-    pub(super) fn key_for(&self, table: &TableName) -> Option<IdempotencyKey> {
-        let id = self.id_for(&self.written(), table)?;
-        Some(IdempotencyKey::for_statement(&id, &self.savepoint().text.unwrap_or_default()))
+    pub(super) fn id(&self) -> Option<String> {
+        self.0.attempts.lock().id.clone()
+    }
+
+    pub(super) fn is_of_format_2(&self) -> bool {
+        self.0.attempts.lock().is_of_format_2
+    }
+
+    pub(super) fn key_for(&self, id: &str) -> IdempotencyKey {
+        IdempotencyKey::for_statement(id, &self.savepoint().text.unwrap_or_default())
     }
 
     pub(super) fn transcript(&self) -> Transcript {
         let mut transcript = self.0.attempts.lock().ours.clone();
-        transcript.tables = self.written();
+        (transcript.tables, transcript.is_atomic) = (self.written(), true);
         let held = self.savepoint().tables;
         let scratch = held.iter().filter(|it| it.definition.is_none() && it.found.is_nil());
         transcript.scratch = scratch.map(|it| it.name.clone()).collect();
@@ -211,12 +191,9 @@ impl Transaction {
         let mut earlier = None;
         if let Some((first, key, transcript)) = self.0.tables.first_attempt(&id).await? {
             let transcript = transcript.unwrap_or_else(|| Transcript::unknown(first));
-            for table in &transcript.tables {
-                if Box::pin(self.is_committed_after(&transcript.tables, table)).await? {
-                    let was_overlooked = self.savepoint().statements > 0;
-                    earlier = Some(Arc::new(Earlier { key, transcript, was_overlooked }));
-                    break;
-                }
+            self.0.attempts.lock().is_of_format_2 = !transcript.is_atomic;
+            if Box::pin(self.has_committed(&id, &transcript)).await? {
+                earlier = Some(Arc::new(Earlier { key, transcript }));
             }
         }
         let attempts = &mut *self.0.attempts.lock();
@@ -224,23 +201,36 @@ impl Transaction {
         Ok(earlier)
     }
 
-    /// Whether `table` has been committed by an attempt that had `written` those tables.
-    async fn is_committed_after(&self, written: &[TableName], table: &TableName) -> Result<bool> {
+    /// Whether the attempt of `transcript`, or another under its `id`, has committed. If so, this finishes it.
+    async fn has_committed(&self, id: &str, transcript: &Transcript) -> Result<bool> {
+        let (tables, written) = (&self.0.tables, &transcript.tables);
+        if !transcript.is_atomic {
+            for table in written {
+                if self.has_writes_of(transcript, table).await? {
+                    return Ok(true);
+                }
+            }
+        } else if tables.standing(id).await? == Some(Standing::Done) {
+            if written.len() > 1 {
+                tables.finish_decided(written).await.map_err(Error::after_commit)?;
+            }
+            self.0.attempts.lock().committed.extend(written.iter().map(|it| (it.clone(), true)));
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Whether `table` has the writes of the attempt of `transcript`.
+    async fn has_writes_of(&self, transcript: &Transcript, table: &TableName) -> Result<bool> {
         let known = self.0.attempts.lock().committed.get(table).copied();
-        let (None, Some(id)) = (known, self.id_for(written, table)) else {
+        let first = transcript.tables.first().filter(|_| !transcript.is_atomic);
+        let (None, Some(id), Some(first)) = (known, self.id(), first) else {
             return Ok(known == Some(true));
         };
+        let id = format_2::id_for(&id, first, table);
         let is_committed = Box::pin(self.0.tables.standing(&id)).await? == Some(Standing::Done);
         self.0.attempts.lock().committed.insert(table.clone(), is_committed);
         Ok(is_committed)
-    }
-
-    fn id_for(&self, written: &[TableName], table: &TableName) -> Option<String> {
-        let id = self.0.attempts.lock().id.clone()?;
-        Some(match written.first().is_none_or(|first| first == table) {
-            true => id,
-            false => format!("{id}\0{table}"),
-        })
     }
 }
 

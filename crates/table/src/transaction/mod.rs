@@ -13,22 +13,26 @@
 //! same row, and the transaction fails with [`Error::RowsChanged`], unless only upserts are affected
 //! and they can be [applied again](redo).
 //!
+//! Several tables are committed [jointly](crate::commit::joint): all of them, or none.
+//!
 //! The files are [pinned](crate::Pin) while the transaction lives, and deleted when it is dropped
 //! unless they were committed. If the node dies they are collected like any other orphans.
 
 mod commit;
 mod descent;
+mod finish;
+mod format_2;
 mod held;
 mod id;
+mod joint;
 mod keys;
 mod redo;
 mod relocate;
 mod replace;
 mod transcript;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -37,6 +41,7 @@ use arrow::datatypes::Schema;
 use futures::channel::mpsc::Sender;
 use parking_lot::Mutex;
 
+pub(crate) use self::commit::Intent;
 use self::held::Held;
 use self::id::Attempts;
 use self::redo::Insert;
@@ -68,8 +73,6 @@ pub struct Transaction(Arc<Shared>);
 struct Shared {
     tables: Tables,
     attempts: Mutex<Attempts>,
-    /// Whether it was this attempt that committed the last table, and not another with its id.
-    has_applied: AtomicBool,
     held: Mutex<Savepoint>,
     uploads: Mutex<BTreeMap<TableName, Uploads>>,
 }
@@ -89,7 +92,7 @@ pub struct Savepoint {
 /// until it ends, since a savepoint or an open cursor may need them.
 #[derive(Debug)]
 struct Uploads {
-    paths: Vec<String>,
+    paths: BTreeSet<String>,
     /// Keeps those files, and the committed ones that they replace.
     _pin: Pin,
 }
@@ -110,8 +113,8 @@ impl Savepoint {
 impl Tables {
     /// Begins a transaction, which costs nothing until it is written to.
     pub fn transaction(&self) -> Transaction {
-        let (attempts, has_applied, held, uploads) = Default::default();
-        Transaction(Arc::new(Shared { tables: self.clone(), attempts, has_applied, held, uploads }))
+        let (attempts, held, uploads) = Default::default();
+        Transaction(Arc::new(Shared { tables: self.clone(), attempts, held, uploads }))
     }
 }
 
@@ -448,15 +451,17 @@ impl Transaction {
     /// Makes it this transaction's duty to commit `file` or delete it.
     fn own(&self, held: &Held, mut file: Upload) -> Option<Add> {
         let file = file.add.take()?;
-        self.with_uploads(held, |paths| paths.push(file.path.clone()));
+        self.with_uploads(held, |paths| _ = paths.insert(file.path.clone()));
         Some(file)
     }
 
-    fn with_uploads(&self, held: &Held, change: impl FnOnce(&mut Vec<String>)) {
+    fn with_uploads(&self, held: &Held, change: impl FnOnce(&mut BTreeSet<String>)) {
         let pin = || Pin::soon(self.0.tables.member(), &held.name, held.first_read);
         let mut uploads = self.0.uploads.lock();
         let uploads = uploads.entry(held.name.clone());
-        change(&mut uploads.or_insert_with(|| Uploads { paths: Vec::new(), _pin: pin() }).paths);
+        change(
+            &mut uploads.or_insert_with(|| Uploads { paths: BTreeSet::new(), _pin: pin() }).paths,
+        );
     }
 }
 

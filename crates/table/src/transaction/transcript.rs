@@ -31,8 +31,11 @@ pub(super) type Place = String;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Transcript {
-    /// In the order in which they are committed.
+    /// In the order of their first writes.
     pub(super) tables: Vec<TableName>,
+    /// False if they were committed as in [format 2](super::format_2).
+    #[serde(default)]
+    pub(super) is_atomic: bool,
     /// Those of them that it has created and dropped again. Each attempt makes its own.
     pub(super) scratch: BTreeSet<TableName>,
     /// What `now()` was.
@@ -43,10 +46,6 @@ pub(crate) struct Transcript {
     pub(super) columns: BTreeMap<Place, Vec<String>>,
     /// Whether there were too many of those to keep.
     is_cut: bool,
-    /// By table, the other tables whose writes have read it.
-    readers: BTreeMap<String, BTreeSet<TableName>>,
-    /// Each table whose writes have read another, with that one, if it was then written again.
-    outdated: BTreeSet<(TableName, TableName)>,
     #[serde(skip)]
     size_bytes: usize,
 }
@@ -78,26 +77,6 @@ impl Transcript {
         if self.take_room(names.iter().map(String::len).sum()) {
             self.columns.insert(place, names.to_vec());
         }
-    }
-
-    pub(super) fn note_write(&mut self, table: &TableName, read: &[String]) {
-        let readers = self.readers.get(table.as_str()).into_iter().flatten();
-        self.outdated.extend(readers.map(|reader| (reader.clone(), table.clone())));
-        for other in read.iter().filter(|it| *it != table.as_str()) {
-            self.readers.entry(other.clone()).or_default().insert(table.clone());
-        }
-    }
-
-    /// Whether a write to one of its tables has read another of them.
-    pub(super) fn ties_tables(&self) -> bool {
-        let mut lasting = self.tables.iter().filter(|table| !self.scratch.contains(table));
-        lasting.any(|table| self.readers.contains_key(table.as_str()))
-    }
-
-    /// Whether nothing shows that the `later` attempt has written other rows to `table` than this one.
-    pub(super) fn is_repeated_by(&self, later: &Transcript, table: &TableName) -> bool {
-        let mut outdated = self.outdated.iter().filter(|(_, read)| !self.scratch.contains(read));
-        outdated.all(|(reader, _)| reader != table) && self.replies == later.replies
     }
 
     fn take_room(&mut self, bytes: usize) -> bool {

@@ -15,10 +15,11 @@ use super::check::KeyCheck;
 use super::merge::collapse;
 use super::ranges::KeyRanges;
 use super::search::{Searcher, Sought};
-use crate::commit::commit_request::{Operation, Request};
+use crate::commit::commit_request::Operation;
 use crate::ledger::Outcome;
 use crate::rewrite::Party;
 use crate::table::Table;
+use crate::transaction::Intent;
 use crate::{Alteration, DataFile, Error, IdempotencyKey, Result, Snapshot, Tables, Version};
 
 /// Keys are looked for this part of a writer's memory at a time.
@@ -70,12 +71,21 @@ impl Tables {
         columns: &[String],
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
+        self.offer_primary_key(snapshot, columns, Intent::Apply(key)).await
+    }
+
+    pub(crate) async fn offer_primary_key(
+        &self,
+        snapshot: &Snapshot,
+        columns: &[String],
+        intent: Intent<'_>,
+    ) -> Result<Version> {
         let table = self.table(snapshot.name());
         let mut conversion = Conversion {
             table: &table,
             first: snapshot,
             alteration: Alteration::default().add_primary_key(columns),
-            key,
+            intent,
             examined: BTreeSet::new(),
         };
         if let Some(version) = conversion.round().await? {
@@ -104,7 +114,7 @@ struct Conversion<'a> {
     table: &'a Arc<Table>,
     first: &'a Snapshot,
     alteration: Alteration,
-    key: Option<IdempotencyKey>,
+    intent: Intent<'a>,
     /// The paths of files that are known to share no key.
     examined: BTreeSet<String>,
 }
@@ -121,14 +131,12 @@ impl Conversion<'_> {
             return Err(snapshot.state().why_not(first_id));
         }
         let operation = Operation::Alter { table: id, alteration: self.alteration.clone() };
-        let is_statement = self.key.is_some_and(|key| key.is_of_statement());
-        let key = self.key.map(|key| key.for_table(first.name(), first_id)).transpose()?;
-        let mut request = Request { is_statement, ..Request::new(key, operation) };
+        let mut request = self.intent.request(first.name(), first_id, operation)?;
 
         let keyed = match snapshot.definition().altered(&self.alteration) {
             Ok(keyed) => Arc::new(keyed),
             // With a key, this may be the very request that did it; only the ledger knows.
-            Err(refusal) if key.is_some() => {
+            Err(refusal) if request.key.is_some() => {
                 return match table.writer().await?.submit(request).await?.outcome {
                     Outcome::Repeated { version, .. } => Ok(Some(version)),
                     Outcome::KeyReused => Err(Error::KeyReused),

@@ -17,7 +17,7 @@ async fn a_replacement_keeps_a_notice_that_came_just_before_its_commit() -> Resu
     let view: View = serde_json::from_value(view).expect("a view");
     let [creation, replacement] = [(); 2].map(|()| tables.transaction());
     creation.create_view(&name, &view, false).await?;
-    creation.commit(&name).await?;
+    creation.commit().await?;
 
     replacement.create_view(&name, &view, true).await?;
     let (status, undelivered) = (AlertStatus::Firing, ["{}".to_owned()].into());
@@ -25,7 +25,7 @@ async fn a_replacement_keeps_a_notice_that_came_just_before_its_commit() -> Resu
     tables
         .alter(&tables.snapshot(&name).await?, Alteration::of_alert(firing.clone()), None)
         .await?;
-    replacement.commit(&name).await?;
+    replacement.commit().await?;
     let replaced = tables.snapshot(&name).await?;
     let alert = replaced.definition().view().and_then(|view| view.alert.clone());
     assert_eq!(alert.map(|it| it.state), Some(firing));

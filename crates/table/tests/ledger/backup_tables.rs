@@ -10,15 +10,16 @@ use apiary_table::{Append, Error, Result, TableName};
 use crate::backup::{restore, take};
 use crate::collection::batches;
 use crate::farm::{Node, rows, schema};
+use crate::joint_commits::{DECIDED, STEPS, adding, commit_and_pause};
 use crate::repair::flip;
 
 const ONLY_ONE: Options = Options { keep: NonZeroU64::new(1), verify: false };
 
-async fn create(node: &Node, name: &str) -> Result<()> {
+pub(crate) async fn create(node: &Node, name: &str) -> Result<()> {
     node.tables.create(&TableName::parse(name)?, &schema(), &BTreeMap::new(), None).await.map(drop)
 }
 
-async fn write(node: &Node, name: &str, batch: i64) -> Result<()> {
+pub(crate) async fn write(node: &Node, name: &str, batch: i64) -> Result<()> {
     let fill = |mut append: Append| async move {
         append.push(rows(batch)).await?;
         Ok::<_, Error>(append)
@@ -27,7 +28,7 @@ async fn write(node: &Node, name: &str, batch: i64) -> Result<()> {
 }
 
 /// The tables `a` and `z`, each with batch 0, and an empty archive.
-async fn two_tables(seed: u64) -> Result<(SimStore, Node, Archive)> {
+pub(crate) async fn two_tables(seed: u64) -> Result<(SimStore, Node, Archive)> {
     let store = SimStore::new(seed, Profile::near());
     let node = Node::start(&store);
     for name in ["a", "z"] {
@@ -88,25 +89,16 @@ async fn a_backup_has_no_write_without_those_that_came_before_it_in_other_tables
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the backup has half of a commit")]
-async fn a_backup_has_a_commit_of_two_tables_in_both_or_neither() {
-    let backed_up_midway = async {
+async fn a_backup_has_a_commit_of_two_tables_in_both_or_neither() -> Result<()> {
+    for steps in 0..STEPS {
         let (store, node, archive) = two_tables(0).await?;
-        let (transaction, a, z) =
-            (node.tables.transaction(), TableName::parse("a")?, TableName::parse("z")?);
-        for name in [&a, &z] {
-            let view = transaction.view_of_columns(name).await?;
-            let mut append = transaction.append(&view).await?;
-            append.push(rows(1)).await?;
-            transaction.insert(&view, append).await?;
-        }
-        transaction.commit(&a).await?;
-        let backup = nightly(&archive, &store).await?;
-        transaction.commit(&z).await?;
-        restored(&archive, &backup).await
-    };
-    let tables = backed_up_midway.await.expect("every step succeeds");
-    assert_eq!(tables[0], tables[1], "the backup has half of a commit");
+        let transaction = adding(&node, None, &["a", "z"], 1).await?;
+        let _commit = commit_and_pause(&node, &transaction, steps).await;
+        let tables = restored(&archive, &nightly(&archive, &store).await?).await?;
+        assert_eq!(tables[0], tables[1], "the backup has half of a commit");
+        assert_eq!(tables[0], batches(0..=i64::from(steps >= DECIDED)));
+    }
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

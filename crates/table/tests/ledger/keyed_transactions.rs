@@ -81,7 +81,7 @@ async fn upserts_are_applied_in_order_to_what_another_writer_has_committed() -> 
         transaction.set_id(id);
         insert(&transaction, sum(), &[row("w", 1, 1)]).await?;
         nodes[1].put(&[row("w", 1, 1), row("x", 1, 2)]).await?;
-        transaction.commit(&readings()).await?;
+        transaction.commit().await?;
         assert_eq!(nodes[1].rows().await?, [row("w", 1, 2), row("x", 1, 2)]);
 
         let transaction = nodes[0].tables.transaction();
@@ -95,9 +95,9 @@ async fn upserts_are_applied_in_order_to_what_another_writer_has_committed() -> 
         insert(&transaction, OnMatch::Fail, &[row("u", 1, 1)]).await?;
         insert(&transaction, OnMatch::Ignore, &[row("y", 1, 7), row("z", 1, 7)]).await?;
         nodes[1].put(&[row("y", 1, 100)]).await?;
-        transaction.prepare(&readings()).await?;
+        insert(&transaction, OnMatch::Ignore, &[row("z", 1, 9)]).await?;
         nodes[1].put(&[row("w", 1, 200)]).await?;
-        transaction.commit(&readings()).await?;
+        transaction.commit().await?;
         let expected = [("u", 1), ("v", 2), ("w", 220), ("x", 2), ("y", 101), ("z", 7)];
         assert_eq!(nodes[1].rows().await?, expected.map(|(sensor, a)| row(sensor, 1, a)));
     }
@@ -111,7 +111,7 @@ async fn an_upsert_whose_rows_are_in_files_is_applied_again_and_leaves_no_orphan
     let transaction = nodes[0].tables.transaction();
     assert_eq!(insert(&transaction, sum(), &grid(0..10, 0..8_000, 1)).await?, 80_000);
     nodes[1].put(&[row(0, 0, 20), row(9, 7_999, 30)]).await?;
-    transaction.commit(&readings()).await?;
+    transaction.commit().await?;
     drop(transaction);
     let mut expected = grid(0..10, 0..8_000, 1);
     (expected[0], expected[79_999]) = (row(0, 0, 21), row(9, 7_999, 31));
@@ -131,7 +131,7 @@ async fn racing_transactions_of_upserts_all_commit_and_count_once() -> Result<()
             let transaction = node.tables.transaction();
             insert(&transaction, sum(), &[row("counter", 0, 1)]).await?;
             let count = insert(&transaction, OnMatch::Ignore, &[row("turn", turn, 1)]).await?;
-            match transaction.commit(&readings()).await {
+            match transaction.commit().await {
                 // Only a count that has become untrue fails it.
                 Err(Error::RowsChanged(_)) if count == 1 => continue,
                 outcome => outcome?,
@@ -167,7 +167,7 @@ async fn an_upsert_is_not_applied_again_if_the_client_may_have_acted_on_it() -> 
 
     nodes[1].put(&[row("w", 1, 9)]).await?;
     for transaction in [was_read, was_counted, was_inserted] {
-        assert!(has_conflicted(transaction.commit(&readings()).await));
+        assert!(has_conflicted(transaction.commit().await));
     }
     assert_eq!(nodes[1].rows().await?, [row("w", 1, 9)]);
     Ok(())
@@ -183,7 +183,7 @@ async fn inserts_go_on_after_another_writer_has_added_a_column() -> Result<()> {
         let column = Alteration::default().add_column(&Field::new("w", DataType::Int64, true))?;
         nodes[1].tables.alter(&nodes[1].tables.snapshot(&readings()).await?, column, None).await?;
         insert(&transaction, rule, &[row("b", 1, 1)]).await?;
-        transaction.commit(&readings()).await?;
+        transaction.commit().await?;
         assert_eq!(nodes[1].rows().await?[..2], [row("a", 1, a), row("b", 1, 1)]);
     }
     Ok(())

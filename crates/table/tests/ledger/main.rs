@@ -14,6 +14,7 @@ mod dates;
 mod definitions;
 mod farm;
 mod faults;
+mod joint_commits;
 mod key_index;
 mod keyed_repair;
 mod keyed_transactions;

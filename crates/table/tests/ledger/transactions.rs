@@ -17,13 +17,13 @@ async fn insert(transaction: &Transaction, batch: i64) -> Result<()> {
     let mut append = transaction.append(&view).await?;
     append.push(rows(batch)).await?;
     transaction.insert(&view, append).await?;
-    transaction.note(&readings(), &[&format!("insert {batch}")], &[], Reply::Count(1)).await
+    transaction.note(&readings(), &[&format!("insert {batch}")], Reply::Count(1)).await
 }
 
 async fn delete(transaction: &Transaction, batch: i64) -> Result<()> {
     let view = transaction.view(&readings()).await?;
     transaction.delete(&view, Arc::new(IsBatch(batch)), 1 << 20, None).await?;
-    transaction.note(&readings(), &[&format!("delete {batch}")], &[], Reply::Count(1)).await
+    transaction.note(&readings(), &[&format!("delete {batch}")], Reply::Count(1)).await
 }
 
 async fn assert_sound(store: &SimStore) -> Result<()> {
@@ -56,7 +56,7 @@ async fn a_transaction_outlasts_the_history_while_its_table_is_written_and_merge
         };
         let commit = async {
             sleep(seconds(300)).await;
-            transaction.commit(&readings()).await
+            transaction.commit().await
         };
         tokio::select! {
             biased;
@@ -82,7 +82,7 @@ async fn a_commit_that_stalls_at_any_request_is_applied_whole_and_once_under_its
         delete(&transaction, 1).await?;
         insert(&transaction, 3).await?;
         insert(&transaction, 9).await?;
-        transaction.commit(&readings()).await
+        transaction.commit().await
     };
     let (before, after) = (batches(0..3), batches([0, 2, 3, 9]));
     for stalls_at in 0..60 {
@@ -145,7 +145,7 @@ async fn small_inserts_are_held_without_requests_and_commit_as_one_write_does() 
         insert(&transaction, batch).await?;
     }
     assert_eq!(nodes[0].bucket().env().since(began), seconds(0));
-    transaction.commit(&readings()).await?;
+    transaction.commit().await?;
     assert_eq!(nodes[0].tables.snapshot(&readings()).await?.files().len(), 2);
     assert_eq!(nodes[0].read().await?, batches(0..9));
     Ok(())

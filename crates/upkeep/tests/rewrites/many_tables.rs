@@ -97,7 +97,7 @@ async fn a_view_costs_next_to_nothing_and_a_table_that_takes_its_name_is_tidied(
     for table in 1..4 {
         let transaction = nodes[0].tables.transaction();
         transaction.create_view(&name(table), &view, false).await.unwrap();
-        transaction.commit(&name(table)).await.unwrap();
+        transaction.commit().await.unwrap();
     }
     sleep(seconds(600)).await;
     let with_three = usage_over(&store, DAY / 4).await;
@@ -107,7 +107,7 @@ async fn a_view_costs_next_to_nothing_and_a_table_that_takes_its_name_is_tidied(
         let transaction = node.tables.transaction();
         transaction.drop_of_kind(&name(table), TableKind::View).await.unwrap();
         transaction.create(&name(table), &rows(0..0).schema(), &[].into(), false).await.unwrap();
-        transaction.commit(&name(table)).await.unwrap();
+        transaction.commit().await.unwrap();
         for id in 0..20 {
             write(node, table, id).await;
         }

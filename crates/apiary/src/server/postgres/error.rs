@@ -130,28 +130,6 @@ impl Error {
         }
     }
 
-    /// This error, if it stopped the commit of `tables` after so many of them were `committed`.
-    pub(super) fn during_commit(self, tables: &[TableName], committed: usize) -> Error {
-        let is_unknown = self.is_fatal || self.leaves_a_write_open();
-        if tables.len() < 2 || committed == 0 && !is_unknown {
-            return self.during_write();
-        }
-        let (committed, rest) = tables.split_at(committed);
-        let (unknown, not_committed) = rest.split_at(usize::from(is_unknown).min(rest.len()));
-        let list = |tables: &[TableName]| match tables {
-            [] => "none".to_owned(),
-            _ => Vec::from_iter(tables.iter().map(TableName::as_str)).join(", "),
-        };
-        let message = format!(
-            "the COMMIT was interrupted (committed: {}; may or may not be committed: {}; not committed: {}): {self}",
-            list(committed),
-            list(unknown),
-            list(not_committed),
-        );
-        tracing::warn!("{message}");
-        Error { state: State::STATEMENT_COMPLETION_UNKNOWN, message, ..self }
-    }
-
     /// This error, if it came when a write had been committed.
     pub(super) fn after_commit(self) -> Error {
         let message = format!("the statement was committed, but its rows cannot be sent: {self}");

@@ -9,10 +9,12 @@
 //! - [`ledger`]: write queues, fences and the watermark; floors, stale write versions and skipping ahead.
 //! - [`keys`]: writes whose keys overlap, beside changes to the rows that they match.
 //! - [`retries`]: attempts at one statement, while others drop and create its table.
+//! - [`joint`]: attempts at one transaction on two tables, which others finish or drop.
 //!
 //! Each model can be given a flaw, and a test shows that the checker finds it.
 //! `docs/internals/model-checking.md` says what is abstracted, and how to search further.
 
+mod joint;
 mod keys;
 mod ledger;
 mod retries;
@@ -44,7 +46,11 @@ struct Replica {
 
 impl Replica {
     fn empty() -> Replica {
-        let state = Arc::new(State::empty(TableName::parse("t").expect("a name")));
+        Replica::named("t")
+    }
+
+    fn named(name: &str) -> Replica {
+        let state = Arc::new(State::empty(TableName::parse(name).expect("a name")));
         Replica { fingerprint: 0, last: None, state }
     }
 

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Object, Slot};
+use apiary_swarm::NodeId;
 
 use super::archive::Stored;
 use super::{Archive, Manifest, Progress};
 use crate::catalog::Catalog;
-use crate::ledger::{Ledger, State, rebase};
-use crate::recovery::bulk::map_within_memory;
+use crate::commit::joint::Fate;
+use crate::ledger::{Ledger, Stamp, State, rebase};
+use crate::recovery::bulk::{map_within_memory, unless_damaged};
 use crate::{Error, Result};
 
 impl Archive {
@@ -61,8 +63,8 @@ impl Archive {
                 }
                 Err(error) => return Err(error),
             };
+            let mut state = self.with_parts_finished(manifest, &state, bucket).await?;
             // What repairs gave up can only come back to the bucket that lost it.
-            let mut state = State::clone(&state);
             state.given_up = None;
             if let Some(definition) = &mut state.definition
                 && let Some(mut view) = definition.view().cloned()
@@ -80,6 +82,25 @@ impl Archive {
             ledger.floor.raise(Slot(version.0)).await?;
         }
         Ok(damage)
+    }
+
+    /// `copy` with the parts of those joint commits that had been decided at the backup's instant, and no others.
+    async fn with_parts_finished(
+        &self,
+        manifest: &Manifest,
+        copy: &State,
+        bucket: &Bucket,
+    ) -> Result<State> {
+        let mut state = copy.clone();
+        for (&id, part) in copy.parts.iter().filter(|(_, it)| it.joint.lead != copy.table) {
+            let lead = unless_damaged(self.state(manifest, &part.joint.lead).await)?.flatten();
+            if lead.is_some_and(|lead| lead.fate_of(id) == Fate::Committed) {
+                let stamp = Stamp { committer: NodeId::random(bucket.env()), at_ms: part.at_ms };
+                state = state.with_part_applied(id, stamp)?;
+            }
+        }
+        state.parts.clear();
+        Ok(state)
     }
 
     /// Reads all that restoring `manifest` would, and returns the damage that it would meet.

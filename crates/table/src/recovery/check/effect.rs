@@ -78,6 +78,7 @@ pub(super) fn is_bookkeeping(change: &Change) -> bool {
         | Change::SetKeyRuns(_)
         | Change::RaiseWatermark(_)
         | Change::GiveUp(_)
+        | Change::SetPart(..)
         | Change::KeepHistory(_)
         | Change::KeepKeys(_) => true,
     }

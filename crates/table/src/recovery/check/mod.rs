@@ -60,8 +60,10 @@ pub struct Report {
 pub async fn table(bucket: &Bucket, name: &TableName, depth: Depth) -> Result<Report> {
     let Check { log, replay, findings, .. } = Check::make(bucket, name, depth).await?;
     let Replay { state, named, is_broken, .. } = replay;
-    let is_named =
-        |key: &str| TableName::file_path_of(key).is_some_and(|it| named.contains_key(&*it));
+    let is_named = |key: &str| {
+        TableName::file_path_of(key)
+            .is_some_and(|it| named.contains_key(&*it) || state.has_prepared_file(&it))
+    };
     Ok(Report {
         versions: state.next.previous().map(|newest| (log.floor, newest)),
         exists: state.definition.is_some(),
@@ -123,7 +125,7 @@ impl Check {
         let is_read = depth == Depth::Contents;
         let verify_in = async |bucket: &Bucket, object: &Needed, is_live: bool| {
             Result::Ok(match &object.role {
-                Role::Rows(file) if !is_read => match sizes.get(&file.key) {
+                Role::Rows(file) | Role::Prepared(file) if !is_read => match sizes.get(&file.key) {
                     Some(&listed) if listed == file.size_bytes => Ok(()),
                     _ => verify_size(bucket, file).await?,
                 },

@@ -162,7 +162,7 @@ impl Inspector {
         }
         let env = self.bucket.env();
         Ok(match &object.role {
-            Role::Rows(file) => {
+            Role::Rows(file) | Role::Prepared(file) => {
                 let Some(found) = self.bucket.get(&object.key).await? else { return Ok(None) };
                 let file = file.clone();
                 // The footer's checksums make sure that the ledger's did not match by chance.

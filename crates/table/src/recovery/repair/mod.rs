@@ -21,6 +21,7 @@ mod files;
 pub(crate) mod given_up;
 mod keys;
 mod old_rows;
+mod parts;
 mod plan;
 mod redo;
 mod refit;

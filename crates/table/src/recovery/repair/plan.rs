@@ -12,6 +12,7 @@ use super::keys::Keys;
 use super::row_groups::{Remains, salvage};
 use super::take_back::TakeBack;
 use super::{LostFile, Overlap, Report, SetAside, Source, Versions, strays, unflip};
+use crate::commit::joint::Part;
 use crate::delta::checkpoint;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Entry, Ledger, State};
@@ -114,6 +115,7 @@ impl Plan {
             || plan.log.floors.missing().next().is_some()
             || plan.findings.damage.keys().any(|key| key.starts_with(&table.write_queues_prefix()));
         plan.plan_small_objects(&replay);
+        replay.give_up_parts_before_a_loss();
         plan.plan_files(inspector, &mut replay).await?;
         plan.plan_vouched_files(&mut replay).await?;
         replay.doubts_figures |= replay.may_have_expired(replay.state.files.keys());
@@ -135,6 +137,8 @@ impl Plan {
         plan.plan_loss(&replay, &aids.unwanted);
         plan.take_back =
             TakeBack::plan(inspector, &plan.log, &mut replay, &mut plan.report).await?;
+
+        plan.report.lost_files.extend(replay.give_up_parts(Part::is_at_odds_with)?);
 
         let returned = &plan.take_back.keys;
         let keys = Keys::recover(inspector, &plan.log, &replay, keeps_lost_rows, returned).await?;
@@ -267,7 +271,7 @@ impl Plan {
             Role::Summary(file, _) | Role::Copy(file, _) => {
                 !replay.columns.is_outdated(file.path())
             }
-            Role::Keys(_) | Role::Rows(_) => true,
+            Role::Keys(_) | Role::Rows(_) | Role::Prepared(_) => true,
         });
         let verdicts = inspector.verdicts(&objects, definition.as_deref()).await?;
         for (object, verdict) in objects.into_iter().zip(verdicts) {
@@ -275,6 +279,10 @@ impl Plan {
                 (Verdict::Replaceable(source), _) => {
                     self.report.put_back.insert(object.key.clone(), source);
                     self.replaceable.push(object);
+                }
+                (Verdict::Lost, Role::Prepared(file)) => {
+                    self.report.begins_anew = true;
+                    self.report.lost_files.extend(replay.give_up_parts(|part, _| part.adds(file))?);
                 }
                 (Verdict::Lost, Role::Rows(file)) => {
                     self.report.begins_anew = true;

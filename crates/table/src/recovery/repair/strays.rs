@@ -53,6 +53,7 @@ pub(super) fn candidates<'a>(log: &'a Log, replay: &Replay) -> Vec<&'a Listed> {
         let Some(path) = TableName::file_path_of(&line.key) else { return false };
         line.key == table.file_key(&path)
             && !replay.named.contains_key(path.as_str())
+            && !replay.state.has_prepared_file(&path)
             && !replay.vouched_for.contains(&path)
             && !replay.deleted_unseen.contains(&path)
             // No lost version can have added a file from before the watermark.

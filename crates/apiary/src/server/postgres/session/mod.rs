@@ -31,7 +31,6 @@ use self::batch::Batch;
 use self::copy_in::Demand;
 use self::extended::Prepared;
 use self::run::Portal;
-use self::write::Committing;
 use super::backlog::Backlog;
 use super::cancel::Seat;
 use super::error::{Error, Result, State};
@@ -81,7 +80,8 @@ pub(super) struct Session {
     batch: Option<Batch>,
     /// How the statement in hand asks for the data of a `COPY`.
     demands: mpsc::UnboundedSender<Demand>,
-    committing: Option<Committing>,
+    /// Whether a commit is under way, whose outcome would be unknown if it were dropped.
+    is_committing: bool,
     /// Locked while several tables are being committed. A client that hangs up does not interrupt that.
     uninterrupted: Arc<tokio::sync::Mutex<()>>,
 }
@@ -108,7 +108,7 @@ impl Session {
             has_committed: Arc::default(),
             batch: None,
             demands: mpsc::unbounded().0,
-            committing: None,
+            is_committing: false,
             uninterrupted: Arc::default(),
         }
     }
@@ -263,11 +263,8 @@ impl Session {
         if has_committed.swap(false, Relaxed) {
             return outcome.map_err(Error::after_commit);
         }
-        let was_writing = self.committing.is_some();
-        let outcome = match self.committing.take() {
-            Some(it) => outcome.map_err(|error| error.during_commit(&it.tables, it.committed)),
-            None => outcome,
-        };
+        let was_writing = std::mem::take(&mut self.is_committing);
+        let outcome = outcome.map_err(|it| if was_writing { it.during_write() } else { it });
         let is_unknown = outcome.as_ref().is_err_and(Error::is_of_unknown_outcome);
         if is_unknown || was_writing && outcome.as_ref().is_err_and(|error| error.is_fatal) {
             self.login.unsettled.add(self.login.client);

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_query::{Answer, Request, Scope};
-use apiary_table::TableName;
 use arrow::array::AsArray;
 use arrow::datatypes::UInt64Type;
 use futures::TryStreamExt;
@@ -12,14 +11,6 @@ use super::Session;
 use crate::server::postgres::error::{Error, Result, State};
 use crate::server::postgres::settings::{QUERY_ID, Term};
 use crate::server::postgres::transaction::Writes;
-
-/// A commit that is under way, whose outcome would be unknown if it were dropped.
-#[derive(Default)]
-pub(super) struct Committing {
-    /// Those of a transaction, in the order in which they are committed. A single statement has none.
-    pub(super) tables: Vec<TableName>,
-    pub(super) committed: usize,
-}
 
 impl Session {
     /// Returns how many rows it inserted, updated or deleted.
@@ -58,7 +49,7 @@ impl Session {
         let scope = self.admit_write().await?;
         let query_id = self.login.settings.query_id().map(str::to_owned);
         let request = if self.is_alone() {
-            self.begin_commit(Vec::new()).await?;
+            self.begin_commit().await?;
             Request { query_id, ..self.request(sql, scope) }
         } else {
             self.held_writes()?;
@@ -66,7 +57,7 @@ impl Session {
         };
         let answer = self.login.node.engine.execute(request).await?;
         self.has_committed.store(self.is_alone(), Relaxed);
-        self.committing = None;
+        self.is_committing = false;
         self.transaction.account()?;
         Ok(answer)
     }
@@ -87,26 +78,19 @@ impl Session {
             // The next transaction would make its writes under it, before it had set its own.
             self.login.settings.set(QUERY_ID, Some(""), Term::UntilReset)?;
         }
-        // Whatever can be known to fail does so before any table has changed.
-        for table in tables.iter().filter(|_| tables.len() > 1) {
-            held.prepare(table).await?;
-        }
-        self.begin_commit(tables.clone()).await?;
+        self.begin_commit().await?;
         let uninterrupted = self.uninterrupted.clone();
         let _until_the_last_table = (tables.len() > 1).then(|| uninterrupted.try_lock());
-        writes.loss = Some("the COMMIT failed or was interrupted; some may have been committed");
-        for table in &tables {
-            held.commit(table).await?;
-            self.committing.iter_mut().for_each(|it| it.committed += 1);
-        }
-        (self.committing, writes.loss) = (None, None);
+        writes.loss = Some("the COMMIT failed or was interrupted; they may have been committed");
+        held.commit().await?;
+        (self.is_committing, writes.loss) = (false, None);
         Ok(())
     }
 
-    async fn begin_commit(&mut self, tables: Vec<TableName>) -> Result<()> {
+    async fn begin_commit(&mut self) -> Result<()> {
         // A hang-up may be hidden behind a long pipeline of writes, and then shows only as we send.
         self.outbox.flush().await?;
-        self.committing = Some(Committing { tables, committed: 0 });
+        self.is_committing = true;
         Ok(())
     }
 

@@ -1,0 +1,285 @@
+//! Commits of several tables, whose node stops at each step in turn.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use apiary_bucket::Verb;
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::check::{self, Depth};
+use apiary_table::repair::Repair;
+use apiary_table::{Alteration, Result, TableName, Transaction};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use futures::future::{join_all, try_join_all};
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::backup_tables::{create, two_tables, write};
+use crate::collection::batches;
+use crate::farm::{Node, rows, schema, seconds};
+
+/// A commit of two tables makes so many requests, of which so many decide it.
+pub(crate) const STEPS: usize = 4;
+pub(crate) const DECIDED: usize = 3;
+
+fn name(text: &str) -> TableName {
+    TableName::parse(text).expect("a name")
+}
+
+async fn insert(transaction: &Transaction, table: &str, rows: RecordBatch) -> Result<()> {
+    let view = transaction.view_of_columns(&name(table)).await?;
+    let mut append = transaction.append(&view).await?;
+    append.push(rows).await?;
+    transaction.insert(&view, append).await.map(drop)
+}
+
+/// A transaction that adds `batch` to each of `tables`.
+pub(crate) async fn adding(
+    node: &Node,
+    id: Option<&str>,
+    tables: &[&str],
+    batch: i64,
+) -> Result<Transaction> {
+    let transaction = node.tables.transaction();
+    transaction.set_id(id);
+    for table in tables {
+        insert(&transaction, table, rows(batch)).await?;
+    }
+    Ok(transaction)
+}
+
+/// Begins the commit, and pauses its `node` when so many `steps` have been taken.
+pub(crate) async fn commit_and_pause(
+    node: &Node,
+    transaction: &Transaction,
+    steps: usize,
+) -> JoinHandle<Result<()>> {
+    let (paused, mut sent) = (Arc::new(Notify::new()), BTreeSet::new());
+    let (pause, transaction) = (paused.clone(), transaction.clone());
+    node.link.pause_before(move |verb, key| {
+        sent.extend((verb == Verb::Put && key.starts_with("lanes/")).then(|| key.to_owned()));
+        (sent.len() > steps).then(|| pause.notify_one()).is_some()
+    });
+    let commit = tokio::spawn(async move { transaction.commit().await });
+    paused.notified().await;
+    commit
+}
+
+async fn both(node: &Node) -> Result<[BTreeMap<i64, u64>; 2]> {
+    let read = async |table| node.read_snapshot(&node.tables.snapshot(&name(table)).await?).await;
+    Ok([read("a").await?, read("z").await?])
+}
+
+fn up_to(last: impl Into<i64> + Copy) -> [BTreeMap<i64, u64>; 2] {
+    [batches(0..=last.into()), batches(0..=last.into())]
+}
+
+async fn set_history(node: &Node, table: &str, history: &str) -> Result<()> {
+    let alteration = Alteration::default().set_option("history", Some(history));
+    node.tables.alter(&node.tables.snapshot(&name(table)).await?, alteration, None).await.map(drop)
+}
+
+/// The rows that another Delta reader finds in a table, which must be sound.
+async fn rows_in_ledger(store: &SimStore, table: &str) -> Result<u64> {
+    let report = check::table(&store.connect().0, &name(table), Depth::Contents).await?;
+    assert_eq!(report.damage, BTreeMap::new());
+    Ok(report.rows)
+}
+
+#[tokio::test(start_paused = true)]
+async fn whoever_fences_a_dead_node_finishes_its_commit() -> Result<()> {
+    for steps in 0..STEPS {
+        let (store, node, _) = two_tables(steps as u64).await?;
+        let other = Node::start(&store);
+        other.member.joined().await;
+        let _commit =
+            commit_and_pause(&node, &adding(&node, None, &["z", "a"], 1).await?, steps).await;
+        sleep(seconds(60)).await;
+        for table in ["a", "z"] {
+            assert_eq!(
+                rows_in_ledger(&store, table).await?,
+                if steps < DECIDED { 100 } else { 200 }
+            );
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_applies_a_commit_once_though_the_first_attempt_wakes() -> Result<()> {
+    for steps in 0..STEPS {
+        let (store, node, _) = two_tables(steps as u64).await?;
+        let other = Node::start(&store);
+        let first = adding(&node, Some("id"), &["a", "z"], 1).await?;
+        let commit = commit_and_pause(&node, &first, steps).await;
+        adding(&other, Some("id"), &["a", "z"], 1).await?.commit().await?;
+        assert_eq!(rows_in_ledger(&store, "z").await?, 200);
+        node.link.resume();
+        commit.await.unwrap()?;
+        assert_eq!(both(&other).await?, up_to(1));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_nodes_commit_holds_nobody_up_for_long() -> Result<()> {
+    for (steps, profile) in
+        (1..STEPS).flat_map(|it| [(it, Profile::near()), (it, Profile::rural())])
+    {
+        let store = SimStore::new(steps as u64, profile);
+        let [node, other] = [0, 1].map(|_| Node::with_heartbeat(&store, Some(seconds(300))));
+        try_join_all(["a", "z"].map(|it| create(&node, it))).await?;
+        let commit =
+            commit_and_pause(&node, &adding(&node, None, &["a", "z"], 1).await?, steps).await;
+        let began = store.env().now();
+        try_join_all(["a", "z"].map(|it| write(&other, it, 0))).await?;
+        try_join_all(["a", "z"].map(|it| set_history(&other, it, "2 days"))).await?;
+        assert!(store.env().since(began) < seconds(45), "{:?}", store.env().since(began));
+        assert_eq!(both(&other).await?, up_to(steps >= DECIDED));
+        // It was only paused after all, and tries again if its attempt was dropped.
+        node.link.resume();
+        let has_committed = commit.await.unwrap().is_ok();
+        sleep(seconds(60)).await;
+        let tables = both(&other).await?;
+        assert!(tables == up_to(1) || tables == up_to(0) && !has_committed);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_gives_up_leaves_no_reservation_and_no_half() -> Result<()> {
+    for steps in 0..STEPS {
+        let (store, node, _) = two_tables(steps as u64).await?;
+        commit_and_pause(&node, &adding(&node, None, &["a", "z"], 1).await?, steps).await.abort();
+        node.link.resume();
+        sleep(std::time::Duration::from_millis(1)).await;
+        node.tables.until_abandoned_writes_are_decided().await;
+        assert_eq!(both(&node).await?, up_to(steps + 1 >= DECIDED));
+        let began = store.env().now();
+        try_join_all(["a", "z"].map(|it| set_history(&node, it, "2 days"))).await?;
+        assert!(store.env().since(began) < seconds(2));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn prepared_files_outlast_the_watermark_and_a_commit_is_forgotten_when_it_is_over()
+-> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let [node, other] = [0, 1].map(|_| Node::with_heartbeat(&store, Some(seconds(300))));
+    for table in ["a", "z"] {
+        create(&node, table).await?;
+        set_history(&node, table, "10 seconds").await?;
+        write(&other, table, 0).await?;
+    }
+    let _commit =
+        commit_and_pause(&node, &adding(&node, None, &["a", "z"], 1).await?, DECIDED).await;
+    // Without the lead nobody can finish the part.
+    other.link.refuse(|_, key| key.starts_with("tables/a/"));
+    for _ in 0..20 {
+        sleep(seconds(10)).await;
+        other.tables.collect(&name("z")).await?;
+    }
+    assert_eq!(rows_in_ledger(&store, "z").await?, 100);
+    assert!(store.contents("tables/z/_delta_log/00000000000000000003").is_empty());
+    other.link.heal();
+    for _ in 0..10 {
+        sleep(seconds(10)).await;
+        other.tables.collect(&name("a")).await?;
+    }
+    assert_eq!(rows_in_ledger(&store, "z").await?, 200);
+    sleep(seconds(10)).await;
+    assert!(other.tables.collect(&name("a")).await?.is_finished);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_commits_that_want_the_same_keys_one_wins_whatever_their_order() -> Result<()> {
+    for seed in 0..20 {
+        let store = SimStore::new(seed, Profile::near());
+        let nodes = [0, 1, 2].map(|_| Node::start(&store));
+        let keyed = BTreeMap::from([("primary_key".to_owned(), "batch".to_owned())]);
+        for table in ["a", "b", "c", "x", "y"] {
+            nodes[0].tables.create(&name(table), &schema(), &keyed, None).await?;
+        }
+        let column: ArrayRef = Arc::new(Int64Array::from(vec![1]));
+        let row = &RecordBatch::try_from_iter([("batch", column)]).unwrap();
+        let mut transactions = Vec::new();
+        for (node, tables) in nodes.iter().zip([["a", "x", "y"], ["y", "x", "b"], ["y", "c", "x"]])
+        {
+            let transaction = node.tables.transaction();
+            for table in tables {
+                insert(&transaction, table, row.clone()).await?;
+            }
+            transactions.push(transaction);
+        }
+        let began = store.env().now();
+        let outcomes = join_all(transactions.iter().map(Transaction::commit)).await;
+        assert!(
+            store.env().since(began) < seconds(12),
+            "seed {seed}: {:?}",
+            store.env().since(began)
+        );
+        assert_eq!(outcomes.iter().flatten().count(), 1, "seed {seed}: {outcomes:?}");
+        for (table, outcome) in ["a", "b", "c"].into_iter().zip(&outcomes) {
+            assert_eq!(rows_in_ledger(&store, table).await?, u64::from(outcome.is_ok()));
+        }
+        assert_eq!(
+            [rows_in_ledger(&store, "x").await?, rows_in_ledger(&store, "y").await?],
+            [1, 1]
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_commits_does_not_keep_an_alteration_out() -> Result<()> {
+    let (store, node, _) = two_tables(0).await?;
+    let keep_writing = async |_| -> Result<()> {
+        let writer = Node::start(&store);
+        let client = async |_| -> Result<()> {
+            loop {
+                adding(&writer, None, &["a", "z"], 1).await?.commit().await?;
+            }
+        };
+        try_join_all((0..4).map(client)).await.map(drop)
+    };
+    let alter = async {
+        for table in ["a", "z", "a", "z"] {
+            sleep(seconds(5)).await;
+            let began = store.env().now();
+            set_history(&node, table, "2 days").await?;
+            assert!(store.env().since(began) < seconds(10), "{:?}", store.env().since(began));
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        outcome = try_join_all((0..5).map(keep_writing)) => outcome.map(drop),
+        outcome = alter => outcome,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_keeps_a_prepared_part_or_reports_it() -> Result<()> {
+    for (prefix, place, is_kept) in
+        [("tables/z/data/", 0, true), ("tables/z/data/", 1, false), ("tables/a/data/", 0, true)]
+    {
+        let (store, node, _) = two_tables(0).await?;
+        let before = store.contents(prefix);
+        let _commit =
+            commit_and_pause(&node, &adding(&node, None, &["a", "z"], 1).await?, DECIDED).await;
+        let lost =
+            store.contents(prefix).into_keys().find(|it| before.contains_key(it) == (place == 0));
+        let (lost, table) = (lost.unwrap(), name(&prefix[7..8]));
+        store.damage(&lost, None);
+        let other = Node::start(&store);
+        let report =
+            Repair::plan(other.bucket(), &table, Default::default()).await?.apply().await?;
+        assert_eq!(Vec::from_iter(report.lost_files.iter().map(|it| &it.key)), [&lost]);
+        sleep(seconds(5)).await;
+        assert_eq!(both(&other).await?.map(|it| it.contains_key(&1)), [true, is_kept]);
+        rows_in_ledger(&store, table.as_str()).await?;
+    }
+    Ok(())
+}
