@@ -412,7 +412,7 @@ def a_key_that_is_added_beside_writers_holds_from_its_version_on(s: Swarm, t: st
 
 @probe_on(nodes=3, spread=["auto"])
 def a_transaction_on_three_tables_is_finished_by_sending_it_again(s: Swarm, t: str) -> Verdict:
-    """P155, P156. Its node dies once the first or second table has its commit. Each table is whole or untouched, and they go in order."""
+    """P155, P156. Its node dies once the first or second table has its commit. Readers then find it in all three."""
     tables, wrong, cut = [f"{t}{k}" for k in range(3)], [], 0
     do(s, *(f"CREATE TABLE {table} AS SELECT 0 AS n" for table in tables))
 
@@ -426,7 +426,6 @@ def a_transaction_on_three_tables_is_finished_by_sending_it_again(s: Swarm, t: s
             connection.execute("COMMIT")
 
     def contents() -> list[Any]:
-        """The last table is read first, so that commits which land meanwhile cannot look out of order."""
         return [ask(s, f"SELECT n FROM {table} ORDER BY n") for table in reversed(tables)][::-1]
 
     for k in range(4):
@@ -442,7 +441,7 @@ def a_transaction_on_three_tables_is_finished_by_sending_it_again(s: Swarm, t: s
             assert s.cluster.await_hit(rule, PATIENCE)
             s.nodes[1].stop()
         cut += first.exception() is not None
-        if (seen := contents()) not in [[after] * done + [before] * (3 - done) for done in (1, 2, 3)]:
+        if (seen := contents()) != [after] * 3:
             wrong.append((k, "after the death", seen))
         transaction(2, k)
         s.restart(1)

@@ -1,6 +1,6 @@
 # New: a backup loses rows that move between tables
 
-**Status:** partly fixed: a `COMMIT` of several tables that is under way at the backup's instant is still in only its first tables (R9)
+**Status:** fixed
 
 **How it showed.** An independent test of the operator's tools moved rows from `readings` to `archive` beside a backup. The restored bucket had 99,980 of 100,000.
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_swarm::NodeId;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, stream};
 
 use crate::commit::commit_request::{Operation, Request};
@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// And at this age in any case.
 const LONGEST_UNDECIDED: Duration = Duration::from_secs(5 * 60);
 /// A reader or a fencer that has not finished a part within this goes on without.
-const LONGEST_DETOUR: Duration = Duration::from_secs(10);
+const LONGEST_DETOUR: Duration = Duration::from_secs(20);
 const FASTEST_POLL: Duration = Duration::from_millis(10);
 const SLOWEST_POLL: Duration = Duration::from_secs(1);
 const CONCURRENT_TABLES: usize = 16;
@@ -61,7 +61,8 @@ impl Tables {
         })
     }
 
-    /// Reads a table, and again if its state had parts that a reader should finish.
+    /// Reads a table, with the parts that had been decided by then applied. So whoever has seen a joint commit in
+    /// one table sees it in the others, unless that takes too long or the lead cannot be read.
     pub(crate) async fn read_finished<T, F: Future<Output = Result<T>>>(
         &self,
         read: impl Fn() -> F,
@@ -80,21 +81,18 @@ impl Tables {
         }
     }
 
-    /// Finishes the decided parts of `state` that are late, or that redefine the table, since another table's new
-    /// definition may refer to this one. Says whether there were any.
+    /// Waits for the decided parts of `state` to be applied, and says whether there were any.
     async fn finish_for_reader(&self, state: &State) -> bool {
-        let mut has_finished = false;
-        let finish = async {
-            for part in state.parts.values().filter(|it| it.joint.lead != state.table) {
-                let redefines = part.request.as_ref().is_some_and(Request::needs_whole_table);
-                if redefines || self.age_of(part) > self.head_start() {
-                    has_finished |=
-                        self.finish_part(&state.table, part, false).await.unwrap_or(false);
-                }
-            }
+        let wait = |joint: Arc<Joint>| async move {
+            self.fate_of(&joint, false).await.is_ok_and(|fate| fate != Fate::Undecided)
+                && self.wait_for_part(&state.table, joint.id, None).await.is_ok()
         };
-        self.member().bucket().env().timeout(LONGEST_DETOUR, finish).await;
-        has_finished
+        let mut waits = Vec::new();
+        for part in state.parts.values().filter(|it| it.joint.lead != state.table) {
+            waits.push(wait(part.joint.clone()));
+        }
+        let waited = self.member().bucket().env().timeout(LONGEST_DETOUR, join_all(waits)).await;
+        waited.is_none_or(|it| it.contains(&true))
     }
 
     /// Applies every part in the tables `names` whose lead had committed before the call.

@@ -404,7 +404,8 @@ impl Transaction {
     }
 
     async fn latest(&self, name: &TableName) -> Result<Arc<State>> {
-        self.0.tables.table(name).ledger.latest_checked_thoroughly().await
+        let ledger = &self.0.tables.table(name).ledger;
+        self.0.tables.read_finished(|| ledger.latest_checked_thoroughly(), |it| it).await
     }
 
     fn held(&self, name: &TableName) -> Option<Arc<Held>> {

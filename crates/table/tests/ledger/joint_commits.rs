@@ -7,7 +7,9 @@ use apiary_bucket::Verb;
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::check::{self, Depth};
 use apiary_table::repair::Repair;
-use apiary_table::{Alteration, Result, TableName, Transaction};
+use apiary_table::{
+    Alteration, Error, IdempotencyKey, IfAbsent, Result, Statement, TableName, Transaction,
+};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Notify;
@@ -280,6 +282,54 @@ async fn a_repair_keeps_a_prepared_part_or_reports_it() -> Result<()> {
         sleep(seconds(5)).await;
         assert_eq!(both(&other).await?.map(|it| it.contains_key(&1)), [true, is_kept]);
         rows_in_ledger(&store, table.as_str()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn whoever_has_seen_a_commit_in_one_table_sees_it_in_the_other() -> Result<()> {
+    for steps in 0..STEPS {
+        let (store, node, _) = two_tables(0).await?;
+        let _commit =
+            commit_and_pause(&node, &adding(&node, None, &["z", "a"], 1).await?, steps).await;
+        assert_eq!(both(&Node::start(&store)).await?, up_to(steps >= DECIDED));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_does_not_apply_again_a_part_whose_version_is_lost() -> Result<()> {
+    let (store, node, _) = two_tables(0).await?;
+    adding(&node, None, &["a", "z"], 1).await?.commit().await?;
+    let (finish, _) = store.contents("tables/z/_delta_log/0").pop_last().unwrap();
+    write(&node, "z", 2).await?;
+    node.link.pause();
+    store.damage(&finish, None);
+    let other = Node::start(&store);
+    let options = apiary_table::repair::Options { adopts_files: true, ..Default::default() };
+    Repair::plan(other.bucket(), &name("z"), options).await?.apply().await?;
+    assert_eq!(both(&other).await?, [batches(0..=1), batches(0..=2)]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_completes_what_format_2_left_half_done_if_that_removes_nothing() -> Result<()> {
+    let (_store, node, _) = two_tables(0).await?;
+    let key = IdempotencyKey::for_statement("id", "");
+    let first_table = Statement { table: name("z"), key, if_absent: IfAbsent::Refuse };
+    let append = async |key| {
+        let mut append = node.tables.append(&node.tables.snapshot(&name("z")).await?).await?;
+        append.push(rows(1)).await?;
+        append.commit(Some(key)).await.map(Some)
+    };
+    node.tables.once(&first_table, append).await?;
+
+    let dropping = adding(&node, Some("id"), &["z"], 1).await?;
+    dropping.drop_table(&name("a")).await?;
+    assert!(matches!(dropping.commit().await, Err(Error::PartlyCommitted(_))));
+    for _ in 0..2 {
+        adding(&node, Some("id"), &["z", "a"], 1).await?.commit().await?;
+        assert_eq!(both(&node).await?, up_to(1));
     }
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! Failures, each under the SQLSTATE from which a driver picks its exception.
 
 use apiary_query::ErrorKind;
-use apiary_table::TableName;
 use arrow::error::ArrowError;
 use pgwire::error::PgWireError;
 use pgwire::messages::PgWireBackendMessage;
