@@ -280,7 +280,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R6: a held `DELETE` or `UPDATE` takes another writer's equal row](R06-a-held-delete-takes-another-writers-row.md) | fixed |
 | [R7: a primary key has duplicates after lines without timestamps](R07-untimed-lines-escape-a-primary-key.md) | fixed |
 | [R8: `SET apiary.query_id; INSERT; RESET` drops the id, so a resend doubles the rows](R08-reset-takes-the-id-away.md) | fixed |
-| [R9: a `COMMIT` of several tables can stay half applied](R09-a-commit-of-several-tables-stays-half-applied.md) | **partly fixed: a second attempt no longer runs on top of the first, but the `COMMIT` is not atomic** |
+| [R9: a `COMMIT` of several tables can stay half applied](R09-a-commit-of-several-tables-stays-half-applied.md) | fixed |
 | [R10: a redone upsert loses its unchanged rows, and its count can be false](R10-a-redone-upsert-loses-rows.md) | fixed |
 | [R11: a write that was applied is told "not applied" when it is sent again](R11-an-applied-write-is-told-not-applied.md) | **partly fixed** |
 | [R12: `DELETE ... RETURNING` commits, and then fails with a code that means "not applied"](R12-returning-fails-after-its-commit.md) | fixed |
@@ -327,7 +327,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | **open** |
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
-| [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | **partly fixed: a `COMMIT` of several tables that is under way at the backup's instant is still in only its first tables (R9)** |
+| [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | fixed |
 | [New: a backup of a damaged bucket deletes the good one](new-backup-of-a-damaged-bucket.md) | fixed |
 | [`interval - 1` is minus one second, where a column has that name](new-column-called-interval.md) | fixed |
 | [An `executemany` stores its rows twice on a busy node](new-executemany-doubles-on-a-busy-node.md) | fixed |
