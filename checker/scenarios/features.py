@@ -429,7 +429,7 @@ def a_transaction_on_three_tables_is_finished_by_sending_it_again(s: Swarm, t: s
         return [ask(s, f"SELECT n FROM {table} ORDER BY n") for table in reversed(tables)][::-1]
 
     for k in range(4):
-        before, after = ([(n,) for n in range(rows)] for rows in (k + 1, k + 2))
+        after = [(n,) for n in range(k + 2)]
         with s.rule(
             "slow_reply",
             f"^PUT .*/tables/{tables[k % 2]}/_delta_log/.*json",
