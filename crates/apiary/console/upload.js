@@ -26,7 +26,7 @@ export function uploader(table, onEnd) {
 function form(table, onEnd) {
   const input = element("input", { type: "file", accept: ".csv,text/csv", ariaLabel: "CSV file" });
   const outcome = element("div.bar", { hidden: true });
-  const add = async (file, isAgain) => {
+  const add = async (file, isAgain, key = api.freshId()) => {
     const end = (isAdded, message, ...controls) => {
       show(outcome, message, ...controls);
       endings.push({ table, text: message.textContent, isAdded });
@@ -35,13 +35,14 @@ function form(table, onEnd) {
     input.disabled = true;
     show(outcome, `Sending ${file.name}…`);
     try {
-      const rows = await send(table, file, isAgain);
+      const ack = await send(table, file, isAgain, key);
+      const title = ack?.title_lines ? ` Passed over ${count(ack.title_lines, "line")} above its header.` : "";
       const again = element("button", { onclick: () => add(file, true) }, "Add its rows again");
-      if (rows !== null) end(true, element("span", `Added ${count(rows, "row")} from ${file.name}.`));
+      if (ack) end(true, element("span", `Added ${count(ack.rows, "row")} from ${file.name}.${title}`));
       else end(false, element("span", `This table has had ${file.name} before, so it was not added again.`), again);
     } catch (error) {
       const verdict = api.isInDoubt(error) ? "It may or may not have been added" : "Nothing was added";
-      const settle = element("button", { onclick: () => add(file, isAgain) }, "Make sure that it is added once");
+      const settle = element("button", { onclick: () => add(file, isAgain, isAgain ? key : undefined) }, "Make sure that it is added once");
       end(false, element("p.error", `${verdict}: ${api.explain(error)}`), ...(api.isInDoubt(error) ? [settle] : []));
     }
     Object.assign(input, { disabled: false, value: "" });
@@ -52,28 +53,23 @@ function form(table, onEnd) {
   return element("section.card", { id: "upload" }, heading(`Add rows to ${table}`, note, input), outcome);
 }
 
-/** How many rows were added, or null if the table had them already. */
-async function send(table, file, isAgain) {
+/** The node's answer, or null if the table had the rows already. Each sending of one upload has the same `key`. */
+async function send(table, file, isAgain, key) {
   if (file.size > MOST_MIB << 20) throw new api.Refusal(413, "a file of this size needs `apiary load`");
   const body = new Uint8Array(await file.arrayBuffer());
-  const hash = fingerprint(body);
-  const [path, key] = [`tables/${table}/loads/${hash}`, `console-${hash}`];
-  const record = { file: file.name, key_prefix: key, batch_bytes: file.size, batches: 0, rows: 0, is_complete: false };
-  const earlier = await api.insist(path, { method: "POST", body: JSON.stringify(record) });
-  const isUndone = earlier.undone.some(([after, before]) => after < earlier.version && earlier.version < before);
-  if (earlier.is_complete && !isUndone && !isAgain) return null;
-  const headers = { "Content-Type": "text/csv", "Idempotency-Key": `${key}-${earlier.batches}` };
-  const before = await api.insist(`tables/${table}`, {});
-  // The node knows what `apiary load` has loaded by a hash that a page cannot make.
-  const unlessLoaded = isAgain ? "" : `?${new URLSearchParams({ "unless-loaded": file.name })}`;
-  const ack = await api.insist(`tables/${table}/rows${unlessLoaded}`, { method: "POST", headers, body }).catch((error) => {
+  if (!isAgain && (await hasEarlierRecord(table, file, body))) return null;
+  const headers = { "Content-Type": "text/csv", "Idempotency-Key": key };
+  const name = new URLSearchParams({ [isAgain ? "again" : "unless-loaded"]: file.name });
+  return api.insist(`tables/${table}/rows?${name}`, { method: "POST", headers, body }).catch((error) => {
     if (error.status !== 409 || !error.message.includes("loaded before")) throw error;
+    return null;
   });
-  if (!ack) return null;
-  const { rows, version } = ack;
-  const done = { ...record, batches: earlier.batches + 1, rows, version, is_complete: true };
-  // Without the record, the idempotency key still keeps a repeat out for a day.
-  await api.insist(path, { method: "PUT", body: JSON.stringify(done) }).catch(() => {});
-  // A key that has been used is answered with the version of that time.
-  return version > before.version || rows === 0 ? rows : null;
+}
+
+/** Earlier releases recorded an upload under its fingerprint. */
+async function hasEarlierRecord(table, file, body) {
+  const hash = fingerprint(body);
+  const none = { file: file.name, key_prefix: `console-${hash}`, batch_bytes: 1, batches: 0, rows: 0, is_complete: false };
+  const { last } = await api.insist(`tables/${table}/loads/${hash}`, { method: "POST", body: JSON.stringify(none) });
+  return last.rows > 0;
 }

@@ -56,7 +56,7 @@ pub use delta::schema::{declared_with_time_zone, declared_without_scale, lacks_s
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
-pub use idempotency::{IdempotencyKey, KeySizes};
+pub use idempotency::{IdempotencyKey, KeySizes, Loads};
 pub use ledger::acknowledged::Acknowledged;
 pub use ledger::{AsOf, Commit, Manifest, Prefetcher, SnapshotCheck, Version, history};
 pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_time};

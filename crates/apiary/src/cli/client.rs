@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use apiary_bucket::Env;
+use arrow::array::RecordBatch;
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use reqwest::header::{
@@ -26,7 +27,8 @@ use tempfile::SpooledTempFile;
 
 use super::split::MustGoOn;
 use crate::formats::decode::{CsvOptions, Encoding, Format};
-use crate::load_record::{Gone, LoadRecord, Standing};
+use crate::formats::encode::{self, Encoder};
+use crate::load_record::{LoadRecord, Standing, Step};
 use crate::media;
 use crate::token::Secret;
 
@@ -91,6 +93,11 @@ pub(super) fn parse_url(text: &str) -> Result<Url, String> {
         _ => Err("expected an address such as http://127.0.0.1:8470".to_owned()),
     }
 }
+
+/// The token may not do what was asked.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct Forbidden(String);
 
 /// How one attempt went wrong.
 enum Failure {
@@ -158,6 +165,22 @@ pub(super) struct Batch {
 impl Batch {
     pub(super) fn new(format: Format, rows: &[u8]) -> Result<Batch> {
         Ok(Batch { format, options: Vec::new(), body: zstd::bulk::compress(rows, 1)?.into() })
+    }
+
+    pub(super) fn arrow(rows: &RecordBatch) -> Result<Batch> {
+        let mut encoder = Encoder::new(encode::Format::Arrow, &rows.schema())?;
+        Batch::new(Format::Arrow, &[encoder.encode(rows)?, encoder.finish()?].concat())
+    }
+
+    pub(super) fn with_step(mut self, step: &Step) -> Result<Batch> {
+        self.options.push(("load", serde_json::to_string(step)?));
+        Ok(self)
+    }
+
+    /// Has one copy of its one row deleted.
+    pub(super) fn taken_back(mut self) -> Batch {
+        self.options.push(("take-back", String::new()));
+        self
     }
 
     pub(super) fn parquet(body: Bytes) -> Batch {
@@ -274,24 +297,6 @@ impl Client {
         .await
     }
 
-    /// Sends `batch` until the table has its rows. A key is remembered even if its rows are `gone`.
-    pub(super) async fn write_anew(
-        &self,
-        table: &str,
-        mut key: String,
-        batch: &Batch,
-        gone: &Gone,
-    ) -> Result<Ack> {
-        loop {
-            match self.write(table, &key, batch).await? {
-                Ack { version, rows: 1.. } if gone.has(version) => {
-                    key += &format!("-after{version}")
-                }
-                ack => return Ok(ack),
-            }
-        }
-    }
-
     pub(super) async fn write(&self, table: &str, key: &str, batch: &Batch) -> Result<Ack> {
         self.patiently(|node| async move {
             let encoding = if batch.format == Format::Parquet { "identity" } else { "zstd" };
@@ -305,14 +310,30 @@ impl Client {
         .await
     }
 
-    /// Sends the record of the file that has `hash`, and returns the one that then stands.
-    /// `POST` leaves an existing record as it is, and `PUT` replaces it.
-    pub(super) async fn record_load(
+    /// What stands of the bookmark at a `place` of a table, which is `first` unless there was one.
+    pub(super) async fn claim_bookmark(
+        &self,
+        place: (&str, &str),
+        first: &LoadRecord,
+    ) -> Result<Standing> {
+        serde_json::from_value(self.send_bookmark(Method::POST, place, first).await?)
+            .context("the node is older than this program; upgrade the nodes first")
+    }
+
+    pub(super) async fn replace_bookmark(
+        &self,
+        place: (&str, &str),
+        new: &LoadRecord,
+    ) -> Result<()> {
+        self.send_bookmark(Method::PUT, place, new).await.map(drop)
+    }
+
+    async fn send_bookmark(
         &self,
         method: Method,
         (table, hash): (&str, &str),
         record: &LoadRecord,
-    ) -> Result<Standing> {
+    ) -> Result<serde_json::Value> {
         let method = &method;
         self.patiently(|node| async move {
             let url = at(node, &["v1", "tables", table, "loads", hash]);
@@ -443,6 +464,7 @@ async fn send(request: RequestBuilder) -> Result<Response, Failure> {
             let retry_after = retry_after.map_or(RETRY_PAUSE, Duration::from_secs);
             Err(Failure::Passing { error, retry_after })
         }
+        StatusCode::FORBIDDEN => Err(Failure::Final(Forbidden(error.to_string()).into())),
         _ => Err(Failure::Final(error)),
     }
 }

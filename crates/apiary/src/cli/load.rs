@@ -1,21 +1,13 @@
 //! `apiary load`.
 //!
-//! A load has an id, and the key of each batch is that id with the batch's place in the load. So
-//! running a load again under its id sends every batch again, and commits only the missing ones.
-//!
-//! That holds only if the same rows get the same places. So a load first records its files and its
-//! batch size under its id, and is refused if that id has others. And it sends a batch at a time, so
-//! that the committed ones have no gap. If a file has changed, its first batch that differs is then
-//! refused, or else has nothing after it to overlap. A file that ends with a full batch, or has none, is closed by
-//! an empty one, so that it cannot become shorter unnoticed.
+//! A file is sent a batch at a time, and each batch commits a [record](crate::load_record) of how far the file has
+//! then been loaded. So any later load of it, or of a file that has grown or been mended, [goes on](History) from there.
 //!
 //! Each batch is checked here before it is sent. Nothing after a bad row is then in the table, so
-//! the row can be mended or removed, which moves every later cut, and the load still be finished.
+//! the row can be mended or removed, and the load still be finished.
 //!
-//! Each file also has a [`LoadRecord`] under the hash of its contents. A later load of the same
-//! contents follows that record: it skips the batches that are committed, and sends the rest under
-//! the first load's keys. So does a load of a file that has grown or been mended, and [begins](History) with those batches.
-//! Rows that no record accounts for are first [looked for in the table](super::load_overlap).
+//! A load has an id, by which a pipe finds its record. An id stands for the same files in the same order, so a load
+//! first records those and its batch size under its id, and is refused if that id has others.
 //!
 //! Large Parquet files go [another way](super::load_bulk), unless their table has a key: then the order of rows matters.
 
@@ -27,7 +19,6 @@ use anyhow::{Context, Result, ensure};
 use apiary_bucket::Task;
 use apiary_table::TableName;
 use arrow::datatypes::SchemaRef;
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
@@ -35,18 +26,16 @@ use tokio::sync::mpsc;
 
 use super::client::{Ack, Batch, Client, Nodes};
 use super::load_bulk::{self, BulkFile, BulkSender};
-use super::load_history::{History, Known};
-use super::load_overlap::{Keys, Suspicion};
+use super::load_history::{History, ID_IS_USED, Known, Repeats};
 use super::load_table::{self, NewTable};
-use super::load_unsent::Unsent;
+use super::load_unsent::{File, Unsent};
 use super::split::{self, Input, Part};
 use super::{count, progress_bar};
 use crate::formats::decode::{self, CsvOptions, Flaw, Format, MAX_BODY_BYTES, Position};
-use crate::load_record::{Gone, LoadRecord};
+use crate::load_record::{LoadRecord, USUAL_BATCH_BYTES, Values};
 use crate::size;
 
 pub(super) const MOST_BATCH_BYTES: usize = MAX_BODY_BYTES / 2;
-const USUAL_BATCH_BYTES: usize = 16 << 20;
 /// How many files are read ahead of the one that is being sent. Each may hold two bodies.
 const MOST_SURVEYS: usize = 8;
 /// How many keys of a file's batches may turn out to have been used by other loads.
@@ -71,9 +60,8 @@ pub struct Options {
     #[arg(long)]
     id: Option<String>,
 
-    /// Add a file's rows even if the same contents have been loaded into the table before.
-    #[arg(long)]
-    again: bool,
+    #[command(flatten)]
+    repeats: Repeats,
 
     /// About how much to commit at a time. [default: 16MiB, or 32MiB of a large Parquet file]
     #[arg(long, value_name = "SIZE", value_parser = size::parse)]
@@ -114,11 +102,12 @@ struct Totals {
 struct Load<'a> {
     client: &'a Client,
     bar: &'a ProgressBar,
-    again: bool,
     totals: Arc<Mutex<Totals>>,
     bulk: Arc<BulkSender>,
     /// The files that are being sent in bulk, each with its hash.
     under_way: VecDeque<(String, Task<Result<()>>)>,
+    /// What has gone wrong without stopping the load.
+    faults: Vec<anyhow::Error>,
 }
 
 impl Totals {
@@ -161,7 +150,9 @@ pub async fn run(options: Options) -> Result<()> {
         record_plan(&id, table, &sources, batch_bytes, &client).await?;
         let has_large = sources.iter().any(|it| it.table == *table && it.is_large_parquet());
         takes_bulk.insert(table, has_large && !load_table::has_key(table, &client).await?);
-        histories.insert(table, History::read(&client, table.as_str(), has_chosen_id).await?);
+        let history =
+            History::read(&client, table.as_str(), has_chosen_id, options.repeats).await?;
+        histories.insert(table, Arc::new(history));
     }
     eprintln!("If this load is cut short, run it again with --id {id} to finish it.");
 
@@ -171,10 +162,10 @@ pub async fn run(options: Options) -> Result<()> {
     let mut load = Load {
         client: &client,
         bar: &bar,
-        again: options.again,
         totals: Arc::default(),
         bulk: Arc::new(BulkSender::new(&client, &bar)),
         under_way: VecDeque::new(),
+        faults: Vec::new(),
     };
     let surveys = stream::iter(&sources).map(|source| {
         let bulk_bytes = takes_bulk[&source.table].then_some(bulk_bytes);
@@ -189,15 +180,21 @@ pub async fn run(options: Options) -> Result<()> {
                 load.finish_all_but(0).await?;
             }
             let Survey { hash, is_bulk } = survey?;
-            let record = LoadRecord {
-                file: source.input.path.file_name().unwrap_or_default().to_string_lossy().into(),
-                key_prefix: format!("load-{id}-{number}"),
+            let file = File { input: source.input.clone(), schema: schemas[&source.table].clone() };
+            let (history, id) = (&histories[&source.table], format!("load-{id}-{number}"));
+            let fresh = LoadRecord {
+                file: file.name(),
+                key_prefix: if is_bulk { client.fresh_id() } else { id.clone() },
                 batch_bytes: if is_bulk { bulk_bytes } else { batch_bytes },
                 is_bulk,
+                contents: hash.unwrap_or_default(),
                 ..LoadRecord::default()
             };
-            let history = histories.get_mut(&source.table).expect("each table has one");
-            load.file((source, hash.as_deref()), &schemas[&source.table], history, record).await?;
+            let is_first = is_bulk || sources[..number].iter().all(|it| it.table != source.table);
+            let may_overlap = !(history.was_empty && is_first);
+            let loaded =
+                load.file((file, source.bytes), history, (fresh.tracked(), &id), may_overlap);
+            loaded.await?;
         }
         load.finish_all_but(0).await
     };
@@ -218,141 +215,116 @@ pub async fn run(options: Options) -> Result<()> {
         let files = count(skipped_files, "file");
         println!("Skipped {files} that had been loaded already. --again adds the same rows again.");
     }
+    let faults = Vec::from_iter(load.faults.iter().map(|fault| format!("{fault:#}")));
+    ensure!(faults.is_empty(), faults.join("\n"));
     Ok(())
 }
 
 impl Load<'_> {
-    /// Sends what the table lacks of `source`, or begins to if it goes in bulk. `fresh` is its record if it has
-    /// never been loaded.
+    /// Sends what the table lacks of a `file` of so many `bytes`, or begins to if it goes in bulk.
+    /// See [`History::of_file`].
     async fn file(
         &mut self,
-        (source, hash): (&Source, Option<&str>),
-        schema: &SchemaRef,
-        history: &mut History,
-        fresh: LoadRecord,
+        (file, bytes): (File, u64),
+        history: &Arc<History>,
+        (fresh, id): (LoadRecord, &str),
+        may_overlap: bool,
     ) -> Result<()> {
-        if self.under_way.iter().any(|(theirs, _)| Some(&**theirs) == hash) {
+        if self.under_way.iter().any(|(theirs, _)| *theirs == fresh.contents) {
             self.finish_all_but(0).await?;
         }
-        let name = source.input.path.display().to_string();
-        let file = (source.input.clone(), schema.clone());
-        let Known { record: noted, places, suspicion, keys } =
-            history.record_of(hash, file, fresh, self.again).await.context(name.clone())?;
-        let (mut source, mut record) = (source.clone(), noted.clone());
-        if !noted.is_complete && hash.is_some() {
-            let (input, table) = (source.input, schema.clone());
-            let settle = move || split::settled(&input, &table, noted.has_used_point);
-            source.input = tokio::task::spawn_blocking(settle).await?.context(name.clone())?;
-            if !self.again {
-                let caught_up =
-                    history.caught_up(&noted, (&source.input, schema), (suspicion, keys), &places);
-                record = caught_up.await.context(name.clone())?;
+        let (name, mut taken_keys) = (file.input.path.display().to_string(), 0);
+        loop {
+            let mut settled = file.clone();
+            let known = match file.input.is_pipe() {
+                true => history.of_pipe(fresh.clone()).await,
+                false => history.of_file(&mut settled, (fresh.clone(), id), may_overlap).await,
+            };
+            let Known { record, loaded_as, places, refilled, unmended } =
+                known.context(name.clone())?;
+            for ack in &refilled {
+                self.totals.lock().count(ack);
+                let rows = count(ack.rows, "row");
+                self.bar
+                    .suspend(|| eprintln!("{name}: sent {rows} again, which a repair had lost."));
+            }
+            self.faults.extend(unmended.map(|fault| fault.context(name.clone())));
+            let which = if record.is_complete { "all" } else { "the first" };
+            let (rows, table) =
+                (format!("{name}: {which} {}", count(record.rows, "row")), &history.table);
+            self.bar.suspend(|| match loaded_as {
+                _ if record.rows == 0 => {}
+                Some(first) => eprintln!("{rows} were loaded into {table} before, as {first}."),
+                None => eprintln!("{rows} are in {table} already."),
+            });
+            if record.is_complete && !file.input.is_pipe() {
+                self.bar.inc(bytes);
+                self.totals.lock().skipped_files += 1;
+                return Ok(());
+            } else if record.is_bulk {
+                return self.begin_bulk(file.input.path, history.clone(), record, places).await;
+            } else if record.has_used_point {
+                file.run(|file| file.settled(true)).await.context(name.clone())?;
+            }
+            self.finish_all_but(0).await?;
+            match self.send(settled, history, record).await {
+                // Another load has sent that batch, or a RESTORE has undone the one before.
+                Err(error)
+                    if is_key_taken(&error)
+                        && taken_keys < MOST_TAKEN_KEYS
+                        && !file.input.is_pipe() =>
+                {
+                    taken_keys += 1;
+                }
+                sent => return history.finish(&places, sent.context(name)?).await,
             }
         }
-        let (table, first) = (&source.table, &record.file);
-        let which = if record.is_complete { "all" } else { "the first" };
-        let rows = format!("{name}: {which} {}", count(record.rows, "row"));
-        if record.rows > noted.rows {
-            self.bar
-                .suspend(|| eprintln!("{rows} are in {table} already. --again adds them again."));
-        } else if record.rows > 0 {
-            self.bar.suspend(|| eprintln!("{rows} were loaded into {table} before, as {first}."));
-        }
-        if record.is_complete && !noted.is_complete {
-            history.note(&places, &record).await?;
-        }
-        if record.is_complete {
-            self.bar.inc(source.bytes);
-            self.totals.lock().skipped_files += u64::from(record.rows > 0);
-            return Ok(());
-        }
-
-        if let Some(hash) = hash.filter(|_| record.is_bulk) {
-            return self.begin_bulk((&source, hash), record, places, history.gone.clone()).await;
-        }
-
-        self.finish_all_but(0).await?;
-        let mut outcome = self.send(&source, schema, history, (&mut record, &places)).await;
-        for _ in 0..MOST_TAKEN_KEYS {
-            if hash.is_none() || self.again || !outcome.as_ref().is_err_and(is_key_taken) {
-                break;
-            } else if record.batches == noted.batches && record.rows > noted.rows {
-                // The rows that were found may be those of this very key, which it will show.
-                record = noted.clone();
-            } else if history.has_chosen_id {
-                break;
-            } else {
-                // Another load has sent that batch, when the file was longer or shorter.
-                let caught_up = history.caught_up(
-                    &record,
-                    (&source.input, schema),
-                    (Suspicion::Refused, Keys::Unused),
-                    &[],
-                );
-                record = caught_up.await.context(name.clone())?;
-                record.batches += 1;
-            }
-            outcome = self.send(&source, schema, history, (&mut record, &places)).await;
-        }
-        outcome
     }
 
-    /// Sends the batches that `record` does not count, one at a time, and notes each under `places`.
+    /// Sends the batches that `record` does not count, one at a time, and gives the record of the last.
     async fn send(
         &self,
-        source: &Source,
-        schema: &SchemaRef,
+        file: File,
         history: &History,
-        (record, places): (&mut LoadRecord, &[String]),
-    ) -> Result<()> {
-        let name = source.input.path.display().to_string();
+        mut record: LoadRecord,
+    ) -> Result<LoadRecord> {
         let (sender, mut batches) = mpsc::channel(1);
         let cutter = {
-            let (source, schema) = (source.clone(), schema.clone());
-            let (record, bar) = (record.clone(), self.bar.clone());
-            tokio::task::spawn_blocking(move || cut(&source, &schema, &record, &bar, &sender))
+            let (file, record, bar) = (file.clone(), record.clone(), self.bar.clone());
+            tokio::task::spawn_blocking(move || cut(&file, record, &bar, &sender))
         };
-        while let Some(Ready { batch, passed, has_used_point, top_of_pipe }) = batches.recv().await
-        {
-            if let Some(top) = top_of_pipe.filter(|_| !self.again && !history.has_chosen_id) {
-                history.check_pipe(top, schema).await.context(name.clone())?;
+        while let Some(Ready { batch, after, top_of_pipe }) = batches.recv().await {
+            if let Some(top) = top_of_pipe {
+                history.check_pipe(top, &file.schema, &record).await?;
             }
-            let key = format!("{}-{}", record.key_prefix, record.batches);
-            let ack =
-                self.client.write_anew(source.table.as_str(), key, &batch, &history.gone).await;
-            let ack = ack.context(name.clone())?;
+            record = LoadRecord { version: record.version, ..after };
+            let ack = history.commit(self.client, batch, &record).await?;
             self.totals.lock().count(&ack);
-            record.add(ack.rows, ack.version);
-            (record.sent_bytes, record.sent_hash) = passed;
-            record.has_used_point |= has_used_point;
-            history.note(places, record).await?;
+            record.version = ack.version;
         }
-        cutter.await??;
-        record.is_complete = true;
-        history.note(places, record).await
+        cutter.await?.map(|()| record)
     }
 
     async fn begin_bulk(
         &mut self,
-        (source, hash): (&Source, &str),
+        path: PathBuf,
+        history: Arc<History>,
         record: LoadRecord,
         places: Vec<String>,
-        gone: Gone,
     ) -> Result<()> {
         self.finish_all_but(self.client.node_count()).await?;
-        let (path, table) = (source.input.path.clone(), source.table.clone());
-        let (bulk, totals, own_hash) = (self.bulk.clone(), self.totals.clone(), hash.to_owned());
-        let name = path.display().to_string();
+        let (bulk, totals) = (self.bulk.clone(), self.totals.clone());
+        let (name, hash) = (path.display().to_string(), record.contents.clone());
         let send = async move {
-            let open = move || BulkFile::open(path, &own_hash, record.batch_bytes);
+            let hash = record.contents.clone();
+            let open = move || BulkFile::open(path, &hash, record.batch_bytes);
             let file = Arc::new(tokio::task::spawn_blocking(open).await??);
-            bulk.send((file, table.as_str(), &gone), (record, &places), |ack| {
-                totals.lock().count(ack)
-            })
-            .await
+            let record =
+                bulk.send((file, &history), record, |ack| totals.lock().count(ack)).await?;
+            history.finish(&places, record).await
         };
         let task = self.client.env().spawn(async move { send.await.context(name) });
-        self.under_way.push_back((hash.to_owned(), task));
+        self.under_way.push_back((hash, task));
         Ok(())
     }
 
@@ -450,59 +422,64 @@ fn is_key_taken(error: &anyhow::Error) -> bool {
 /// A batch that has been cut and checked.
 struct Ready {
     batch: Batch,
-    /// The size and the hash of its file, up to its end.
-    passed: (u64, String),
-    has_used_point: bool,
+    /// The record of its file, up to its end.
+    after: LoadRecord,
     /// Its rows, if they are the first of a pipe.
     top_of_pipe: Option<Part>,
 }
 
 /// Hands `sender` each batch that `record` does not count as committed, until it is closed.
 fn cut(
-    source: &Source,
-    schema: &SchemaRef,
-    record: &LoadRecord,
+    file: &File,
+    mut record: LoadRecord,
     bar: &ProgressBar,
     sender: &mpsc::Sender<Ready>,
 ) -> Result<()> {
-    let (path, part_bytes) = (&source.input.path, record.batch_bytes);
-    let unreadable = || format!("cannot read {}", path.display());
-    let parts = Unsent::after(record, &source.input, schema, bar).with_context(unreadable)?;
-    let mut parts = parts.with_context(|| format!("{} has just changed", path.display()))?;
-    let (mut is_first, mut is_closed) = (true, false);
-    loop {
-        let part = match parts.next().with_context(unreadable)? {
-            Some(part) => part,
-            None if is_closed => return Ok(()),
-            None => Part::new(Format::Ndjson, Bytes::new(), 0),
-        };
-        is_closed = part.body.len() < part_bytes;
-        check(&part, schema).with_context(|| path.display().to_string())?;
-        if is_first && part.title_lines > 0 {
-            let (name, lines) = (path.display(), count(part.title_lines, "line"));
+    let (name, mut values) = (file.input.path.display(), Values::default());
+    // Rows that were loaded need no longer fit their table.
+    let pass = |part| drop(check(&part, &file.schema, &mut values));
+    let parts = Unsent::after(&record, file, bar, pass).context("cannot read it")?;
+    let mut parts =
+        parts.context(if file.input.is_pipe() { ID_IS_USED } else { "it has just changed" })?;
+    let mut is_first = true;
+    while let Some(part) = parts.next().context("cannot read it")? {
+        let earlier_rows = values.rows;
+        check(&part, &file.schema, &mut values)?;
+        if std::mem::take(&mut is_first) && part.title_lines > 0 {
+            let lines = count(part.title_lines, "line");
             bar.suspend(|| eprintln!("{name}: passing over {lines} above the header."));
         }
-        if part.format == Format::Csv && !part.body.last().is_some_and(|it| b"\r\n".contains(it)) {
+        if values.rows == earlier_rows {
+            continue;
+        } else if part.format == Format::Csv
+            && !part.body.last().is_some_and(|it| b"\r\n".contains(it))
+        {
             bar.suspend(|| {
-                eprintln!(
-                    "{}: the last line has no ending, and is taken to be whole.",
-                    path.display()
-                )
+                eprintln!("{name}: the last line has no ending, and is taken to be whole.")
             });
         }
-        let top_of_pipe =
-            (std::mem::take(&mut is_first) && source.input.is_pipe()).then(|| part.clone());
-        let (passed, has_used_point) = (parts.passed(), part.has_used_point);
+        let top_of_pipe = (record.rows == 0 && file.input.is_pipe()).then(|| part.clone());
+        let (sent_bytes, sent_hash) = parts.passed();
+        record = values.noted_in(LoadRecord {
+            batches: record.batches + 1,
+            rows: record.rows + values.rows - earlier_rows,
+            has_used_point: record.has_used_point || part.has_used_point,
+            is_complete: false,
+            sent_bytes,
+            sent_hash,
+            ..record
+        });
         let batch = Batch::new(part.format, &part.body)?.read_with(part.csv);
-        if sender.blocking_send(Ready { batch, passed, has_used_point, top_of_pipe }).is_err() {
-            return Ok(());
+        if sender.blocking_send(Ready { batch, after: record.clone(), top_of_pipe }).is_err() {
+            break;
         }
     }
+    Ok(())
 }
 
-/// Decodes a part as a node will.
-fn check(part: &Part, table: &SchemaRef) -> Result<(), decode::Error> {
-    part.decoder(table)?.try_for_each(|batch| batch.map(drop)).map_err(|mut error| {
+/// Decodes a part as a node will, and adds its rows to `values`.
+fn check(part: &Part, table: &SchemaRef, values: &mut Values) -> Result<(), decode::Error> {
+    part.decoder(table)?.try_for_each(|rows| rows.map(|it| values.add(&it))).map_err(|mut error| {
         if let decode::Error::Invalid(Flaw { position: Some(position), .. }) = &mut error {
             let (Position::Line(number) | Position::Row(number)) = position;
             *number += part.skipped;

@@ -4,7 +4,7 @@
 //! A body is some of the file's row groups, copied as they are. Bodies are committed in any order, so the
 //! committed ones may have gaps. Two things make that safe. The whole file is checked before any of it is sent, so
 //! nobody has to mend it halfway. And batch 0 has no rows but names the hash of the file, and is committed before
-//! the rest are sent, so a changed file is refused under the same keys.
+//! the rest are sent, so the table knows of the file before it has any of its rows.
 
 use std::fs::File;
 use std::ops::Range;
@@ -23,12 +23,12 @@ use parquet::file::writer::SerializedFileWriter;
 use tokio::sync::{Mutex, Semaphore};
 
 use super::client::{Ack, Batch, Client};
-use super::load_history;
+use super::load_history::History;
 use crate::formats::decode::child::open_parquet;
 use crate::formats::decode::{
     CsvOptions, Decoder, Format, LEAST_DECODER_BYTES, Limits, most_decoded_bytes,
 };
-use crate::load_record::{Gone, LoadRecord};
+use crate::load_record::LoadRecord;
 
 /// A smaller file would not be sorted on its way in.
 pub(super) const LEAST_FILE_BYTES: u64 = 16 << 20;
@@ -99,7 +99,6 @@ impl BulkFile {
 
     fn body(&self, batch: usize) -> Result<Bytes> {
         let (file, whole) = (File::open(&self.path)?, self.metadata.file_metadata());
-        // The body is part of its idempotency key, so it must not name this build's Parquet library.
         let properties = WriterProperties::builder()
             .set_created_by(whole.created_by().unwrap_or_default().to_owned())
             .set_key_value_metadata(Some(vec![KeyValue::new("part of".into(), self.hash.clone())]));
@@ -143,49 +142,48 @@ impl BulkSender {
     }
 
     /// Sends the batches of `file` that `record` does not count, and shows each acknowledgement to `count`.
-    /// Progress is noted under each of `places`.
+    /// Gives the record of the whole file.
     pub(super) async fn send(
         &self,
-        (file, table, gone): (Arc<BulkFile>, &str, &Gone),
-        (mut record, places): (LoadRecord, &[String]),
+        (file, history): (Arc<BulkFile>, &History),
+        mut record: LoadRecord,
         count: impl Fn(&Ack),
-    ) -> Result<()> {
-        let (all, prefix) = (file.batches.len(), record.key_prefix.clone());
+    ) -> Result<LoadRecord> {
+        // Loads of the same contents send the same records, so either can commit each batch.
+        let (all, trail) =
+            (file.batches.len(), LoadRecord { file: String::new(), ..record.blank() });
         let first = all.min(record.batches.try_into()?);
         self.bar.inc((0..first).map(|batch| file.bytes_of(batch)).sum());
         for batches in [first..1, first.max(1)..all] {
             let sends =
-                batches.map(|batch| self.send_batch((file.clone(), batch), (table, gone), &prefix));
+                batches.map(|batch| self.send_batch((file.clone(), batch), history, &trail));
             let mut acks = stream::iter(Vec::from_iter(sends)).buffered(self.client.node_count());
             while let Some(ack) = acks.next().await.transpose()? {
                 count(&ack);
-                record.add(ack.rows, ack.version);
-                record.is_complete = record.batches == all as u64;
-                load_history::note(&self.client, (table, places), &record).await?;
+                (record.batches, record.rows) = (record.batches + 1, record.rows + ack.rows);
+                record.version = record.version.max(ack.version);
             }
         }
-        Ok(())
+        Ok(record)
     }
 
     async fn send_batch(
         &self,
         (file, batch): (Arc<BulkFile>, usize),
-        (table, gone): (&str, &Gone),
-        key_prefix: &str,
+        history: &History,
+        trail: &LoadRecord,
     ) -> Result<Ack> {
-        let (key, bytes) = (format!("{key_prefix}-{batch}"), file.bytes_of(batch));
+        let (bytes, is_complete) = (file.bytes_of(batch), batch + 1 == file.batches.len());
+        let record = LoadRecord { batches: batch as u64 + 1, is_complete, ..trail.clone() };
         let read = move || file.body(batch).map(Batch::parquet);
         if batch == 0 {
-            return self
-                .client
-                .write_anew(table, key, &tokio::task::spawn_blocking(read).await??, gone)
-                .await;
+            let body = tokio::task::spawn_blocking(read).await??;
+            return history.commit(&self.client, body, &record).await;
         }
         let _permit = self.permits.acquire().await?;
         let free = self.nodes.iter().find_map(|node| node.try_lock().ok());
         let node = free.expect("each permit has a node");
-        let ack =
-            node.write_anew(table, key, &tokio::task::spawn_blocking(read).await??, gone).await?;
+        let ack = history.commit(&node, tokio::task::spawn_blocking(read).await??, &record).await?;
         self.bar.inc(bytes);
         Ok(ack)
     }

@@ -1,162 +1,195 @@
-//! How much of a file its table has already, where no record tells.
+//! Whether a file that no record accounts for overlaps what its table has, as a log does that has rolled over.
 //!
-//! A record knows a file by its bytes, and is written after its rows. So it misses a file that has been saved anew,
-//! rolled over or sent by another door, and a batch that was committed as its load died. The table's own rows miss
-//! none of those. But two files may also have equal rows by chance, and those must both count. So rows are left
-//! out only where a record vouches for them too, and a file that is in doubt is refused.
+//! Two sensors may also have equal rows, and those must both count. Nothing can prove which it is, so no row is left
+//! out on this evidence: a file that seems to overlap is refused until `--again` or `--only-new` settles it.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
 use arrow::array::{RecordBatch, UInt64Array};
 use arrow::compute::{concat_batches, take_record_batch};
-use arrow::datatypes::DataType;
+use arrow::datatypes::SchemaRef;
 
+use super::load_history::History;
 use super::load_stored::{Found, Seen, Stored};
+use super::load_unsent::File;
 use super::split::Part;
+use crate::load_record::{LoadRecord, Values, places};
 
 /// Rows are looked for in groups of about this size.
 const GROUP_BYTES: usize = 4 << 20;
 /// Unless the table has one of so many rows of the first group, no more are looked for.
 const PROBED_ROWS: u64 = 16;
-/// A table that has all of so many different rows has had their file.
-const BEYOND_CHANCE_ROWS: u64 = 1000;
+/// Sensors agree while they are idle, but hardly through so many different readings.
+const BEYOND_CHANCE: usize = 4;
 
 /// Which rows of a file the table has.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Overlap {
     /// How many were looked for.
-    pub(super) rows: u64,
-    pub(super) stored: u64,
-    /// How many of the first are stored, and of the last.
-    pub(super) leading: u64,
-    trailing: u64,
+    rows: u64,
+    stored: u64,
+    /// How many of the first are stored.
+    leading: u64,
+    /// The position and the hash of the first that is stored, and of the last.
+    first: (u64, String),
+    last: (u64, String),
     /// How many of those that are stored are not [common](Found::Common).
     telling: u64,
-    has_timestamps: bool,
-    has_dates: bool,
-    /// Whether the file was read to its end.
-    pub(super) is_whole: bool,
+    /// The hashes of some of those, without their times.
+    readings: BTreeSet<String>,
+    is_timed: bool,
+    /// The version of the table.
+    version: u64,
 }
 
-/// What the records say of a file that they do not account for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Suspicion {
-    None,
-    /// The table has had so many rows of a file of this name, which this one does not begin with.
-    Namesake(u64),
-    /// It goes on from rows that a record counts.
-    Grown,
-    /// It was loaded, and the table has since lost some of its rows or all.
-    Undone,
-    /// The key of its next batch has been used for another.
-    Refused,
+impl History {
+    /// The record from which a `new` file goes on, if it may. `alike` is that of a file with the same first row, and
+    /// `namesake` that of one with the same name.
+    pub(super) async fn past_overlap(
+        &self,
+        new: LoadRecord,
+        file: &File,
+        [alike, namesake]: [&LoadRecord; 2],
+    ) -> Result<LoadRecord> {
+        let mut table = self.stored(&file.schema);
+        let found = file.run(move |file| Overlap::of(file.parts(), &mut table)).await;
+        let found = found.context(CANNOT_TELL)?;
+        let is_alike = |it: &LoadRecord| it.rows > 0 && it.values_hash == alike.values_hash;
+        // The records know rows that have since been changed, or have expired.
+        let (stored, leading) = if self.is_in_doubt(&found, &new, alike.has_begun()).await? {
+            (found.stored, found.leading)
+        } else if file.first_rows(alike.rows, &new).await?.as_ref().is_some_and(is_alike) {
+            (alike.rows, alike.rows)
+        } else if let Some(rows) =
+            file.rows_up_to_last_of(namesake).await?.filter(|_| found.stored == 0)
+        {
+            (rows, rows)
+        } else {
+            return Ok(new);
+        };
+        let start = LoadRecord { version: found.version, ..new.blank() };
+        match self.repeats.only_new && leading == stored {
+            true if new.is_bulk => None,
+            true => file.first_rows(leading, &start).await?,
+            false => None,
+        }
+        .ok_or_else(|| self.refusal(stored, leading == stored && file.is_text()))
+    }
+
+    /// Fails if the table seems to have had the pipe that begins with `part`, and has the record `new`.
+    pub(super) async fn check_pipe(
+        &self,
+        part: Part,
+        schema: &SchemaRef,
+        new: &LoadRecord,
+    ) -> Result<()> {
+        if self.repeats.again || self.was_empty || self.has_primary_key().await? {
+            return Ok(());
+        }
+        let mut table = self.stored(schema);
+        let compare = move || Overlap::of([Ok(part)].into_iter(), &mut table);
+        let found = tokio::task::spawn_blocking(compare).await?.context(CANNOT_TELL)?;
+        match self.is_in_doubt(&found, new, false).await? {
+            true => Err(self.refusal(found.stored, false)),
+            false => Ok(()),
+        }
+    }
+
+    /// Two parts of one log agree wherever both have rows, so what they share ends only where one of them ends. Two
+    /// sensors part ways. If `has_parted`, the file is known to have done so from one that begins alike.
+    async fn is_in_doubt(
+        &self,
+        found: &Overlap,
+        new: &LoadRecord,
+        has_parted: bool,
+    ) -> Result<bool> {
+        let &Overlap { rows, stored, telling, is_timed, .. } = found;
+        let ((first, first_row), (last, last_row)) = (&found.first, &found.last);
+        let is_run = stored == last + 1 - first;
+        // Of rows that came by another door, no record says where they end.
+        let is_dense = is_run || is_timed && 2 * stored > last + 1 - first;
+        if found.readings.len() >= BEYOND_CHANCE && is_dense && !has_parted {
+            return Ok(true);
+        } else if telling == 0 || !is_run {
+            return Ok(false);
+        }
+        let unused = LoadRecord { key_prefix: self.client.fresh_id(), ..new.blank() };
+        let ending = self.claim(places::of_ending(last_row), &unused).await?.1;
+        let ends_a_file = ending.marked.rows > 0 && ending.last.rows == ending.marked.rows;
+        let is_telling = is_timed || telling > 1 || ends_a_file && ending.last.file == new.file;
+        Ok(is_telling
+            && (last + 1 == rows || ends_a_file)
+            && (*first == 0 || self.claim(first_row.clone(), &unused).await?.1.last.has_begun()))
+    }
+
+    fn refusal(&self, stored: u64, can_go_on: bool) -> anyhow::Error {
+        let advice = if can_go_on { "--only-new" } else { "the table a primary key" };
+        anyhow::anyhow!(
+            "{} has {} of it already, or equal ones, so nothing was sent. Give --again to add all its rows, \
+             or give {advice} to add only the others",
+            self.table,
+            super::count(stored, "row")
+        )
+    }
 }
 
-/// Whether the keys of a file's next batches may have committed more than has been noted.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Keys {
-    Unused,
-    /// They come from `--id`, which may have been given before.
-    Chosen,
-    /// They are those of a load that did not end.
-    BrokenOff,
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
-    AllNew,
-    /// The [leading](Overlap::leading) rows are not to be sent.
-    GoesOn,
-    InDoubt,
-}
+const CANNOT_TELL: &str =
+    "cannot tell whether the table has its rows already (--again adds them regardless)";
 
 impl Overlap {
-    /// That of the rows of `parts`, as far as they can be read. The first `sent` of them are not counted, but
-    /// account for their own copies in the table.
+    /// That of the rows of `parts`, as far as they can be read.
     pub(super) fn of(
         parts: impl Iterator<Item = Result<Part>>,
-        mut sent: usize,
         table: &mut Stored,
     ) -> Result<Overlap> {
         let schema = table.schema.clone();
-        let decoders = parts.map(|part| part.ok()?.decoder(&schema).ok());
-        let mut batches = decoders.flat_map(|decoder| {
-            let failure = decoder.is_none().then_some(None);
-            decoder.into_iter().flatten().map(Result::ok).chain(failure)
-        });
-        let (mut overlap, mut seen, mut is_flawed) = (Overlap::default(), Seen::new(), false);
-        let mut needs_probe = sent == 0;
+        let mut batches = super::load_unsent::readable_rows(parts, &schema).fuse();
+        let (mut overlap, mut seen) = (Overlap::default(), Seen::new());
         loop {
             let (mut group, mut bytes) = (Vec::new(), 0);
             while bytes < GROUP_BYTES
-                && !is_flawed
                 && let Some(batch) = batches.next()
             {
-                is_flawed = batch.is_none();
-                bytes += batch.as_ref().map_or(0, RecordBatch::get_array_memory_size);
-                group.extend(batch);
+                bytes += batch.get_array_memory_size();
+                group.push(batch);
             }
             let rows = concat_batches(&schema, &group)?;
-            if group.is_empty() {
-                return Ok(Overlap { is_whole: !is_flawed, ..overlap });
-            } else if std::mem::take(&mut needs_probe) && !has_any(&rows, table)? {
-                return Ok(overlap);
+            if group.is_empty() || overlap.rows == 0 && !has_any(&rows, table)? {
+                return Ok(Overlap { version: table.version, ..overlap });
             }
-            let filled = || rows.columns().iter().filter(|it| it.null_count() < it.len());
-            overlap.has_timestamps |=
-                filled().any(|it| matches!(it.data_type(), DataType::Timestamp(..)));
-            overlap.has_dates |= filled().any(|it| it.data_type().is_temporal());
-            table.find(&rows, &mut seen)?.into_iter().skip(sent).for_each(|it| overlap.add(it));
-            sent = sent.saturating_sub(rows.num_rows());
+            overlap.add(&rows, &table.find(&rows, &mut seen)?)?;
         }
     }
 
-    fn add(&mut self, found: Found) {
-        let is_stored = found != Found::No;
-        self.leading += u64::from(is_stored && self.leading == self.rows);
-        self.trailing = if is_stored { self.trailing + 1 } else { 0 };
-        self.stored += u64::from(is_stored);
-        self.telling += u64::from(found == Found::Yes);
-        self.rows += 1;
+    fn add(&mut self, rows: &RecordBatch, found: &[Found]) -> Result<()> {
+        let is_time = |at: &usize| rows.column(*at).data_type().is_temporal();
+        let (times, others): (Vec<_>, Vec<_>) = (0..rows.num_columns()).partition(is_time);
+        self.is_timed |= times.iter().any(|at| rows.column(*at).null_count() < rows.num_rows());
+        let readings = rows.project(&others)?;
+        let last = found.iter().rposition(|it| *it != Found::No);
+        for (row, found) in found.iter().enumerate().filter(|(_, it)| **it != Found::No) {
+            let position = self.rows + row as u64;
+            if self.stored == 0 {
+                self.first = (position, Values::of_row(rows, row));
+            }
+            if Some(row) == last {
+                self.last = (position, Values::of_row(rows, row));
+            }
+            if *found == Found::Yes && self.readings.len() < BEYOND_CHANCE {
+                self.readings.insert(Values::of_row(&readings, row));
+            }
+            self.leading += u64::from(self.leading == position);
+            self.stored += 1;
+            self.telling += u64::from(*found == Found::Yes);
+        }
+        self.rows += rows.num_rows() as u64;
+        Ok(())
     }
 
-    pub(super) fn verdict(&self, suspicion: Suspicion, keys: Keys) -> Verdict {
-        let &Overlap { rows, stored, leading, trailing, telling, .. } = self;
-        let is_namesake = matches!(suspicion, Suspicion::Namesake(_));
-        // Rows that agree in their time and in all else are likely to be one reading.
-        let is_timed = self.has_timestamps || self.has_dates && is_namesake;
-        let (is_run, is_all) = (leading == stored, self.is_whole && stored == rows);
-        let (goes_on, is_in_doubt) = match suspicion {
-            _ if stored == 0 => (false, false),
-            _ if keys == Keys::Chosen && is_all && telling >= BEYOND_CHANCE_ROWS => (true, false),
-            _ if keys == Keys::BrokenOff
-                && is_run
-                && stored > 1
-                && (is_timed || telling == stored) =>
-            {
-                (true, false)
-            }
-            Suspicion::Refused => (leading > 0 && (is_timed || telling == stored), true),
-            Suspicion::Undone if self.has_dates => (is_run, stored > 1),
-            Suspicion::Undone => (is_run && telling >= 2, false),
-            Suspicion::Namesake(earlier) if is_timed => (is_run && leading == earlier, true),
-            Suspicion::Namesake(earlier) => (
-                leading == earlier && 2 * telling > stored,
-                telling >= 3 && (is_run || 2 * telling >= rows),
-            ),
-            Suspicion::Grown => (false, false),
-            Suspicion::None if is_timed && (stored > 1 || is_all) => {
-                (false, is_run || trailing == stored || 2 * stored > rows)
-            }
-            Suspicion::None => {
-                (false, is_all && telling >= 2 || is_run && self.is_whole && telling >= 8)
-            }
-        };
-        match (goes_on, is_in_doubt) {
-            (true, _) => Verdict::GoesOn,
-            // A run may be the next batch itself, which its key will show.
-            (false, true) if keys == Keys::Unused || !is_run => Verdict::InDoubt,
-            (false, _) => Verdict::AllNew,
-        }
+    /// Whether it bears out a record by which the file's first `rows` have been loaded.
+    pub(super) fn vouches_for(&self, rows: u64) -> bool {
+        self.leading >= rows && (self.is_timed || 2 * self.telling > self.stored)
     }
 }
 

@@ -47,7 +47,7 @@ impl Stored {
         let mut counts = HashMap::<&[u8], (u64, u64)>::new();
         ours.iter().for_each(|row| counts.entry(row.data()).or_default().0 += 1);
         let mut answer =
-            self.run("SELECT *", conditions(rows).into_iter().flatten().take(MOST_CONDITIONS))?;
+            self.select(conditions(rows).into_iter().flatten().take(MOST_CONDITIONS))?;
         self.version = self.version.max(answer.version().unwrap_or(0));
         for batch in answer.batches()? {
             let batch = batch?;
@@ -70,17 +70,8 @@ impl Stored {
         Ok(found.collect())
     }
 
-    /// Deletes the one `row`, unless it has been changed or the table has others like it. Says whether it did.
-    pub(super) fn take_back(&mut self, row: &RecordBatch) -> Result<bool> {
-        let all = Option::<Vec<_>>::from_iter(conditions(row));
-        match (self.find(row, &mut Seen::new())?[0], all) {
-            (Found::Yes, Some(all)) => self.run("DELETE", all.into_iter()).map(|_| true),
-            _ => Ok(false),
-        }
-    }
-
-    fn run(&self, verb: &str, conditions: impl Iterator<Item = String>) -> Result<Answer> {
-        let start = format!("{verb} FROM \"{}\" WHERE true", self.table);
+    fn select(&self, conditions: impl Iterator<Item = String>) -> Result<Answer> {
+        let start = format!("SELECT * FROM \"{}\" WHERE true", self.table);
         let sql = conditions.fold(start, |sql, it| format!("{sql} AND ({it})"));
         Handle::current().block_on(self.client.sql(&sql, &self.client.fresh_id()))
     }

@@ -5,11 +5,29 @@ use std::iter::Fuse;
 use anyhow::Result;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader::StreamReader;
+use arrow::util::display::array_value_to_string;
 use indicatif::ProgressBar;
 
 use super::split::{self, Input, Part, Parts};
 use crate::formats::decode::{Format, Header};
-use crate::load_record::LoadRecord;
+use crate::load_record::{LoadRecord, Values};
+
+/// A file that is only looked at is read in parts of this size.
+const LOOKING_BYTES: usize = 1 << 20;
+
+/// A file, and the columns that it is read for.
+#[derive(Clone)]
+pub(super) struct File {
+    pub(super) input: Input,
+    pub(super) schema: SchemaRef,
+}
+
+/// The row that was made of half a line, and that of the whole line.
+pub(super) struct HalfLine {
+    pub(super) half: RecordBatch,
+    pub(super) whole: RecordBatch,
+}
 
 /// The parts of a file that are still to be sent.
 pub(super) struct Unsent {
@@ -18,16 +36,15 @@ pub(super) struct Unsent {
 }
 
 impl Unsent {
-    /// `None` unless `file` begins with the very rows that `record` counts as sent.
+    /// `None` unless `file` begins with the very bytes that `record` counts as sent. `pass` is shown their parts.
     pub(super) fn after(
         record: &LoadRecord,
-        file: &Input,
-        table: &SchemaRef,
+        file: &File,
         bar: &ProgressBar,
+        mut pass: impl FnMut(Part),
     ) -> Result<Option<Unsent>> {
-        let LoadRecord { sent_bytes, sent_hash, batch_bytes, .. } = record;
-        let mut parts = split::parts_cut_at(*sent_bytes, file, table, *batch_bytes, bar)?.fuse();
-        let mut passed = blake3::Hasher::new();
+        let LoadRecord { sent_bytes, sent_hash, .. } = record;
+        let (mut parts, mut passed) = (file.cut_after(record, bar)?.fuse(), blake3::Hasher::new());
         while passed.count() < *sent_bytes {
             let Some(part) = parts.next().transpose()? else { return Ok(None) };
             let (bytes, missing) = (part.own_bytes(), sent_bytes - passed.count());
@@ -40,8 +57,10 @@ impl Unsent {
                 return Ok(None);
             }
             passed.update(more);
+            pass(part);
         }
-        Ok(Some(Unsent { parts, passed }))
+        // Of some rows only the number is known.
+        Ok((*sent_bytes > 0 || record.rows == 0).then_some(Unsent { parts, passed }))
     }
 
     pub(super) fn next(&mut self) -> Result<Option<Part>> {
@@ -56,38 +75,158 @@ impl Unsent {
     }
 }
 
-/// The size and the hash of `file` up to the end of so many `rows` after those of `record`. `None` if it cannot be cut there.
-pub(super) fn end_of_rows(
-    mut rows: u64,
-    record: &LoadRecord,
-    file: &Input,
-    table: &SchemaRef,
-) -> Result<Option<(u64, String)>> {
-    let Some(mut parts) = Unsent::after(record, file, table, &ProgressBar::hidden())? else {
-        return Ok(None);
-    };
-    loop {
-        let mut passed = parts.passed.clone();
-        let Some(part) = parts.next()? else { return Ok(None) };
-        let rows_before = |end: usize| {
-            let batches = part.up_to(end).decoder(table).into_iter().flatten();
-            batches
-                .map(|it| Some(it.ok()?.num_rows() as u64))
-                .sum::<Option<u64>>()
-                .unwrap_or(u64::MAX)
-        };
-        match rows.checked_sub(rows_before(part.body.len())) {
-            Some(0) => return Ok(Some(parts.passed())),
-            Some(more) => rows = more,
-            None => {
-                let ends = record_ends(&part, table)?;
-                let end = ends.get(ends.partition_point(|end| rows_before(*end) < rows));
-                let Some(&end) = end else { return Ok(None) };
-                passed.update(part.up_to(end).own_bytes());
-                return Ok(Some((passed.count(), passed.finalize().to_string())));
+impl File {
+    pub(super) fn name(&self) -> String {
+        self.input.path.file_name().unwrap_or_default().to_string_lossy().into()
+    }
+
+    pub(super) fn is_text(&self) -> bool {
+        matches!(self.input.format, Format::Csv | Format::Ndjson)
+    }
+
+    /// Does `work` on a thread that may block.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&File) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let file = self.clone();
+        tokio::task::spawn_blocking(move || work(&file)).await?
+    }
+
+    /// See [`split::settled`].
+    pub(super) fn settled(&self, has_used_point: bool) -> Result<File> {
+        let input = split::settled(&self.input, &self.schema, has_used_point)?;
+        Ok(File { input, schema: self.schema.clone() })
+    }
+
+    /// What cannot be read is left for the load to report.
+    pub(super) fn parts(&self) -> impl Iterator<Item = Result<Part>> + use<> {
+        let parts = split::parts(&self.input, &self.schema, LOOKING_BYTES, &ProgressBar::hidden());
+        parts.into_iter().flatten()
+    }
+
+    fn cut_after(&self, record: &LoadRecord, bar: &ProgressBar) -> Result<Parts> {
+        split::parts_cut_at(record.sent_bytes, &self.input, &self.schema, record.batch_bytes, bar)
+    }
+
+    /// The hash of its bytes up to the end of the first row, and that of the values of that row. If it has no row or
+    /// cannot be read, they are hashes of nothing.
+    pub(super) fn openings(&self) -> [String; 2] {
+        let parts = split::parts(&self.input, &self.schema, 1, &ProgressBar::hidden());
+        // The first part of a CSV is then its header, which the second repeats.
+        let opening =
+            parts.into_iter().flatten().nth(usize::from(self.input.format == Format::Csv));
+        let mut bytes = blake3::Hasher::new_derive_key("the opening of a file");
+        match opening {
+            // Even the smallest part of a columnar file has many rows.
+            Some(Ok(Part { format: Format::Arrow, body, .. })) => {
+                for rows in
+                    StreamReader::try_new(&body[..], None).into_iter().flatten().take(1).flatten()
+                {
+                    for (field, column) in rows.schema().fields().iter().zip(rows.columns()) {
+                        let value = array_value_to_string(column, 0).unwrap_or_default();
+                        bytes.update(format!("{:?}", (field.name(), value)).as_bytes());
+                    }
+                }
+            }
+            Some(Ok(text)) => drop(bytes.update(text.body.trim_ascii_end())),
+            _ => {}
+        }
+        let values = readable_rows(self.parts(), &self.schema).next();
+        let values = values.map_or_else(|| Values::default().hash(), |it| Values::of_row(&it, 0));
+        [bytes.finalize().to_string(), values]
+    }
+
+    /// Whether it begins with the very bytes that `record` counts as sent.
+    pub(super) async fn begins_with(&self, record: &LoadRecord) -> Result<bool> {
+        let record = record.clone();
+        let unsent = move |file: &File| Unsent::after(&record, file, &ProgressBar::hidden(), drop);
+        self.run(move |file| Ok(matches!(unsent(file), Ok(Some(_))))).await
+    }
+
+    /// `record`, as it would be after so many of the first `rows`. `None` if the file cannot be cut there.
+    pub(super) async fn first_rows(
+        &self,
+        rows: u64,
+        record: &LoadRecord,
+    ) -> Result<Option<LoadRecord>> {
+        let record = LoadRecord { rows, sent_bytes: 0, ..record.clone() };
+        self.run(move |file| Ok(file.measure(record))).await
+    }
+
+    fn measure(&self, record: LoadRecord) -> Option<LoadRecord> {
+        let mut parts = self.cut_after(&record, &ProgressBar::hidden()).ok()?;
+        let (mut passed, mut values) = (blake3::Hasher::new(), Values::default());
+        while values.rows < record.rows {
+            let (mut part, wanted) = (parts.next()?.ok()?, record.rows - values.rows);
+            let rows_before = |end: usize| {
+                let batches = part.up_to(end).decoder(&self.schema).into_iter().flatten();
+                let counts = batches.map(|it| Some(it.ok()?.num_rows() as u64));
+                counts.sum::<Option<u64>>().unwrap_or(u64::MAX)
+            };
+            if rows_before(part.body.len()) > wanted {
+                let ends = record_ends(&part, &self.schema).ok()?;
+                part =
+                    part.up_to(*ends.get(ends.partition_point(|end| rows_before(*end) < wanted))?);
+            }
+            passed.update(part.own_bytes());
+            for rows in part.decoder(&self.schema).ok()? {
+                values.add(&rows.ok()?);
             }
         }
+        let (sent_bytes, sent_hash) = (passed.count(), passed.finalize().to_string());
+        Some(values.noted_in(LoadRecord { sent_bytes, sent_hash, ..record }))
     }
+
+    /// How many rows it has up to the last row of `earlier`, if it has that among as many as `earlier` has, with a time.
+    pub(super) async fn rows_up_to_last_of(&self, earlier: &LoadRecord) -> Result<Option<u64>> {
+        let LoadRecord { rows, last_row, .. } = earlier.clone();
+        let rows = if last_row.is_empty() { 0 } else { rows };
+        let find = move |file: &File| {
+            let hashes = readable_rows(file.parts(), &file.schema)
+                .flat_map(|rows| (0..rows.num_rows()).map(move |row| Values::of_row(&rows, row)));
+            Ok((1..=rows).zip(hashes).find(|(_, hash)| *hash == last_row).map(|(rows, _)| rows))
+        };
+        match self.schema.fields().iter().any(|it| it.data_type().is_temporal()) {
+            true => self.run(find).await,
+            false => Ok(None),
+        }
+    }
+
+    /// The last line of `record`, if the file begins with what that has sent, and that ends within the line.
+    pub(super) fn half_line(&self, record: &LoadRecord) -> Option<HalfLine> {
+        let LoadRecord { sent_bytes, sent_hash, .. } = record;
+        let last_row = |part: &Part| {
+            let rows = part.decoder(&self.schema).ok()?.last()?.ok()?;
+            Some(rows.slice(rows.num_rows() - 1, 1))
+        };
+        let mut passed = blake3::Hasher::new();
+        for part in self.cut_after(record, &ProgressBar::hidden()).ok()? {
+            let part = part.ok().filter(|it| it.format == Format::Csv)?;
+            let end = part.repeated_bytes + (sent_bytes - passed.count()) as usize;
+            let sent = part.up_to(end.min(part.body.len()));
+            if passed.update(sent.own_bytes()).count() == *sent_bytes {
+                let is_within =
+                    !b"\r\n".contains(part.body.get(end)?) && !b"\r\n".contains(sent.body.last()?);
+                let line = HalfLine { half: last_row(&sent)?, whole: last_row(&part)? };
+                return (is_within && passed.finalize().to_string() == *sent_hash).then_some(line);
+            }
+        }
+        None
+    }
+}
+
+/// The rows of `parts`, up to the first batch that cannot be read.
+pub(super) fn readable_rows(
+    parts: impl Iterator<Item = Result<Part>>,
+    table: &SchemaRef,
+) -> impl Iterator<Item = RecordBatch> {
+    let batches = parts.flat_map(|part| {
+        let decoder = part.ok().and_then(|part| part.decoder(table).ok());
+        let failure = decoder.is_none().then_some(None);
+        decoder.into_iter().flatten().map(Result::ok).chain(failure)
+    });
+    batches.map_while(|batch| batch)
 }
 
 /// Where in its body `part` can be cut.
@@ -104,29 +243,4 @@ fn record_ends(part: &Part, table: &SchemaRef) -> Result<Vec<usize>> {
         Format::Ndjson => memchr::memchr_iter(b'\n', &part.body).map(|at| at + 1).collect(),
         Format::Arrow | Format::Parquet => Vec::new(),
     })
-}
-
-/// The row that was made of half a line, if `file` begins with what `record` has sent, and that ends within one.
-pub(super) fn half_row(
-    record: &LoadRecord,
-    file: &Input,
-    table: &SchemaRef,
-) -> Option<RecordBatch> {
-    let LoadRecord { sent_bytes, sent_hash, batch_bytes, .. } = record;
-    let mut passed = blake3::Hasher::new();
-    for part in
-        split::parts_cut_at(*sent_bytes, file, table, *batch_bytes, &ProgressBar::hidden()).ok()?
-    {
-        let part = part.ok().filter(|it| it.format == Format::Csv)?;
-        let end = part.repeated_bytes + (sent_bytes - passed.count()) as usize;
-        let sent = part.up_to(end.min(part.body.len()));
-        if passed.update(sent.own_bytes()).count() == *sent_bytes {
-            let is_within =
-                !b"\r\n".contains(part.body.get(end)?) && !b"\r\n".contains(sent.body.last()?);
-            let rows = sent.decoder(table).ok()?.last()?.ok()?;
-            return (is_within && passed.finalize().to_string() == *sent_hash)
-                .then(|| rows.slice(rows.num_rows() - 1, 1));
-        }
-    }
-    None
 }

@@ -8,6 +8,8 @@ pub mod demo;
 pub mod gaps;
 pub mod load;
 mod load_bulk;
+mod load_gaps;
+mod load_half_line;
 mod load_history;
 mod load_overlap;
 mod load_stored;

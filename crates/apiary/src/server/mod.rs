@@ -17,6 +17,7 @@ pub(crate) mod gate;
 mod host;
 mod http;
 mod ingest;
+mod loaded;
 mod memory;
 mod metrics;
 mod mount;

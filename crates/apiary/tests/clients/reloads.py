@@ -1,7 +1,8 @@
 """`apiary load` adds each row once, whatever has become of its file or its table."""
 
 import subprocess
-import unittest
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -12,6 +13,14 @@ from values import WithFiles, column, post
 
 def log(start: int, end: int, title: str = "") -> str:
     return title + "ts,n\n" + "".join(f"2026-07-01 {n // 60:02}:{n % 60:02}:00,{n}\n" for n in range(start, end))
+
+
+def rain(start: int, *amounts: int, title: str = "") -> str:
+    return title + "ts,n\n" + "".join(f"2026-07-01 {hour:02}:00,{n}\n" for hour, n in enumerate(amounts, start))
+
+
+def version() -> int:
+    return column("SELECT max(version) FROM t$history")[0]
 
 
 class Reloads(WithFiles):
@@ -42,6 +51,9 @@ class Reloads(WithFiles):
         for start, name in [(5, "t.csv"), (19, "t.csv"), (17, "t.week.csv")] * 2:
             self.fail_with("of it already", "load", self.write(log(start, 25), name))
         self.has(*range(20))
+        for start, end in [(5, 25), (24, 30), (24, 30), (24, 32)]:
+            self.succeed("load", self.write(log(start, end)), "--only-new")
+            self.has(*range(end))
 
     def test_a_file_that_is_in_doubt_is_refused(self) -> None:
         self.load(log(5, 10))
@@ -82,7 +94,9 @@ class Reloads(WithFiles):
             self.load(log(15, 20), "t.july.csv")
             self.has(*range(20))
         sql("CREATE OR REPLACE TABLE t AS SELECT * FROM t")
-        self.fail_with("has 15 rows of it already", "load", "t.csv")
+        self.load(log(0, 15))
+        self.load(log(15, 22), "t.july.csv")
+        self.has(*range(22))
 
     def test_half_a_line_whose_row_has_been_changed_is_not_added_beside_it(self) -> None:
         self.load(log(0, 13)[:-2])
@@ -132,23 +146,81 @@ class Reloads(WithFiles):
         self.load("n\tlitres\n1\t1.234\n")
         self.fail_with("stored with a decimal point", "load", self.write("n\tlitres\n1\t1.234\n2\t999,5\n"))
 
-    @unittest.expectedFailure
     def test_a_file_that_is_saved_anew_after_its_rows_were_updated(self) -> None:
-        sql("CREATE TABLE calibrated (ts TIMESTAMP, n INT)")
-        self.load(log(0, 5), "calibrated.csv")
-        sql("UPDATE calibrated SET n = n + 100")
-        # To refuse the file would be as good as to skip it.
-        self.apiary("load", self.write(log(0, 5).replace("\n", "\r\n"), "calibrated.csv"))
-        self.assertEqual(column("SELECT n FROM calibrated ORDER BY n"), list(range(100, 105)))
+        self.load(log(0, 5))
+        sql("UPDATE t SET n = n + 100")
+        self.load(log(0, 5).replace("\n", "\r\n"))
+        sql("ALTER TABLE t ADD COLUMN note VARCHAR")
+        self.succeed("load", self.write(log(0, 7, "Exported 2 July\n")), "--id", "resaved")
+        sql("UPDATE t SET n = n + 100 WHERE n < 100")
+        for text, name in [(log(0, 9, "A copy\n"), "t.copy.csv"), (log(3, 9), "t.csv")]:
+            self.fail_with("of it already", "load", self.write(text, name))
+        self.succeed("load", "t.csv", "--only-new")
+        self.has(7, 8, *range(100, 107))
 
-    @unittest.expectedFailure
     def test_a_short_overlap_of_rows_without_a_time(self) -> None:
         self.load("n\n1\n2\n3\n")
-        self.load("n\n3\n4\n")
+        self.fail_with("--only-new", "load", self.write("n\n3\n4\n"))
+        self.succeed("load", "t.csv", "--only-new")
         self.has(1, 2, 3, 4)
 
-    @unittest.expectedFailure
+    def test_daily_files_that_both_have_midnight(self) -> None:
+        self.load(log(0, 5), "t.monday.csv")
+        self.fail_with("has 1 row of it already", "load", self.write(log(4, 9), "t.tuesday.csv"))
+        self.has(*range(5))
+
+    def test_gauges_that_agree_in_dry_hours_all_count(self) -> None:
+        dry = [0] * 6
+        for other in [rain(0, *dry, 2, 0), rain(2, *dry), rain(0, *dry, 3, title="South\n"), rain(0, 5, *dry, 0)]:
+            sql("DELETE FROM t")
+            self.load(rain(0, *dry, 1, 0), "t.north.csv")
+            self.load(other, "t.south.csv")
+            self.assertEqual(column("SELECT count(*) FROM t"), [8 + other.count(":00")])
+
     def test_half_a_line_without_a_time(self) -> None:
         self.load("n\n1\n2")
         self.load("n\n1\n25\n")
         self.has(1, 25)
+
+    def test_half_a_line_takes_back_only_its_own_row(self) -> None:
+        for text in ("n\n1\n1\n1", "n\n1\n1\n12", "n\n1\n1\n123\n0", "n\n1\n1\n123\n00\n"):
+            self.load(text)
+        self.has(1, 1, 123, 0)
+
+    def test_a_restore_undoes_only_the_later_loads_of_a_file(self) -> None:
+        self.load(log(0, 10))
+        sql("UPDATE t SET n = n + 100")
+        good = version()
+        for mistake in ("DELETE FROM t", "DROP TABLE t", "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"):
+            self.load(log(0, 50))
+            self.succeed("load", "t.csv", "--again")
+            sql(mistake)
+            sql(f"RESTORE TABLE t TO VERSION {good}")
+            self.load(log(0, 40))
+            self.has(*range(100, 110), *range(10, 40))
+
+    def test_batches_that_are_committed_beside_a_restore(self) -> None:
+        self.load(log(0, 10))
+        good = version()
+        with ThreadPoolExecutor() as pool:
+            for end in (400, 500, 600):
+                # The RESTORE then has a file to copy.
+                sql("UPDATE t SET n = n WHERE n = 0")
+                before = version()
+                load = pool.submit(self.load, log(0, end))
+                while version() < before + 3 and not load.done():
+                    pass
+                sql(f"RESTORE TABLE t TO VERSION {good}")
+                load.result()
+                self.load(log(0, end))
+                self.has(*range(end))
+
+    def test_a_file_is_remembered_for_longer_than_keys_are(self) -> None:
+        sql("ALTER TABLE t SET (key_retention = '1s')")
+        self.load(log(0, 10))
+        for _ in range(3):
+            time.sleep(2)
+            self.succeed("load", self.write("n\n" + "-1\n" * 150, "t.filler.csv"), "--again", "--batch-size=1")
+        sql("DELETE FROM t WHERE n < 9")
+        self.load(log(0, 12))
+        self.has(9, 10, 11)

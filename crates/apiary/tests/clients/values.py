@@ -315,10 +315,9 @@ class Commands(WithFiles):
     def test_an_edited_file_is_refused_unless_the_table_has_a_key(self) -> None:
         sql("CREATE TABLE edited (k INT, x INT)")
         sql("CREATE TABLE edited_by_key (k INT PRIMARY KEY, x INT)")
-        (self.folder / "edited.csv").write_text("k,x\n1,1\n2,2")
+        (self.folder / "edited.csv").write_text("k,x\n1,1\n2,2\n")
         for table in ("edited", "edited_by_key"):
             self.succeed("load", "edited.csv", "--table", table)
-        # The logger was in the middle of a line.
         (self.folder / "edited.csv").write_text("k,x\n1,1\n2,25\n")
         for _ in range(2):
             self.fail_with("has been edited", "load", "edited.csv")

@@ -288,10 +288,13 @@ impl Append {
         let is_statement = key.is_some_and(|key| key.is_of_statement());
         let first_id = self.definition.first_id();
         let inherited_keys = key.map(|key| key.inherited_by(&self.definition)).unwrap_or_default();
+        let follows = key.and_then(|key| key.follows);
         let key = key.map(|key| key.for_table(self.name(), first_id)).transpose()?;
         let former_key = self.former_key.map(|key| key.scoped(first_id));
-        let (table, identity) =
-            (self.table.clone(), Identity { key, former_key, inherited_keys, is_statement });
+        let (table, identity) = (
+            self.table.clone(),
+            Identity { key, former_key, inherited_keys, follows, is_statement },
+        );
         let (decision, rows) = self.finish().await?.commit(&identity).await?;
         let ack = table.acknowledge(first_id, &decision, rows).await.map_err(|error| match error {
             Error::NotFound(name) => Error::Dropped(name),

@@ -60,6 +60,9 @@ pub(crate) struct Request {
     /// Its [keys in dropped tables](crate::IdempotencyKey::inherited_by). They are only looked up too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) inherited_keys: Vec<(Key, Version)>,
+    /// The version of the [loaded](crate::Loads) rows from which it goes on. It is refused if they have been undone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) follows: Option<Version>,
     pub(crate) operation: Operation,
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -158,6 +161,7 @@ impl Request {
             key,
             former_key: None,
             inherited_keys: Vec::new(),
+            follows: None,
             operation,
             is_statement: false,
             key_check: None,

@@ -371,6 +371,11 @@ impl<'a> Draft<'a> {
                 return Outcome::Repeated { version: used.version, rows: used.rows };
             }
         }
+        if let Some((table, version)) = self.state.definition.as_ref().zip(request.follows)
+            && table.has_undone(version)
+        {
+            return Outcome::KeyReused;
+        }
         if request.files().iter().any(|file| self.state.is_below_watermark(&file.path)) {
             return Outcome::Condemned;
         }

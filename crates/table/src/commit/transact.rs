@@ -150,6 +150,13 @@ impl Transact {
                 changes.push(Change::Define(successor));
             }
         }
+        // A RESTORE also undoes what was committed while it was being prepared.
+        for change in changes.iter_mut().filter(|_| self.keep_only.is_some()) {
+            if let Change::Define(Some(table)) = change {
+                let before = state.definition.as_deref();
+                *table = Arc::new(Definition::clone(table).restored_in(state.next, before));
+            }
+        }
         changes.extend(self.add.iter().cloned().map(Change::AddFile));
         changes
     }

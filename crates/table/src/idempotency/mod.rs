@@ -10,6 +10,7 @@
 //! runs lets a node [look a key up](lookup) without reading them.
 
 pub(crate) mod index;
+pub(crate) mod loads;
 pub(crate) mod lookup;
 pub(crate) mod notes;
 mod remake;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use self::loads::Loads;
 pub use self::sizes::KeySizes;
 use crate::{Definition, Error, Result, TableName, Version};
 
@@ -36,6 +38,10 @@ pub struct IdempotencyKey {
     /// The [first id](crate::Definition::first_id) of the only table that it may change. Nil if it found none.
     meant_for: Option<Uuid>,
     found_in: Option<Version>,
+    /// The id by which it is [scoped](IdempotencyKey::scoped), if not its table's first.
+    scope: Option<Uuid>,
+    /// See [`Request::follows`](crate::commit::commit_request::Request).
+    pub(crate) follows: Option<Version>,
 }
 
 impl IdempotencyKey {
@@ -43,19 +49,19 @@ impl IdempotencyKey {
     /// same files can be loaded into it again.
     pub fn for_rows(key: &str, body: &[u8]) -> IdempotencyKey {
         let key = Key { name: digest(&[b"rows", key.as_bytes()]), content: digest(&[body]) };
-        IdempotencyKey { key, outlives_table: false, meant_for: None, found_in: None }
+        IdempotencyKey::new(key, false)
+    }
+
+    fn new(key: Key, outlives_table: bool) -> IdempotencyKey {
+        let (meant_for, found_in, scope, follows) = Default::default();
+        IdempotencyKey { key, outlives_table, meant_for, found_in, scope, follows }
     }
 
     /// The key of a statement. It outlives a DROP, or a repeated DROP would hit the next table.
     /// Use it within [`Tables::once`](crate::Tables::once), which covers attempts that change nothing.
     pub fn for_statement(query_id: &str, sql: &str) -> IdempotencyKey {
         let name = digest(&[b"sql!", query_id.as_bytes()]);
-        IdempotencyKey {
-            key: Key { name, content: digest(&[sql.as_bytes()]) },
-            outlives_table: true,
-            meant_for: None,
-            found_in: None,
-        }
+        IdempotencyKey::new(Key { name, content: digest(&[sql.as_bytes()]) }, true)
     }
 
     pub(crate) fn is_of_statement(&self) -> bool {
@@ -92,6 +98,7 @@ impl IdempotencyKey {
 
     /// The key as the ledger knows it, for a change to the table with this first id.
     pub(crate) fn scoped(self, table: Uuid) -> Key {
+        let table = self.scope.unwrap_or(table);
         match self.outlives_table {
             true => self.key,
             false => Key { name: digest(&[table.as_bytes(), &self.key.name]), ..self.key },

@@ -404,7 +404,7 @@ impl Table {
     }
 
     /// How the name of `key` has been used, if it has.
-    async fn use_of(&self, key: Key) -> Result<Option<UsedKey>> {
+    pub(super) async fn use_of(&self, key: Key) -> Result<Option<UsedKey>> {
         let mut keys = Lookup::new(self.ledger.bucket.clone(), self.common.key_sizes());
         let mut state = self.ledger.partial_latest(Care::Thorough).await?;
         let used = loop {

@@ -71,6 +71,7 @@ impl Tables {
                 self.check_materialized_views(name, now, None).await?;
             }
             let anew = Box::pin(self.rejoined(old, then.anew(old.version(), env)?)).await?;
+            let anew = anew.restored((old.version(), then), latest.next);
             return Ok(Redefinition::Replace(Some(Arc::new(anew))));
         };
         let primary_key = &now.options.primary_key;

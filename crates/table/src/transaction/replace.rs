@@ -34,7 +34,7 @@ impl Transaction {
         if read.is_some()
             && let Some(old) = &tables.table(name).ledger.latest().await?.definition
         {
-            definition = definition.with_lines_of(old)?;
+            definition = definition.with_lines_of(old)?.with_loads_of(old);
         }
         let mut held = self.replaced_by(name, definition).await?;
         // A view of this transaction's own writes has a version that is not yet committed.

@@ -65,6 +65,7 @@ pub(crate) struct Identity {
     pub(crate) key: Option<Key>,
     pub(crate) former_key: Option<Key>,
     pub(crate) inherited_keys: Vec<(Key, Version)>,
+    pub(crate) follows: Option<Version>,
     pub(crate) is_statement: bool,
 }
 
@@ -283,6 +284,7 @@ impl Write {
                 key_check,
                 is_statement,
                 former_key: identity.former_key,
+                follows: identity.follows,
                 inherited_keys: identity.inherited_keys.clone(),
                 ..Request::new(identity.key, operation)
             })

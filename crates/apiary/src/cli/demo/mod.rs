@@ -21,8 +21,6 @@ use self::farm::{CREATE_READINGS, DAY_SECONDS, Farm, SENSOR_PREFIX};
 use self::swarm::Swarm;
 use super::client::{Batch, Client, Credentials, Nodes};
 use super::{count, output, progress_bar};
-use crate::formats::decode::Format;
-use crate::formats::encode::{self, Encoder};
 
 const HISTORY_DAYS: i64 = 183;
 const HISTORY_STEP_SECONDS: i64 = 300;
@@ -182,11 +180,7 @@ async fn keep_ingesting(client: &Client, farm: &Farm, mut sent_until: i64) -> Re
 }
 
 async fn write(client: Client, farm: Farm, span: Range<i64>, step_seconds: i64) -> Result<u64> {
-    let make = move || {
-        let readings = farm.readings(span, step_seconds);
-        let mut encoder = Encoder::new(encode::Format::Arrow, &readings.schema())?;
-        Batch::new(Format::Arrow, &[encoder.encode(&readings)?, encoder.finish()?].concat())
-    };
+    let make = move || Batch::arrow(&farm.readings(span, step_seconds));
     let batch = client.env().compute(make).await?;
     Ok(client.write("readings", &client.fresh_id(), &batch).await?.rows)
 }

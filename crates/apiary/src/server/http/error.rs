@@ -161,6 +161,7 @@ impl From<ingest::Error> for ApiError {
             ingest::Error::Rows(error) => error.into(),
             ingest::Error::Memory(shortage) => shortage.into(),
             ingest::Error::Table(error) => error.into(),
+            ingest::Error::LoadedBefore { .. } => ApiError::new(Code::Conflict, error),
             ingest::Error::Unfinished(_) => ApiError::new(Code::Unavailable, error),
         }
     }

@@ -14,7 +14,7 @@ use super::error::{ApiError, Code};
 use super::upload::{header, receive};
 use crate::formats::decode::{CsvOptions, Encoding, Format, MAX_BODY_BYTES};
 use crate::media;
-use crate::server::ingest::Batch;
+use crate::server::ingest::{Batch, Purpose};
 
 const LONGEST_KEY_BYTES: usize = 1024;
 
@@ -30,17 +30,34 @@ pub(super) async fn append(
     let table = TableName::parse(&name)?;
     let (format, encoding, key) = (format(&headers)?, encoding(&headers)?, key(&headers)?);
     let Query(mut parameters) = parameters.map_err(|it| ApiError::new(Code::InvalidRequest, it))?;
-    let file = parameters.extract_if(.., |(name, _)| name == "unless-loaded").last();
+    let purpose = purpose(&mut parameters, scope)?;
     let csv = csv_options(format, parameters)?;
     let (body, reservation) = receive(&node, Scope::Write, body, MAX_BODY_BYTES).await?;
-    if let Some((_, file)) = file {
-        super::loads::refuse_if_loaded(&node, &table, &file, &body).await?;
+    let batch = Batch { format, csv, encoding, key, purpose, body, scope };
+    let (ack, title_lines) = node.ingest.write(&table, batch, reservation).await?;
+    let mut answer = json!({ "version": ack.version, "rows": ack.rows });
+    if title_lines > 0 {
+        answer["title_lines"] = title_lines.into();
     }
-    let ack = node
-        .ingest
-        .write(&table, Batch { format, csv, encoding, key, body, scope }, reservation)
-        .await?;
-    Ok(Json(json!({ "version": ack.version, "rows": ack.rows })))
+    Ok(Json(answer))
+}
+
+/// Takes the parameter that tells it out of `parameters`.
+fn purpose(parameters: &mut Vec<(String, String)>, scope: Scope) -> Result<Purpose, ApiError> {
+    let mut take = |wanted| parameters.extract_if(.., |(name, _)| name == wanted).last();
+    Ok(if let Some((_, step)) = take("load") {
+        let step = serde_json::from_str(&step);
+        Purpose::Step(step.map_err(|problem| ApiError::new(Code::InvalidRequest, problem))?)
+    } else if let Some((_, name)) = take("unless-loaded") {
+        Purpose::File { name, again: false }
+    } else if let Some((_, name)) = take("again") {
+        Purpose::File { name, again: true }
+    } else if take("take-back").is_some() {
+        scope.require(Scope::Admin)?;
+        Purpose::TakeBack
+    } else {
+        Purpose::Rows
+    })
 }
 
 fn csv_options(format: Format, parameters: Vec<(String, String)>) -> Result<CsvOptions, ApiError> {

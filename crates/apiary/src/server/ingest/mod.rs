@@ -5,10 +5,12 @@
 //! table a batch at a time. Either way nothing is visible until the commit, so a bad last row
 //! refuses the whole. A body that fills a file by itself is [sorted on its way](Load).
 
+mod files;
 mod opener;
 mod points;
 mod rejected;
 mod resent;
+mod take_back;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -28,8 +30,9 @@ use tokio::sync::Semaphore;
 use self::opener::Opener;
 use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage};
 use crate::formats::decode::{
-    self, CsvOptions, Encoding, Flaw, Format, Limits, Source, most_decoded_bytes,
+    self, CsvOptions, Encoding, Flaw, Format, Header, Limits, Source, most_decoded_bytes,
 };
+use crate::load_record::Step;
 
 /// A body up to this size is first tried in one go, within these limits.
 const ONE_GO_BYTES: usize = 1 << 20;
@@ -46,9 +49,32 @@ pub(super) struct Batch {
     pub(super) csv: CsvOptions,
     pub(super) encoding: Option<Encoding>,
     pub(super) key: Option<String>,
+    pub(super) purpose: Purpose,
     pub(super) body: Bytes,
     /// What its sender may do.
     pub(super) scope: Scope,
+}
+
+/// What a body is sent for.
+pub(super) enum Purpose {
+    Rows,
+    /// It is a batch of a file.
+    Step(Box<Step>),
+    /// It is a whole file, to be added unless the table has had it, or else `again`.
+    File {
+        name: String,
+        again: bool,
+    },
+    /// Its row was loaded by mistake.
+    TakeBack,
+}
+
+/// A body that is ready to be decoded, and what its sender may do.
+struct Prepared {
+    source: Source,
+    scope: Scope,
+    /// How many lines stand above its header, once it has been decoded.
+    title_lines: AtomicU64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +87,8 @@ pub(super) enum Error {
     Table(#[from] apiary_table::Error),
     #[error("some of the body's tables may have their lines; send it again, because {0}")]
     Unfinished(String),
+    #[error("{rows} of its rows were loaded before, as {file}")]
+    LoadedBefore { rows: u64, file: String },
 }
 
 impl Error {
@@ -130,23 +158,23 @@ impl Ingest {
         self.lines_rejected.load(Relaxed)
     }
 
-    /// Commits `batch`, whose body `reservation` covers.
+    /// Commits `batch`, whose body `reservation` covers. Also says how many lines it passed over as a title.
     pub(super) async fn write(
         &self,
         table: &TableName,
         batch: Batch,
         mut reservation: Reservation,
-    ) -> Result<Ack, Error> {
-        let Batch { format, csv, encoding, key, mut body, scope } = batch;
+    ) -> Result<(Ack, u64), Error> {
+        let Batch { format, csv, encoding, key: key_text, purpose, mut body, scope } = batch;
         if let Some(encoding) = encoding {
             body = self.inflate(encoding, body, &mut reservation).await?;
         }
         // The key covers the inflated body, since gzip stamps each compression with the time.
-        let key = match (key, body.clone()) {
-            (Some(key), body) => {
+        let key = match (key_text.clone(), body.clone(), &purpose) {
+            (Some(key), body, Purpose::Rows | Purpose::TakeBack) => {
                 Some(self.run(move || IdempotencyKey::for_rows(&key, &body)).await)
             }
-            (None, _) => None,
+            _ => None,
         };
         if let Some(charset) = csv.encoding()? {
             // A byte becomes at most three.
@@ -163,16 +191,47 @@ impl Ingest {
         }
         let _turn = self.opener.open(table, 0).await?;
         let (source, reservation) =
-            (Source::Body(format, csv.into(), body), Mutex::new(reservation));
-        let ack =
-            match (self.append(table, &source, |it| scope.limit(it), key, &reservation).await, key)
-            {
-                (Err(unfit), Some(key)) if unfit.is_refusal() => {
-                    self.tables.earlier_ack(table, key).await?.ok_or(unfit)?
-                }
-                (outcome, _) => outcome?.0,
-            };
+            (Source::Body(format, csv.into(), body), &Mutex::new(reservation));
+        let body = &Prepared { source, scope, title_lines: AtomicU64::new(0) };
+        let ack = match purpose {
+            Purpose::Rows => self.write_rows(table, body, key, reservation).await?,
+            Purpose::Step(step) => {
+                Box::pin(self.write_step(table, &step, body, reservation)).await?
+            }
+            Purpose::File { name, again } => {
+                let key = key_text.unwrap_or_else(|| format!("{:016x}", self.env.random_u64()));
+                Box::pin(self.write_file(table, (name, again, key), body, reservation)).await?
+            }
+            Purpose::TakeBack => Box::pin(self.take_back(table, &body.source, key)).await?,
+        };
+        Ok((ack, body.title_lines.load(Relaxed)))
+    }
+
+    async fn write_rows(
+        &self,
+        table: &TableName,
+        Prepared { source, scope, title_lines }: &Prepared,
+        key: Option<IdempotencyKey>,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<Ack, Error> {
+        let columns = Mutex::new(None);
+        let prepare = |append: &mut Append| {
+            *columns.lock() = Some(append.definition().schema.clone());
+            scope.limit(append);
+        };
+        let ack = match (self.append(table, source, prepare, key, reservation).await, key) {
+            (Err(unfit), Some(key)) if unfit.is_refusal() => {
+                self.tables.earlier_ack(table, key).await?.ok_or(unfit)?
+            }
+            (outcome, _) => outcome?.0,
+        };
         self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
+        if let Source::Body(Format::Csv, csv, body) = source.clone()
+            && let Some(columns) = columns.into_inner()
+        {
+            let count = move || Header::find(&body, &columns, &csv).map(|it| it.title_lines(&body));
+            title_lines.store(self.run(count).await.unwrap_or(0), Relaxed);
+        }
         Ok(ack)
     }
 

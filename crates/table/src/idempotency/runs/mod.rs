@@ -262,6 +262,7 @@ impl Sealed {
 
         let mut keys: Vec<_> =
             state.recent_keys.values().flat_map(|keys| keys.iter().copied()).collect();
+        super::loads::keep(bucket, &state.table, &keys).await?;
         let retention = state.definition.as_ref().map(|table| table.options.key_retention);
         let mut may_have_statements = retention.is_none_or(|it| it >= STATEMENTS_KEPT_FOR)
             || keys.iter().any(|used| used.key.content == Key::REMINDER);

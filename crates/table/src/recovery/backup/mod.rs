@@ -10,6 +10,7 @@
 
 mod archive;
 mod cut;
+mod loads;
 mod previous;
 mod restore;
 mod take;

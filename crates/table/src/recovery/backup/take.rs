@@ -22,7 +22,7 @@ use uuid::Uuid;
 use super::archive::{MANIFESTS, STATES, Stored, object_key};
 use super::cut::Cut;
 use super::previous::{Previous, TableCopy};
-use super::{Archive, Backup, BackupNumber, Manifest, Progress, TableSummary};
+use super::{Archive, Backup, BackupNumber, Manifest, Progress, TableSummary, loads};
 use crate::idempotency::{notes, statement};
 use crate::ledger::State;
 use crate::recovery::bulk::{map_within_memory, unless_damaged};
@@ -31,7 +31,7 @@ use crate::{Error, LOADS, Result, TableName, Version};
 
 const MOST_PASSES: usize = 100;
 /// How far the date of an object may lag behind our estimate of the store's time.
-const DATES_WITHIN: TimeDelta = TimeDelta::seconds(4);
+pub(super) const DATES_WITHIN: TimeDelta = TimeDelta::seconds(4);
 
 /// How to take a backup.
 #[derive(Debug, Clone, Copy, Default)]
@@ -113,7 +113,7 @@ impl Archive {
             .contains(&true);
 
         // These are read before the tables, so that none tells of rows which the backup lacks.
-        let mut loads = load_records(&copier.careful, &previous).await?;
+        let mut loads = loads::read(&copier.careful, &previous, &BTreeMap::new()).await?;
         let mut manifest = Manifest { settings, ..Manifest::default() };
         let mut copied_tables = BTreeMap::new();
         for (name, place) in copier.secure_a_cut(&previous).await?.tables {
@@ -132,9 +132,10 @@ impl Archive {
             }
         }
         manifest.statements = statements(&copier.careful, &previous, &copied_tables).await?;
+        loads.extend(loads::read_late(&copier.careful, &previous, &loads, &copied_tables).await?);
         // The copy that stands in for a damaged table is older than its records.
         for name in manifest.damaged_tables.keys() {
-            loads.retain(|(key, _)| !key.starts_with(&format!("{LOADS}/{name}/")));
+            loads.retain(|key, _| !key.starts_with(&format!("{LOADS}/{name}/")));
         }
         manifest.statements.extend(loads);
 
@@ -218,25 +219,6 @@ struct Failure {
     table: TableName,
     object: Needed,
     damage: Error,
-}
-
-/// What `apiary load` remembers of its files.
-async fn load_records(bucket: &Bucket, previous: &Previous) -> Result<Vec<(String, String)>> {
-    let read = async |(key, is_old): (String, bool)| {
-        let text = match previous.manifest.statements.get(&key).filter(|_| is_old) {
-            Some(text) => Some(text.clone()),
-            None => {
-                bucket.get(&key).await?.map(|it| String::from_utf8_lossy(&it.bytes).into_owned())
-            }
-        };
-        Ok(text.map(|text| (key, text)))
-    };
-    let is_record =
-        |key: &str| key.rsplit('/').next().is_some_and(|it| apiary_bucket::is_hex(it, 64));
-    let listed = bucket.list(LOADS).await?.into_iter().filter(|it| is_record(&it.key));
-    let listed =
-        listed.map(|line| (line.key, line.last_modified < previous.began_at - DATES_WITHIN));
-    Ok(map_within_memory(listed, |_| 0, read).await?.into_iter().flatten().collect())
 }
 
 struct Copier<'a> {

@@ -30,6 +30,8 @@ pub(super) struct Keys {
     pub(super) put_back: BTreeMap<String, Bytes>,
     /// All that the table is to remember, oldest first, if its runs cannot stay as they are.
     pub(super) rebuilt: Option<Vec<UsedKey>>,
+    /// Those that it is to forget with their rows.
+    pub(super) forgotten: Vec<UsedKey>,
     pub(super) lost: Vec<LostKeys>,
 }
 
@@ -102,7 +104,7 @@ impl Keys {
                 replay.lost.iter().any(|it| it.contains(&used.version))
                     || replay.replaced.contains(&used.version) && !replay.keys.contains(used)
             };
-            known.retain(|used| {
+            (known, keys.forgotten) = known.into_iter().partition(|used| {
                 used.version < state.next && (is_applied(used.version) || !is_lost(used))
             });
             known.extend(returned);

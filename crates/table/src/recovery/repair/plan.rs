@@ -37,6 +37,7 @@ pub(super) struct Plan {
     pub(super) in_hand: BTreeMap<String, Bytes>,
     pub(super) replaceable: Vec<Needed>,
     pub(super) rebuilt_keys: Option<Vec<UsedKey>>,
+    pub(super) forgotten_keys: Vec<UsedKey>,
     /// The damaged files that have sound row groups. They are not in `state`.
     pub(super) partly_lost: Vec<Arc<DataFile>>,
     /// By key, the files that are yet to be converted, each with the key of its original.
@@ -79,6 +80,7 @@ impl Plan {
             in_hand,
             replaceable,
             rebuilt_keys,
+            forgotten_keys: Vec::new(),
             partly_lost,
             converted: BTreeMap::new(),
             loss,
@@ -147,6 +149,7 @@ impl Plan {
         }
         plan.report.begins_anew |= keys.rebuilt.is_some();
         (plan.rebuilt_keys, plan.report.lost_keys) = (keys.rebuilt, keys.lost);
+        plan.forgotten_keys = keys.forgotten;
         let replaced = replay.replaced.iter().map(|&it| Versions { first: it, last: it });
         plan.report.lost_versions = replay.lost.iter().map(Into::into).chain(replaced).collect();
         replay.undone_deletes.extend(&plan.report.undone_deletes);

@@ -7,6 +7,7 @@ use super::Report;
 use super::files::Inspector;
 use super::given_up::{self, Loss, RecordId};
 use super::plan::Plan;
+use crate::idempotency::loads;
 use crate::idempotency::runs::Run;
 use crate::ledger::{Change, Ledger};
 use crate::name::Origin;
@@ -28,6 +29,8 @@ impl Plan {
     pub(super) async fn write_keys(&mut self, version: Version) -> Result<()> {
         let Some(keys) = self.rebuilt_keys.take() else { return Ok(()) };
         let bucket = &self.log.ledger.bucket;
+        loads::forget(bucket, &self.state.table, &self.forgotten_keys).await?;
+        loads::keep(bucket, &self.state.table, &keys).await?;
         let sealed_at = bucket.witness_time(&self.state.table.collected_key()).await?;
         // With this base version they are safe from a collector that is still at work on the old ledger.
         self.state.next = version;

@@ -1,0 +1,60 @@
+//! A last line that was loaded while it was being written, and has turned out longer.
+
+use anyhow::{Context, Result};
+
+use super::client::{Batch, Forbidden};
+use super::load_history::{History, Known};
+use super::load_unsent::{File, HalfLine};
+use crate::load_record::LoadRecord;
+
+impl History {
+    /// Takes back the row that was made of half of `line`, and gives the record from which `file` goes on.
+    /// `None` if the table no longer has that row as it was loaded, and has no key to tell what became of it.
+    pub(super) async fn mend(
+        &self,
+        line: HalfLine,
+        earlier: LoadRecord,
+        file: &File,
+        known: &mut Known,
+    ) -> Result<Option<LoadRecord>> {
+        let is_timed =
+            line.half.columns().iter().any(|it| it.data_type().is_temporal() && it.is_valid(0));
+        if line.half == line.whole {
+            return file.first_rows(earlier.rows, &earlier).await;
+        } else if earlier.rows == 1 && !is_timed {
+            // It could as well be a file that is written anew for each reading.
+            return Ok(None);
+        }
+        let (client, has_key) = (&self.client, self.has_primary_key().await?);
+        // Loads at once, or one after another that died here, take back one row between them.
+        let id = format!("half-{}-{}", earlier.sent_hash, earlier.version);
+        let rows = match client
+            .write(&self.table, &id, &Batch::arrow(&line.half)?.taken_back())
+            .await
+        {
+            Ok(ack) if ack.rows == 0 && !has_key => return Ok(None),
+            Ok(_) => earlier.rows - 1,
+            Err(refusal) if has_key && refusal.is::<Forbidden>() => {
+                // A token that may only add can still fill in what the row lacks. The lines after it wait for nobody.
+                let whole = Batch::arrow(&line.whole)?;
+                match client.write(&self.table, &client.fresh_id(), &whole).await {
+                    Err(refusal) if refusal.is::<Forbidden>() => {
+                        known.unmended = Some(refusal.context(format!(
+                            "all its other rows are loaded, but row {} was loaded while it was half written. \
+                             Load it with --again and a token that may replace values",
+                            earlier.rows
+                        )));
+                    }
+                    written => _ = written?,
+                }
+                earlier.rows
+            }
+            Err(error) => {
+                return Err(error).context(
+                    "half of a line was loaded as it was being written, and its row cannot be deleted",
+                );
+            }
+        };
+        file.first_rows(rows, &earlier).await
+    }
+}
