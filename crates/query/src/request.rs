@@ -27,8 +27,8 @@ pub struct Request {
     pub start_time: Option<DateTime<Utc>>,
     /// Outside a transaction, these are read in place of the newest versions of their tables.
     pub snapshots: Vec<Snapshot>,
-    /// The statements of a transaction that were joined into this one. They count as its text, so that the
-    /// transaction is the same when it is sent again, however they are joined then.
+    /// What its sender sent, if that has been joined or respelt. This counts as its text, so that a write is
+    /// the same when it is sent again, whatever is made of it then.
     pub stands_for: Vec<String>,
     /// Read raw rows even where summaries would give the same answer.
     pub without_summaries: bool,
@@ -51,7 +51,7 @@ impl Request {
 
     /// What must be the same when its id is sent again. One text means another thing in another zone.
     pub(crate) fn identity(&self) -> Cow<'_, str> {
-        self.in_its_zone(&self.sql)
+        self.in_its_zone(self.stands_for.first().unwrap_or(&self.sql))
     }
 
     /// The identity of each statement that its sender sent.

@@ -155,7 +155,6 @@ class Ids(unittest.TestCase):
             self.db.execute(script.replace("; SET", "; COMMIT; SET"))
         self.assertEqual(values("neither"), [1, 2])
 
-    @unittest.expectedFailure
     def test_a_time_with_an_offset_is_resent_after_a_rename(self):
         sql("CREATE TABLE renamed (ts TIMESTAMP, v INT)")
 
@@ -171,6 +170,8 @@ class Ids(unittest.TestCase):
         first = send()
         sql("ALTER TABLE renamed RENAME COLUMN v TO n")
         self.assertEqual((first, send(), values("renamed")), ("applied", "applied", [1]))
+        sql("ALTER TABLE renamed RENAME COLUMN n TO v, ALTER COLUMN ts TYPE TIMESTAMPTZ")
+        self.assertEqual((send(), sql("SELECT extract(hour FROM ts) FROM renamed")), ("applied", [(14,)]))
 
 
 class Memory(unittest.TestCase):

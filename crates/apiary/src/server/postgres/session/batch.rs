@@ -14,24 +14,30 @@ use super::run::Portal;
 use crate::server::memory::Reservation;
 use crate::server::postgres::error::Result;
 
-/// A batch is run once its statements have so much text.
+/// A batch is run once its statements have so much text, which is held twice.
 const FULL_BYTES: usize = 128 << 10;
 
 /// Statements that differ only in their one row, and have not been run.
 pub(super) struct Batch {
     /// Where the row begins in each.
     row_offset: usize,
-    /// Each with the length that the outbox had before its answer.
-    statements: Vec<(String, usize)>,
+    statements: Vec<Deferred>,
     /// While they are run, the first that has not succeeded.
     running: Option<usize>,
     held: Reservation,
 }
 
+struct Deferred {
+    sql: String,
+    as_sent: String,
+    /// The length that the outbox had before its answer.
+    answer_offset: usize,
+}
+
 impl Batch {
     /// What all its statements begin with.
     fn head(&self) -> &str {
-        &self.statements[0].0[..self.row_offset]
+        &self.statements[0].sql[..self.row_offset]
     }
 }
 
@@ -51,8 +57,9 @@ impl Session {
             });
         }
         let batch = self.batch.as_mut().expect("there is one by now");
-        batch.held.resize(batch.held.bytes() + sql.len())?;
-        batch.statements.push((sql.to_owned(), self.outbox.len()));
+        let (sql, as_sent) = (sql.to_owned(), portal.as_sent());
+        batch.held.resize(batch.held.bytes() + sql.len() + as_sent.len())?;
+        batch.statements.push(Deferred { sql, as_sent, answer_offset: self.outbox.len() });
         portal.finish();
         self.outbox.push(Reply::CommandComplete(CommandComplete::new("INSERT 0 1".to_owned())));
         Ok(true)
@@ -63,19 +70,20 @@ impl Session {
         let Some(batch) = self.batch.as_ref().filter(|it| !self.may_wait(it, message)) else {
             return Ok(());
         };
-        let texts = Vec::from_iter(batch.statements.iter().map(|(sql, _)| sql.clone()));
+        let texts = Vec::from_iter(batch.statements.iter().map(|it| it.sql.clone()));
+        let sent = Vec::from_iter(batch.statements.iter().map(|it| it.as_sent.clone()));
         let rows = Vec::from_iter(texts.iter().map(|sql| &sql[batch.row_offset..]));
         let joint = [batch.head(), &rows.join(",")].concat();
         self.note_running(0);
         let held = self.held_writes()?;
         let before = held.savepoint();
-        match self.write_for(&joint, texts.clone()).await {
+        match self.write(&joint, sent.clone()).await {
             Err(error) if texts.len() > 1 && !error.is_fatal => {
                 // It may have failed only after its rows were held, for want of memory to keep them.
                 held.roll_back_to(before);
-                for (number, sql) in texts.iter().enumerate() {
+                for (number, (sql, sent)) in texts.iter().zip(sent).enumerate() {
                     self.note_running(number);
-                    self.write(sql).await?;
+                    self.write(sql, vec![sent]).await?;
                 }
             }
             outcome => drop(outcome?),
@@ -99,7 +107,7 @@ impl Session {
             Message::Execute(it) => joins(&it.name),
             _ => false,
         };
-        is_harmless && batch.held.bytes() < FULL_BYTES && self.outbox.len() < FULL_BYTES
+        is_harmless && batch.held.bytes() < 2 * FULL_BYTES && self.outbox.len() < FULL_BYTES
     }
 
     fn note_running(&mut self, number: usize) {
@@ -109,7 +117,7 @@ impl Session {
     /// Forgets the batch after an error, which fails the transaction that it would have joined.
     pub(super) fn abandon_batch(&mut self) {
         if let Some(Batch { statements, running: Some(failed), .. }) = self.batch.take() {
-            self.outbox.truncate(statements[failed].1);
+            self.outbox.truncate(statements[failed].answer_offset);
         }
     }
 }

@@ -100,7 +100,7 @@ impl Session {
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.statement_name.unwrap_or_default();
-        let (mut values, formats) = (bind.parameters, Formats(bind.parameter_format_codes));
+        let (values, formats) = (bind.parameters, Formats(bind.parameter_format_codes));
         let types = &self.prepared(&name)?.types;
         if values.len() != types.len() {
             let message = format!("expected {} parameters, not {}", types.len(), values.len());
@@ -112,10 +112,32 @@ impl Session {
         {
             self.infer_types(&name, &TablesSeen::default()).await?;
         }
-        self.drop_offsets(&name, &mut values, &formats).await?;
+        let without_offsets = self.drop_offsets(&name, values.clone(), &formats).await?;
+        let without_offsets = Some(without_offsets).filter(|it| *it != values);
 
-        let Prepared { statement, types, promised, last_described, .. } = self.prepared(&name)?;
-        let promised = promised.clone().or_else(|| last_described.clone());
+        let Prepared { statement, promised, last_described, .. } = self.prepared(&name)?;
+        let (statement, promised) =
+            (statement.clone(), promised.clone().or_else(|| last_described.clone()));
+        let sql = self.written_in(&name, values, formats.clone()).await?;
+        let mut portal = self.portal(&statement, sql)?;
+        if let Some(values) = without_offsets {
+            portal.respell(self.written_in(&name, values, formats).await?)?;
+        }
+        (portal.formats, portal.promised) = (Formats(bind.result_column_format_codes), promised);
+        portal.source = Arc::downgrade(&statement);
+        self.keep(bind.portal_name.unwrap_or_default(), portal)?;
+        self.outbox.push(Reply::BindComplete(BindComplete::new()));
+        Ok(())
+    }
+
+    /// The text of a prepared statement, with `values` for its parameters.
+    async fn written_in(
+        &mut self,
+        name: &str,
+        values: Vec<Option<Bytes>>,
+        formats: Formats,
+    ) -> Result<String> {
+        let Prepared { statement, types, .. } = self.prepared(name)?;
         let (statement, types) = (statement.clone(), types.clone());
         let value_bytes = |hole: &Hole| values[hole.parameter].as_ref().map_or(0, |it| it.len());
         // A number of a few bytes can have a hundred thousand digits.
@@ -130,14 +152,8 @@ impl Session {
             let kind = types[at].clone().unwrap_or_else(|| untyped(hole));
             literal(&kind, values[at].as_deref(), formats.is_binary(at))
         };
-        let write_in = move || Ok((statement.sql(fill)?, statement));
-        let (sql, statement) = if is_short { write_in() } else { self.compute(0, write_in).await }?;
-        let mut portal = self.portal(&statement, sql)?;
-        (portal.formats, portal.promised) = (Formats(bind.result_column_format_codes), promised);
-        portal.source = Arc::downgrade(&statement);
-        self.keep(bind.portal_name.unwrap_or_default(), portal)?;
-        self.outbox.push(Reply::BindComplete(BindComplete::new()));
-        Ok(())
+        let write_in = move || statement.sql(fill);
+        if is_short { write_in() } else { self.compute(0, write_in).await }
     }
 
     pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
@@ -232,9 +248,9 @@ impl Session {
     async fn drop_offsets(
         &mut self,
         name: &str,
-        values: &mut [Option<Bytes>],
+        mut values: Vec<Option<Bytes>>,
         formats: &Formats,
-    ) -> Result<()> {
+    ) -> Result<Vec<Option<Bytes>>> {
         let Prepared { statement, types, are_wall_clocks, .. } = self.prepared(name)?;
         let digits = |at: usize| {
             let sent = values[at].as_ref().filter(|_| types[at].is_none())?;
@@ -257,7 +273,14 @@ impl Session {
                     Err(error)
                         if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::Unsupported) =>
                     {
-                        return Ok(());
+                        return Ok(values);
+                    }
+                    // It may have been applied before its table was dropped.
+                    Err(error)
+                        if error.kind() == ErrorKind::NotFound
+                            && self.login.settings.query_id().is_some() =>
+                    {
+                        return Ok(values);
                     }
                     inferred => inferred?,
                 };
@@ -274,7 +297,7 @@ impl Session {
                 values[at] = Some(digits);
             }
         }
-        Ok(())
+        Ok(values)
     }
 
     fn source_of(&mut self, portal: &Portal) -> Option<&mut Prepared> {

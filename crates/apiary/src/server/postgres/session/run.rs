@@ -31,6 +31,8 @@ pub(super) struct Portal {
     /// Once it has been carried out, it is [`Command::Empty`].
     command: Command,
     sql: String,
+    /// Its text with the parameters as they were sent, if some have lost their offsets since.
+    with_offsets: Option<String>,
     inspection: Option<Inspection>,
     names: Arc<Names>,
     row_offset: Option<usize>,
@@ -49,6 +51,18 @@ impl Portal {
     /// Its text and where the row begins in that, if it is an `INSERT` of one row that is yet to be run.
     pub(super) fn one_row_insert(&self) -> Option<(&str, usize)> {
         Some((&self.sql, self.row_offset.filter(|_| self.command != Command::Empty)?))
+    }
+
+    /// The text to which an id is bound. It depends on no table.
+    pub(super) fn as_sent(&self) -> String {
+        self.with_offsets.as_ref().unwrap_or(&self.sql).clone()
+    }
+
+    /// Has it run `sql` in place of the text that it was made with.
+    pub(super) fn respell(&mut self, sql: String) -> Result<()> {
+        self.held.resize(self.held.bytes() + sql.len())?;
+        self.with_offsets = Some(std::mem::replace(&mut self.sql, sql));
+        Ok(())
     }
 
     /// Takes its command, so that it is carried out only once.
@@ -112,6 +126,7 @@ impl Session {
             source: Weak::new(),
             promised: None,
             cursor: None,
+            with_offsets: None,
             held: self.hold(sql.len() + statement.size_bytes())?,
             sql,
         })
@@ -214,7 +229,7 @@ impl Session {
             && let Some((_, Some(described))) = portal.returning.clone()
         {
             portal.finish();
-            let answer = Box::pin(self.answer_write(&portal.sql, Vec::new())).await?;
+            let answer = Box::pin(self.answer_write(&portal.sql, vec![portal.as_sent()])).await?;
             let (schema, formats) = (portal.names.apply(answer.schema), &portal.formats);
             if !Columns::new(&schema, formats)?
                 .shape()
@@ -265,10 +280,12 @@ impl Session {
             Command::Empty | Command::Query | Command::Show(_) | Command::SetConfig(..) => {
                 return Ok(None);
             }
-            Command::Write { tag, is_counted } => match self.write(&portal.sql).await? {
-                rows if is_counted => return Ok(Some(format!("{tag} {rows}"))),
-                _ => tag,
-            },
+            Command::Write { tag, is_counted } => {
+                match self.write(&portal.sql, vec![portal.as_sent()]).await? {
+                    rows if is_counted => return Ok(Some(format!("{tag} {rows}"))),
+                    _ => tag,
+                }
+            }
             Command::Transaction(step) => {
                 // A block may be given its id after its last write.
                 let id = self.login.settings.query_id().filter(|_| self.transaction.is_open());

@@ -13,11 +13,6 @@ use crate::server::postgres::settings::{QUERY_ID, Term};
 use crate::server::postgres::transaction::Writes;
 
 impl Session {
-    /// Returns how many rows it inserted, updated or deleted.
-    pub(super) async fn write(&mut self, sql: &str) -> Result<u64> {
-        self.write_for(sql, Vec::new()).await
-    }
-
     /// What this client may do, unless it may not write just now.
     pub(super) async fn admit_write(&mut self) -> Result<Scope> {
         self.transaction.check_may_write()?;
@@ -33,14 +28,14 @@ impl Session {
         self.is_last && !self.transaction.is_open() && self.transaction.held().is_none()
     }
 
-    /// As [`Session::write`], for `sql` that [stands for](Request::stands_for) what the client sent.
-    pub(super) async fn write_for(&mut self, sql: &str, stands_for: Vec<String>) -> Result<u64> {
+    /// Returns how many rows `sql` changed, which [stands for](Request::stands_for) what the client sent.
+    pub(super) async fn write(&mut self, sql: &str, stands_for: Vec<String>) -> Result<u64> {
         let count = self.answer_write(sql, stands_for).await?.stream.try_next().await?;
         let count = count.as_ref().and_then(|it| it.column(0).as_primitive_opt::<UInt64Type>());
         Ok(count.and_then(|it| it.values().first().copied()).unwrap_or(0))
     }
 
-    /// As [`Session::write_for`], with the engine's whole answer.
+    /// As [`Session::write`], with the engine's whole answer.
     pub(super) async fn answer_write(
         &mut self,
         sql: &str,
@@ -50,7 +45,7 @@ impl Session {
         let query_id = self.login.settings.query_id().map(str::to_owned);
         let request = if self.is_alone() {
             self.begin_commit().await?;
-            Request { query_id, ..self.request(sql, scope) }
+            Request { query_id, stands_for, ..self.request(sql, scope) }
         } else {
             self.held_writes()?;
             Request { stands_for, ..self.request(sql, scope) }

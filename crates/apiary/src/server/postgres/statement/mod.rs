@@ -5,6 +5,7 @@
 
 mod command;
 mod copy;
+mod lists;
 mod names;
 
 use std::collections::hash_map::{Entry, HashMap};
@@ -17,6 +18,7 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 pub(super) use self::command::{Command, SET_CONFIG};
 use self::copy::Direction;
 pub(super) use self::copy::Target;
+use self::lists::{List, Lists};
 pub(super) use self::names::Names;
 use super::error::{Error, Result, State};
 
@@ -48,9 +50,8 @@ pub(super) struct Hole {
     pub(super) parameter: usize,
     /// It is all that is inside `ANY(...)` or `ALL(...)`, so it must be an array.
     pub(super) is_array: bool,
-    /// It is a whole column of a `SELECT`. Those are named after their values, and no two may be
-    /// named alike.
-    is_column: bool,
+    /// The list of which it is a whole item.
+    item_of: Option<List>,
 }
 
 /// A token that is not white space, and its place in bytes.
@@ -125,14 +126,14 @@ impl Statement {
         };
         let Some((first, last)) = words.first().zip(words.last()) else { return Ok(statement) };
 
-        let (mut copied, mut lists) = (first.start, SelectLists::default());
+        let (mut copied, mut lists) = (first.start, Lists::default());
         let row = only_row(tokens);
         for (index, word) in words.iter().enumerate() {
             if row == Some(index) {
                 statement.row_offset = Some(statement.text.len() + word.start - copied);
             }
             let (before, from_here) = tokens.split_at(index);
-            lists.pass(&word.token);
+            lists.pass(before, &word.token);
             let parameter = parameter(&word.token)?;
             let (text, length) = match respell(from_here) {
                 Some(respelt) => respelt,
@@ -147,7 +148,7 @@ impl Statement {
                 parameter,
                 is_array: matches!(before, [.., any, Token::LParen]
                     if matches!(keyword(any), Keyword::ANY | Keyword::ALL | Keyword::SOME)),
-                is_column: lists.is_in_one() && stands_alone(before.last(), from_here.get(1)),
+                item_of: lists.with_item_between(before.last(), from_here.get(1)),
             }));
         }
         statement.text.push_str(&sql[copied..last.end]);
@@ -179,8 +180,13 @@ impl Statement {
                 Entry::Vacant(place) => place.insert(fill(hole)?),
             };
             // The spaces keep it from running into its neighbours.
-            sql.extend([" ", literal, " "]);
-            if hole.is_column {
+            match hole.item_of {
+                Some(List::Keys) if literal.trim_matches(['(', ')']).parse::<i64>().is_ok() => {
+                    sql.extend([" CAST(", literal, " AS BIGINT) "])
+                }
+                _ => sql.extend([" ", literal, " "]),
+            }
+            if hole.item_of == Some(List::Columns) {
                 sql.push_str(&format!("AS \"?column{number}?\" "));
             }
             if sql.len() > MAX_TEXT_BYTES {
@@ -283,45 +289,6 @@ fn keyword(token: &Token) -> Keyword {
     match token {
         Token::Word(word) => word.keyword,
         _ => Keyword::NoKeyword,
-    }
-}
-
-fn stands_alone(before: Option<&&Token>, after: Option<&&Token>) -> bool {
-    let ends = |token: &Token| {
-        matches!(token, Token::Comma | Token::RParen) || SelectLists::is_ended_by(token)
-    };
-    before.is_some_and(|it| **it == Token::Comma || keyword(it) == Keyword::SELECT)
-        && after.is_none_or(|it| ends(it))
-}
-
-/// For each bracket that is open, whether the columns of a `SELECT` are being listed in it.
-#[derive(Default)]
-struct SelectLists {
-    outer: Vec<bool>,
-    innermost: bool,
-}
-
-impl SelectLists {
-    fn pass(&mut self, token: &Token) {
-        match token {
-            Token::LParen | Token::LBracket | Token::LBrace => {
-                self.outer.push(std::mem::take(&mut self.innermost));
-            }
-            Token::RParen | Token::RBracket | Token::RBrace => {
-                self.innermost = self.outer.pop().unwrap_or_default();
-            }
-            _ if keyword(token) == Keyword::SELECT => self.innermost = true,
-            _ => self.innermost &= !SelectLists::is_ended_by(token),
-        }
-    }
-
-    fn is_in_one(&self) -> bool {
-        self.innermost
-    }
-
-    fn is_ended_by(token: &Token) -> bool {
-        use Keyword::{EXCEPT, FROM, GROUP, INTERSECT, LIMIT, ORDER, UNION, WHERE};
-        matches!(keyword(token), FROM | WHERE | GROUP | ORDER | LIMIT | UNION | INTERSECT | EXCEPT)
     }
 }
 
