@@ -1,6 +1,6 @@
 # K19: wrong results that DataFusion has fixed since release 55
 
-**Status:** fixed, but for the forms listed last
+**Status:** fixed
 
 | showed as | cause | fix |
 | --- | --- | --- |
@@ -32,11 +32,9 @@ A fix whose only test is in Rust was not tried.
 
 **Tests.** `results_that_datafusion_corrected_after_release_55_are_right`, `a_random_output_has_one_value_wherever_it_is_named`, the examples that open those files, and the end of `verdicts/numbers.txt`.
 
-## Left as they are
+## The rarest
 
-Postgres and DuckDB do not both accept any of these.
+Postgres and DuckDB do not both accept any of these. The tests are in `rare_forms.rs`.
 
-- `approx_distinct` of a struct can be far out.
-- `trunc(-0.0)` loses its sign, `array_concat` of a NULL and an array of arrays adds a NULL item, and -0.0 is not equal to 0.0 in a 16-bit float or a dictionary.
-- Comparisons through `arrow_cast` to a coarser type can be made in the finer one.
-- 500, where an answer is due: `array_slice` with a step near 2^31, `make_array` of a column that has no type, a map whose keys are arrays or structs, a `RANGE` frame ordered by arrays with NULLs, and `min` of run-end encoded values.
+- Now answered: `trunc(-0.0)`, `array_concat` of a NULL and an array of arrays, comparisons through `arrow_cast` to another unit of time, `array_slice` with a step near 2^31, `make_array` of a column that has no type, and a `RANGE` frame ordered by arrays with NULLs.
+- Now refused by name: `approx_distinct` of nested values, a look-up of an array or a struct in a map, and `arrow_cast` to a 16-bit float, a dictionary of floats or run-end encoding.

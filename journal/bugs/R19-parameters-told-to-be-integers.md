@@ -1,6 +1,6 @@
 # R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25
 
-**Status:** partly fixed: a parameter that is a bare column of some `INSERT ... SELECT` gets no type. Found by an independent test of drivers: `SELECT sum(tips) * $1` gave 0, and `INSERT ... SELECT` stored it.
+**Status:** fixed. Found by an independent test of drivers: `SELECT sum(tips) * $1` gave 0, and `INSERT ... SELECT` stored it.
 
 **Causes.** A parameter took DataFusion's type of what it met, which is an integer for `sum` of `BIGINT`s, `extract` and `round`. Of several uses, the one nearest the top of the plan won.
 
@@ -12,7 +12,9 @@ An independent test of the fix found that it read all aggregates before the list
 
 A statement was also described with `CAST(1 AS BIGINT)` for an integer and run with a bare `2`, so `sum(n * $1) / 7` changed its type and was refused.
 
-**What differs from Postgres.** Beside a quotient of decimals, which is a float here, a parameter is a `float8`. Beside `sign` it is a `numeric`, and beside a series or a recursion's counter an `int8`. None is narrower in a way that drops a fraction.
+A parameter that was a whole column got a type only in the topmost list of columns, or directly under a `UNION`. `bare_parameters.rs` now follows a column down to them through any operator, for set operations, the session's zone and an `INSERT` alike.
+
+**What differs from Postgres.** Beside `sign` a parameter is a `numeric`, and beside a series or a recursion's counter an `int8`. None is narrower in a way that drops a fraction.
 
 **Test.** `drivers.Parameters` prepares fixed and seeded random statements with asyncpg, on Apiary and on a real Postgres, and compares the types and the answers.
 

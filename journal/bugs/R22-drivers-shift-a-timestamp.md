@@ -1,6 +1,6 @@
 # R22: drivers outside UTC store a `TIMESTAMP` shifted by hours
 
-**Status:** partly fixed: two rare forms are open, as said below. It was a known issue; an independent reading of the manual showed it again with asyncpg in Madrid, which stored 14:00 as 12:00.
+**Status:** fixed. It was a known issue; an independent reading of the manual showed it again with asyncpg in Madrid, which stored 14:00 as 12:00.
 
 **Cause.** Both kinds of column have one Arrow type, so both were described as `timestamptz`, and drivers converted from their own zone.
 
@@ -9,8 +9,11 @@ A new view records which of its columns they are. An older one answers rightly, 
 
 That did not mend JDBC, which never asks: `setTimestamp` sends text with an offset and no type. So when such text arrives, the statement is asked once what that parameter stands for, and for a `timestamp` the offset is dropped, as in Postgres.
 
-An independent test of the fix found that the time of lines, which nobody declared, was shifted for JDBC in its turn. It is a `timestamptz` as before, for as long as its table's series is the inferred one.
-Two of its finds are open, with no test: an id is bound to the text without the offset, so a resend across the upgrade or a change of columns gets 55000; and a parameter that is a bare column of an `INSERT ... SELECT` with an `ORDER BY`, or of a set operation, keeps its offset.
+An independent test of the fix found that the time of lines, which nobody declared, was shifted for JDBC in its turn. It is a `timestamptz` as before. Its column is marked when a series is set by hand, and when `CREATE TABLE AS` copies it.
+An id was bound to the text without the offset, which depends on the table, so a resend across the upgrade or a change of columns got 55000. It is now bound to the text as it was sent, as in b51c7532.
+A parameter that was a bare column of a set operation or an ordered `SELECT` kept its offset; see [R19](R19-parameters-told-to-be-integers.md).
+
+A `TIMESTAMP(n)` column did not round, since its `n` was not kept. It is now in the Delta schema, and `INSERT`, `UPDATE`, `COPY` and the rows endpoint round. Lines do not, since that would merge points. A column of an earlier release has no `n`.
 
 **What stays different.** A value that is itself an instant (`now()`, a `TIMESTAMPTZ`, an aware time from psycopg, JDBC's `OffsetDateTime`) meets a `TIMESTAMP` column in UTC, where Postgres goes by the session's clock.
 Following Postgres there would make `ts > now() - INTERVAL '1 hour'` wrong for every table that is fed in UTC and read from another zone. R still needs `PGTZ` for a `TIMESTAMPTZ`, as it does with a Postgres whose zone is not its own.

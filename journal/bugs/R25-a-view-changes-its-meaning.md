@@ -26,4 +26,5 @@ A view that is already stored lists the columns that its text could name. One th
 ## Cost, and what is left
 
 A definition is larger by the names of its tables' columns. `date_trunc('day', at)` in a new view no longer follows the reader, as it would in Postgres.
-An old view does not know the columns that it reaches only through an inner `*`, or renames by position, until it is replaced.
+An old view does not list the columns that it reaches only through an inner `*`, or by position. So a table records how many columns it had before its first change under this release, and the names of those that it drops (`first_columns.rs`).
+That does not outlast `CREATE OR REPLACE TABLE`, after which such a view takes those columns as it finds them.

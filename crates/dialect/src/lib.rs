@@ -6,6 +6,8 @@
 
 #![allow(missing_docs, reason = "items are public only for the other crates of the query engine")]
 
+mod bare_parameters;
+pub mod declarations;
 pub mod functions;
 mod hidden_columns;
 pub mod limits;

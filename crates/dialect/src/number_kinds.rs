@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
     TryCast,
 };
 
-use crate::workarounds::{is_merged, is_set_operation};
+use crate::workarounds::{is_merged, is_set_operation, without_guesses};
 
 /// What Postgres takes a number for. Where two meet, the later one wins.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -149,6 +149,9 @@ impl<'a> Inputs<'a> {
     }
 
     pub(crate) fn kind(&self, expr: &Expr) -> Kind {
+        // Quoted text has no kind but the one that was guessed.
+        let is_quoted = |it: &&Expr| matches!(it.as_literal(), Some(ScalarValue::Utf8(_)));
+        let expr = Some(without_guesses(expr)).filter(|it| !is_quoted(it)).unwrap_or(expr);
         match expr {
             Expr::Column(column) => self.column(column).unwrap_or_default(),
             Expr::Literal(ScalarValue::Int64(Some(whole)), _) if i32::try_from(*whole).is_err() => {

@@ -18,8 +18,9 @@ use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::{InSubquery, Placeholder, SetComparison};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast};
 
+use crate::bare_parameters;
 use crate::number_kinds::{Inputs, Kind, Outer, kinds, outer_kinds};
-use crate::workarounds::common_type;
+use crate::workarounds::{common_type, is_set_operation};
 
 /// A placeholder whose name ends so is compared with an item of the array that it stands for,
 pub const ITEM: &str = " item";
@@ -77,7 +78,15 @@ impl Parameters {
                 _ => Ok(TreeNodeRecursion::Continue),
             })?;
         }
-        self.of_query(plan, to)
+        self.of_query(plan, to)?;
+        for (at, column) in to.columns.iter().enumerate() {
+            for parameter in bare_parameters::in_column(plan, at) {
+                self.types
+                    .entry(parameter.id.clone())
+                    .or_insert_with(|| column.data_type().clone());
+            }
+        }
+        Ok(())
     }
 
     fn of_query(&mut self, query: &LogicalPlan, to: Destination) -> Result<()> {
@@ -117,18 +126,8 @@ impl Parameters {
                     self.meet(rows.values.iter().map(|row| as_written(&row[at])), clause);
                 }
             }
-            LogicalPlan::Union(union) => {
-                let branches = union.inputs.iter().map(|it| self.types_of_columns(it));
-                let branches = Vec::from_iter(branches);
-                for branch in &union.inputs {
-                    let LogicalPlan::Projection(select) = &**branch else { continue };
-                    for (at, value) in select.expr.iter().enumerate() {
-                        let types = branches.iter().filter_map(|it| it.get(at).cloned());
-                        self.give(value, types.fold(DataType::Null, wider));
-                    }
-                    self.of_row(&select.expr, branch, columns)?;
-                }
-            }
+            LogicalPlan::Union(_) => self.of_branches(clause),
+            LogicalPlan::Join(join) if is_set_operation(join) => self.of_branches(clause),
             _ => {
                 clause.apply_expressions(|value| {
                     match clause {
@@ -141,6 +140,19 @@ impl Parameters {
             }
         }
         Ok(())
+    }
+
+    /// Gives each parameter that is a column of a set operation the type that the other branches have there.
+    fn of_branches(&mut self, operation: &LogicalPlan) {
+        let branches = operation.inputs().into_iter().map(|it| self.types_of_columns(it));
+        let branches = Vec::from_iter(branches);
+        for at in 0..operation.schema().fields().len() {
+            let types = branches.iter().filter_map(|it| it.get(at).cloned());
+            let common = types.fold(DataType::Null, wider);
+            for parameter in bare_parameters::in_column(operation, at) {
+                self.give(&Expr::Placeholder(parameter.clone()), common.clone());
+            }
+        }
     }
 
     fn of_row<'a>(

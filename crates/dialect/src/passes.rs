@@ -39,17 +39,17 @@ use crate::subqueries::{
 use crate::time_series::{
     FillGaps, LinkPoints, PlanOperators, PlanSelectors, PushFiltersBelowAsOfJoins,
 };
-use crate::time_zone::{Meaning, localize};
+use crate::time_zone::{FindFramesInZone, Meaning, localize};
 use crate::workarounds::{
     CheckConstants, CompareByLength, DrawForEachRow, ForbidShortcuts, ForgetBeforePadding,
     ForgetDependencies, HideDependencies, Insertion, KeepFirstSightings, KeepGuards,
     KeepListsApart, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
     MendWindows, NameBranches, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
-    PlanBareNames, PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RemoveRepeatedKeys,
-    RemoveUsingMarks, ScreenFromProjections, SkipBeforeChoosing, SkipFilteredTotals, SortAfresh,
-    SpellOutUnknowns, WaitForPeers, choose_types, frame_offsets, lists_a_formula, literals,
-    name_clashes, named_draws, query_syntax, with_checked_arithmetic, with_guarded_operands,
-    with_plain_keys, with_varying_lists,
+    PlanBareNames, PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RefuseRareForms,
+    RemoveRepeatedKeys, RemoveUsingMarks, ScreenFromProjections, SkipBeforeChoosing,
+    SkipFilteredTotals, SortAfresh, SpellOutUnknowns, WaitForPeers, choose_types, frame_offsets,
+    lists_a_formula, literals, name_clashes, named_draws, query_syntax, with_checked_arithmetic,
+    with_guarded_operands, with_plain_keys, with_varying_lists,
 };
 use crate::{functions, rewrite, views};
 
@@ -152,6 +152,7 @@ fn analyzer_rules() -> Vec<(Runs, Arc<dyn AnalyzerRule + Send + Sync>)> {
     use Runs::{Again, Once};
     let before: [(Runs, Arc<dyn AnalyzerRule + Send + Sync>); _] = [
         (Again, Arc::new(OrderHiddenKeys)),
+        (Once, Arc::new(RefuseRareForms)),
         (Once, Arc::new(RemoveUsingMarks)),
         (Once, Arc::new(FillGaps)),
         (Once, Arc::new(LinkPoints)),
@@ -177,6 +178,7 @@ fn analyzer_rules() -> Vec<(Runs, Arc<dyn AnalyzerRule + Send + Sync>)> {
         (Once, Arc::new(DrawForEachRow)),
         (Again, Arc::new(CompareByLength)),
         (Once, Arc::new(MatchCopies)),
+        (Once, Arc::new(FindFramesInZone)),
         (Again, Arc::new(SpellOutUnknowns)),
         (Again, Arc::new(KeepLossyCasts)),
         (Again, Arc::new(LimitCalls)),

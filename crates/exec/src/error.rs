@@ -341,7 +341,10 @@ impl From<DataFusionError> for Error {
             DataFusionError::Internal(why) if why.contains("failed to match any signature") => {
                 ErrorKind::Invalid
             }
-            DataFusionError::Internal(why) if why.contains("expression did not compile") => {
+            DataFusionError::Internal(why)
+                if why.contains("expression did not compile")
+                    || why.contains("unnest on struct can only") =>
+            {
                 ErrorKind::Invalid
             }
             DataFusionError::Internal(_) | DataFusionError::ExecutionJoin(_) => ErrorKind::Internal,

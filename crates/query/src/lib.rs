@@ -27,11 +27,13 @@ mod views;
 pub mod worker;
 mod write;
 
+pub use apiary_dialect::functions::instants::round_times;
 pub use apiary_dialect::functions::pattern::{Dated, Strftime};
 pub use apiary_dialect::functions::zone::{Showing, Zone};
 pub use apiary_dialect::session;
 pub use apiary_dialect::text::{parse, print};
 pub use apiary_dialect::time_zone::TimeZone;
+pub use apiary_dialect::workarounds::wide_decimals;
 pub use apiary_exec::buffers::Buffer;
 pub use apiary_exec::error::{Error, ErrorKind, Result};
 pub use apiary_exec::runtime::{

@@ -70,7 +70,16 @@ impl View {
         }));
         if self.time_zone.is_none() {
             // It lists only the columns that it may name, and a `*` may stand for any of the others.
-            let last_kept = kept.last().copied();
+            let (last_kept, is_same_table) = (kept.last().copied(), bound.origin == table.origin());
+            if is_same_table {
+                let first = table.first_columns();
+                for (number, name) in first.dropped {
+                    if !bound.by_number.contains_key(&number) && !self.may_name(&name) {
+                        columns.push((number, others.remove(&name), name));
+                    }
+                }
+                others.retain(|_, number| *number < first.below || Some(*number) < last_kept);
+            }
             for (name, number) in others {
                 if !self.may_name(name) {
                     columns.push((number, Some(number), name.clone()));
@@ -78,7 +87,6 @@ impl View {
                     columns.push((number, Some(number), format!("{name} (another column)")));
                 }
             }
-            let is_same_table = bound.origin == table.origin();
             columns.sort_by_key(|it| if is_same_table { it.0 } else { it.1.unwrap_or(u32::MAX) });
         }
         let column = |(_, now, then): (_, Option<u32>, _)| BoundColumn {

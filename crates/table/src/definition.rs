@@ -1,6 +1,7 @@
 //! What a table is: its columns and options.
 
 mod column_changes;
+mod first_columns;
 mod former_names;
 mod lineage;
 mod undone;
@@ -47,6 +48,8 @@ const LINE_NAMES: &str = "apiary-line-names";
 const VIEW: &str = "apiary-view";
 /// Holds [`Definition::expiries`] as JSON.
 const EXPIRIES: &str = "apiary-expiries";
+/// Holds [`Definition::key_name`]. A new table is given it among its options, though it is none.
+pub const KEY_NAME: &str = "apiary-keyName";
 const PRIMARY_KEY: &str = "primary_key";
 const OPTIONS: [&str; 6] =
     ["time_column", "series", PRIMARY_KEY, "retention", "history", "key_retention"];
@@ -124,6 +127,7 @@ impl TableOptions {
                     let age = length_of_time(value).filter(|age| !age.is_zero());
                     parsed.retention = Some(age.ok_or_else(|| not_a_length("400 days"))?);
                 }
+                KEY_NAME => {}
                 _ => return Err(no_such_option(option)),
             }
         }
@@ -282,10 +286,8 @@ pub struct Definition {
     pub schema: SchemaRef,
     /// The options.
     pub options: TableOptions,
-    /// The columns that were declared `TIMESTAMPTZ`.
-    with_time_zone: BTreeSet<String>,
-    /// The columns that were declared as a bare `NUMERIC`.
-    without_scale: BTreeSet<String>,
+    /// The columns whose declarations say more than their types do, with the marks of that.
+    marked: BTreeMap<String, Arc<Field>>,
     tags: Option<Vec<String>>,
     pub(crate) older_rows: Option<OlderRows>,
     stored_schema: SchemaRef,
@@ -305,8 +307,10 @@ impl Definition {
         let schema = &Schema::new(Vec::from_iter(schema.fields().iter().map(|field| {
             Field::clone(field).with_nullable(field.is_nullable() && !key.contains(field.name()))
         })));
-        let property =
-            |(name, value): (&String, &String)| (format!("{PROPERTY_PREFIX}{name}"), value.clone());
+        let property = |(name, value): (&String, &String)| {
+            let prefix = if name == KEY_NAME { "" } else { PROPERTY_PREFIX };
+            (format!("{prefix}{name}"), value.clone())
+        };
         Definition::try_from(Metadata {
             id: new_id(env),
             format: Format::parquet(),
@@ -396,19 +400,32 @@ impl Definition {
         self.metadata.configuration.contains_key(INFERRED_SERIES)
     }
 
+    /// The name of its primary key, if that is known. It is not for one that was added later, or by format 2.
+    pub fn key_name(&self) -> Option<&str> {
+        self.metadata.configuration.get(KEY_NAME).map(String::as_str)
+    }
+
     /// Whether `column` is the time of a table that lines made. Nobody has declared it, and its values are instants.
     pub fn is_time_of_lines(&self, column: &str) -> bool {
-        self.has_inferred_series() && self.options.time_column.as_deref() == Some(column)
+        let is_made_by_lines =
+            || self.has_inferred_series() || self.line_names().is_some_and(|it| it.older.is_none());
+        self.marked.get(column).is_some_and(|it| schema::is_of_lines(it))
+            || self.options.time_column.as_deref() == Some(column) && is_made_by_lines()
     }
 
     /// Whether `column` was declared `TIMESTAMPTZ`, as opposed to `TIMESTAMP` or another type.
     pub fn has_time_zone(&self, column: &str) -> bool {
-        self.with_time_zone.contains(column)
+        self.marked.get(column).is_some_and(|it| schema::has_time_zone(it))
     }
 
     /// Whether `column` was declared as a bare `NUMERIC`, to which no value may be rounded.
     pub fn lacks_scale(&self, column: &str) -> bool {
-        self.without_scale.contains(column)
+        self.marked.get(column).is_some_and(|it| schema::lacks_scale(it))
+    }
+
+    /// The `n` of a `column` that was declared `TIMESTAMP(n)` or `TIMESTAMPTZ(n)`, if it is under 6.
+    pub fn second_digits(&self, column: &str) -> Option<u8> {
+        schema::second_digits(self.marked.get(column)?)
     }
 
     pub(crate) fn inherit(&mut self, what: Kept, inherited_retention: InheritedRetention) {
@@ -455,10 +472,18 @@ impl Definition {
             };
             *field = schema::declared_with_time_zone(Field::clone(field), has_time_zone).into();
         }
+        if alteration.options.contains_key("series") {
+            for time in fields.iter_mut().filter(|it| self.is_time_of_lines(it.name())) {
+                *time = schema::declared_for_lines(Field::clone(time)).into();
+            }
+        }
         let schema = Schema::new(fields);
         check_columns(&schema)?;
         let mut metadata =
             Metadata { schema_string: schema::to_delta(&schema)?, ..self.metadata() };
+        if schema.fields().len() > self.schema.fields().len() {
+            self.record_first_columns(&mut metadata, None);
+        }
         if !alteration.more_series.is_empty() && self.has_inferred_series() {
             let series = [&self.options.series[..], &alteration.more_series].concat();
             metadata.configuration.insert(format!("{PROPERTY_PREFIX}series"), series.join(","));
@@ -483,6 +508,7 @@ impl Definition {
             if !self.options.primary_key.is_empty() {
                 return Err(Error::InvalidDefinition("the table already has a primary key".into()));
             }
+            metadata.configuration.remove(KEY_NAME);
             metadata.configuration.insert(format!("{PROPERTY_PREFIX}{PRIMARY_KEY}"), key.join(","));
         }
         for (name, value) in &alteration.options {
@@ -567,10 +593,8 @@ impl TryFrom<Metadata> for Definition {
 
     fn try_from(metadata: Metadata) -> Result<Definition> {
         let declared = schema::from_delta(&metadata.schema_string)?;
-        let with_time_zone = declared.fields().iter().filter(|it| schema::has_time_zone(it));
-        let with_time_zone = with_time_zone.map(|it| it.name().clone()).collect();
-        let without_scale = declared.fields().iter().filter(|it| schema::lacks_scale(it));
-        let without_scale = without_scale.map(|it| it.name().clone()).collect();
+        let marked = declared.fields().iter().filter(|it| !it.metadata().is_empty());
+        let marked = marked.map(|it| (it.name().clone(), Arc::clone(it))).collect();
         // Files and batches have the same schema however a column was declared.
         let unmarked = |it: &Arc<Field>| schema::declared_with_time_zone(Field::clone(it), false);
         let schema = Arc::new(Schema::new(Vec::from_iter(declared.fields().iter().map(unmarked))));
@@ -601,8 +625,7 @@ impl TryFrom<Metadata> for Definition {
             id: metadata.id,
             schema,
             options,
-            with_time_zone,
-            without_scale,
+            marked,
             tags,
             older_rows: names.and_then(LineNames::older_rows),
             stored_schema,

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type};
+use arrow::datatypes::{
+    ArrowNativeType, ArrowNativeTypeOp, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type,
+    Decimal256Type, DecimalType, Float64Type, i256,
+};
 
 /// What becomes of the digits of a number for which its type has no places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +20,21 @@ pub enum Excess {
 
 /// The number times ten to the power of `scale`, if that has at most `precision` digits.
 pub fn decimal(text: &str, precision: u8, scale: i8, excess: Excess) -> Option<i128> {
+    scaled::<Decimal128Type>(text, precision, scale, excess)
+}
+
+/// As [`decimal`], for up to 76 digits.
+pub fn wide_decimal(text: &str, precision: u8, scale: i8, excess: Excess) -> Option<i256> {
+    scaled::<Decimal256Type>(text, precision, scale, excess)
+}
+
+fn scaled<T: DecimalType>(
+    text: &str,
+    precision: u8,
+    scale: i8,
+    excess: Excess,
+) -> Option<T::Native> {
+    let number = |it: u32| T::Native::usize_as(it as usize);
     let (mantissa, exponent) = match text.split_once(['e', 'E']) {
         Some((mantissa, exponent)) => (mantissa, exponent.parse::<i32>().ok()?),
         None => (text, 0),
@@ -29,23 +47,24 @@ pub fn decimal(text: &str, precision: u8, scale: i8, excess: Excess) -> Option<i
 
     // Digits before this index make up the result.
     let point = whole.len() as i64 + i64::from(exponent) + i64::from(scale);
-    let mut value = 0i128;
+    let mut value = number(0);
     for (index, digit) in (0..).zip(whole.chars().chain(fraction.chars())) {
         let digit = digit.to_digit(10)?;
         if index < point {
-            value = value.checked_mul(10)?.checked_add(digit.into())?;
+            value = value.mul_checked(number(10)).ok()?.add_checked(number(digit)).ok()?;
         } else if digit != 0 && excess == Excess::Refuse {
             return None;
         } else if index == point && digit >= 5 {
-            value = value.checked_add(1)?;
+            value = value.add_checked(number(1)).ok()?;
         }
     }
     let zeros_to_add = point - (whole.len() + fraction.len()) as i64;
-    if value != 0 && zeros_to_add > 0 {
-        value = value.checked_mul(10i128.checked_pow(zeros_to_add.try_into().ok()?)?)?;
+    if !value.is_zero() && zeros_to_add > 0 {
+        value =
+            value.mul_checked(number(10).pow_checked(zeros_to_add.try_into().ok()?).ok()?).ok()?;
     }
-    let fits = value < 10i128.pow(precision.into());
-    fits.then_some(if mantissa.starts_with('-') { -value } else { value })
+    let fits = T::is_valid_decimal_precision(value, precision);
+    fits.then_some(if mantissa.starts_with('-') { value.neg_wrapping() } else { value })
 }
 
 /// The digits of a number without the zeros at either end, so that all its spellings are equal.

@@ -49,10 +49,13 @@ pub use data_file::{
     encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, ColumnChange, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN,
-    TableOptions, check_columns, check_definition, is_banned_in_column_name,
+    Alteration, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
+    NANOS_COLUMN, TableOptions, check_columns, check_definition, is_banned_in_column_name,
 };
-pub use delta::schema::{declared_with_time_zone, declared_without_scale, lacks_scale};
+pub use delta::schema::{
+    declared_for_lines, declared_with_second_digits, declared_with_time_zone,
+    declared_without_scale, lacks_scale,
+};
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};

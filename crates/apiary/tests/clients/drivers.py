@@ -54,6 +54,18 @@ STATEMENTS = """
     SELECT round($1, $2), sqrt($3), floor($4), 2 ^ $5
     SELECT $1 IN (SELECT round(i) FROM rain)
     SELECT sum(b) FROM rain UNION ALL SELECT $1
+    SELECT ts, at FROM rain UNION SELECT $1, $2 UNION ALL SELECT $3, $4
+    SELECT ts, at, d FROM rain EXCEPT SELECT $1, $2, $3
+    SELECT $1, $2 EXCEPT ALL SELECT ts, at FROM rain
+    SELECT $1, $2 INTERSECT SELECT ts, r FROM rain
+    (SELECT $1 FROM rain ORDER BY i LIMIT 1) UNION ALL SELECT ts FROM rain
+    SELECT i, -i, i + $1 FROM rain ORDER BY $1, i LIMIT 1
+    SELECT i, -i, i + $1 FROM rain ORDER BY ($1) ASC, 1 LIMIT 1
+    SELECT DISTINCT ON ($1::int) i + $1, i FROM rain ORDER BY $1::int, i
+    SELECT DISTINCT ON ($1) i + $1, i FROM rain ORDER BY $1, i
+    SELECT max(i) + $1, count(*) FROM rain GROUP BY $1 HAVING true
+    SELECT max(i) + $1, count(*) FROM rain GROUP BY ROLLUP (day, $1)
+    SELECT least(i, $1), count(*) FROM rain GROUP BY least(i, $1)
     SELECT * FROM (VALUES (1), (1.5), ($1)) v
     SELECT lag(round(i), $1, $2) OVER (ORDER BY ts) FROM rain
     SELECT i FROM rain ORDER BY i LIMIT $1
@@ -78,6 +90,7 @@ STATEMENTS = """
     INSERT INTO keyed VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET d = round(keyed.k) * $3
     UPDATE keyed SET d = k + $1 WHERE d > $1
     SELECT * FROM keyed
+    INSERT INTO rain (ts, at, d) SELECT $1, $2, $3 FROM rain WHERE i < 0 ORDER BY i LIMIT 1
 """
 NOON = datetime(2026, 7, 1, 12)
 ARGUMENTS = {"timestamptz": NOON.replace(tzinfo=UTC), "timestamp": NOON, "date": date(2026, 7, 1)}
@@ -218,10 +231,31 @@ class Values(unittest.TestCase):
                     self.assertEqual(*(outcome(*it, program, zone, times) for it in zip(self.both, SERVERS)))
 
     def test_the_time_of_lines_is_an_instant(self):
-        eventually(lambda: call(f"{URLS[0]}/write?precision=s", b"tagged,a=b v=1 1782907200\nbare v=1 1782907200")[0] == 204)
-        for table in ("tagged", "bare"):
+        eventually(lambda: call(f"{URLS[0]}/write?precision=s", b"tagged,a=b v=1 1782907200\nbare v=1 1782907200\nsorted,a=b,c=d v=1 1782907200")[0] == 204)
+        self.both[0].execute("ALTER TABLE sorted SET (series = 'c')")
+        self.both[0].execute("CREATE TABLE copied AS SELECT * FROM tagged")
+        for table in ("tagged", "bare", "sorted", "copied"):
             query = f"SELECT time, date_trunc('hour', time), time_bucket('1 hour', time) FROM {table} WHERE time = %s"
             self.assertEqual(self.both[0].execute(query, ["2026-07-01 14:00+02"]).fetchall(), [(ARGUMENTS["timestamptz"],) * 3])
+
+    def test_a_column_rounds_times_to_the_digits_that_it_was_declared_with(self):
+        def outcome(db):
+            db.execute("CREATE TABLE coarse (n INT PRIMARY KEY, ts TIMESTAMP(0), at TIMESTAMPTZ(3))")
+            db.execute("ALTER TABLE coarse ADD COLUMN t TIMESTAMP(1)")
+            db.execute("ALTER TABLE coarse RENAME COLUMN t TO tenths")
+            time = NOON.replace(microsecond=654_500)
+            row = [time, time.replace(tzinfo=UTC), time]
+            db.cursor().executemany("INSERT INTO coarse VALUES (%s, %s, %s, %s)", [[n, *row] for n in range(3)])
+            db.execute("INSERT INTO coarse SELECT 3, at, at + INTERVAL '0.0006 seconds', at FROM coarse WHERE n = 0")
+            db.execute("UPDATE coarse SET ts = tenths + INTERVAL '1 second' WHERE n = 1")
+            db.execute("INSERT INTO coarse (n, ts) VALUES (2, %s) ON CONFLICT (n) DO UPDATE SET tenths = coarse.at, at = excluded.ts", [str(time)])
+            for n, form in [(4, "text"), (5, "binary")]:
+                with db.cursor().copy(f"COPY coarse FROM STDIN (FORMAT {form})") as copy:
+                    copy.set_types(["int4", "timestamp", "timestamptz", "timestamp"])
+                    copy.write_row([n, *row])
+            return db.execute("SELECT * FROM coarse ORDER BY n").fetchall()
+
+        self.assertEqual(*map(outcome, self.both))
 
     def test_a_parameter_without_a_type_keeps_its_fraction(self):
         rows = "(VALUES (CAST(31 AS BIGINT), CAST(0.5 AS REAL), TIME '06:10')) t(b, r, t)"
@@ -240,6 +274,12 @@ class Values(unittest.TestCase):
                 answers = [db.execute(f"SET TIME ZONE '{zone}'") and db.execute(f"SELECT {value} AS a, ARRAY[{value}, NULL] AS b") for db in self.both]
                 with self.subTest(value, zone=zone):
                     self.assertEqual(*([it.pgresult.get_value(0, at) for at in (0, 1)] for it in answers))
+
+    def test_a_subquery_on_the_catalog_has_its_value(self):
+        query = """SELECT (SELECT count(*) FROM pg_attribute a WHERE a.attrelid = c.oid AND attnum > 0),
+            (SELECT nspname FROM pg_namespace n WHERE n.oid = c.relnamespace) FROM pg_class c WHERE relname = 'listed'"""
+        answers = [db.execute("CREATE TABLE listed (a INT, b INT)") and db.execute(query).fetchall() for db in self.both]
+        self.assertEqual(*answers)
 
     def test_sqlalchemy_lists_schemas_and_escapes_patterns(self):
         for driver in ("psycopg", "psycopg2"):

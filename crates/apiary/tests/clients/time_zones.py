@@ -104,7 +104,6 @@ class Zones(unittest.TestCase):
 
         asyncio.run(described_first())
 
-    @unittest.expectedFailure
     def test_a_timestamp_drops_the_offset_of_a_parameter_in_an_ordered_select(self) -> None:
         sql("CREATE TABLE ordered (ts TIMESTAMP, s TEXT)")
         insert = "INSERT INTO ordered SELECT %s, s FROM (VALUES ('a', 1)) AS v(s, n) ORDER BY n LIMIT 1"

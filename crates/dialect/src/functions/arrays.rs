@@ -27,8 +27,9 @@ use arrow::compute::{SortOptions, is_null, nullif, or, take};
 use arrow::datatypes::DataType::{
     self, Boolean, FixedSizeList, Int64, LargeList, List, Null, Utf8,
 };
+use arrow::datatypes::Int64Type;
 use datafusion::common::utils::{base_type, coerced_type_with_base_type_only, list_ndims};
-use datafusion::common::{Result, plan_err};
+use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::functions_nested::array_has::array_has_all_udf;
 use datafusion::logical_expr::binary::{comparison_coercion, type_union_resolution};
 use datafusion::logical_expr::{
@@ -175,4 +176,22 @@ pub(super) fn refuse_nested(call: &mut ScalarFunctionArgs) -> Result<()> {
         true => plan_err!("this function takes an array of numbers, not an array of arrays"),
         false => Ok(()),
     }
+}
+
+/// If no argument has a type, `make_array` would make one array of all their rows.
+pub(super) fn of_nulls(items: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
+    let nulls = || ScalarValue::new_list_nullable(&vec![ScalarValue::Null; items.len()], &Null);
+    Ok(items.iter().all(|it| it.data_type().is_null()).then(|| ScalarValue::List(nulls()).into()))
+}
+
+/// `array_slice` adds its step to a position in 32 bits. No array is as long as the step that this leaves.
+pub(super) fn limit_step(call: &mut ScalarFunctionArgs) -> Result<()> {
+    const LONGEST: i64 = 1 << 30;
+    if let Some(step) = call.args.get_mut(3).filter(|it| it.data_type() == DataType::Int64) {
+        let steps = step.to_array(call.number_rows)?;
+        let limited: Int64Array =
+            steps.as_primitive::<Int64Type>().unary(|it| it.clamp(-LONGEST, LONGEST));
+        *step = ColumnarValue::Array(Arc::new(limited));
+    }
+    Ok(())
 }

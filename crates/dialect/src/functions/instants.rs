@@ -14,10 +14,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, TimestampMicrosecondArray};
 use arrow::datatypes::DataType::{self, Date32, Float64, Int64, Timestamp, Utf8};
+use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
-use arrow::datatypes::{Field, FieldRef, Float64Type, TimestampMicrosecondType as Micros};
+use arrow::datatypes::{
+    Field, FieldRef, Float64Type, Int64Type, IntervalMonthDayNano,
+    TimestampMicrosecondType as Micros,
+};
 use datafusion::common::{Result, ScalarValue, exec_err, internal_err, plan_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
@@ -29,7 +33,7 @@ use super::own::{Call, Own, Types, is_text};
 use super::pattern::Letters;
 use super::pattern::parsing::parse;
 use super::session_functions::zone_of;
-use super::time::{instant, map_values, wall_clock};
+use super::time::{DAY_MICROS, instant, map_values, wall_clock};
 use super::zone::Zone;
 use crate::workarounds::convert;
 
@@ -63,6 +67,34 @@ pub(super) const STRPTIME_TZ: Own = Own::new(
 /// What `CAST(time AS TIMESTAMP(digits))` is planned as.
 pub(super) const ROUND_TIME: Own =
     Own::new("round_time", "a timestamp and from 0 to 6 digits", round_time_types, round_time);
+
+pub(super) const SINCE_MIDNIGHT: Own = Own::new(
+    "since_midnight",
+    "hours, minutes and seconds",
+    |given| {
+        (given.len() == 3).then(|| (vec![Int64, Int64, Float64], DataType::Interval(MonthDayNano)))
+    },
+    since_midnight,
+);
+
+fn since_midnight(call: &Call) -> Result<ArrayRef> {
+    let (hours, minutes, seconds) = (call.array(0)?, call.array(1)?, call.array(2)?);
+    let span = |((hour, minute), second): ((i64, i64), f64)| {
+        let is_on_a_clock =
+            (0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60.0).contains(&second);
+        match is_on_a_clock
+            .then(|| (hour * 60 + minute) * 60_000_000 + (second * 1e6).round_ties_even() as i64)
+        {
+            Some(micros @ ..=DAY_MICROS) => Ok(IntervalMonthDayNano::new(0, 0, micros * 1000)),
+            _ => exec_err!("{hour}:{minute:02}:{second:02} is no time of day"),
+        }
+    };
+    let parts = hours.as_primitive::<Int64Type>().iter().zip(minutes.as_primitive::<Int64Type>());
+    let spans = parts
+        .zip(seconds.as_primitive::<Float64Type>())
+        .map(|((h, m), s)| h.zip(m).zip(s).map(span).transpose());
+    Ok(Arc::new(spans.collect::<Result<IntervalMonthDayNanoArray>>()?))
+}
 
 fn to_timestamp_types(given: &[DataType]) -> Option<Types> {
     let types = match given {
@@ -156,12 +188,17 @@ fn round_time_types(given: &[DataType]) -> Option<Types> {
     digits.is_integer().then(|| (vec![time.clone(), Int64], time))
 }
 
-/// A half is rounded away from 1970, as in DuckDB. Postgres rounds it away from 2000.
 fn round_time(call: &Call) -> Result<ArrayRef> {
     let ColumnarValue::Scalar(ScalarValue::Int64(Some(digits @ 0..=6))) = call.value(1) else {
         return plan_err!("a time is rounded to a constant number of digits, from 0 to 6");
     };
-    let (step, times) = (10i64.pow(6 - *digits as u32), call.array(0)?);
+    round_times(&call.array(0)?, *digits as u8)
+}
+
+/// `times`, in microseconds, with up to 6 `digits` of a second's fraction. A half is rounded away from 1970, as in
+/// DuckDB. Postgres rounds it away from 2000.
+pub fn round_times(times: &ArrayRef, digits: u8) -> Result<ArrayRef> {
+    let step = 10i64.pow(6 - u32::from(digits));
     let round = |time: i64| Some(time.checked_add(time.signum() * (step / 2))? / step * step);
     Ok(Arc::new(map_values(times.as_primitive::<Micros>(), round)?))
 }

@@ -63,6 +63,16 @@ pub(super) fn acosh(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
     Ok(map(&args[0], |x| if x > HUGE { x.ln() + LN_2 } else { x.acosh() }))
 }
 
+/// DataFusion's `trunc` of one argument takes the sign from a zero.
+pub(super) fn whole_part(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
+    match args {
+        [floats] if floats.data_type().is_floating() => {
+            Ok(map(&floats.cast_to(&DataType::Float64, None)?, f64::trunc))
+        }
+        _ => Ok(None),
+    }
+}
+
 /// `trunc` would keep only the low 32 bits of its number of places.
 pub(super) fn limit_places(call: &mut ScalarFunctionArgs) -> Result<()> {
     let limit = |places: i64| places.clamp(i32::MIN.into(), i32::MAX.into());

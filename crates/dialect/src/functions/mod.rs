@@ -56,7 +56,7 @@ use datafusion::logical_expr::{
 
 use self::own::{Call, Own};
 use super::time_series;
-use super::workarounds::CAST_LIKE;
+use super::workarounds::{CAST_LIKE, common_type};
 
 /// Every scalar function.
 pub fn all() -> Vec<Arc<ScalarUDF>> {
@@ -68,7 +68,7 @@ pub fn named(name: &str) -> Arc<ScalarUDF> {
     Arc::clone(ALL.iter().find(|it| it.name() == name).expect("there is such a function"))
 }
 
-const OWN: [Own; 22] = [
+const OWN: [Own; 23] = [
     elapsed::DATE_DIFF,
     elapsed::EPOCH_MS,
     elapsed::EPOCH_US,
@@ -81,6 +81,7 @@ const OWN: [Own; 22] = [
     instants::STRPTIME,
     instants::STRPTIME_TZ,
     instants::ROUND_TIME,
+    instants::SINCE_MIDNIGHT,
     instants::SERIES_BOUND,
     matching::SIMILAR_TO_ESCAPE,
     matching::WITH_BACKSLASHES,
@@ -137,10 +138,13 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         name if arrays::OF_NUMBERS.contains(&name) => how.prepare = Some(arrays::refuse_nested),
         "lpad" | "rpad" | "array_resize" => how.prepare = Some(size::floor_length),
         "generate_series" | "range" => how.prepare = Some(instants::bounds_in_nanoseconds),
-        "coalesce" | "make_array" => how.reads_text = true,
+        "coalesce" => how.reads_text = true,
+        "make_array" => (how.reads_text, how.shortcut) = (true, Some(arrays::of_nulls as _)),
+        "array_slice" => how.prepare = Some(arrays::limit_step),
         "floor" | "ceil" => how.types = Some(math::with_room_to_round),
-        "round" | "trunc" => {
+        name @ ("round" | "trunc") => {
             how.prepare = Some(math::limit_places);
+            how.shortcut = (name == "trunc").then_some(math::whole_part);
             how.finish = Some(math::without_overflow);
         }
         "nullif" => how.finish = Some(nested_nulls::clear),
@@ -227,7 +231,7 @@ struct Amendments {
     shortcut: Option<Shortcut>,
     /// Corrects the original's answer, given the arguments.
     finish: Option<Correction>,
-    /// Whether text among times or booleans is read as one of them, where the original refuses it.
+    /// Whether text among times, bytes or booleans is read as one of them, where the original refuses it.
     reads_text: bool,
     /// Whether it reads a time by patterns, of which the original can leave fields unused.
     takes_patterns: bool,
@@ -296,6 +300,11 @@ impl ScalarUDFImpl for Amended {
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        if self.how.reads_text
+            && let Some(bytes) = common_type(types).filter(DataType::is_binary)
+        {
+            return Ok(vec![bytes; types.len()]);
+        }
         if self.how.reads_text
             && let Some(other) =
                 types.iter().find(|it| it.is_temporal() || **it == DataType::Boolean)

@@ -158,7 +158,7 @@ pub(super) fn map_values(
     Ok(mapped.with_data_type(times.data_type().clone()))
 }
 
-pub(super) fn beyond_the_calendar(time: i64) -> DataFusionError {
+pub(crate) fn beyond_the_calendar(time: i64) -> DataFusionError {
     exec_datafusion_err!("the timestamp {time} µs is beyond the calendar")
 }
 

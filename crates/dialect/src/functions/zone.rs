@@ -139,7 +139,7 @@ impl Zone {
     }
 
     /// As in Postgres, the months and then the days are added on the wall clock, and the rest as it is.
-    pub(super) fn add(self, mut time: i64, span: IntervalMonthDayNano) -> Option<i64> {
+    pub(crate) fn add(self, mut time: i64, span: IntervalMonthDayNano) -> Option<i64> {
         let local = |time: i64| time.checked_add(self.offset_at(time)?);
         if span.months != 0 {
             time = self.instant(add_months(local(time)?, span.months)?)?;

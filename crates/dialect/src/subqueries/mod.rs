@@ -42,6 +42,7 @@ mod materialize;
 mod references;
 mod shared_totals;
 mod simple;
+mod twin_totals;
 mod values;
 
 use std::collections::BTreeSet;

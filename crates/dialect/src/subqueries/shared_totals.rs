@@ -24,6 +24,7 @@ use datafusion::optimizer::AnalyzerRule;
 
 use super::materialize::held;
 use super::references::free_in;
+use super::twin_totals::{groups_of, unite};
 use crate::workarounds::draws_values;
 
 /// Must see the plan as it was made from the statement, while the copies are still equal.
@@ -31,7 +32,19 @@ use crate::workarounds::draws_values;
 pub struct ShareTotals;
 
 impl AnalyzerRule for ShareTotals {
-    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+    fn analyze(&self, mut plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        let mut twins = Search { is_for_twins: true, ..Search::default() };
+        twins.visit(&plan)?;
+        twins.compared.retain(|&at| twins.totals[at].1 > 1);
+        if twins.compared.is_empty() {
+            return Ok(plan);
+        }
+        // From the outermost, whose inputs are then still as they were found.
+        for (groups, _) in twins.compared.iter().rev().map(|&at| &twins.totals[at]) {
+            if is_one_query(groups)? {
+                plan = unite(plan, groups)?;
+            }
+        }
         let mut search = Search::default();
         search.visit(&plan)?;
         let mut shared = Vec::new();
@@ -88,6 +101,8 @@ type Sources = BTreeSet<usize>;
 
 #[derive(Default)]
 struct Search {
+    /// Whether aggregates that have the same groups count as copies.
+    is_for_twins: bool,
     /// Each aggregate that adds floats, and how many copies of it there are.
     totals: Vec<(LogicalPlan, usize)>,
     /// The totals that each column is made of. A name means the column that was last given it.
@@ -127,6 +142,9 @@ impl Search {
                 outputs.resize(keys, Sources::new());
                 for (call, field) in calls.iter().zip(&node.schema().fields()[keys..]) {
                     outputs.push(match adds_floats(call, aggregate.input.schema()) {
+                        true if self.is_for_twins && own.is_none() => {
+                            [*own.insert(count(&mut self.totals, &groups_of(node)?))].into()
+                        }
                         true => [*own.get_or_insert_with(|| count(&mut self.totals, node))].into(),
                         false if field.data_type().is_floating() => scope.of(call)?,
                         false => Sources::new(),

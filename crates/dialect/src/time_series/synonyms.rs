@@ -39,10 +39,7 @@ const MEANINGS: &[(&str, &str)] = &[
         "($1 * INTERVAL '1 year' + $2 * INTERVAL '1 month' + $3 * INTERVAL '7 days' + $4 * INTERVAL '1 day' \
           + $5 * INTERVAL '1 hour' + $6 * INTERVAL '1 minute' + $7 * INTERVAL '1 second')",
     ),
-    (
-        "make_timestamp",
-        "(make_date($1, $2, $3) + ($4 * INTERVAL '1 hour' + $5 * INTERVAL '1 minute' + $6 * INTERVAL '1 second'))",
-    ),
+    ("make_timestamp", "(make_date($1, $2, $3) + since_midnight($4, $5, $6))"),
     ("make_timestamptz", "CAST(make_timestamp($1, $2, $3, $4, $5, $6) AS TIMESTAMPTZ)"),
     ("make_timestamptz", "timezone($7, make_timestamp($1, $2, $3, $4, $5, $6))"),
     ("minute", "date_part('minute', $1)"),

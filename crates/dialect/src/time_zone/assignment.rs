@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
+use apiary_table::Definition;
 use arrow::datatypes::DataType::Timestamp;
 use arrow::datatypes::{Field, FieldRef};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{
-    Expr, LogicalPlan, LogicalPlanBuilder, Projection, TableSource, lit,
-};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, lit};
 
 use super::TimeZone;
 use super::expressions::Localizer;
@@ -21,7 +20,7 @@ use crate::text::parse;
 /// If they are `VALUES`, many rows may have been joined into one.
 pub fn for_columns(
     (rows, meanings): (LogicalPlan, &[Meaning]),
-    (table, columns): (&dyn TableSource, &[FieldRef]),
+    (table, columns): (Option<&Definition>, &[FieldRef]),
     state: &SessionState,
 ) -> Result<LogicalPlan> {
     let session = TimeZone::of(state.config_options());
@@ -31,7 +30,7 @@ pub fn for_columns(
     let assign = |values: &mut [Expr], schema: &DFSchema| {
         for (operand, column) in values.iter_mut().zip(meanings).zip(columns.iter().cycle()) {
             match column.data_type() {
-                _ if (localizer.has_time_zone)(table, column.name()) == Some(true) => {
+                _ if table.is_some_and(|it| it.has_time_zone(column.name())) => {
                     match written_text(operand.0) {
                         // Text that is no time is left for the assignment to refuse, which names the column.
                         Some(text) => {
@@ -63,11 +62,11 @@ pub fn for_columns(
 }
 
 /// A `column` of `table`, as a wall-clock time if it was declared `TIMESTAMP`.
-pub fn as_declared(column: FieldRef, table: &dyn TableSource, state: &SessionState) -> FieldRef {
-    let Localizer { has_time_zone, is_of_lines, .. } =
-        Localizer::of(&TimeZone::default()).with_tables_of(state);
-    match (column.data_type(), has_time_zone(table, column.name())) {
-        (Timestamp(..), Some(false)) if !is_of_lines(table, column.name()) => {
+pub fn as_declared(column: FieldRef, table: Option<&Definition>) -> FieldRef {
+    match (column.data_type(), table) {
+        (Timestamp(..), Some(it))
+            if !it.has_time_zone(column.name()) && !it.is_time_of_lines(column.name()) =>
+        {
             Field::clone(&column).with_data_type(wall_clock()).into()
         }
         _ => column,

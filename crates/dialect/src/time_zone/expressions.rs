@@ -16,7 +16,8 @@ use datafusion::logical_expr::{
 
 use super::meaning::{Kind, Meaning};
 use super::plans::Scope;
-use super::{Declarations, HasTimeZone, IsOfLines, TimeZone};
+use super::{TimeZone, frames};
+use crate::declarations::Declarations;
 use crate::functions::session_functions::{ADD, CAST, SUBTRACT};
 use crate::functions::time::{instant, wall_clock};
 use crate::functions::zone::TIMEZONE;
@@ -30,23 +31,17 @@ pub(super) type Operand<'a> = (&'a mut Expr, &'a Meaning);
 pub(super) struct Localizer<'a> {
     /// The session's zone, unless that is UTC.
     pub(super) zone: Option<&'a str>,
-    pub(super) has_time_zone: HasTimeZone,
-    pub(super) is_of_lines: IsOfLines,
+    pub(super) declarations: Declarations,
 }
 
 impl Localizer<'_> {
     pub(super) fn of(session: &TimeZone) -> Localizer<'_> {
-        Localizer {
-            zone: session.argument.as_deref(),
-            has_time_zone: |_, _| None,
-            is_of_lines: |_, _| false,
-        }
+        Localizer { zone: session.argument.as_deref(), declarations: Declarations::NONE }
     }
 
     /// This, for plans that read the tables of `state`.
     pub(super) fn with_tables_of(self, state: &SessionState) -> Self {
-        let Some(declared) = state.config().get_extension::<Declarations>() else { return self };
-        Localizer { has_time_zone: declared.0, is_of_lines: declared.1, ..self }
+        Localizer { declarations: Declarations::in_session(state), ..self }
     }
 
     pub(super) fn expr(
@@ -82,6 +77,12 @@ impl Localizer<'_> {
             self.meet(values.into_iter().zip(parts).collect(), schema);
             Meaning::default()
         };
+        if let (Expr::WindowFunction(call), Some(zone)) = (&mut *expr, self.zone)
+            && let Some(key) = parts.get(call.params.args.len() + call.params.partition_by.len())
+            && key.kind == Kind::Zoned
+        {
+            frames::mark(call, zone);
+        }
         Ok(match expr {
             Expr::Column(column) => scope.column(column).unwrap_or_default(),
             Expr::OuterReferenceColumn(field, column) => {

@@ -18,6 +18,7 @@
 mod assignment;
 mod calls;
 mod expressions;
+mod frames;
 mod meaning;
 mod plans;
 mod series;
@@ -27,11 +28,11 @@ use std::any::Any;
 use arrow::datatypes::Field;
 use datafusion::common::{Result, internal_err};
 use datafusion::config::{ConfigEntry, ConfigExtension, ConfigOptions, ExtensionOptions};
-use datafusion::logical_expr::TableSource;
 use serde::{Deserialize, Serialize};
 
 pub use self::assignment::{as_declared, for_columns};
 pub use self::expressions::WRITTEN;
+pub use self::frames::FindFramesInZone;
 pub use self::meaning::{Meaning, with_zones};
 pub use self::plans::localize;
 pub use self::series::{TableCall, table_call};
@@ -44,14 +45,6 @@ use super::text::{parse, print};
 const SHOWN_IN: &str = "apiary.time_zone";
 /// The key that marks instead the values of a `TIMESTAMP` column, which such a client is shown without a zone.
 const SHOWN_AS_DECLARED: &str = "apiary.without_time_zone";
-
-/// An extension of a session that says whether a column of a table was declared `TIMESTAMPTZ`. It gives
-/// `None` for what is not a stored table, such as a series. The second function says whether it is the time of lines.
-pub struct Declarations(pub HasTimeZone, pub IsOfLines);
-
-type IsOfLines = fn(&dyn TableSource, &str) -> bool;
-
-type HasTimeZone = fn(&dyn TableSource, &str) -> Option<bool>;
 
 /// A session's time zone, which is Postgres's setting `TimeZone`. The default is UTC.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use super::expressions::Localizer;
 use super::meaning::{Kind, Meaning};
 use super::{TimeZone, calls, series};
 use crate::workarounds::is_set_operation;
-use crate::{rewrite, views};
+use crate::{bare_parameters, rewrite, views};
 
 /// `plan` with its meaning in the session's zone written out, and the meanings of its columns. There are none if
 /// nothing in the plan can depend on them.
@@ -229,6 +229,9 @@ impl Localizer<'_> {
         if let LogicalPlan::Distinct(Distinct::All(rows)) = Arc::make_mut(plan) {
             return self.convert_columns(rows, from, to);
         }
+        for (at, to) in to.iter().enumerate().filter(|(_, it)| it.kind.is_time()) {
+            self.convert_parameters(plan, at, to)?;
+        }
         let schema = Arc::clone(plan.schema());
         let mut columns = Vec::from_iter(schema.iter().map(Expr::from));
         for (((column, (table, field)), from), to) in
@@ -243,6 +246,34 @@ impl Localizer<'_> {
             let converted = Projection::try_new(columns, Arc::clone(plan))?;
             *plan = Arc::new(LogicalPlan::Projection(converted));
         }
+        Ok(())
+    }
+
+    /// Tells the parameters that make up the column `at` of `plan` which kind of time they are.
+    fn convert_parameters(
+        &self,
+        plan: &mut Arc<LogicalPlan>,
+        at: usize,
+        to: &Meaning,
+    ) -> Result<()> {
+        let parameters = bare_parameters::in_column(plan, at);
+        if parameters.is_empty() {
+            return Ok(());
+        }
+        let is_one =
+            |value: &Expr| matches!(value, Expr::Placeholder(it) if parameters.contains(&it));
+        let kind = if to.is_of_lines && to.kind == Kind::Utc { Kind::Zoned } else { to.kind };
+        let tell = |value: Expr, schema: &DFSchema| {
+            value.transform_up(|mut part| {
+                if is_one(&part) {
+                    self.convert((&mut part, &Kind::Text.into()), kind, schema);
+                }
+                Ok(Transformed::yes(part))
+            })
+        };
+        let told =
+            LogicalPlan::clone(plan).transform_up(|it| rewrite::expressions(it, is_one, tell))?;
+        *plan = Arc::new(told.data);
         Ok(())
     }
 
@@ -280,14 +311,11 @@ fn in_microseconds(cell: &mut Expr) {
 }
 
 fn of_scan(scan: &TableScan, scope: &Scope, localizer: &Localizer) -> Vec<Meaning> {
-    let Localizer { has_time_zone, is_of_lines, .. } = localizer;
+    let table = localizer.declarations.of(&*scan.source);
     let work_table = scope.work_table(scan.table_name.table());
-    let of_column = |(at, field): (usize, &FieldRef)| match (
-        Kind::of(field.data_type()),
-        has_time_zone(&*scan.source, field.name()),
-    ) {
-        (Kind::Zoned, Some(false)) => {
-            Meaning { is_of_lines: is_of_lines(&*scan.source, field.name()), ..Kind::Utc.into() }
+    let of_column = |(at, field): (usize, &FieldRef)| match (Kind::of(field.data_type()), &table) {
+        (Kind::Zoned, Some(table)) if !table.has_time_zone(field.name()) => {
+            Meaning { is_of_lines: table.is_time_of_lines(field.name()), ..Kind::Utc.into() }
         }
         (_, None) if let Some(meaning) = work_table.and_then(|it| it.get(at)) => meaning.clone(),
         (kind, _) => Meaning { is_by_clock: series::is_by_clock(scan), ..kind.into() },

@@ -35,6 +35,7 @@ use datafusion::logical_expr::{
 
 use super::conversions::convert;
 use super::literals::is_plain_decimal;
+use crate::functions::instants::round_times;
 use crate::functions::time::wall_clock;
 use crate::text::parse::{self, Excess};
 
@@ -44,6 +45,8 @@ pub(super) struct Place {
     pub(super) column: FieldRef,
     /// Whether it is a [bare `NUMERIC`](super::bare_numeric).
     pub(super) lacks_scale: bool,
+    /// The `n` of a `TIMESTAMP(n)`.
+    pub(super) second_digits: Option<u8>,
     /// Counted from 1, for a row of `VALUES`.
     pub(super) row: Option<usize>,
 }
@@ -88,7 +91,10 @@ impl Place {
             if let (true, Decimal128(_, scale)) = (self.lacks_scale, to) {
                 check_places(values, *scale)?;
             }
-            Ok(stored)
+            match self.second_digits {
+                Some(digits) => round_times(&stored, digits),
+                None => Ok(stored),
+            }
         };
         assigned(values).or_else(|error| {
             let is_unfit = |row: &usize| assigned(&values.slice(*row, 1)).is_err();
@@ -216,7 +222,8 @@ impl ScalarUDFImpl for Assign {
 
     /// Only after coercion is it certain that a value has the column's type already.
     fn simplify(&self, mut args: Vec<Expr>, types: &SimplifyContext) -> Result<ExprSimplifyResult> {
-        Ok(match types.get_data_type(&args[0])? == *self.place.column.data_type() {
+        let has_the_type = types.get_data_type(&args[0])? == *self.place.column.data_type();
+        Ok(match has_the_type && self.place.second_digits.is_none() {
             true => ExprSimplifyResult::Simplified(args.remove(0)),
             false => ExprSimplifyResult::Original(args),
         })

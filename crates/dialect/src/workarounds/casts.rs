@@ -47,7 +47,9 @@ impl AnalyzerRule for KeepLossyCasts {
     }
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let is_cast = |it: &Expr| matches!(it, Expr::Cast(_) | Expr::TryCast(_));
+        let is_cast = |it: &Expr| {
+            matches!(it, Expr::Cast(_) | Expr::TryCast(_)) || arrow_cast_of(it).is_some()
+        };
         let amend = |expr: Expr, schema: &DFSchema| {
             expr.transform_up(|it| match is_decimal_as_double(&it, schema) && !is_constant(&it) {
                 true => Ok(Transformed::no(it)),
@@ -65,9 +67,15 @@ pub(super) fn is_decimal_as_double(expr: &Expr, schema: &DFSchema) -> bool {
 }
 
 pub(super) fn as_call(expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
+    let named = arrow_cast_of(&expr).and_then(|it| Some((it, expr.get_type(schema).ok()?)));
     let (value, to, is_try) = match &expr {
-        Expr::Cast(Cast { expr, field }) => (expr, field.data_type(), false),
-        Expr::TryCast(TryCast { expr, field }) => (expr, field.data_type(), true),
+        Expr::Cast(Cast { expr, field }) => (&**expr, field.data_type(), false),
+        Expr::TryCast(TryCast { expr, field }) => (&**expr, field.data_type(), true),
+        _ if let Some(((value, is_try), to)) = &named
+            && value.get_type(schema).is_ok_and(|from| changes_values(&from, to)) =>
+        {
+            (*value, to, *is_try)
+        }
         _ => return Transformed::no(expr),
     };
     let Some(from) = value.get_type(schema).ok().filter(|from| from != to) else {
@@ -84,6 +92,13 @@ pub(super) fn as_call(expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
     let signature = Signature::any(1, Volatility::Immutable);
     let cast = ScalarUDF::from(LossyCast { to: to.clone(), is_try, signature });
     Transformed::yes(cast.call(vec![Expr::clone(value)]))
+}
+
+/// If `expr` is an `arrow_cast`, which would later become a cast, its value and whether it only tries.
+fn arrow_cast_of(expr: &Expr) -> Option<(&Expr, bool)> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let is_try = call.name() == "arrow_try_cast";
+    call.args.first().filter(|_| is_try || call.name() == "arrow_cast").map(|it| (it, is_try))
 }
 
 /// What is cast and to which type, if `expr` is a `CAST`, whether or not it has become a call.
@@ -110,7 +125,8 @@ fn changes_values(from: &DataType, to: &DataType) -> bool {
     };
     match (from, to) {
         (Timestamp(_, None), Timestamp(_, Some(zone))) if !is_utc(zone) => true,
-        (Timestamp(from, _), Timestamp(to, _)) => to < from,
+        // A cast to finer times would be dropped too, and the constant beside it cut short.
+        (Timestamp(from, _), Timestamp(to, _)) => to != from,
         _ => is_exact_number(from) && is_exact_number(to) && places(to) < places(from),
     }
 }

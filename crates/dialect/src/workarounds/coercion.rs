@@ -52,8 +52,8 @@ use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
 use super::conversions::nearest_double;
 use super::{
-    as_cast, bare_numeric, bits, column_types, inner_nulls, multisets, operators, quotients,
-    untyped,
+    as_cast, bare_numeric, bits, by_digits, column_types, inner_nulls, multisets, operators,
+    quotients, rare_forms, untyped,
 };
 use crate::functions::time::{instant, is_utc, wall_clock};
 use crate::functions::{self, span};
@@ -179,6 +179,9 @@ impl Chooser {
 fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
     use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    if bare_numeric::narrow_rounded(&mut expr, schema) {
+        return Ok(Transformed::yes(expr));
+    }
     let has_new_keys = match &mut expr {
         Expr::WindowFunction(call) => inner_nulls::split_keys(&mut call.params.order_by, schema),
         // The order of a `DISTINCT` aggregate can only be by its argument.
@@ -203,7 +206,11 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         }
         Expr::BinaryExpr(arithmetic) => {
             bits::refuse_fractions(arithmetic, schema)?;
-            operators::retype_text(arithmetic, schema) | operators::retype(arithmetic, schema)
+            let had_guesses = operators::retype_text(arithmetic, schema);
+            if let Some(call) = by_digits::in_place_of(arithmetic, schema) {
+                return Ok(Transformed::yes(call));
+            }
+            had_guesses | operators::retype(arithmetic, schema)
         }
         Expr::Between(test) => {
             // A bound takes its type from the value, and not from the other bound.
@@ -376,6 +383,10 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                     return Ok(Transformed::yes(rounded.data));
                 }
                 false
+            }
+            ("array_concat", arrays) => {
+                rare_forms::with_one_depth(arrays, schema)?
+                    | unify_items(arrays.iter_mut().collect(), schema)
             }
             (name, values) if name.starts_with("array_") || name == "contains_all" => {
                 unify_items(values.iter_mut().collect(), schema)
@@ -597,6 +608,8 @@ pub fn common_type(types: &[DataType]) -> Option<DataType> {
         (is_ours && !is_fine).then(|| if has_zone { instant() } else { wall_clock() })
     } else if any(|it| matches!(it, Interval(_) | Duration(_))) {
         all(|it| matches!(it, Interval(_) | Duration(_))).then_some(Interval(MonthDayNano))
+    } else if any(DataType::is_binary) {
+        all(DataType::is_binary).then(|| types.iter().find(|it| it.is_binary()).cloned())?
     } else {
         (any(|it| *it == Boolean) && all(|it| *it == Boolean)).then_some(Boolean)
     }

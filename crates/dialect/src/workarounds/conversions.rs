@@ -35,8 +35,8 @@ use arrow::array::{
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{CastOptions, cast_with_options, is_not_null, nullif};
 use arrow::datatypes::DataType::{
-    self, Date32, Decimal128, Duration, Float32, Float64, Int64, Interval, List, Time32, Time64,
-    Timestamp, Utf8,
+    self, Date32, Decimal128, Decimal256, Duration, Float32, Float64, Int64, Interval, List,
+    Time32, Time64, Timestamp, Utf8,
 };
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
@@ -48,6 +48,7 @@ use datafusion::common::format::DEFAULT_CAST_OPTIONS;
 use datafusion::common::{Result, exec_datafusion_err};
 use datafusion::logical_expr::ColumnarValue;
 
+use super::wide_decimals;
 use crate::functions::arithmetic::one_nan;
 use crate::functions::own::Own;
 use crate::functions::span;
@@ -89,13 +90,17 @@ pub(super) fn kernel(from: &DataType, to: &DataType) -> Option<Kernel> {
             Ok(cast_with_options(&whole, to, options)?)
         },
         (Float32 | Float64, Decimal128(..)) => float_to_decimal,
+        (_, Decimal256(..)) if from.is_floating() || from.is_string() => wide_decimals::read,
+        (Decimal256(..), _) if to.is_floating() || to.is_string() => {
+            |values, to, options| as_arrow_does(&wide_decimals::texts(values), to, options)
+        }
         (Float64, Float32) => double_to_real,
         (Decimal128(16.., 1..), Float64) => |values, _, _| {
             let decimals = values.as_primitive::<Decimal128Type>();
             let places = decimals.scale();
             Ok(Arc::new(decimals.unary::<_, Float64Type>(|it| nearest_double(it, places))))
         },
-        (Decimal128(_, 1..), _) if to.is_integer() => |values, to, options| {
+        (Decimal128(_, 1..) | Decimal256(_, 1..), _) if to.is_integer() => |values, to, options| {
             as_arrow_does(
                 &as_arrow_does(values, &Decimal128(DECIMAL128_MAX_PRECISION, 0), options)?,
                 to,
@@ -136,6 +141,12 @@ pub(super) fn kernel(from: &DataType, to: &DataType) -> Option<Kernel> {
         (_, Float32 | Float64) if from.is_string() => {
             |texts, to, options| Ok(one_nan(as_arrow_does(texts, to, options)?))
         }
+        (_, Decimal128(..)) if from.is_string() => |texts, to, options| {
+            let Decimal128(digits, places) = *to else { unreachable!("it was matched above") };
+            read::<Decimal128Type>(texts, to, options, |it| {
+                parse::decimal(it.trim(), digits, places, parse::Excess::Round)
+            })
+        },
         (_, Date32) if from.is_string() => {
             |texts, to, options| read::<Date32Type>(texts, to, options, parse::date)
         }
@@ -223,7 +234,8 @@ fn double_to_real(
 }
 
 /// Arrow multiplies by a power of ten, which makes up digits if the product has more than the float
-/// held: 1774000000.5 would end in .4999999488. Such values go by way of their shortest text.
+/// held: 1774000000.5 would end in .4999999488. Such values go by way of their shortest text, and so do those
+/// near a half, such as 1.005, whose product can fall on the wrong side of it.
 fn float_to_decimal(
     values: &ArrayRef,
     to: &DataType,
@@ -234,10 +246,14 @@ fn float_to_decimal(
     let most = 10f64.powi(if is_real { 6 } else { 15 } - i32::from(scale));
     let floats = as_arrow_does(values, &Float64, options)?;
     let shortest = |it: f64| if is_real { (it as f32).to_string() } else { it.to_string() };
+    let is_near_a_half = |it: f64| {
+        let scaled = it.abs() * 10f64.powi(scale.into());
+        (scaled.fract() - 0.5).abs() <= it.abs() / most
+    };
     let long = floats
         .as_primitive::<Float64Type>()
         .iter()
-        .map(|it| it.filter(|it| it.abs() >= most).map(shortest));
+        .map(|it| it.filter(|it| it.abs() >= most || is_near_a_half(*it)).map(shortest));
     let long: ArrayRef = Arc::new(long.collect::<StringArray>());
     let is_long = is_not_null(&long)?;
     let short = as_arrow_does(&nullif(&floats, &is_long)?, to, options)?;
@@ -305,7 +321,7 @@ fn read<T: ArrowPrimitiveType>(
     texts: &ArrayRef,
     to: &DataType,
     options: &CastOptions<'static>,
-    parse: fn(&str) -> Option<T::Native>,
+    parse: impl Fn(&str) -> Option<T::Native> + Copy,
 ) -> Result<ArrayRef> {
     let texts = cast_with_options(texts, &Utf8, options)?;
     let values =

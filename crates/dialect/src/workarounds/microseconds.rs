@@ -18,8 +18,11 @@ use datafusion::catalog::{TableFunction, TableFunctionArgs, TableFunctionImpl, T
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::logical_expr::{Expr, lit};
-use datafusion::sql::sqlparser::ast::{DataType as SqlType, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{
+    ArrayElemTypeDef, DataType as SqlType, ExactNumberInfo, TimezoneInfo,
+};
 
+use super::wide_decimals::WIDE;
 use super::{bare_numeric, convert};
 use crate::functions::time::{instant, wall_clock};
 use crate::time_zone::WRITTEN;
@@ -38,6 +41,11 @@ impl TypePlanner for Microseconds {
             SqlType::Timestamp(None | Some(..=6), _) => wall_clock(),
             // DataFusion gives every `FLOAT` four bytes, however many bits are asked for.
             SqlType::Float(ExactNumberInfo::Precision(25..)) => DataType::Float64,
+            SqlType::Array(ArrayElemTypeDef::SquareBracket(item, None))
+                if bare_numeric::is(item) =>
+            {
+                DataType::new_list(WIDE, true)
+            }
             _ => return Ok(bare_numeric::is(sql_type).then(|| bare_numeric::unchosen().into())),
         };
         Ok(Some(

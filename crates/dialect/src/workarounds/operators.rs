@@ -90,10 +90,12 @@ impl ExprPlanner for Operators {
         // DataFusion's planner would call its own forms of these functions, which take no decimal.
         if raw.op == StringConcat {
             let depth = |it: &Expr| it.get_type(schema).map(|it| list_ndims(&it));
-            let function = match depth(&raw.left)?.cmp(&depth(&raw.right)?) {
+            let (left, right) = (depth(&raw.left)?, depth(&raw.right)?);
+            let function = match left.cmp(&right) {
+                Ordering::Equal => return Ok(PlannerResult::Original(raw)),
+                _ if left.min(right) > 0 => "array_concat",
                 Ordering::Less => "array_prepend",
                 Ordering::Greater => "array_append",
-                Ordering::Equal => return Ok(PlannerResult::Original(raw)),
             };
             return Ok(PlannerResult::Planned(named(function).call(vec![raw.left, raw.right])));
         }
@@ -166,7 +168,7 @@ impl ExprPlanner for Operators {
 
             (a, _, b) if is_in_doubles([(&left, a), (&right, b)], op == Multiply, op == Divide) => {
                 (left, right) = (as_type(left, a, &Float64), as_type(right, b, &Float64));
-                if quoted.contains(&true) {
+                if quoted.contains(&true) || !a.is_floating() && !b.is_floating() {
                     mark_guesses([&mut left, &mut right], [a, b].map(|it| *it != Float64));
                 }
             }
@@ -180,7 +182,7 @@ fn is_text(expr: &Expr) -> bool {
     matches!(expr.as_literal(), Some(ScalarValue::Utf8(_)))
 }
 
-/// Names the casts that arithmetic with quoted text is given only so that the planner will take it.
+/// Names the casts that arithmetic is given only so that the planner will take it.
 const GUESS: &str = "guess";
 
 fn mark_guesses(operands: [&mut Expr; 2], are_guesses: [bool; 2]) {
@@ -191,7 +193,7 @@ fn mark_guesses(operands: [&mut Expr; 2], are_guesses: [bool; 2]) {
     }
 }
 
-pub(super) fn without_guesses(operand: &Expr) -> &Expr {
+pub(crate) fn without_guesses(operand: &Expr) -> &Expr {
     match operand {
         Expr::Cast(cast) if cast.field.name() == GUESS => without_guesses(&cast.expr),
         _ => operand,

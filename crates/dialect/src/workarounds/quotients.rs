@@ -16,6 +16,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 
+use super::by_digits::BEFORE_ROUNDING;
 use super::{literals, operators};
 use crate::number_kinds::{Inputs, Kind, outer_kinds};
 use crate::rewrite;
@@ -23,7 +24,8 @@ use crate::rewrite;
 /// Must be given the plan as it was written, with no casts but its own. The types of its columns are
 /// left for [coercion](super::coercion) to work out again.
 pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let is_candidate = |it: &Expr| is_quotient(it) || quoted_fraction(it).is_some();
+    let is_candidate =
+        |it: &Expr| is_quotient(it) || is_rounding(it) || quoted_fraction(it).is_some();
     let outer = outer_kinds(&plan, is_candidate)?;
     plan.transform_up_with_subqueries(|node| {
         if !rewrite::has_candidate(&node, is_candidate)? {
@@ -33,7 +35,8 @@ pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<Transformed<LogicalPla
         rewrite::expressions(node, is_candidate, |expr, schema| {
             expr.transform_up(|it| {
                 unquoted(it, &inputs, schema)
-                    .transform_data(|it| Ok(in_doubles(it, &inputs, schema)))
+                    .transform_data(|it| Ok(in_doubles(it, &inputs, schema)))?
+                    .transform_data(|it| Ok(rounded_by_digits(it, &inputs, schema)))
             })
         })
     })
@@ -41,6 +44,25 @@ pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<Transformed<LogicalPla
 
 fn is_quotient(expr: &Expr) -> bool {
     matches!(expr, Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, .. }))
+}
+
+fn is_rounding(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc") && call.args.len() == 2)
+}
+
+/// `expr`, made exact if it rounds a double that in Postgres is a `numeric`.
+fn rounded_by_digits(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed<Expr> {
+    if is_rounding(&expr)
+        && let Expr::ScalarFunction(call) = &mut expr
+        && inputs.kind(&call.args[0]) == Kind::Numeric
+        && call.args[0].get_type(schema).is_ok_and(|it| it.is_floating() || it.is_integer())
+        && rewrite::is_constant(&call.args[1])
+    {
+        call.args[0] =
+            BEFORE_ROUNDING.call(vec![std::mem::take(&mut call.args[0]), call.args[1].clone()]);
+        return Transformed::yes(expr);
+    }
+    Transformed::no(expr)
 }
 
 /// The digits of `value` and a decimal that holds them, if it is a number with a point in quotes.

@@ -29,7 +29,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::assignment::Place;
-use super::bare_numeric::BareColumns;
+use crate::declarations::Declarations;
 use crate::rewrite::is_subquery;
 use crate::time_zone::{Meaning, as_declared, for_columns};
 
@@ -82,7 +82,8 @@ impl Insertion {
         rows: &LogicalPlan,
     ) -> Result<Vec<FieldRef>> {
         let (insert, columns) = self.plan_of_nulls(state, tree, rows).await?;
-        Ok(columns.into_iter().map(|it| as_declared(it, &*insert.target, state)).collect())
+        let table = Declarations::in_session(state).of(&*insert.target);
+        Ok(columns.into_iter().map(|it| as_declared(it, table.as_deref())).collect())
     }
 
     /// Plans the `tree` that the rows were taken from, now that they have a plan.
@@ -94,11 +95,13 @@ impl Insertion {
     ) -> Result<LogicalPlan> {
         let (mut insert, columns) = self.plan_of_nulls(state, tree, &rows).await?;
         let Insertion { listed_width, written } = self;
-        let rows = for_columns((rows, &meanings), (&*insert.target, &columns), state)?;
-        let bare = state.config().get_extension::<BareColumns>();
-        let place = |column: FieldRef| {
-            let lacks_scale = bare.as_ref().is_some_and(|it| it.0(&*insert.target, column.name()));
-            Place { column, lacks_scale, row: None }
+        let table = Declarations::in_session(state).of(&*insert.target);
+        let rows = for_columns((rows, &meanings), (table.as_deref(), &columns), state)?;
+        let place = |column: FieldRef| Place {
+            lacks_scale: table.as_ref().is_some_and(|it| it.lacks_scale(column.name())),
+            second_digits: table.as_ref().and_then(|it| it.second_digits(column.name())),
+            column,
+            row: None,
         };
         let columns = Vec::from_iter(columns.into_iter().map(place));
         let rows = match rows {

@@ -10,7 +10,7 @@
 //! key, which here drops the hours. In the same way it rounds an offset to the places of a decimal key,
 //! and takes one that is too large for an integer key as no bound at all. Its other faults in windows:
 //!
-//! - It fails on the default frame if the key is a time of day, a span of time or bytes.
+//! - It fails on the default frame if the key is a time of day, a span of time, bytes or an array with NULLs.
 //! - It takes the offset of `lag(x, NULL)` for 0.
 //!
 //! ```sql
@@ -101,6 +101,7 @@ fn mend_range(call: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> 
             | LargeBinary
             | BinaryView
             | Struct(_)
+            | DataType::List(_)
     ) {
         if !offsets.is_empty() {
             return not_impl_err!("RANGE with an offset is not supported for a key of {key_type}");

@@ -58,7 +58,7 @@ fn read(kind: &Type, text: &str) -> Result<Cell> {
 
 /// A `numeric` with more digits than any other engine keeps is taken as a float, as are NaN and
 /// the infinities.
-fn number(text: &str) -> Result<Cell> {
+pub(super) fn number(text: &str) -> Result<Cell> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     let fraction = fraction.trim_end_matches('0');
     Ok(match (format!("{whole}{fraction}").parse(), fraction.len().try_into()) {

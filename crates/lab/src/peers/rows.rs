@@ -114,8 +114,15 @@ fn cells(column: &ArrayRef) -> Result<Vec<Cell>> {
         kind if kind.is_integer() => exact(0)?,
         DataType::Decimal32(_, scale)
         | DataType::Decimal64(_, scale)
-        | DataType::Decimal128(_, scale)
-        | DataType::Decimal256(_, scale) => exact(*scale)?,
+        | DataType::Decimal128(_, scale) => exact(*scale)?,
+        DataType::Decimal256(..) => {
+            let texts = as_a(DataType::Utf8)?;
+            texts
+                .as_string::<i32>()
+                .iter()
+                .map(|it| it.map(super::postgres_text::number).transpose())
+                .collect::<Result<_>>()?
+        }
         DataType::Dictionary(_, values) => return cells(&as_a(values.as_ref().clone())?),
         kind if kind.is_floating() => {
             let floats = as_a(DataType::Float64)?;

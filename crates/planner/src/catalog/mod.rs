@@ -479,8 +479,10 @@ fn create_statement(snapshot: &Snapshot) -> String {
             false if snapshot.definition().lacks_scale(field.name()) => "NUMERIC".into(),
             false => sql_type(field.data_type()),
         };
+        let digits = snapshot.definition().second_digits(field.name());
+        let digits = digits.map(|it| format!("({it})")).unwrap_or_default();
         let constraint = if field.is_nullable() { "" } else { " NOT NULL" };
-        format!("{} {sql_type}{constraint}", quoted(field.name()))
+        format!("{} {sql_type}{digits}{constraint}", quoted(field.name()))
     };
     let definition = snapshot.definition();
     let mut columns = Vec::from_iter(definition.schema.fields().iter().map(|field| column(field)));
@@ -512,7 +514,9 @@ pub fn sql_type(data_type: &DataType) -> String {
         DataType::Int64 => "BIGINT".into(),
         DataType::Float32 => "REAL".into(),
         DataType::Float64 => "DOUBLE".into(),
-        DataType::Decimal128(digits, scale) => format!("DECIMAL({digits}, {scale})"),
+        DataType::Decimal128(digits, scale) | DataType::Decimal256(digits, scale) => {
+            format!("DECIMAL({digits}, {scale})")
+        }
         DataType::Utf8 => "VARCHAR".into(),
         DataType::Binary => "BYTEA".into(),
         DataType::Date32 => "DATE".into(),

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use apiary_dialect::time_zone::Declarations;
-use apiary_dialect::workarounds::bare_numeric::BareColumns;
+use apiary_dialect::declarations::Declarations;
 use datafusion::execution::SessionStateBuilder;
 
 use super::series_order::{
@@ -16,19 +15,9 @@ use crate::summary::variance::merged_m2;
 
 /// Adds them to the [dialect's session](apiary_dialect::session::builder), and tells that how columns were declared.
 pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
-    let declarations = Declarations(
-        |table, column| {
-            Some(PinnedTable::of_source(table)?.snapshot.definition().has_time_zone(column))
-        },
-        |table, column| {
-            PinnedTable::of_source(table)
-                .is_some_and(|it| it.snapshot.definition().is_time_of_lines(column))
-        },
-    );
     let config = builder.config().as_mut().expect("the dialect sets it");
-    config.set_extension(Arc::new(declarations));
-    config.set_extension(Arc::new(BareColumns(|table, column| {
-        PinnedTable::of_source(table).is_some_and(|it| it.snapshot.definition().lacks_scale(column))
+    config.set_extension(Arc::new(Declarations(|table| {
+        Some(Arc::clone(PinnedTable::of_source(table)?.snapshot.definition()))
     })));
     // The SQL that a materialized view stands for calls it by name.
     builder.aggregate_functions().get_or_insert_default().push(merged_m2());

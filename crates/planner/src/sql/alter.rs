@@ -94,11 +94,9 @@ impl AlterTable {
                     new_key = Some(primary_key::columns_of(key)?);
                 }
                 AlterTableOperation::DropPrimaryKey { drop_behavior: _ } => drops_key = Some(false),
-                // Names of constraints are not kept, so only Postgres's own name for a key is known.
                 AlterTableOperation::DropConstraint { if_exists, name, drop_behavior: _ }
-                    if name.value.eq_ignore_ascii_case(&format!(
-                        "{}_pkey",
-                        Mention::of(&alter.name)?.name
+                    if name.value.eq_ignore_ascii_case(&primary_key::usual_name(
+                        &Mention::of(&alter.name)?.name,
                     )) =>
                 {
                     drops_key = Some(*if_exists);

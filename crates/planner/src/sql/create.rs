@@ -6,7 +6,8 @@ use apiary_dialect::workarounds::bare_numeric;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::wire::Held;
 use apiary_table::{
-    TableName, check_length_of_time, declared_with_time_zone, declared_without_scale,
+    TableName, check_length_of_time, declared_with_second_digits, declared_with_time_zone,
+    declared_without_scale,
 };
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::execution::SessionState;
@@ -70,7 +71,7 @@ impl CreateTable {
             ));
         }
         let mut options = read_options(options)?;
-        options.extend(key.map(|columns| (primary_key::OPTION.to_owned(), columns.join(","))));
+        options.extend(key);
         Ok(CreateTable {
             table: Mention::of(&create.name)?.name,
             if_not_exists: create.if_not_exists,
@@ -87,17 +88,22 @@ impl Columns {
         let ast::Statement::CreateTable(create) = &*statement else {
             unreachable!("it was made as one")
         };
-        let are_bare =
-            Vec::from_iter(create.columns.iter().map(|it| bare_numeric::is(&it.data_type)));
+        let written = Vec::from_iter(create.columns.iter().map(|it| it.data_type.clone()));
         let plan = state.statement_to_plan(Tree::Statement(statement)).await?;
-        let declared = |(field, is_bare): (&FieldRef, bool)| {
-            if is_bare {
+        let declared = |(field, written): (&FieldRef, ast::DataType)| {
+            if bare_numeric::is(&written) {
                 return declared_without_scale(Field::clone(field));
             }
             let has_time_zone = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
-            declared_with_time_zone(Field::clone(field), has_time_zone)
+            let field = declared_with_time_zone(Field::clone(field), has_time_zone);
+            match written {
+                ast::DataType::Timestamp(Some(digits @ ..6), _) => {
+                    declared_with_second_digits(field, digits)
+                }
+                _ => field,
+            }
         };
-        Ok(Schema::new(Vec::from_iter(plan.schema().fields().iter().zip(are_bare).map(declared))))
+        Ok(Schema::new(Vec::from_iter(plan.schema().fields().iter().zip(written).map(declared))))
     }
 }
 

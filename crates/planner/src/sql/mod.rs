@@ -14,7 +14,7 @@ mod limits;
 mod materialized;
 mod on_conflict;
 mod past;
-mod primary_key;
+pub mod primary_key;
 mod restore;
 mod returning;
 pub mod scope;

@@ -31,8 +31,9 @@ pub struct OnConflict {
 #[derive(Serialize, Deserialize)]
 pub enum Target {
     Any,
-    /// `ON CONSTRAINT name`. The primary key is the only one that it could be.
     PrimaryKey,
+    /// `ON CONSTRAINT name`.
+    Named(String),
     Columns(Vec<String>),
 }
 
@@ -44,7 +45,12 @@ pub(super) fn read(tree: &Tree) -> Result<Option<OnConflict>> {
     let Some(OnInsert::OnConflict(clause)) = &insert.on else { return Ok(None) };
     let target = match &clause.conflict_target {
         None => Target::Any,
-        Some(ConflictTarget::OnConstraint(_)) => Target::PrimaryKey,
+        Some(ConflictTarget::OnConstraint(name)) => Target::Named(match &name.0[..] {
+            [ast::ObjectNamePart::Identifier(name)] => {
+                IdentNormalizer::default().normalize(name.clone())
+            }
+            _ => name.to_string(),
+        }),
         Some(ConflictTarget::Columns(names)) => {
             let fold = |name: &ast::Ident| IdentNormalizer::default().normalize(name.clone());
             Target::Columns(names.iter().map(fold).collect())

@@ -1,22 +1,29 @@
 //! `PRIMARY KEY`, as `CREATE TABLE` and `ALTER TABLE` declare it.
 
 use apiary_exec::error::{Error, Result};
+use apiary_table::{KEY_NAME, TableName};
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, Expr, IndexColumn, PrimaryKeyConstraint, TableConstraint,
 };
 
+use super::Mention;
+
 /// The table option under which the key is stored.
 pub(super) const OPTION: &str = "primary_key";
 
-/// Takes the primary key out of `create`, and returns its columns.
-pub(super) fn take_from(create: &mut ast::CreateTable) -> Result<Option<Vec<String>>> {
+/// Takes the primary key out of `create`, and returns the options that stand for it.
+pub(super) fn take_from(create: &mut ast::CreateTable) -> Result<Vec<(String, String)>> {
     let mut keys = Vec::new();
     for ColumnDef { name, options, .. } in &mut create.columns {
         for option in options.extract_if(.., |it| matches!(it.option, ColumnOption::PrimaryKey(_)))
         {
             if let ColumnOption::PrimaryKey(key) = option.option {
-                keys.push(PrimaryKeyConstraint { columns: vec![name.clone().into()], ..key });
+                keys.push(PrimaryKeyConstraint {
+                    columns: vec![name.clone().into()],
+                    name: option.name,
+                    ..key
+                });
             }
         }
     }
@@ -27,13 +34,24 @@ pub(super) fn take_from(create: &mut ast::CreateTable) -> Result<Option<Vec<Stri
         }
     }
     match &keys[..] {
-        [] => Ok(None),
-        [key] => columns_of(key).map(Some),
+        [] => Ok(Vec::new()),
+        [key] => {
+            let name = match &key.name {
+                Some(name) => IdentNormalizer::default().normalize(name.clone()),
+                None => usual_name(&Mention::of(&create.name)?.name),
+            };
+            Ok(vec![(OPTION.to_owned(), columns_of(key)?.join(",")), (KEY_NAME.to_owned(), name)])
+        }
         _ => Err(Error::invalid("a table can have only one primary key")),
     }
 }
 
-/// The names of the columns of `key`. The constraint's own name is not kept.
+/// What Postgres calls the key of `table`. Every key answers to this, since the catalog shows it.
+pub fn usual_name(table: &TableName) -> String {
+    format!("{table}_pkey")
+}
+
+/// The names of the columns of `key`.
 pub(super) fn columns_of(key: &PrimaryKeyConstraint) -> Result<Vec<String>> {
     let refusal = || Error::unsupported("PRIMARY KEY takes a list of columns, and no options");
     let PrimaryKeyConstraint {

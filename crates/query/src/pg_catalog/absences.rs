@@ -108,6 +108,6 @@ pub(super) fn column_name(expr: &Expr) -> Option<&Ident> {
     }
 }
 
-fn last_part(name: &ObjectName) -> &str {
+pub(super) fn last_part(name: &ObjectName) -> &str {
     name.0.last().and_then(|part| part.as_ident()).map_or("", |ident| &ident.value)
 }

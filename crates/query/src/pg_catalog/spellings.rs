@@ -5,19 +5,32 @@ use std::ops::ControlFlow;
 
 use apiary_dialect::session::PG_CATALOG;
 use apiary_dialect::time_series::synonyms::{plain_call, written_out};
-use apiary_dialect::walk::VisitMut;
+use apiary_dialect::walk::{VisitMut, visit_relations};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, Expr, Ident, ObjectName, Statement, Subscript, TableAlias,
     TableFactor, Value, VisitorMut,
 };
 
-use super::absences::column_name;
+use super::absences::{column_name, last_part};
 use super::tables::STANDARD_VIEWS;
 
 /// In Postgres these hold a function's oid and show its name. The library has only the name, or `-` for none.
 const FUNCTION_COLUMNS: [&str; 4] = ["typinput", "typoutput", "typreceive", "typsend"];
 /// Postgres counts the items of these from 0.
 const VECTORS: [&str; 4] = ["indkey", "indoption", "indclass", "indcollation"];
+
+/// The tables that describe what Apiary has.
+const DESCRIPTIONS: [&str; 9] = [
+    "pg_attribute",
+    "pg_class",
+    "pg_constraint",
+    "pg_index",
+    "pg_namespace",
+    "pg_tables",
+    "pg_type",
+    "columns",
+    "tables",
+];
 
 pub(super) fn respell(statement: &mut Statement) {
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut Respell);
@@ -27,6 +40,14 @@ pub(super) fn respell(statement: &mut Statement) {
 pub(super) fn is_standard_view(schema: &str, table: &str) -> bool {
     schema.eq_ignore_ascii_case("information_schema")
         && STANDARD_VIEWS.iter().any(|it| it.eq_ignore_ascii_case(table))
+}
+
+fn reads_only_descriptions(subquery: &Expr) -> bool {
+    let other = visit_relations(subquery, |table| match DESCRIPTIONS.contains(&last_part(table)) {
+        true => ControlFlow::Continue(()),
+        false => ControlFlow::Break(()),
+    });
+    other.is_continue()
 }
 
 struct Respell;
@@ -72,6 +93,10 @@ impl VisitorMut for Respell {
             && let Ok(from_one) = written_out("(($1) + 1)", &[index])
         {
             *index = from_one;
+        }
+        // The library would put NULL in its place, but does not look into brackets.
+        if matches!(expr, Expr::Subquery(_)) && reads_only_descriptions(expr) {
+            *expr = Expr::Nested(Box::new(expr.clone()));
         }
         ControlFlow::Continue(())
     }

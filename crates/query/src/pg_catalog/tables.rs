@@ -116,7 +116,7 @@ impl Column<'_> {
             DataType::Int64 => (20, "int8", "bigint", 8),
             DataType::Float32 => (700, "float4", "real", 4),
             DataType::Float64 => (701, "float8", "double precision", 8),
-            DataType::Decimal128(..) => (1700, "numeric", "numeric", -1),
+            DataType::Decimal128(..) | DataType::Decimal256(..) => (1700, "numeric", "numeric", -1),
             DataType::Binary => (17, "bytea", "bytea", -1),
             DataType::Date32 => (1082, "date", "date", 4),
             DataType::Timestamp(..) if self.of.table.with_time_zone.contains(self.field.name()) => {

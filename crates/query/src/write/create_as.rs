@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use apiary_dialect::passes::plan_with_meanings;
 use apiary_dialect::time_zone::{TimeZone, with_zones};
+use apiary_dialect::workarounds::wide_decimals::{STORED_PLACES, WIDE, check_can_be_stored};
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::batches::without_views;
 use apiary_exec::runtime::rewrites::Rewrites;
@@ -16,7 +17,7 @@ use apiary_planner::catalog::Catalog;
 use apiary_planner::sql::{self, CreateAs, Created, IfExists, Needs, Source};
 use apiary_table::{
     Ack, Alert, ColumnNames, Error as TableError, IdempotencyKey, Snapshot, TableKind, TableName,
-    Transaction, Version, View, declared_with_time_zone,
+    Transaction, Version, View, declared_for_lines, declared_with_time_zone,
 };
 use arrow::array::RecordBatch;
 use arrow::compute::{CastOptions, cast_with_options};
@@ -168,7 +169,9 @@ impl Engine {
         }
         let table = transaction.view_of_columns(name).await?;
         let mut append = transaction.append(&table).await?;
-        let stream = stream.map(|rows| as_stored(&rows?, &table.definition().schema)).boxed();
+        let stream = stream
+            .map(|rows| as_stored(check_can_be_stored(&rows?)?, &table.definition().schema))
+            .boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         report.versions = versions;
         Ok(transaction.insert(&table, append).await)
@@ -252,13 +255,20 @@ pub(super) fn stored_column(column: &FieldRef) -> Field {
             DataType::UInt8 => DataType::Int16,
             DataType::UInt16 => DataType::Int32,
             DataType::UInt32 | DataType::UInt64 => DataType::Int64,
+            wide if *wide == WIDE => DataType::Decimal128(38, STORED_PLACES),
             DataType::Decimal256(_, scale @ ..=38) => DataType::Decimal128(38, *scale),
             DataType::Dictionary(_, values) => stored(values),
             other => other.clone(),
         }
     }
     let field = Field::new(column.name(), stored(column.data_type()), true);
-    declared_with_time_zone(field, TimeZone::printer_for(column).is_some())
+    match field.data_type() {
+        _ if TimeZone::printer_for(column).is_some() => declared_with_time_zone(field, true),
+        DataType::Timestamp(_, Some(_)) if !TimeZone::is_left_out_of(column) => {
+            declared_for_lines(field)
+        }
+        _ => field,
+    }
 }
 
 pub(super) fn as_stored(rows: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use apiary_exec::error::{Error, Result};
 use apiary_exec::scan::one_nan;
 use apiary_exec::wire::{Batch, Held};
+use apiary_planner::sql::primary_key::usual_name;
 use apiary_planner::sql::{Needs, OnConflict, Target};
 use apiary_table::{Definition, Error as TableError, OnMatch, Resolver, TableName};
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
@@ -80,6 +81,11 @@ impl ConflictRule {
         let is_key = match &self.target {
             Target::Any => true,
             Target::PrimaryKey => !key.is_empty(),
+            Target::Named(given) => {
+                let is_its_name = table.key_name().is_none_or(|it| it == given)
+                    || given.eq_ignore_ascii_case(&usual_name(name));
+                !key.is_empty() && is_its_name
+            }
             Target::Columns(names) => {
                 names.iter().all(|it| key.contains(it)) && key.iter().all(|it| names.contains(it))
             }

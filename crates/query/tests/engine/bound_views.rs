@@ -33,10 +33,10 @@ async fn farm() -> Node {
     node
 }
 
-/// Changes the columns of `south`, though not their values, and reads the first `count` views each time.
-async fn check_answers_stay(node: &Node, count: usize) {
+/// Changes the columns of `south`, though not their values, and reads the views each time.
+async fn check_answers_stay(node: &Node) {
     let mut answers = Vec::new();
-    for (query, _) in &VIEWS[..count] {
+    for (query, _) in &VIEWS {
         answers.push(node.must(query).await);
     }
     for changes in [
@@ -65,7 +65,7 @@ async fn a_view_sees_its_tables_with_the_columns_that_they_had() {
     for (number, (query, _)) in VIEWS.iter().enumerate() {
         node.must(&format!("CREATE VIEW v{number} AS {query}")).await;
     }
-    check_answers_stay(&node, VIEWS.len()).await;
+    check_answers_stay(&node).await;
     node.must("CREATE OR REPLACE TABLE south AS SELECT 82 AS percent, 22 AS celsius, 3 AS id")
         .await;
     assert_eq!(node.must("FROM v5").await, ["1 20 80", "3 22 82"]);
@@ -93,15 +93,14 @@ async fn farm_with_older_views() -> Node {
 
 #[tokio::test]
 async fn a_view_that_was_stored_with_only_the_columns_that_it_names_keeps_those() {
-    check_answers_stay(&farm_with_older_views().await, 5).await;
+    check_answers_stay(&farm_with_older_views().await).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
 async fn an_older_view_keeps_a_column_that_it_knows_only_by_position() {
     let node = farm_with_older_views().await;
     node.must("ALTER TABLE south DROP celsius").await;
-    assert!(node.ask("FROM v6").await.is_err(), "a known issue");
+    node.refuses("FROM v6", "\"celsius\" of south, which no longer exists").await;
 }
 
 #[tokio::test]

@@ -35,14 +35,12 @@ async fn a_recursion_may_start_from_a_union_of_two_types() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
 async fn a_negative_zero_keeps_its_sign_when_it_is_truncated() {
     let sql = "SELECT trunc(x) FROM (VALUES (CAST('-0' AS DOUBLE)), (1e0)) t(x)";
-    assert_eq!(answer(sql).await, "-0.0 1.0", "a known issue");
+    assert_eq!(answer(sql).await, "-0.0 1.0");
 }
 
 #[tokio::test]
-#[should_panic(expected = "a column kept more digits than it was declared to")]
 async fn a_column_of_whole_seconds_rounds_what_it_is_given() {
     let node = Node::start(&store());
     node.ask("CREATE TABLE t (ts TIMESTAMP(0))").await.unwrap();
@@ -100,9 +98,6 @@ refused! {
     a_time_may_be_asked_whether_it_is_finite:
         "SELECT isfinite(TIMESTAMP '2026-03-01')",
         "cannot be called with", ["true"];
-    a_text_with_an_exponent_may_be_cast_to_a_decimal:
-        "SELECT '1e2'::numeric(8, 1)",
-        "Cannot cast string", ["100.0"];
     unnested_rows_may_be_ordered_by_what_is_no_output:
         "SELECT unnest(ARRAY[-k]) AS u FROM (VALUES (2), (1)) t(k) ORDER BY k",
         "No field named", ["-1", "-2"];
@@ -214,8 +209,7 @@ async fn with_queries_may_come_before_and_within_an_insert() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
 async fn a_column_of_floats_keeps_its_digits_as_a_bare_numeric() {
     let sql = "SELECT x::numeric > 0 FROM (VALUES (1e-12)) AS t(x)";
-    assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), ["true"], "a known issue");
+    assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), ["true"]);
 }

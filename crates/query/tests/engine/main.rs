@@ -15,6 +15,7 @@ mod materialized_views;
 mod opening;
 mod ordinary;
 mod races;
+mod rare_forms;
 mod repairs;
 mod series_copies;
 mod series_order;

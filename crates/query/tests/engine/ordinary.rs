@@ -104,6 +104,8 @@ macro_rules! answered {
 }
 
 answered! {
+    a_text_with_an_exponent_may_be_cast_to_a_decimal:
+        "SELECT '1e2'::numeric(8, 1)", ["100.0"];
     an_array_may_be_made_of_a_subquery:
         "SELECT ARRAY(SELECT 1)",
         ["[1]"];
@@ -354,4 +356,17 @@ async fn a_delete_sees_times_through_ifnull() {
     ])
     .await;
     assert_eq!(node.ask("SELECT n FROM t ORDER BY n").await.unwrap(), ["0", "2", "20"]);
+}
+
+#[tokio::test]
+async fn on_constraint_takes_only_a_name_of_the_key() {
+    let node = Node::start(&store());
+    node.must("CREATE TABLE t (k INT CONSTRAINT Own PRIMARY KEY)").await;
+    let insert =
+        |name| format!("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT {name} DO NOTHING");
+    node.refuses(&insert("other"), "must name the primary key").await;
+    assert_eq!(
+        [node.must(&insert("own")).await, node.must(&insert("t_pkey")).await],
+        [["1"], ["0"]]
+    );
 }

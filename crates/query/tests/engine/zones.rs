@@ -45,9 +45,8 @@ async fn a_type_with_an_unknown_zone_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
 async fn a_day_in_a_range_frame_is_as_long_as_in_the_sessions_zone() {
     let sql = "SELECT max(n) FROM (SELECT count(*) OVER (ORDER BY at RANGE INTERVAL '1 day' PRECEDING) AS n
         FROM (VALUES (TIMESTAMPTZ '2026-10-24 12:00'), (TIMESTAMPTZ '2026-10-25 12:00')) AS t (at)) AS w";
-    assert_eq!(in_zone(&Node::start(&store()), "Europe/Madrid", sql).await, ["2"], "a known issue");
+    assert_eq!(in_zone(&Node::start(&store()), "Europe/Madrid", sql).await, ["2"]);
 }

@@ -54,6 +54,7 @@ impl Definition {
             }
             let mut metadata = Metadata { id, ..table.metadata_after(change)? };
             if let ColumnChange::Drop(name) = change {
+                table.record_first_columns(&mut metadata, Some(name));
                 let dropped = table.numbered_columns().filter(|(_, it)| it.name() == name);
                 lineage.dropped_columns.extend(dropped.map(|(number, _)| number));
             }

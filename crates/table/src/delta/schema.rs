@@ -16,6 +16,32 @@ const WITH_TIME_ZONE: &str = "apiary.withTimeZone";
 /// The metadata of a decimal column has this key if nobody chose its scale.
 const WITHOUT_SCALE: &str = "apiary.withoutScale";
 
+/// In the metadata of a `TIMESTAMP(n)` column, with that `n`.
+const SECOND_DIGITS: &str = "apiary.secondDigits";
+
+/// Marks [the time of lines](crate::Definition::is_time_of_lines), where nothing else shows it.
+const OF_LINES: &str = "apiary.ofLines";
+
+/// `column`, a timestamp, marked as keeping only so many `digits` of a second's fraction.
+pub fn declared_with_second_digits(mut column: Field, digits: u64) -> Field {
+    column.metadata_mut().insert(SECOND_DIGITS.to_owned(), digits.to_string());
+    column
+}
+
+pub(crate) fn second_digits(column: &Field) -> Option<u8> {
+    column.metadata().get(SECOND_DIGITS)?.parse().ok().filter(|it| *it < 6)
+}
+
+/// `column`, a timestamp, marked as holding the times of lines.
+pub fn declared_for_lines(mut column: Field) -> Field {
+    column.metadata_mut().insert(OF_LINES.to_owned(), "true".to_owned());
+    column
+}
+
+pub(crate) fn is_of_lines(column: &Field) -> bool {
+    column.metadata().contains_key(OF_LINES)
+}
+
 /// `column`, marked as a bare `NUMERIC`. Postgres would keep every digit there, so nothing may be rounded to fit it.
 pub fn declared_without_scale(column: Field) -> Field {
     column.with_metadata([(WITHOUT_SCALE.to_owned(), "true".to_owned())].into())
@@ -63,9 +89,10 @@ pub(crate) fn to_delta(schema: &Schema) -> Result<String> {
                  BIGINT, REAL, DOUBLE, DECIMAL (up to 38 digits), VARCHAR, BYTEA, DATE or TIMESTAMP"
             )));
         };
-        let mark = has_time_zone(field).then_some(WITH_TIME_ZONE);
-        let mark = mark.or(lacks_scale(field).then_some(WITHOUT_SCALE));
-        let metadata = mark.map(|it| (it.to_owned(), "true".to_owned())).into_iter().collect();
+        let marks = [WITH_TIME_ZONE, WITHOUT_SCALE, SECOND_DIGITS, OF_LINES].into_iter();
+        let metadata = marks
+            .filter_map(|it| Some((it.to_owned(), field.metadata().get(it)?.clone())))
+            .collect();
         Ok(Column { name, r#type, nullable: field.is_nullable(), metadata })
     };
     let fields = schema.fields().iter().map(|field| column(field)).collect::<Result<_>>()?;
@@ -76,13 +103,9 @@ pub(crate) fn from_delta(schema_string: &str) -> Result<Schema> {
     let invalid = Error::InvalidDefinition;
     let parsed: Struct = serde_json::from_str(schema_string).map_err(|e| invalid(e.to_string()))?;
     let field = |Column { name, r#type, nullable, metadata }| match data_type(&r#type) {
-        Some(data_type) if metadata.contains_key(WITHOUT_SCALE) => {
-            Ok(declared_without_scale(Field::new(name, data_type, nullable)))
+        Some(data_type) => {
+            Ok(Field::new(name, data_type, nullable).with_metadata(metadata.into_iter().collect()))
         }
-        Some(data_type) => Ok(declared_with_time_zone(
-            Field::new(name, data_type, nullable),
-            metadata.contains_key(WITH_TIME_ZONE),
-        )),
         None => Err(invalid(format!("column {name}: unknown type {type}"))),
     };
     Ok(Schema::new(parsed.fields.into_iter().map(field).collect::<Result<Vec<_>>>()?))

@@ -15,6 +15,7 @@
 //! turned into Arrow by a [`child`] process first.
 
 pub mod child;
+mod coarse_times;
 mod column;
 mod conform;
 mod copy;
@@ -38,6 +39,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 
+use self::coarse_times::CoarseTimes;
 pub use self::copy::{BINARY_SIGNATURE, CopyDecoder, CopyFormat, CopyOptions, numeric_as_text};
 pub use self::csv::syntax::Syntax;
 pub use self::csv::{CsvOptions, Evidence, HEADER_SEARCH_BYTES, Header, Inference, infer};
@@ -288,11 +290,14 @@ impl Source {
     pub fn decoder(self, table: &Definition, limits: Limits) -> Result<Decoder, Error> {
         match self {
             Source::Body(format, csv, body) => {
-                Decoder::with_options(format, &csv, body, table.schema.clone(), limits)
+                let decoder =
+                    Decoder::with_options(format, &csv, body, table.schema.clone(), limits)?;
+                Ok(Decoder { coarse_times: CoarseTimes::of(table), ..decoder })
             }
             Source::Points(points) => {
                 let reader = Box::new(lines::Lines::new(points, table)?);
-                Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
+                // Rounding their times would merge points.
+                Ok(Decoder::of(reader, limits))
             }
         }
     }
@@ -313,6 +318,7 @@ impl Source {
 /// The batches of one body. It blocks while it works, and ends after its first error.
 pub struct Decoder {
     reader: Option<Box<dyn Reader>>,
+    coarse_times: CoarseTimes,
     limits: Limits,
     decoded_bytes: usize,
 }
@@ -344,7 +350,16 @@ impl Decoder {
                 Box::new(ipc::Ipc::new(child::Child::start(body, limits)?, table, limits))
             }
         };
-        Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
+        Ok(Decoder::of(reader, limits))
+    }
+
+    fn of(reader: Box<dyn Reader>, limits: Limits) -> Decoder {
+        Decoder {
+            reader: Some(reader),
+            coarse_times: CoarseTimes::default(),
+            limits,
+            decoded_bytes: 0,
+        }
     }
 
     fn count(&mut self, batch: RecordBatch) -> Result<RecordBatch, Error> {
@@ -363,7 +378,7 @@ impl Iterator for Decoder {
         let batch = catch_unwind(AssertUnwindSafe(|| reader.read()))
             .unwrap_or_else(|_| Err(Flaw::new("the body is damaged").into()))
             .transpose()?
-            .and_then(|batch| self.count(batch));
+            .and_then(|batch| self.count(self.coarse_times.round(batch)?));
         if batch.is_ok() {
             self.reader = Some(reader);
         }

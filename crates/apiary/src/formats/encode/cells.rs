@@ -2,7 +2,8 @@
 
 use std::fmt::Write;
 
-use arrow::array::{Array, ArrayData, AsArray, make_array};
+use apiary_query::wide_decimals;
+use arrow::array::{Array, ArrayData, AsArray, Decimal256Array, make_array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit, TimestampSecondType};
@@ -24,6 +25,7 @@ pub(crate) struct Cells<'a> {
 enum Values<'a> {
     Days(ScalarBuffer<i32>),
     Times { ticks: ScalarBuffer<i64>, per_second: i64, suffix: &'static str },
+    WideDecimals(&'a Decimal256Array),
     Other(ArrayFormatter<'a>),
 }
 
@@ -48,6 +50,7 @@ impl<'a> Cells<'a> {
                     suffix: if zone.is_some() { "Z" } else { "" },
                 }
             }
+            DataType::Decimal256(..) => Values::WideDecimals(column.as_primitive()),
             DataType::Date32 => Values::Days(column.as_primitive::<Date32Type>().values().clone()),
             _ => {
                 check_local_times(&column.to_data())?;
@@ -72,6 +75,10 @@ impl<'a> Cells<'a> {
             }
             Values::Days(days) => {
                 write_date(days[row].into(), out);
+                Ok(())
+            }
+            Values::WideDecimals(numbers) => {
+                out.push_str(&wide_decimals::text_of(numbers, row));
                 Ok(())
             }
             Values::Other(formatter) => formatter.value(row).write(out),

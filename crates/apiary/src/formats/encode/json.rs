@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrowPrimitiveType, AsArray, RecordBatch};
+use apiary_query::wide_decimals;
+use arrow::array::{Array, ArrowPrimitiveType, AsArray, Decimal256Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Float32Type, Float64Type};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
@@ -79,6 +80,7 @@ impl EncoderFactory for Faithful {
         let encoder: Box<dyn Encoder> = match array.data_type() {
             DataType::Float32 => Box::new(Floats::<Float32Type>::of(array)),
             DataType::Float64 => Box::new(Floats::<Float64Type>::of(array)),
+            DataType::Decimal256(..) => Box::new(WideDecimals(array.as_primitive())),
             DataType::Union(..) => Box::new(Texts::of(array)?),
             // Arrow's would put the text of an error in the place of a time that it cannot write.
             time if time.is_temporal() => Box::new(Texts::of(array)?),
@@ -106,6 +108,14 @@ impl<T: ArrowPrimitiveType<Native: Into<f64> + Serialize>> Encoder for Floats<'_
             value if value.is_nan() => write_json("NaN", out),
             _ => write_json(&self.0[row], out),
         }
+    }
+}
+
+struct WideDecimals<'a>(&'a Decimal256Array);
+
+impl Encoder for WideDecimals<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.extend(wide_decimals::text_of(self.0, row).bytes());
     }
 }
 

@@ -22,13 +22,15 @@ use std::marker::PhantomData;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, DecimalType, DurationMicrosecondType,
-    DurationMillisecondType, DurationNanosecondType, DurationSecondType, Float64Type, Int64Type,
-    IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, DecimalType,
+    DurationMicrosecondType, DurationMillisecondType, DurationNanosecondType, DurationSecondType,
+    Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    i256,
 };
 use datafusion::common::{DataFusionError, Result, ScalarValue, exec_datafusion_err};
 
 use super::fold::{Accumulators, Fold, folding, folding_to, folding_to_double};
+use crate::workarounds::by_digits::quotient;
 
 /// Decimals of up to so many digits leave room in a [`Narrow`] sum for 8 * 10^13 rows.
 const NARROW_DIGITS: u8 = 24;
@@ -37,7 +39,7 @@ const DAY_NANOS: i128 = 86_400_000_000_000;
 
 /// The aggregate `name` of an `argument`, if it is one of these.
 pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulators>> {
-    use DataType::{Decimal128, Duration, Float64, Int64, Interval};
+    use DataType::{Decimal128, Decimal256, Duration, Float64, Int64, Interval};
     Some(match (name, argument) {
         ("sum", Float64) => folding_to_double(Floats::<0>::sum),
         ("avg", Float64) | ("regr_avgy", _) => folding_to_double(Floats::<0>::mean),
@@ -52,6 +54,10 @@ pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulat
         ("sum", Decimal128(..)) => folding(|it: &Wide<Decimal128Type>, result| match it.wraps {
             0 => decimal((it.count > 0).then_some(it.sum), result),
             _ => Err(out_of_range(result)),
+        }),
+        ("sum", Decimal256(..)) => folding(Widest::sum),
+        ("avg", &Decimal256(_, scale)) => folding_to::<_, Float64Type>(move |it: &Widest| {
+            Ok(it.checked()?.map(|sum| quotient(sum, (it.count as i64).into(), (-scale).into())))
         }),
         ("avg", Int64) => folding_to_double(|it: &Wide<Int64Type>| {
             (it.count > 0).then(|| it.sum as f64 / it.count as f64)
@@ -72,7 +78,9 @@ pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulat
 /// The type of the aggregate `name` of an `argument`, where it is not DataFusion's.
 pub(super) fn return_type(name: &str, argument: &DataType) -> Option<DataType> {
     match (name, argument) {
-        ("avg", DataType::Int64 | DataType::Decimal128(..)) => Some(DataType::Float64),
+        ("avg", DataType::Int64 | DataType::Decimal128(..) | DataType::Decimal256(..)) => {
+            Some(DataType::Float64)
+        }
         ("avg", DataType::Interval(_)) => Some(argument.clone()),
         // Nanoseconds end at 292 years, which a few thousand sensors add up to in a season.
         ("sum", DataType::Duration(TimeUnit::Nanosecond)) => {
@@ -119,8 +127,8 @@ fn of_durations<T: Whole>(name: &str, divisor_of_sum: i128) -> Box<dyn Accumulat
 
 fn mean_of_decimals(scale: i8) -> Box<dyn Accumulators> {
     folding_to_double(move |it: &Wide<Decimal128Type>| {
-        let sum = it.sum as f64 + it.wraps as f64 * 2f64.powi(128);
-        (it.count > 0).then(|| sum / (10f64.powi(scale.into()) * it.count as f64))
+        let sum = i256::from_i128(it.sum) + i256::from_parts(0, it.wraps.into());
+        (it.count > 0).then(|| quotient(sum, (it.count as i64).into(), (-scale).into()))
     })
 }
 
@@ -280,6 +288,63 @@ impl<T: Whole> Fold for Wide<T> {
 
     fn from_words([count, low, high, wraps]: [u64; 4]) -> Self {
         Wide { count, sum: join(low, high), wraps: wraps as i64, values: PhantomData }
+    }
+}
+
+/// The sum of decimals of 256 bits.
+#[derive(Debug, Clone, Copy, Default)]
+struct Widest {
+    count: u64,
+    sum: i256,
+    has_wrapped: bool,
+}
+
+impl Widest {
+    fn checked(&self) -> Result<Option<i256>> {
+        match self.has_wrapped
+            || !Decimal256Type::is_valid_decimal_precision(self.sum, Decimal256Type::MAX_PRECISION)
+        {
+            true => Err(exec_datafusion_err!("a sum is too large for a NUMERIC")),
+            false => Ok((self.count > 0).then_some(self.sum)),
+        }
+    }
+
+    fn sum(&self, result: &DataType) -> Result<ScalarValue> {
+        ScalarValue::new_primitive::<Decimal256Type>(self.checked()?, result)
+    }
+}
+
+impl Fold for Widest {
+    type Row = i256;
+    type Words = [u64; 6];
+
+    fn reader(arguments: &[ArrayRef]) -> Result<impl Fn(usize) -> i256> {
+        let values = &arguments[0].as_primitive::<Decimal256Type>().values()[..];
+        Ok(|row: usize| values[row])
+    }
+
+    fn add(&mut self, sum: i256) {
+        self.merge(&Widest { count: 1, sum, has_wrapped: false });
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.count += other.count;
+        self.has_wrapped |= other.has_wrapped || self.sum.checked_add(other.sum).is_none();
+        self.sum = self.sum.wrapping_add(other.sum);
+    }
+
+    fn to_words(&self) -> [u64; 6] {
+        let (low, high) = self.sum.to_parts();
+        let ([a, b], [c, d]) = (split(low as i128), split(high));
+        [self.count, a, b, c, d, self.has_wrapped.into()]
+    }
+
+    fn from_words([count, a, b, c, d, has_wrapped]: [u64; 6]) -> Self {
+        Widest {
+            count,
+            sum: i256::from_parts(join(a, b) as u128, join(c, d)),
+            has_wrapped: has_wrapped != 0,
+        }
     }
 }
 

@@ -14,6 +14,7 @@
 
 use std::ops::RangeInclusive;
 
+use apiary_dialect::workarounds::by_digits::as_plain_division;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType};
 use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
 use datafusion::functions::expr_fn::coalesce;
@@ -207,6 +208,7 @@ impl<'a> Affine<'a> {
             {
                 self.with(&doubles, value, parts)
             }
+            Expr::ScalarFunction(_) => self.with(&as_plain_division(expr)?, value, parts),
             Expr::Case(case) => self.case_with(case, Expr::clone, value, parts),
             Expr::Cast(Cast { expr, .. }) if let Expr::Case(case) = &**expr => self.case_with(
                 case,
@@ -395,7 +397,7 @@ fn slope(expr: &Expr) -> Option<f64> {
         return match expr {
             Expr::Column(_) => Some(1.0),
             Expr::Cast(cast) => slope(&cast.expr),
-            _ => None,
+            _ => slope(&as_plain_division(expr)?),
         };
     };
     let [left_constant, right_constant] = [left, right].map(|side| match side.as_literal() {

@@ -347,6 +347,7 @@ async fn relays_make_a_wide_shuffle_cost_less_than_producers_times_consumers() {
 async fn a_query_with_keys_that_it_does_not_select_has_one_plan() {
     let (rig, _) = tables().await;
     for sql in [
+        "(SELECT k FROM a UNION BY NAME SELECT v, g, x FROM a) EXCEPT (SELECT k, v FROM b UNION BY NAME SELECT g, x FROM b)",
         "SELECT 1 FROM a ORDER BY concat(k, g, s, v, x, ts) LIMIT 3",
         "SELECT g FROM a GROUP BY g ORDER BY max(v) - min(v) + max(k) - min(k) + count(*)",
         "SELECT a.s FROM a JOIN b USING (g) ORDER BY a.v + b.v + a.k + b.k, a.x - b.x",

@@ -157,6 +157,24 @@ async fn a_with_query_is_run_twice_only_if_that_is_known_to_give_the_same_rows()
 }
 
 #[tokio::test]
+async fn means_of_the_same_groups_are_compared_from_one_result() {
+    let node = farm().await;
+    for (outer, inner) in
+        [("readings", "readings"), ("readings r WHERE r.ticks > 0", "readings WHERE ticks > 0")]
+    {
+        let sql = format!(
+            "SELECT field, count(*) FROM {outer} GROUP BY 1 HAVING avg(sqrt(abs(ticks))) =
+            (SELECT max(a) FROM (SELECT min(ts), avg(sqrt(abs(ticks))) AS a FROM {inner} GROUP BY field))"
+        );
+        assert!(
+            node.must(&format!("EXPLAIN {sql}")).await.concat().contains("MaterializeExec"),
+            "{sql}"
+        );
+        assert!(!node.must(&sql).await.is_empty(), "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn a_random_with_query_is_drawn_once_for_all_rounds_of_a_recursion() {
     let node = farm().await;
     let in_rounds = "WITH RECURSIVE q AS (SELECT random() AS x),

@@ -90,6 +90,17 @@ SELECT ⟦time_bucket_gapfill('1 day', w) FROM (SELECT CAST(s AS TIMESTAMP) AS w
 SELECT ⟦time_bucket_gapfill('1 day', z, 'Asia/Tokyo') FROM r WHERE z >= '2026-03-27' AND z < TIMESTAMPTZ '2026-03-27' + INTERVAL '5 days' GROUP BY 1‖DISTINCT date_trunc('day', v, 'Asia/Tokyo')
   FROM generate_series(TIMESTAMPTZ '2026-03-27', TIMESTAMPTZ '2026-03-31 23:59', INTERVAL '1 minute') s(v)⟧;
 
+-- The days and months of a frame are the session's.
+SELECT n, count(*) OVER w, sum(n) FILTER (WHERE n % 3 = 0) OVER w, first_value(n) OVER w, max(s) OVER w, rank() OVER w,
+  count(*) OVER (ORDER BY u RANGE INTERVAL '1 day' PRECEDING), count(*) OVER (ORDER BY z RANGE INTERVAL '24 hours' PRECEDING)
+  FROM r WINDOW w AS (ORDER BY z RANGE INTERVAL '1 day' PRECEDING);
+SELECT n, avg(n) OVER w, nth_value(n, 2) OVER w, min(n) OVER (ORDER BY z RANGE BETWEEN INTERVAL '1 month' FOLLOWING AND UNBOUNDED FOLLOWING)
+  FROM r WINDOW w AS (PARTITION BY n % 2 ORDER BY z DESC RANGE BETWEEN INTERVAL '1 day 2 hours' PRECEDING AND INTERVAL '1 day' FOLLOWING);
+SELECT n, count(*) OVER (ORDER BY v RANGE BETWEEN UNBOUNDED PRECEDING AND INTERVAL '1 day' PRECEDING),
+  sum(n) OVER (ORDER BY v NULLS FIRST RANGE BETWEEN INTERVAL '7 days' PRECEDING AND INTERVAL '3 hours' PRECEDING)
+  FROM (SELECT n, CASE WHEN n % 7 > 0 THEN z END AS v FROM r) x;
+SELECT date_trunc('day', z), sum(count(*)) OVER (ORDER BY date_trunc('day', z) RANGE INTERVAL '1 day' PRECEDING) FROM r GROUP BY 1;
+
 -- A TIMESTAMP column stays where it is.
 SELECT n, date_trunc('day', u), CAST(u AS DATE), CAST(u AS TIME), CAST(u AS TIMESTAMP), extract(hour FROM u), extract(epoch FROM u), to_char(u, 'DD HH24'), u + INTERVAL '1 day', u - '2026-01-01' FROM r;
 SELECT n, u >= '2026-03-29', u < DATE '2026-10-25', u = CAST(s AS TIMESTAMP), u IN ('2026-03-29', '2026-10-25'), u BETWEEN '2026-03-29' AND '2026-10-25', u >= TIMESTAMPTZ '2026-03-29', date_trunc('month', u) = date_trunc('month', z) FROM r;

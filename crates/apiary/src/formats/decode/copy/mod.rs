@@ -15,6 +15,7 @@ use bytes::{Buf, BytesMut};
 use self::binary::Binary;
 pub use self::binary::{BINARY_SIGNATURE, numeric_as_text};
 use self::text::Text;
+use super::coarse_times::CoarseTimes;
 use super::{Error, Flaw, match_columns};
 
 /// One of the three formats of `COPY`.
@@ -49,6 +50,7 @@ pub struct CopyOptions {
 pub struct CopyDecoder {
     unread: BytesMut,
     reader: Box<dyn Reader>,
+    coarse_times: CoarseTimes,
 }
 
 trait Reader: Send {
@@ -74,7 +76,7 @@ impl CopyDecoder {
             CopyFormat::Binary => Box::new(Binary::new(table, columns)),
             _ => Box::new(Text::new(table, columns, options.clone(), zone)),
         };
-        Ok(CopyDecoder { unread: BytesMut::new(), reader })
+        Ok(CopyDecoder { unread: BytesMut::new(), reader, coarse_times: CoarseTimes::of(table) })
     }
 
     /// Adds the next piece of the data.
@@ -94,15 +96,19 @@ impl CopyDecoder {
         {
             self.unread.advance(len);
             if self.reader.is_full() {
-                return Ok(self.reader.finish()?);
+                return self.finish();
             }
         }
         match is_all {
             _ if self.unread.len() > MAX_ROW_BYTES => Err(Flaw::long_row().into()),
             true if !self.unread.is_empty() => Err(Flaw::new("the data ends within a row").into()),
-            true => Ok(self.reader.finish()?),
+            true => self.finish(),
             false => Ok(None),
         }
+    }
+
+    fn finish(&mut self) -> Result<Option<RecordBatch>, Error> {
+        Ok(self.reader.finish()?.map(|it| self.coarse_times.round(it)).transpose()?)
     }
 }
 

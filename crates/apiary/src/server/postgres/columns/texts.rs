@@ -37,7 +37,11 @@ pub(super) fn of(values: &ArrayRef, column: &Field) -> Result<ArrayRef> {
             let spans = carry(values, &carried)?;
             printed(spans.as_primitive::<IntervalMonthDayNanoType>(), print::interval)
         }
-        _ if values.data_type().is_nested() => amended(values, |_| {}),
+        _ if values.data_type().is_nested()
+            || matches!(values.data_type(), DataType::Decimal256(..)) =>
+        {
+            amended(values, |_| {})
+        }
         _ => cast_strictly(values, &DataType::Utf8),
     }
 }

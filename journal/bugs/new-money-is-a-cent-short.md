@@ -1,0 +1,14 @@
+# A rounded quotient of decimals is a cent short
+
+**Status:** fixed
+
+An independent test of everyday use left the lead. `round(2.01 / 2, 2)` was 1.0, `floor(1.15 / 0.01)` 114, and `round(avg(x), 2)` of 1.00 and 1.01 was 1.0. Postgres has 1.01, 115 and 1.01.
+
+**Cause.** A quotient is a double. Both operands were rounded before they were divided, and `round` then multiplied a double that lay just below the half.
+
+**Fix.** A quotient of exact numbers is worked out from their digits and rounded once. Where Postgres would round a `numeric`, a double within two bits of a place or a half is taken to be just that (`by_digits.rs`). A cast to a decimal does likewise.
+Making quotients decimals would have changed the type that programs get.
+
+**Test.** The end of `verdicts/decimals.txt`.
+
+**Cost.** Such a division is slower if an operand has a fraction; that was not timed. Summaries still give its sums and means, but no longer narrow a condition on it.
