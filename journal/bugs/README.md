@@ -116,7 +116,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | K16 | [Four known issues came of nodes, files and backups of 674a16c](K16-what-the-first-release-left.md) | fixed, but for one thing that only an old backup can cause, which the upgrade step states |
 | K17 | [Bytes were parsed or believed before their checksum had passed](K17-bytes-believed-before-their-checksum.md) | fixed |
 | K18 | [`ts AT TIME ZONE 'UTC' AT TIME ZONE z` was refused](K18-at-time-zone-utc.md) | fixed |
-| K19 | [Wrong results that DataFusion has fixed since release 55](K19-fixes-in-later-datafusion.md) | fixed, but for the forms listed last |
+| K19 | [Wrong results that DataFusion has fixed since release 55](K19-fixes-in-later-datafusion.md) | fixed |
 | K20 | [Local buckets did not add up](K20-local-buckets-do-not-add-up.md) | fixed |
 | K21 | [Five departures from Delta's protocol and S3's documents](K21-delta-and-s3-as-documented.md) | fixed, except that `vacuumProtocolCheck` was tried and left out |
 | K22 | [Three faults of the console](K22-three-faults-of-the-console.md) | fixed |
@@ -290,10 +290,10 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R16: a batch doubles after `RESTORE` of a dropped table, and a paused write reports damage](R16-keys-after-a-restore-and-false-damage.md) | fixed |
 | [R17: rows of a CSV file are taken for a title or a header](R17-rows-taken-for-a-title.md) | fixed |
 | [R18: numbers, times and line ends in files are misread](R18-values-are-misread.md) | fixed |
-| [R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25](R19-parameters-told-to-be-integers.md) | **partly fixed: a parameter that is a bare column of some `INSERT ... SELECT` gets no type** |
-| [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | **partly fixed: a *cast* of a column of floats or text to a bare `NUMERIC` still rounds to ten places** |
+| [R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25](R19-parameters-told-to-be-integers.md) | fixed |
+| [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | fixed |
 | [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | **partly fixed** |
-| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | **partly fixed** |
+| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | fixed |
 | [R23: empty text comes back from CSV as NULL, and a cut CSV answer can look whole](R23-csv-empty-text-and-cut-answers.md) | **partly fixed: a reader that takes a last line without its ending still cannot tell a cut** |
 | [R23: drivers read infinity as NaN or throw, and SQLAlchemy cannot list schemas](R23-forms-that-drivers-read.md) | fixed |
 | [R24: a materialized view differs from its own query](R24-a-materialized-view-differs-from-its-query.md) | fixed |
@@ -302,7 +302,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R27: a repair doubles or loses rows beside a change of columns, a RESTORE or an expiry](R27-repair-knows-every-kind-of-version.md) | fixed |
 | [R28: after the upgrade a column reads as the clock, and lines double or go to other columns](R28-the-upgrade-changes-meanings.md) | **partly fixed: a batch of format 1 that is cut anew can still double, for two rare mixes of names** |
 | [R29: a materialized view loses or doubles expired rows](R29-a-materialized-view-misses-an-expiry.md) | **partly fixed: a keyed row that is sent again after it has expired still counts twice** |
-| [R30: sums of durations wrap at a day, and other rare wrong answers](R30-rare-wrong-answers.md) | **partly fixed: DataFusion's rare forms, and a day in a `RANGE` frame, are as they were** |
+| [R30: sums of durations wrap at a day, and other rare wrong answers](R30-rare-wrong-answers.md) | fixed |
 | [R31: alerts stay silent, or post from a trial restore](R31-alerts.md) | fixed |
 | [R31: the upgrade leaves a false lost shed](R31-the-upgrade-leaves-a-lost-shed.md) | fixed |
 | [R32: one damaged table fails every table's backup](R32-one-damaged-table-fails-the-backup.md) | fixed |
@@ -339,3 +339,5 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Steady updates keep untouched rows from expiring](new-steady-updates-hold-up-expiry.md) | **open** |
 | [Telegraf's output for InfluxDB 1 dropped a batch of over 128 measurements](new-telegraf-drops-a-batch-of-many-measurements.md) | fixed up to 1,024 measurements |
 | [Telegraf's Postgres output drops its readings while the store is away](new-telegraf-drops-readings-in-an-outage.md) | fixed |
+| [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed |
+| [Leads on SQL answers and drivers](new-leads-on-sql-answers.md) | fixed, but for the names of some keys |
