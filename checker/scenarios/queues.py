@@ -222,12 +222,13 @@ def clients_that_take_nothing_are_cut_off_and_slow_ones_are_not(s, t):
 
 @probe_on(nodes=1, spread=["never"], flags=QUIET)
 def heavy_queries_take_turns_and_hold_up_no_light_one(s, t):
-    """P62. sql.md: nine queries run long, and the rest wait for one of up to three grants without holding up light ones; "clients take turns by their address",
+    """P62. sql.md: at most nine queries run long, and the rest wait for a grant without holding up light ones; "clients take turns by their address",
     and "a minute's wait is answered with 429". A light one may take the README's 1 s for a look-up, and the 429 may be 5 s early or late.
     A second client's query may be passed by those that run when it comes, and by as many again.
 
     674a16c holds. With the harness's threads and memory it runs one heavy query at a time, and no light one takes 0.1 s.
     It had only the grants, so five queries filled its queue. Nine more are now sent, and the scenario fails unless some of them wait.
+    Each long query holds at least 32 MiB of the 36% of memory that is granted, so five fit the harness's 512 MiB.
     """
     node = s.nodes[0]
     fill(s, t, 8, 4_000_000), fill(s, "small", 1, 1000)
@@ -262,7 +263,7 @@ def heavy_queries_take_turns_and_hold_up_no_light_one(s, t):
           f"beside the last {max(map(took, beside)):.2f} s; {collections.Counter(reply.status for reply in lights)}")
     return false({"light ones are not held up": all(rows_of(reply) == [{"n": 4950}] and took(reply) <= 1 for reply in lights),
                   "a minute's wait gets 429": [(r.status, 55 <= took(r) <= 65, bool(r.retry_after)) for r in refused] == [(429, True, True)] * (14 - at_once),
-                  "up to twelve run": 1 <= at_once <= 12, "clients take turns": other.status == 200 and passed <= 2 * min(at_once, 3)})
+                  "up to five run": 1 <= at_once <= 5, "clients take turns": other.status == 200 and passed <= 2 * min(at_once, 3)})
 
 
 @probe_on(nodes=1, spread=["never"], flags=QUIET)

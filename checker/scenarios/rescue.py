@@ -276,8 +276,10 @@ def two_repairs_and_a_backup_at_once_beside_writers_and_deletes(s, t):
     with writers(s, t) as acked:
         for round in range(3):
             time.sleep(5)
-            deleted.add(x := rng.choice(sorted(acked.keys() - deleted - lost)))
-            assert ask(s, f"DELETE FROM {t} WHERE x = {x}", f"d{x}") == [1]
+            chosen = rng.choice(rows := sorted(acked.keys() - deleted - lost))
+            for x in chosen, max(x for x in rows if x % 4 == 2 and x != chosen):  # chance alone often deletes no point
+                deleted.add(x)
+                assert ask(s, f"DELETE FROM {t} WHERE x = {x}", f"d{x}") == [1]
             time.sleep(2)
             victim = max(ask(s, f"SELECT version FROM {t}$history WHERE operation = 'WRITE' ORDER BY version DESC LIMIT 4")[-1:])
             lost |= set(ask(s, f"SELECT x FROM {t} VERSION AS OF {victim} EXCEPT SELECT x FROM {t} VERSION AS OF {victim - 1}"))
