@@ -1,0 +1,140 @@
+# Reviewing the tests that may have been weakened
+
+An independent review of ten changes, each read beside its test at 13164971. No Rust test was built or run, so those verdicts come from reading, and those edits have not been compiled.
+The Python ran on a release build from before this round's fixes, on 32 cores at a load of 20 to 80. The two edits that were made have not been reviewed in turn.
+
+| | test | verdict | edit |
+| --- | --- | --- | --- |
+| C2 | a lost last version | restored since | none needed |
+| C2 | a `DROP` in a backup of format 1 | weaker without cause | **not yet done** |
+| C3 | the first scan of tiles | weaker than its cause requires | **not yet done** |
+| C4 | heavy queries | three was wrong, and twelve is too loose | done |
+| C5 | the census's lines | the old form was wrong | none needed |
+| C6 | idle tables | the old form was wrong | none needed |
+| C7 | a cold scan's bytes | weaker, and 5% was never shown to be wrong | **not yet done** |
+| C10 | resent points | the old form was wrong, but one new check was often empty | done |
+| C11 | a new sort after a death | 15 s was wrong, and 21 s is too loose | **not yet done** |
+| C15 | repeated faults | restored since | none needed |
+| C15 | the disk after SIGTERM; a stalled disk | both weaker without cause | **not yet done** |
+| c6610565 | a paused write | the exception is sound, but too wide | **not yet done** |
+
+## C2: two expected failures (380994e5)
+
+**The lost last version** is an expected failure again, as `a_node_without_a_note_notices_that_the_last_version_is_lost_with_its_hints`, and known-issues.md names it.
+It also loses the data files and every hint, so it would not notice a partial fix that went by those. The restarted node has a passing test of its own.
+
+**The `DROP`** lost its test because no older node runs beside format 2. But backups of format 1 are still restored, and upgrades.md admits that the table can then be dropped.
+`a_drop_that_did_nothing_is_not_run_again_though_its_id_is_lost` has the same outcome from another cause, and takes no backup.
+
+**Not yet done.** Put `a_stale_listing_hides_no_drop_that_did_nothing_on_an_earlier_release` back in `crates/table/tests/ledger/backup.rs` as it is in `380994e5^`, with its `should_panic`. Its helper is still there.
+In known-issues.md, add that test and the cause "a backup of format 1 lacks its id" to "A statement runs again".
+
+## C3: fetches no rows, or needs none (2acda15d, 75c2c43b)
+
+Today's test is stricter in two ways: it withholds data files as well as copies, and it scans before the roster knows of the killed site.
+Allowing a read has a cause, since a stand-by may take over the task of a sleeping or dead node. But nothing now limits reads: the test passes if every task asks the store and then uses its card.
+
+**Not yet done.** In `crates/apiary/tests/swarm/tiles.rs`, rename `_withheld` to `withheld`, and put the old check back before `Ok(())`, where no task goes to a dead node:
+
+```rust
+for trap in withheld {
+    trap.release().await;
+}
+let is_noticed = async || {
+    let members = asked.client().members().await?;
+    Ok(members.iter().filter(|member| member.state == "alive").count() == 2)
+};
+eventually("the loss is in the roster", PROMISE, is_noticed).await?;
+let mut fetched = rig.proxy().watch(Match::any().verb(Verb::Get).key("*.series"));
+ensure!(scan("t WHERE x + sensor >= -1").await? == expected);
+ensure!(fetched.drain().is_empty(), "a scan has read a copy from the store");
+```
+
+That leaves needless reads in the very first scan unchecked.
+
+## C4: twelve heavy queries, and not three (184c55a7)
+
+Three was wrong. P62 has no such number, and it left sql.md in da5d0925, before e253b37. But twelve adds nine long queries to three grants, and both come out of the same 36% of memory (`runtime/memory.rs`).
+A long query holds 4% and at least 32 MiB. So at most nine fit any node, and five fit the scenario's 512 MiB.
+
+**Done.** The bound is five. Five ran before the edit and after it, and the scenario held both times.
+
+## C5: the census's lines (184c55a7)
+
+The old form was wrong under P152: lines of one series and time are one row, and a resend puts deleted points back. The census counts rows that are only appended and deleted, so it took both for violations.
+It still resends the lines that no `DELETE` can take: those have `b % 7 >= 3`, and predicates take 0 to 2.
+What it gave up is judged in the same runs by `versions_are_made_of_whole_writes` and `resent_lines_put_back_deleted_points`.
+
+## C6: 450 probes are excused (b7942258, 3d786897)
+
+The old form was wrong. The races that test the store repeat after ten minutes however many tables there are, and the second period ends at about that time.
+The excuse is `min(probes, 450)` and applies only to keys under `probes/`. So it is no allowance for other requests, and its size beside the baseline does not matter. Every request for a table still counts, against the same ratio of 1.5.
+
+Run unchanged, it held with 557 requests for 4 tables and 660 for 120. One probe was excused.
+
+## C7: a cold scan fetches 15% twice, and not 5% (4fd1f317)
+
+The bound of 5% came a minute earlier, with an experiment that was taken back, so no release met it and then fell behind. But nothing shows that it was wrong.
+The 15% was fitted to [a measured 12%](progress-is-not-raced.md), and the scan has since come down to [8%](delays-that-are-not-a-queue.md). The waste could nearly double unnoticed.
+
+**Not yet done.** In `crates/swarm/tests/jobs/reports.rs`, change `115 / 100` to `110 / 100`. Add the old bound as an expected failure, and list it in known-issues.md:
+
+```rust
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a known issue")]
+async fn a_cold_scan_fetches_under_a_twentieth_twice() {
+    assert!(run("cold", COLD).await.fetched_mb < NODES as u64 * 63, "a known issue");
+}
+```
+
+## C10: deleted points come back (50ed170b, 185b6ee2)
+
+The old form was wrong under P152. The new one is exact: no deleted row may return until the points are sent again, and then those must, once each.
+`nodes_whose_reads_*` held unchanged, with 143 rows deleted. But `two_repairs_and_a_backup_*` deleted three rows by lot, and often none was a point.
+
+**Done.** Each of its rounds now deletes a point as well. It held, with three points deleted and put back. That fits the explanation of the old failure's extra row, but cannot prove which row that was.
+
+## C11: 21 s, and not 15 (0947695e, 3f1410b1)
+
+The death is back, on 16 seeds in place of one, and rows must expire at the same instants as before. The 15 s was wrong for those seeds, since e253b37 [takes up to 15.6 s](checking-format-2.md).
+But 21 s adds the sort's 6 s to the lease, and 0947695e measured 15 to 16 s for both together.
+
+**Not yet done.** In `crates/upkeep/tests/rewrites/retention.rs`, change `seconds(15 + 6)` to `seconds(16)`, and end the comment with "The sort ends within a second of that."
+
+## C15: the merged checker (79153ca6, 655e372d)
+
+**Repeated faults** were restored by 655e372d, as `_COPIES`, which has a unit test.
+
+**After SIGTERM** a node once came back with the same, an old, an empty or a corrupt disk. Now it always has its own, and no reason is recorded.
+
+**Not yet done.** In `checker/faults.py`:
+
+1. Give `_restart_with_any_disks` a parameter `signal: str = "kill"`, and pass that to `_kill`.
+2. In a full run, deal `terminate` as `partial(self._restart_with_any_disks, signal="terminate")`.
+3. In `_kill`, if the signal was another, kill the nodes before `meanwhile` harms their disks.
+4. Have `test_a_site_of_a_full_run_comes_back_with_any_disks` strike `terminate` too.
+
+This was tried. The unit test failed without the edit and passed with it. But `--full --nodes 5 --duration 60s --seed 5301 --faults terminate` passed 37 checks and failed `query_took_over_60s`:
+a shuffle took 61 s and a tight join 116 s. No check of rows or answers failed. The edit is left out because that run did not pass.
+
+**A stalled disk** once blocked every call. `cage.c` blocks only `read`, `pread64`, `write` and `writev`, so a node that waits in `open`, `stat`, `fsync`, `rename` or `unlink` passes every random run.
+The one scenario that still stalls every call does so only while a node starts.
+
+**Not yet done**, since it needs the lab to be built. In `crates/lab/src/rig/cage.c`, wrap `pwrite64`, `fsync`, `fdatasync` and `ftruncate64` with `wait_for_disk`.
+Add a `wait_for_path` that waits likewise if its path begins with `disk`, and wrap `open64`, `openat64`, `stat64`, `statx`, `opendir`, `mkdir`, `rename`, `unlink` and `unlinkat` with it.
+
+## c6610565: a paused write must succeed
+
+The exception is sound. The test runs on the real clock, and a held request rightly fails after `GIVE_UP_AFTER`, which is 15 s. `store.pass` does not move the clock that the test reads, so an ordinary run must succeed.
+
+It is too wide in two ways. `Retry::Outlasted` has the kind `Unavailable` too, so on a slow machine the test excuses the very error that it is there to catch. And an excused statement is never shown to succeed.
+
+**Not yet done.** In `crates/query/tests/engine/races.rs`, put the body of the loop over `sql` inside `for attempt in 1..`, and end it thus:
+
+```rust
+let (Err(error), ()) = tokio::join!(node.ask(sql), collect) else { break };
+let has_timed_out = env.since(began) >= Duration::from_secs(15)
+    && error.kind() == ErrorKind::Unavailable
+    && error.retry() != Some(&Retry::Outlasted);
+assert!(has_timed_out && attempt < 3, "{sql}: {error}");
+```
