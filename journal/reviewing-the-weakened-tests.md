@@ -116,6 +116,7 @@ But 21 s adds the sort's 6 s to the lease, and 0947695e measured 15 to 16 s for 
 
 This was tried. The unit test failed without the edit and passed with it. But `--full --nodes 5 --duration 60s --seed 5301 --faults terminate` passed 37 checks and failed `query_took_over_60s`:
 a shuffle took 61 s and a tight join 116 s. No check of rows or answers failed. The edit is left out because that run did not pass.
+The same command without the edit passed all 38, at a like load of about 40. That is one run of each, and the late queries have not been traced: **the weaker fault may be hiding a real bug.**
 
 **A stalled disk** once blocked every call. `cage.c` blocks only `read`, `pread64`, `write` and `writev`, so a node that waits in `open`, `stat`, `fsync`, `rename` or `unlink` passes every random run.
 The one scenario that still stalls every call does so only while a node starts.
