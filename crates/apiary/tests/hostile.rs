@@ -622,6 +622,19 @@ async fn planning_that_hardly_allocates_stops_when_its_client_hangs_up() {
     target.assert_unharmed(0).await;
 }
 
+/// Only the end of the worker can stop planning, and that would stop the other query too.
+#[tokio::test]
+#[should_panic(expected = "P37: the node still plans for nobody")]
+async fn planning_stops_when_its_client_hangs_up_beside_a_long_query() {
+    let target = Target::start().await;
+    let endless = serde_json::json!({ "sql": "SELECT value FROM range(1000000000000)" });
+    let request = target.client.clone().timeout(PATIENCE).request(Method::POST, "/v1/sql");
+    let _unread = request.json(&endless).send().await.expect("its first rows come");
+    let sql =
+        format!("SELECT {}n{} FROM t", "(CAST(".repeat(23), " IN (1, 2, 3) AS INT))".repeat(23));
+    assert!(target.seconds_in_vain(&sql, 3.0).await < 5.0, "P37: the node still plans for nobody");
+}
+
 #[tokio::test]
 async fn a_pattern_that_reads_the_whole_text_for_each_match_is_stopped_or_refused() {
     let target = Target::start().await;

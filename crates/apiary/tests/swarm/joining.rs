@@ -22,7 +22,7 @@ async fn nodes_with_a_table(nodes: usize) -> Result<Rig> {
 }
 
 fn reads_of_data(node: usize) -> Match {
-    Match::any().node(node).verb(Verb::Get).key("tables/t/data/*")
+    Match::any().node(node).verb(Verb::Get).key("tables/*/data/*")
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -59,7 +59,9 @@ async fn a_node_that_joins_a_job_opens_no_file_to_plan_its_query() -> Result<()>
     ensure!(is_refused(0).await);
     rig.proxy().set_profile(Profile::RURAL).await?;
     let joiner = rig.add_node(NodeConfig::default().args(["--no-upkeep"])).await?;
-    joiner.client().sql_patiently("SELECT x FROM t WHERE false").await?;
+    for table in ["t", "u"] {
+        joiner.client().sql_patiently(&format!("SELECT * FROM {table} WHERE false")).await?;
+    }
     sleep(Duration::from_secs(3)).await;
     let mut reads = rig.proxy().watch(reads_of_data(2));
     let looks = Match::any().node(2).verb(Verb::Get).key("jobs/*/job");
@@ -71,6 +73,57 @@ async fn a_node_that_joins_a_job_opens_no_file_to_plan_its_query() -> Result<()>
     ensure!(tokio::join!(is_refused(2), find_the_job_late).0);
     ensure!(reads.drain().is_empty(), "it has read a file outside any task");
     Ok(())
+}
+
+/// There never is a job that could count the deaths.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "P68: a fourth node has read the file")]
+async fn the_file_of_a_query_that_is_not_spread_kills_only_three_nodes() {
+    let count_deaths = async {
+        let rig = rig(5, NodeConfig::default().args(["--no-upkeep"])).await?;
+        rig.node(4)
+            .client()
+            .sql_patiently("CREATE TABLE t AS SELECT value AS x FROM range(9)")
+            .await?;
+        for node in 0..4 {
+            let mut read = rig.proxy().trap(reads_of_data(node), Stage::BeforeStore);
+            let client = rig.node(node).client().timeout(PATIENCE);
+            tokio::select! {
+                _ = client.sql_with_id(SUM, "q") => return Ok(node),
+                _ = read.caught() => rig.node(node).kill(),
+            }
+        }
+        anyhow::Ok(4)
+    };
+    assert!(
+        count_deaths.await.expect("the tables are made") < 4,
+        "P68: a fourth node has read the file"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "R40: a query that is not spread was begun again")]
+async fn a_query_that_stays_on_one_node_is_joined() {
+    let begins_again = async {
+        let rig = nodes_with_a_table(1).await?;
+        let loner = NodeConfig::default().args(["--spread", "never", "--no-upkeep"]);
+        let first = rig.add_node(loner.clone()).await?.client().timeout(PATIENCE);
+        let second = rig.add_node(loner).await?.client().timeout(PATIENCE);
+        let mut read = rig.proxy().trap(reads_of_data(1), Stage::BeforeStore);
+        tokio::select! {
+            answer = first.sql_with_id(SUM, "q") => bail!("it was not held: {answer:?}"),
+            () = async { read.caught().await; sleep(Duration::from_secs(5)).await } => {}
+        }
+        sleep(Duration::from_secs(2)).await;
+        drop(read);
+        let mut reads = rig.proxy().watch(reads_of_data(2));
+        ensure!(second.sql_with_id(SUM, "q").await?.lines() == ["20100"]);
+        Ok(!reads.drain().is_empty())
+    };
+    assert!(
+        !begins_again.await.expect("it is answered"),
+        "R40: a query that is not spread was begun again"
+    );
 }
 
 /// Sends `write` to node 0, and hangs up once that has been at it for some seconds. It can then go on.

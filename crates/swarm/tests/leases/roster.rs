@@ -57,6 +57,11 @@ async fn an_entry_that_an_earlier_build_wrote_among_the_changes_is_not_missed() 
     assert_eq!(swarm.last_roster().to_string().matches("moved").count(), 1);
 }
 
+async fn beat_and_die((member, link): &(Member, Link)) {
+    let _hold = member.lease().hold(holding("lane"), Urgency::Relaxed).await.unwrap();
+    link.cut();
+}
+
 /// One of 100 idle nodes dies just after a heartbeat. So, 45 s later, may the two that watch it.
 async fn is_listed_as_dead_within_two_minutes(profile: Profile, watchers_die: bool) {
     let mut swarm = Swarm::start(100, Profile::near(), None).await;
@@ -64,10 +69,6 @@ async fn is_listed_as_dead_within_two_minutes(profile: Profile, watchers_die: bo
     sleep(seconds(200)).await;
     let mut ring: Vec<_> = swarm.members.drain(..).zip(swarm.links.drain(..)).collect();
     ring.sort_by_key(|(member, _)| member.lease().node());
-    let beat_and_die = async |(member, link): &(Member, Link)| {
-        let _hold = member.lease().hold(holding("lane"), Urgency::Relaxed).await.unwrap();
-        link.cut();
-    };
     beat_and_die(&ring[50]).await;
     sleep(seconds(45)).await;
     if watchers_die {
@@ -88,6 +89,23 @@ async fn a_dead_node_is_listed_as_such_within_two_minutes() {
 #[tokio::test(start_paused = true)]
 async fn a_dead_node_is_listed_as_such_within_two_minutes_though_its_watchers_die() {
     is_listed_as_dead_within_two_minutes(Profile::near(), true).await;
+}
+
+/// They die just before it is late, so nobody looks at it until they are late themselves.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "P39: a dead node is listed as alive after 120 s")]
+async fn a_dead_node_is_listed_as_such_within_two_minutes_though_all_its_watchers_die_first() {
+    let mut swarm = Swarm::start(20, Profile::near(), None).await;
+    sleep(seconds(200)).await;
+    let mut ring: Vec<_> = swarm.members.drain(..).zip(swarm.links.drain(..)).collect();
+    ring.sort_by_key(|(member, _)| member.lease().node());
+    beat_and_die(&ring[10]).await;
+    sleep(seconds(39)).await;
+    join_all(ring[7..10].iter().map(beat_and_die)).await;
+    sleep(seconds(81)).await;
+    let roster = ring[0].0.fresh_roster().await.unwrap();
+    let dead = roster.node(ring[10].0.lease().node()).unwrap();
+    assert!(dead.state == NodeState::Expired, "P39: a dead node is listed as alive after 120 s");
 }
 
 /// The state of the first node after two minutes, in which all others are killed and replaced every 30 s.
