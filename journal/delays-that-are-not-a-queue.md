@@ -33,7 +33,7 @@ So neither two tasks at a time nor relays nor polling is the minute that we had 
 
 ## A delay that begins with the transfer
 
-This is not mended. Here the median rises from 100 to 180 ms as six boards begin to upload. The figures are means of four seeds, and writes have two.
+This was [mended later](bugs/R40-the-pacer-takes-a-slow-store-for-a-queue.md). Here the median rises from 100 to 180 ms as six boards begin to upload. The figures are means of four seeds, and writes have two.
 
 | | the uploads, s | one board alone at 100 ms | writes beside jobs: p99, s |
 | --- | --- | --- | --- |

@@ -1,0 +1,54 @@
+# R40: one failure was paid for in every stage of a query
+
+**Status:** partly fixed: a swarm that is behind still answers late, and a query that is not spread begins again on each node
+
+**Found by** the history checker, and by a review that read the timers.
+
+**How it showed.** Queries passed 60 s on a healthy store. These are eight simulated nodes. A *stuck* node claims tasks and sends heartbeats, but finishes nothing.
+
+| | before, on a near store | now, near | now, rural |
+| --- | --- | --- | --- |
+| one task meets three stuck nodes | 118 s | 48 s | 55 s |
+| one stuck node, and ten stages | 101 s | 17 s | 33 s |
+| three stuck nodes, and ten stages | 367 s | under 60 s | under 60 s |
+| a dead node that is still listed, twenty stages, and a busy swarm | 67 s | 11 s | |
+
+The first column is one seed, and the others the worst of five, but for the last row.
+
+**Causes, and their fixes.**
+
+| cause | fix |
+| --- | --- |
+| The waits for three holders were 12, 24 and 75 s. | They are 12, 15 and 15 s, from `budget.rs`. A merge keeps the old ones. |
+| Each stage waited afresh for a node that had been stuck in the last. | A node that was outrun is not waited for until it has won a task again. As a stand-by it goes last. |
+| A busy node left an absent node's task for 3 s in each stage. | It does so only in the first. |
+| A last step outlived its client only on a slow store, and never with a long answer. | It goes on for up to a minute on any store, four to a node. |
+
+Shortening the waits alone left the third row at 74 s on `rural`. It also took the stand-by's eager poll for its inputs, and its moving up in line.
+
+**Safety.** These waits only say when an attempt is made. Its chain takes one output, a publish needs the lease, and quarantine goes by the number of unexplained attempts and not by their times.
+No lease, fence or age of collection has changed. The 75 s stay where one more death would fail the task, so that no seventeenth node is risked.
+A last step that goes on claims the same slots as one that has a client.
+
+**Tests.** `crates/swarm/tests/jobs/promise.rs`, and `a_last_step_is_finished_without_its_client_though_the_store_is_well`.
+
+**Cost.** A sound node that loses its only task of a stage may lose its later ones in that job. A long task that reports no progress is run by more nodes, and sooner.
+
+## A run of the history checker
+
+It was the only one, and of the code before these fixes: `--links rural --seed 9203 --duration 300s`, at a load that rose from 22 to 70 on 32 cores. 35 checks passed, and three queries took 63, 65 and 70 s.
+
+The jobs of that time were not stuck. Each stage of 16 tiny tasks took about 10 s, and some jobs had five in a row. The nodes' logs have tasks that used 0.2 s of a processor and waited 4 s for 10 KB.
+We infer that the pacer's window was at its least, which let a node have three tiny reads under way. It now [lets it have six](R40-the-pacer-takes-a-slow-store-for-a-queue.md).
+
+## Committers that unseat each other
+
+`writers_do_not_keep_unseating_committers_that_are_slow_to_start` has 360 simulated writers on `rural` lose their committer. If each new one needs 4 s to read the write queues, the longest write takes 10 s, and with 12 s it takes 22 s.
+So nothing was changed. Real writers have not been run again.
+
+## Still open
+
+**A backlog.** A burst of jobs is taken on whole. Refusing part of it would not help the client that tries again, whose wait is the swarm's work, and other tests require that 64 jobs be taken at once.
+Nothing was built. Test: `a_backlog_on_starved_nodes_is_worked_off_within_a_minute_of_a_death`.
+
+**A query that is not spread** has no slot for its answer, and its id promises a fresh one. Giving it a slot would cost every look-up a write. Test: `a_query_that_stays_on_one_node_is_joined`.
