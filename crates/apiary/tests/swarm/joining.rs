@@ -159,7 +159,12 @@ async fn is_joined(write: &str, sum_after: &str) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_long_write_is_joined_and_is_not_committed_while_nobody_waits() -> Result<()> {
-    is_joined("DELETE FROM t WHERE x % 2 = 0", "10100").await
+    tokio::try_join!(
+        is_joined("DELETE FROM t WHERE x % 2 = 0", "10100"),
+        is_joined("UPDATE t SET x = x + 1 WHERE x % 2 = 0", "20200"),
+        is_joined("ALTER TABLE t RENAME COLUMN y TO z", "20100"),
+    )
+    .map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -181,6 +181,7 @@ impl Writer {
     }
 
     async fn submit_once(&self, request: &Request) -> Result<Decision> {
+        super::withheld::until_released().await;
         self.context.ledger.bucket.check_may_write()?;
         let env = self.context.ledger.bucket.env();
         let began = env.now();

@@ -53,6 +53,7 @@ impl Upload {
     ) -> Result<Decision> {
         let add: Option<Vec<Add>> = uploads.iter().map(|upload| upload.add.clone()).collect();
         let request = request(add.ok_or_else(Upload::offered_twice)?)?;
+        // The writer waits for this too, but a statement that is given up here can still delete its files.
         withheld::until_released().await;
         // From here on a version may add the files, so they are no longer ours to delete.
         let add = Vec::from_iter(uploads.iter_mut().map(|upload| upload.add.take()));

@@ -30,8 +30,9 @@ impl Swarm {
         write: &Write,
         mut permit: Permit,
     ) -> Result<(Permit, Option<Working>)> {
-        use Write::{Delete, Restore};
-        let may_be_long = matches!(write, Delete { .. } | Restore { .. });
+        use Write::{AlterTable, Delete, Restore, Update};
+        let may_be_long =
+            matches!(write, Delete { .. } | Update { .. } | Restore { .. } | AlterTable(_));
         let Some(write) = may_be_long.then(|| self.long_write(request)).flatten() else {
             return Ok((permit, None));
         };
