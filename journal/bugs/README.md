@@ -326,6 +326,8 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A transaction sees a primary key twice after its second upsert](new-a-second-upsert-doubles-a-key.md) | fixed |
 | [`TIMESTAMP AS OF` takes the wrong version](new-a-time-names-the-wrong-version.md) | fixed |
 | [A transaction cannot write a column that was added after its first write](new-a-transaction-misses-a-new-column.md) | fixed |
+| [Of two Telegrafs that race to make a table, one drops its readings](new-two-telegrafs-race-to-make-a-table.md) | fixed |
+| [A line that its token may not apply still adds its columns](new-a-forbidden-line-adds-its-columns.md) | **open** |
 | [A repair leaves two rows for one point of line protocol](new-a-repair-doubles-points.md) | fixed |
 | [A repair ignores a backup that has every row](new-a-repair-ignores-the-newest-backup.md) | fixed |
 | [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | **open** |

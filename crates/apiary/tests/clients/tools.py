@@ -186,6 +186,22 @@ class Agents(unittest.TestCase):
         rows = [("2026-07-01T12:00:00Z", "a", 0.25, None), ("2026-07-01T12:00:00Z", "b", 0.5, True)]
         self.assertEqual(sql("SELECT time, probe, moisture, ok FROM soil ORDER BY probe"), rows)
 
+    def test_what_telegraf_has_made_under_its_lock_is_there_whatever_becomes_of_its_transaction(self) -> None:
+        with connect(autocommit=False) as first, connect(autocommit=False) as second:
+            for db, own in (first, "gusts"), (second, "frosts"):
+                db.execute("SELECT pg_advisory_xact_lock(%s)", [5705450890675909945])
+                db.execute(f"CREATE TABLE {own} (a INT)")
+                db.execute(f"INSERT INTO {own} VALUES (1)")
+            first.execute("CREATE TABLE common (a INT)")
+            # Telegraf tries again after this error, but not after the same from its COMMIT.
+            self.assertRaises(errors.DuplicateTable, second.execute, "CREATE TABLE common (b INT)")
+            second.rollback()
+            first.execute("ALTER TABLE gusts ADD COLUMN IF NOT EXISTS b INT")
+            with first.cursor().copy("COPY gusts (b) FROM STDIN") as copy:
+                copy.write_row([2])
+        self.assertEqual(sql("SELECT sum(a), sum(b) FROM gusts"), [(1, 2)])
+        self.assertEqual(sql("SELECT count(*) FROM frosts"), [(0,)])
+
     def test_home_assistant_makes_a_table_for_each_unit(self) -> None:
         # Without -I, the influxdb.py of this folder would hide the package.
         self.start(os.environ["HOME_ASSISTANT"], "-I", "home_assistant.py", URLS[0], CLUSTER["dir"])

@@ -138,6 +138,20 @@ async fn lines_that_come_again_put_back_all_the_fields_of_a_deleted_point() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the field is back")]
+async fn a_resend_leaves_a_null_in_a_point_that_was_once_deleted() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    for statement in ["DELETE FROM air", "UPDATE air SET b = NULL"] {
+        send(&client, "s", "air a=1,b=2 100").await;
+        ask(statement).await;
+    }
+    send(&client, "s", "air a=1,b=2 100").await;
+    assert_eq!(ask("SELECT count(b) FROM air").await, ["0"], "the field is back");
+}
+
+#[tokio::test]
 async fn a_body_with_more_bad_lines_than_can_be_kept_changes_no_table() {
     let rig = start(1, Profile::DIRECT).await;
     let client = rig.client();

@@ -49,3 +49,16 @@ async fn a_write_token_replaces_a_value_only_if_it_was_made_to() {
     let kept = ask("SELECT line FROM apiary_rejected_lines ORDER BY 1").await;
     assert_eq!(kept, ["p a=0 1000", "p b=0 1000"]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "a rejected line added a column")]
+async fn a_line_that_its_token_may_not_apply_adds_no_column() {
+    let rig = start(1, Profile::DIRECT).await;
+    let adder = holder(&rig, "shed", &["write"]).await;
+    let reader = holder(&rig, "office", &["read"]).await;
+    assert_eq!(post(&adder, "/api/v2/write", "soil v=1 100").await.0, 204);
+    assert_eq!(post(&adder, "/api/v2/write", "soil v=2,extra=3 100").await.0, 400);
+    let columns = "SELECT count(*) FROM information_schema.columns WHERE column_name = 'extra'";
+    let found = reader.sql_patiently(columns).await.unwrap().lines();
+    assert_eq!(found, ["0"], "a rejected line added a column");
+}

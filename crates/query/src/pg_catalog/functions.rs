@@ -19,7 +19,8 @@ use super::tables::{Database, Relation};
 /// Twice the longest name. Each call doubles the quotes in a name, and calls can be nested.
 const MAX_QUOTED_BYTES: usize = 512;
 /// Telegraf takes this lock to make a table or a column. Without it, one of two that race fails and tries again.
-const LOCK_OF_TELEGRAF: i64 = 5_705_450_890_675_909_945;
+pub(super) const LOCK_OF_TELEGRAF: i64 = 5_705_450_890_675_909_945;
+pub(super) const LOCK_FUNCTION: &str = "pg_advisory_xact_lock";
 
 /// Whether `name` is that of a function which only an inspection has.
 pub(super) fn is_only_here(name: &str, is_call: bool) -> bool {
@@ -76,7 +77,7 @@ pub(super) fn register(context: &SessionContext, database: Arc<Database>) {
         _ => not_impl_err!("advisory locks are not supported"),
     };
     context.register_udf(create_udf(
-        "pg_advisory_xact_lock",
+        LOCK_FUNCTION,
         vec![Int64],
         Utf8,
         Volatility::Volatile,

@@ -127,6 +127,12 @@ impl Inspector {
         *error == reads_a_table() && sql.to_lowercase().contains("information_schema")
     }
 
+    /// Whether `sql`, which has been answered as an inspection, takes the one advisory lock that is not refused.
+    pub fn takes_lock_of_telegraf(sql: &str) -> bool {
+        sql.contains(functions::LOCK_FUNCTION)
+            && sql.contains(&functions::LOCK_OF_TELEGRAF.to_string())
+    }
+
     /// Runs a query about Postgres itself.
     pub async fn ask(&mut self, sql: String, inspection: Inspection) -> Result<Answer> {
         let attempt = |permit: Permit| {

@@ -44,6 +44,7 @@ pub(super) struct Transaction {
 struct Block {
     is_read_only: bool,
     has_failed: bool,
+    has_lock_of_telegraf: bool,
     savepoints: Savepoints<Savepoint>,
 }
 
@@ -126,6 +127,17 @@ impl Transaction {
     /// Whether it is a block.
     pub(super) fn is_open(&self) -> bool {
         self.block.is_some()
+    }
+
+    pub(super) fn take_lock_of_telegraf(&mut self) {
+        self.block.iter_mut().for_each(|block| block.has_lock_of_telegraf = true);
+    }
+
+    /// Whether a write with this `tag` is committed at once, by itself. Under its lock Telegraf can lose no race in
+    /// Postgres, so it remembers its tables and columns before the `COMMIT`, and drops all readings that they lack.
+    pub(super) fn lets_out(&self, tag: &str) -> bool {
+        self.block.as_ref().is_some_and(|block| block.has_lock_of_telegraf)
+            && matches!(tag, "CREATE TABLE" | "ALTER TABLE")
     }
 
     pub(super) fn held(&self) -> Option<&apiary_table::Transaction> {

@@ -280,6 +280,10 @@ impl Session {
             Command::Empty | Command::Query | Command::Show(_) | Command::SetConfig(..) => {
                 return Ok(None);
             }
+            Command::Write { tag, .. } if self.transaction.lets_out(tag) => {
+                self.write_outside_transaction(&portal.sql).await?;
+                tag
+            }
             Command::Write { tag, is_counted } => {
                 match self.write(&portal.sql, vec![portal.as_sent()]).await? {
                     rows if is_counted => return Ok(Some(format!("{tag} {rows}"))),
@@ -385,7 +389,12 @@ impl Session {
             None => None,
         };
         let answer = match inspected {
-            Some(Ok(answer)) => answer,
+            Some(Ok(answer)) => {
+                if Inspector::takes_lock_of_telegraf(&portal.sql) {
+                    self.transaction.take_lock_of_telegraf();
+                }
+                answer
+            }
             Some(Err(error)) if !Inspector::leaves_to_engine(&portal.sql, &error) => {
                 return Err(error.into());
             }

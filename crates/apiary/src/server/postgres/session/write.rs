@@ -57,6 +57,15 @@ impl Session {
         Ok(answer)
     }
 
+    pub(super) async fn write_outside_transaction(&mut self, sql: &str) -> Result<()> {
+        let scope = self.admit_write().await?;
+        self.begin_commit().await?;
+        let request = Request { transaction: None, ..self.request(sql, scope) };
+        self.login.node.engine.execute(request).await?;
+        self.is_committing = false;
+        Ok(())
+    }
+
     /// Commits the held writes, unless a block is open. However that ends, they are no longer held.
     pub(super) async fn commit(&mut self) -> Result<()> {
         self.commit_under(None).await
