@@ -172,3 +172,29 @@ async fn columns_that_are_renamed_before_any_line_has_named_them_take_both_names
     assert_eq!(client.sql("SELECT * EXCEPT (ts) FROM valve").await?.lines(), ["a,open,2.0"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_older_row_counts_once_though_the_names_of_its_line_have_been_parted() -> Result<()> {
+    let (rig, _) = upgraded().await?;
+    let client = &rig.add_node(NodeConfig::default()).await?.client();
+    // The text field that made the column comes first, and so the tag gets another.
+    send(client, "farm", None, "rain,gauge=z note=\"dry\" 9000").await?;
+    send(client, "farm", None, "rain,gauge=e,note=wet mm=4 3000").await?;
+    assert_eq!(
+        client.sql("SELECT sum(mm) FROM rain WHERE gauge = 'e' AND mm = 4").await?.lines(),
+        ["4.0"]
+    );
+
+    // These rows are as format 1 left those of a declared table.
+    client.sql("CREATE TABLE wind (time TIMESTAMP, mast INT, speed DOUBLE)").await?;
+    client.sql("INSERT INTO wind VALUES ('1970-01-01', 1, 5), ('1970-01-01', 2, 6)").await?;
+    let lines = "wind,Mast=1 speed=5 0\nwind,mast=2 speed=6 0\nwind,mast=1 speed=7 0";
+    for _ in 0..2 {
+        send(client, "farm", None, lines).await?;
+        assert_eq!(
+            client.sql("SELECT speed FROM wind ORDER BY 1").await?.lines(),
+            ["5.0", "6.0", "7.0"]
+        );
+    }
+    Ok(())
+}

@@ -12,7 +12,9 @@ use super::OnMatch;
 use super::key::{KeyHash, RowKey};
 use super::merge::{Meeting, collapse, identified};
 use super::search::{Searcher, Sought};
-use crate::{AsOf, Definition, Error, Pin, Result, Snapshot, Tables, Version, history};
+use crate::{
+    AsOf, Definition, Error, NANOS_COLUMN, Pin, Result, Snapshot, Tables, Version, history,
+};
 
 /// The history is searched for deletions this far back, since each version costs a request.
 const MOST_VERSIONS_SEARCHED: u64 = 512;
@@ -32,6 +34,8 @@ pub struct Likeness {
     pub differing: Vec<usize>,
     /// Whether the point has NULL for one of the line's fields.
     pub lacks_field: bool,
+    /// Whether it came as a point, and not by SQL or in format 1.
+    pub is_point: bool,
 }
 
 impl Tables {
@@ -129,7 +133,10 @@ fn likenesses(
                 differing.push(*column);
             }
         }
-        likenesses[line] = (!rows.is_empty()).then_some(Likeness { point, differing, lacks_field });
+        let nanos = stored.column_by_name(NANOS_COLUMN);
+        let is_point = nanos.is_some_and(|it| rows.iter().any(|&row| it.is_valid(row)));
+        likenesses[line] =
+            (!rows.is_empty()).then_some(Likeness { point, differing, lacks_field, is_point });
     }
     Ok(likenesses)
 }

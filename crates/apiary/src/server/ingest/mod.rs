@@ -7,6 +7,7 @@
 
 mod files;
 mod opener;
+mod parted;
 mod points;
 mod rejected;
 mod resent;

@@ -341,6 +341,10 @@ impl Ingest {
                 append.also_repeats(key);
             }
         };
+        let points = &Box::pin(self.without_parted(table, points)).await?;
+        if points.count() == 0 {
+            return Ok(());
+        }
         let source = Source::Points(points.clone());
         let (first, is_repeat) =
             match (self.append(table, &source, prepare, key, reservation).await, key) {
@@ -369,12 +373,8 @@ impl Ingest {
         points: &Points,
     ) -> Result<bool, Error> {
         let Some(table) = self.tables.last_seen(table).await? else { return Ok(false) };
-        let older =
-            table.line_names().and_then(|it| it.older).filter(|it| it.last_micros.is_some());
-        Ok(older.is_some_and(|older| {
-            may_have_format_1_keys(&table, points.received_micros() / 1_000)
-                && lines::Layout::of(Some(&table)).is_ok_and(|it| it.splits_any_of(older.columns))
-        }))
+        Ok(may_have_format_1_keys(&table, points.received_micros() / 1_000)
+            && !lines::Layout::parted_columns(&table).is_empty())
     }
 }
 

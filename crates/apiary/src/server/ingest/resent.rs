@@ -131,6 +131,17 @@ impl Ingest {
         points: &Points,
         snapshot: &Snapshot,
         table: &Arc<Definition>,
+        note: impl FnMut(&RecordBatch, usize, Option<Likeness>),
+    ) -> Result<(), Error> {
+        self.compare_as(points, (snapshot, table), RecordBatch::clone, note).await
+    }
+
+    /// Likewise, but beside the point of what is `sought` in its place.
+    pub(super) async fn compare_as(
+        &self,
+        points: &Points,
+        (snapshot, table): (&Snapshot, &Arc<Definition>),
+        sought: impl Fn(&RecordBatch) -> RecordBatch,
         mut note: impl FnMut(&RecordBatch, usize, Option<Likeness>),
     ) -> Result<(), Error> {
         let _pin = self.tables.pin(snapshot);
@@ -141,7 +152,7 @@ impl Ingest {
             let next;
             (next, decoder) = self.run(move || (decoder.next(), decoder)).await;
             let Some(lines) = next.transpose()? else { return Ok(()) };
-            let likenesses = self.tables.compare_lines(snapshot, table, lines.clone()).await?;
+            let likenesses = self.tables.compare_lines(snapshot, table, sought(&lines)).await?;
             likenesses.into_iter().enumerate().for_each(|(row, it)| note(&lines, row, it));
         }
     }
@@ -156,7 +167,7 @@ struct Tally {
 
 impl Tally {
     fn add(&mut self, lines: &RecordBatch, row: usize, likeness: Option<Likeness>) {
-        let Some(Likeness { point, differing, lacks_field }) = likeness else {
+        let Some(Likeness { point, differing, lacks_field, .. }) = likeness else {
             return self.standings.push(Standing::Absent);
         };
         let mut differences = self.differences.remove(&point).unwrap_or_default();

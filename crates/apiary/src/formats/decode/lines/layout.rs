@@ -141,11 +141,18 @@ impl Layout {
             && !self.origins.iter().any(|origin| origin.is_first_new)
     }
 
-    /// Whether some key has a column of its own that format 1 would have put into one of the first `older` ones.
-    pub fn splits_any_of(&self, older: usize) -> bool {
-        self.tags.iter().chain(&self.fields).any(|(key, &own)| {
-            own >= older && self.column_called(key).is_some_and(|(shared, _)| shared < older)
-        })
+    /// Each column of `table` whose key format 1 would have put into an older one, with that one.
+    pub fn parted_columns(table: &Definition) -> Vec<(usize, usize)> {
+        let older =
+            table.line_names().and_then(|it| it.older).filter(|it| it.last_micros.is_some());
+        let Some((older, layout)) =
+            older.and_then(|it| Some((it.columns, Layout::of(Some(table)).ok()?)))
+        else {
+            return Vec::new();
+        };
+        let keys = layout.tags.iter().chain(&layout.fields).filter(|(_, own)| **own >= older);
+        let pairs = keys.filter_map(|(key, &own)| Some((own, layout.column_called(key)?.0)));
+        pairs.filter(|&(own, shared)| shared < older && layout.columns[own].is_nullable()).collect()
     }
 
     /// The columns that the table will have.
