@@ -12,3 +12,5 @@ Making quotients decimals would have changed the type that programs get.
 **Test.** The end of `verdicts/decimals.txt`.
 
 **Cost.** Such a division is slower if an operand has a fraction; that was not timed. Summaries still give its sums and means, but no longer narrow a condition on it.
+
+A cast of such a double to an integer still takes a half to the even neighbour, as DuckDB does and Postgres does not.

@@ -14,14 +14,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, TimestampMicrosecondArray};
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::compute::kernels::cmp;
 use arrow::datatypes::DataType::{self, Date32, Float64, Int64, Timestamp, Utf8};
-use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
-use arrow::datatypes::{
-    Field, FieldRef, Float64Type, Int64Type, IntervalMonthDayNano,
-    TimestampMicrosecondType as Micros,
-};
+use arrow::datatypes::{Field, FieldRef, Float64Type, TimestampMicrosecondType as Micros};
 use datafusion::common::{Result, ScalarValue, exec_err, internal_err, plan_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
@@ -33,7 +30,7 @@ use super::own::{Call, Own, Types, is_text};
 use super::pattern::Letters;
 use super::pattern::parsing::parse;
 use super::session_functions::zone_of;
-use super::time::{DAY_MICROS, instant, map_values, wall_clock};
+use super::time::{instant, map_values, wall_clock};
 use super::zone::Zone;
 use crate::workarounds::convert;
 
@@ -68,33 +65,26 @@ pub(super) const STRPTIME_TZ: Own = Own::new(
 pub(super) const ROUND_TIME: Own =
     Own::new("round_time", "a timestamp and from 0 to 6 digits", round_time_types, round_time);
 
-pub(super) const SINCE_MIDNIGHT: Own = Own::new(
-    "since_midnight",
-    "hours, minutes and seconds",
+/// `part_of_time(value, most)` is the value, which must be from zero to that.
+pub(super) const PART_OF_TIME: Own = Own::new(
+    "part_of_time",
+    "a value and its limit",
     |given| {
-        (given.len() == 3).then(|| (vec![Int64, Int64, Float64], DataType::Interval(MonthDayNano)))
+        let [value, most] = given else { return None };
+        let value = if is_text(value) { most } else { value };
+        Some((vec![value.clone(), most.clone()], value.clone()))
     },
-    since_midnight,
-);
-
-fn since_midnight(call: &Call) -> Result<ArrayRef> {
-    let (hours, minutes, seconds) = (call.array(0)?, call.array(1)?, call.array(2)?);
-    let span = |((hour, minute), second): ((i64, i64), f64)| {
-        let is_on_a_clock =
-            (0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60.0).contains(&second);
-        match is_on_a_clock
-            .then(|| (hour * 60 + minute) * 60_000_000 + (second * 1e6).round_ties_even() as i64)
-        {
-            Some(micros @ ..=DAY_MICROS) => Ok(IntervalMonthDayNano::new(0, 0, micros * 1000)),
-            _ => exec_err!("{hour}:{minute:02}:{second:02} is no time of day"),
+    |call| {
+        let (values, most) = (call.array(0)?, call.array(1)?);
+        let compared = convert(&values, most.data_type())?;
+        let zero = ScalarValue::new_zero(most.data_type())?.to_scalar()?;
+        match cmp::lt(&compared, &zero)?.true_count() + cmp::gt(&compared, &most)?.true_count() {
+            0 => Ok(values),
+            _ => exec_err!("an hour, a minute or a second is out of range"),
         }
-    };
-    let parts = hours.as_primitive::<Int64Type>().iter().zip(minutes.as_primitive::<Int64Type>());
-    let spans = parts
-        .zip(seconds.as_primitive::<Float64Type>())
-        .map(|((h, m), s)| h.zip(m).zip(s).map(span).transpose());
-    Ok(Arc::new(spans.collect::<Result<IntervalMonthDayNanoArray>>()?))
-}
+    },
+)
+.with_column_name(|parts| parts.first().cloned().unwrap_or_default());
 
 fn to_timestamp_types(given: &[DataType]) -> Option<Types> {
     let types = match given {

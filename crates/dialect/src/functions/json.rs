@@ -14,6 +14,12 @@
 //! 5 NULL NULL 5
 //! ```
 //!
+//! ```sql
+//! SELECT max(doc ->> '1') AS a, max(doc #>> '{1}') AS b FROM (VALUES ('[7, 8]')) AS t(doc)
+//! ----
+//! NULL 8
+//! ```
+//!
 //! There is no type for JSON: a part of a document is its text as it was written.
 
 use std::borrow::Cow;
@@ -49,11 +55,13 @@ pub(super) const EXTRACT_PATH_TEXT: Own =
 /// `doc -> step`.
 pub(crate) const CHILD: Own =
     Own::new("json_child", OF_A_PATH, path_types, |call| texts(call, Text::Key, as_written))
+        .with_column_name(|parts| format!("json_extract_path({})", parts.join(",")))
         .nullable();
 
 /// `doc ->> step`.
 pub(crate) const CHILD_TEXT: Own =
     Own::new("json_child_text", OF_A_PATH, path_types, |call| texts(call, Text::Key, as_text))
+        .with_column_name(|parts| format!("json_extract_path_text({})", parts.join(",")))
         .nullable();
 
 pub(super) const TYPEOF: Own = Own::new(

@@ -81,7 +81,7 @@ const OWN: [Own; 23] = [
     instants::STRPTIME,
     instants::STRPTIME_TZ,
     instants::ROUND_TIME,
-    instants::SINCE_MIDNIGHT,
+    instants::PART_OF_TIME,
     instants::SERIES_BOUND,
     matching::SIMILAR_TO_ESCAPE,
     matching::WITH_BACKSLASHES,

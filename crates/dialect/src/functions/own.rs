@@ -20,6 +20,9 @@ type Preimage = fn(&[Expr], &Expr, &SimplifyContext) -> Result<PreimageResult>;
 
 type Simplify = fn(&[Expr]) -> Option<Expr>;
 
+/// Is given the names of the arguments.
+type ColumnName = fn(&[String]) -> String;
+
 /// A function whose result depends only on its arguments. Its name identifies it.
 #[derive(Debug, Clone, Copy)]
 pub struct Own {
@@ -31,6 +34,7 @@ pub struct Own {
     compute: fn(&Call) -> Result<ArrayRef>,
     preimage: Option<Preimage>,
     simplify: Option<Simplify>,
+    column_name: Option<ColumnName>,
     /// Whether the result can be NULL although no argument is.
     may_give_null: bool,
 }
@@ -50,6 +54,7 @@ impl Own {
             compute,
             preimage: None,
             simplify: None,
+            column_name: None,
             may_give_null: false,
         }
     }
@@ -66,6 +71,11 @@ impl Own {
     /// `simplify` gives another expression for a call with these arguments, if it knows a better one.
     pub(crate) const fn with_simplify(self, simplify: Simplify) -> Own {
         Own { simplify: Some(simplify), ..self }
+    }
+
+    /// Names a call that has no `AS`. Programs and stored views know its column by that.
+    pub(crate) const fn with_column_name(self, name: ColumnName) -> Own {
+        Own { column_name: Some(name), ..self }
     }
 
     pub const fn nullable(self) -> Own {
@@ -165,6 +175,14 @@ impl Hash for Registered {
 impl ScalarUDFImpl for Registered {
     fn name(&self) -> &str {
         self.own.name
+    }
+
+    fn schema_name(&self, args: &[Expr]) -> Result<String> {
+        let names = Vec::from_iter(args.iter().map(|it| it.schema_name().to_string()));
+        Ok(self
+            .own
+            .column_name
+            .map_or_else(|| format!("{}({})", self.name(), names.join(",")), |it| it(&names)))
     }
 
     fn aliases(&self) -> &[String] {

@@ -39,7 +39,11 @@ const MEANINGS: &[(&str, &str)] = &[
         "($1 * INTERVAL '1 year' + $2 * INTERVAL '1 month' + $3 * INTERVAL '7 days' + $4 * INTERVAL '1 day' \
           + $5 * INTERVAL '1 hour' + $6 * INTERVAL '1 minute' + $7 * INTERVAL '1 second')",
     ),
-    ("make_timestamp", "(make_date($1, $2, $3) + since_midnight($4, $5, $6))"),
+    (
+        "make_timestamp",
+        "(make_date($1, $2, $3) + part_of_time(part_of_time($4, 24) * INTERVAL '1 hour' \
+         + part_of_time($5, 59) * INTERVAL '1 minute' + part_of_time($6, 60e0) * INTERVAL '1 second', INTERVAL '24 hours'))",
+    ),
     ("make_timestamptz", "CAST(make_timestamp($1, $2, $3, $4, $5, $6) AS TIMESTAMPTZ)"),
     ("make_timestamptz", "timezone($7, make_timestamp($1, $2, $3, $4, $5, $6))"),
     ("minute", "date_part('minute', $1)"),

@@ -71,9 +71,12 @@ pub(super) fn read(
         number => Ok(number),
     };
     let numbers: Result<Decimal256Array> = if values.data_type().is_floating() {
-        let after_the_first = if *values.data_type() == Float32 { 5 } else { 14 };
-        let of_float = |it: f64| {
-            of_text(&format!("{:.after_the_first$e}", if it.is_subnormal() { 0.0 } else { it }))
+        let of_float = |it: f64| match it.abs() {
+            _ if *values.data_type() == Float32 => of_text(&format!("{it:.5e}")),
+            _ if it.is_subnormal() => of_text("0"),
+            // Seconds since 1970 need a sixteenth for their microseconds.
+            1e9..1e10 => of_text(&format!("{it:.6}")),
+            _ => of_text(&format!("{it:.14e}")),
         };
         convert(values, &Float64)?
             .as_primitive::<Float64Type>()

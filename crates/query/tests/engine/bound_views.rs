@@ -189,3 +189,14 @@ async fn a_view_or_an_alert_is_worked_out_in_the_zone_that_it_was_made_in() {
         }
     }
 }
+
+#[tokio::test]
+async fn formulas_have_the_names_by_which_stored_views_know_them() {
+    let sql = "SELECT j -> 0, j ->> 'a' FROM (SELECT '{}' AS j) AS t";
+    let answer = Node::start(&store()).execute(sql).await.unwrap();
+    let names = Vec::from_iter(answer.schema.fields().iter().map(|it| it.name()));
+    assert_eq!(
+        names,
+        ["json_extract_path(t.j,Int64(0))", "json_extract_path_text(t.j,Utf8(\"a\"))"]
+    );
+}

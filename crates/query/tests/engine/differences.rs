@@ -213,3 +213,23 @@ async fn a_column_of_floats_keeps_its_digits_as_a_bare_numeric() {
     let sql = "SELECT x::numeric > 0 FROM (VALUES (1e-12)) AS t(x)";
     assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), ["true"]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn a_key_that_was_added_later_answers_only_to_its_name() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (k INT)", "ALTER TABLE t ADD PRIMARY KEY (k)"]).await;
+    let outcome =
+        node.ask("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT other DO NOTHING").await;
+    assert!(outcome.is_err(), "a known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn nullif_keeps_the_sign_of_a_zero() {
+    assert_eq!(
+        answer("SELECT nullif(x, 1) FROM (VALUES (-0e0), (2e0)) t(x)").await,
+        "-0.0 2.0",
+        "a known issue"
+    );
+}

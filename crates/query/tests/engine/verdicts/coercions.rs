@@ -16,8 +16,8 @@ const MAKE_FLOATS: &str = "acos acosh approx_median approx_percentile_cont \
     approx_percentile_cont_with_weight asin asinh atan atan2 atanh cbrt ceil corr cos cosh cot \
     counter_agg covar_pop covar_samp degrees exp floor gauge_agg ln log log10 log2 median nanvl \
     percentile_cont percentile_disc power radians regr_avgx regr_avgy regr_count regr_intercept \
-    regr_r2 regr_slope regr_sxx regr_sxy regr_syy signum sin since_midnight sinh sqrt stddev \
-    stddev_pop tan tanh to_timestamp trunc var var_pop";
+    regr_r2 regr_slope regr_sxx regr_sxy regr_syy signum sin sinh sqrt stddev stddev_pop tan tanh \
+    to_timestamp trunc var var_pop";
 
 #[test]
 fn only_functions_of_text_or_of_doubles_convert_their_arguments_to_those() {
