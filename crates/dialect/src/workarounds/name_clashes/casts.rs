@@ -7,7 +7,7 @@
 //! DataFusion 55 names a cast after what is cast, so these two aggregates clash, as do the keys of
 //! `GROUP BY ts::date, ts::time`. While such a statement is planned, each cast is inside a call that
 //! shows its type. The call is then taken away, and only the name that it gave remains. Names
-//! leave out brackets too, so the same is done for those.
+//! leave out brackets too, and do not tell `->` from `#>`, so the same is done for those.
 //!
 //! ```sql
 //! SELECT sum((k + 1) * 2) AS a, sum(k + 1 * 2) AS b FROM (VALUES (1)) t(k)
@@ -76,6 +76,7 @@ fn unnested(expr: &mut ast::Expr) -> Option<&mut ast::Expr> {
 }
 
 pub(super) fn name(statement: &mut Statement) {
+    use ast::BinaryOperator::{Arrow, LongArrow};
     use ast::Expr::{BinaryOp, Cast, Nested, UnaryOp};
     let mark_brackets = |operand: &mut Box<ast::Expr>| {
         if matches!(&**operand, Nested(it) if matches!(without_brackets(it), BinaryOp { .. })) {
@@ -90,7 +91,7 @@ pub(super) fn name(statement: &mut Statement) {
             mark(list, Some(number));
         }
         match expr {
-            Cast { .. } => mark(expr, None),
+            Cast { .. } | BinaryOp { op: Arrow | LongArrow, .. } => mark(expr, None),
             BinaryOp { left, right, .. } => [left, right].into_iter().for_each(mark_brackets),
             UnaryOp { expr, .. } => mark_brackets(expr),
             _ => {}
