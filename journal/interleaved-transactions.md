@@ -27,4 +27,4 @@ We did not see R10's other half, the loss of an unchanged row, in those seeds.
 
 It found [a key that a transaction sees twice](bugs/new-a-second-upsert-doubles-a-key.md) and [a column that it cannot write](bugs/new-a-transaction-misses-a-new-column.md).
 
-The model was wrong twice. It did not let `INSERT ... SELECT ... ON CONFLICT` be applied again with the rows that its query had given, as Postgres would after waiting. And it wanted 40001 where a drop gives 55000, and a change of columns 53000.
+The model was wrong twice. It did not let `INSERT ... SELECT ... ON CONFLICT` be applied again with the rows that its query had given, as Postgres would after waiting. And it wanted 40001 where a drop gives 55000, a change of columns 53000, and a column that two have added 42701.

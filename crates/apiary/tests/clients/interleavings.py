@@ -97,7 +97,7 @@ class Client:
 
     def excuse(self, answer, expected):
         """Only another's commit to a table that it has written excuses a refusal."""
-        is_taken = expected is None and answer == "23505"
+        is_taken = expected is None and answer in ("23505", "42701")
         assert is_taken or any(answer == it for it in self.excuses), f"expected {expected or self.excuses}"
 
     def run_alone(self, statement):

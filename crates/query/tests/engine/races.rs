@@ -138,6 +138,7 @@ async fn a_write_that_is_paused_beyond_the_history_of_what_it_reads_succeeds() {
             // On a starved machine the pause passes the time after which a request rightly fails.
             let has_timed_out = env.since(began) >= Duration::from_secs(15);
             assert!(has_timed_out && error.kind() == ErrorKind::Unavailable, "{sql}: {error}");
+            assert_ne!(error.retry(), Some(&Retry::Outlasted), "{sql}: {error}");
         }
     }
 }

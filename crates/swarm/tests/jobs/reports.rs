@@ -181,10 +181,16 @@ async fn a_cold_scan_fetches_little_twice_and_nodes_with_links_of_their_own_take
         let scan = Scan { own_links: 4, ..COLD };
         uneven_wait += run_with_seed("cold, with four more links", scan, seed).await.wait / 3;
     }
-    assert!(even.fetched_mb < NODES as u64 * 60 * 115 / 100);
+    assert!(even.fetched_mb < NODES as u64 * 60 * 110 / 100);
     let on_two_links = secs((NODES * 60) as f64 / 25.0);
     assert!(even.wait < on_two_links.mul_f64(1.35));
     assert!(uneven_wait < on_two_links.mul_f64(0.86));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a known issue")]
+async fn a_cold_scan_fetches_under_a_twentieth_twice() {
+    assert!(run("cold", COLD).await.fetched_mb < NODES as u64 * 63, "a known issue");
 }
 
 #[tokio::test(start_paused = true)]

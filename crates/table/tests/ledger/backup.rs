@@ -344,6 +344,21 @@ async fn a_stale_listing_hides_no_drop_that_did_nothing_under_a_full_catalog() {
     assert_a_restored_drop_does_nothing(&store, "5").await;
 }
 
+/// A node of format 1 left the slot and no note.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a stale listing hid an id from the backup")]
+async fn a_stale_listing_hides_no_drop_that_did_nothing_on_an_earlier_release() {
+    let store = SimStore::new(0, Profile::default());
+    let node = Node::start(&store);
+    node.drop_as("1", IfAbsent::Skip).await.expect("it does nothing");
+    let mut notes = store.contents("statements/");
+    notes.retain(|_, bytes| !String::from_utf8_lossy(bytes).contains("may_run"));
+    assert!(!notes.is_empty());
+    notes.keys().for_each(|key| store.damage(key, None));
+    node.create(&[]).await.expect("it is created");
+    assert_a_restored_drop_does_nothing(&store, "1").await;
+}
+
 /// The name is not in the catalog that the backup reads.
 #[tokio::test(start_paused = true)]
 async fn a_stale_listing_hides_no_drop_of_a_name_that_is_first_used_after_the_restore() {

@@ -141,8 +141,8 @@ async fn sort_again_and_expire(seed: u64, exit: Exit) -> Result<()> {
     store.env().sleep_until(began + seconds(15)).await;
     if exit == Exit::Dies && !is_sorted_again().await {
         // A dead node whose id puts it first in the table's line holds upkeep up until it is fenced,
-        // which takes a lease of 15 s. The sort takes 6 s.
-        store.env().sleep_until(began + seconds(15 + 6)).await;
+        // which takes a lease of 15 s. The sort ends within a second of that.
+        store.env().sleep_until(began + seconds(16)).await;
     }
     assert!(is_sorted_again().await, "seed {seed}");
     nodes[0].delete("after", |id| id == 1).await?;
