@@ -70,7 +70,7 @@ pub(crate) const CLOCK_WORDS: [(&str, &str); 2] =
     [("localtime", "CAST(now() AS TIME)"), ("localtimestamp", "CAST(now() AS TIMESTAMP)")];
 
 /// What `expr` means, if it is a synonym.
-pub(super) fn meaning(expr: &Expr) -> Result<Option<Expr>> {
+pub fn meaning(expr: &Expr) -> Result<Option<Expr>> {
     // DuckDB's `INTERVAL 1 HOUR`, which a window's frame takes only with quotes, and `INTERVAL (n) HOUR`.
     if let Expr::Interval(interval @ Interval { value, leading_field: Some(_), .. }) = expr
         && let Expr::Value(count) = &**value

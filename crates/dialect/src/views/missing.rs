@@ -3,7 +3,7 @@
 //! A stand-in keeps such a column's name and place, so that the name cannot come to mean another column, nor a
 //! `*` shift. The view fails if its rows depend on the stand-in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, plan_err};
@@ -50,6 +50,18 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
         }
     });
     search.map(drop)
+}
+
+/// The columns of its tables without which a view that has this `plan` would fail.
+pub fn columns_needed_by(plan: LogicalPlan) -> Result<BTreeSet<String>> {
+    let mut needed = BTreeSet::new();
+    pruned(plan)?.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            needed.extend(scan.projected_schema.fields().iter().map(|it| it.name().clone()));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(needed)
 }
 
 /// `plan` without the columns that make no difference to it.

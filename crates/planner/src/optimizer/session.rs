@@ -12,6 +12,7 @@ use super::top_rows::KeepTopRows;
 use super::window_limits::LimitWindows;
 use crate::catalog::PinnedTable;
 use crate::summary::variance::merged_m2;
+use crate::summary::whole_variance::merged_whole_m2;
 
 /// Adds them to the [dialect's session](apiary_dialect::session::builder), and tells that how columns were declared.
 pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
@@ -19,8 +20,8 @@ pub fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     config.set_extension(Arc::new(Declarations(|table| {
         Some(Arc::clone(PinnedTable::of_source(table)?.snapshot.definition()))
     })));
-    // The SQL that a materialized view stands for calls it by name.
-    builder.aggregate_functions().get_or_insert_default().push(merged_m2());
+    // The SQL that a materialized view stands for calls these by name.
+    builder.aggregate_functions().get_or_insert_default().extend([merged_m2(), merged_whole_m2()]);
     let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;
     let hides_orders = rules.iter().position(|it| it.name() == "sort_afresh");
     let hides_orders = hides_orders.expect("the dialect has that rule");

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use apiary_dialect::session::SCHEMA;
+use apiary_dialect::time_series::synonyms;
 use apiary_dialect::walk::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use apiary_dialect::workarounds::{Grammar, query_syntax, respell};
 use apiary_exec::error::{Error, Result};
@@ -49,6 +50,8 @@ pub struct Split {
     parts: Parts,
     /// As in [`apiary_table::Materialized`].
     wide_sums: BTreeSet<usize>,
+    /// Whether no rows make no group. Constants under `GROUP BY ALL` have that effect, though they are not stored.
+    is_grouped: bool,
     /// The names in `GROUP BY` that were taken for aliases. In SQL a column of the table would come first.
     pub grouped_aliases: Vec<String>,
 }
@@ -62,6 +65,10 @@ struct Parts {
     formulas: BTreeMap<usize, Expr>,
     /// The numbers of those that the query asks for as sums.
     sums: BTreeSet<usize>,
+    /// For the number of each sum that a variance has, an aggregate with the type of that variance's values.
+    variance_sums: BTreeMap<usize, Expr>,
+    /// As in [`apiary_table::Materialized`].
+    exact_sums: BTreeSet<usize>,
     /// Each with the SQL that merges its figures.
     aggregates: Vec<(Expr, String)>,
 }
@@ -83,10 +90,13 @@ fn has(value: &Expr, is_sought: impl Fn(&Expr) -> bool) -> bool {
     visit_expressions(value, look).is_break()
 }
 
-fn as_aggregate(value: &Expr) -> Option<(&Function, String)> {
+/// The call of an aggregate that `value` will be planned as, and its name.
+fn as_aggregate(value: &Expr) -> Option<(Function, String)> {
+    let meaning = synonyms::meaning(value).ok()?;
+    let value = meaning.as_ref().unwrap_or(value);
     let Expr::Function(call @ Function { over: None, .. }) = value else { return None };
     let name = call.name.0.last()?.as_ident()?.value.to_lowercase();
-    AGGREGATES.contains(&name).then_some((call, name))
+    AGGREGATES.contains(&name).then(|| (call.clone(), name))
 }
 
 /// The number of `value` in `list`, counting from 1. It is added if it is new.
@@ -115,20 +125,20 @@ fn select_of(query: &mut Query) -> Result<&mut Select> {
 impl Split {
     /// Fails unless `sql` has a form that can be materialized.
     pub fn parse(sql: &str) -> Result<Split> {
-        let mut split = Split::of(parse_query(sql)?)?;
+        let mut split = Split::of(parse_query(sql)?, BTreeSet::new())?;
         let is_of_one_table = matches!(&select_of(&mut split.rows)?.from[..],
             [TableWithJoins { relation: TableFactor::Table { args: None, .. }, joins }] if joins.is_empty());
         if is_of_one_table { Ok(split) } else { Err(refusal("a join or a subquery")) }
     }
 
     /// For a query that has passed [`Split::parse`]. Its table may have become a subquery since.
-    pub(super) fn of(mut rows: Box<Query>) -> Result<Split> {
+    pub(super) fn of(mut rows: Box<Query>, exact_sums: BTreeSet<usize>) -> Result<Split> {
         if rows.with.is_some() || !rows.pipe_operators.is_empty() {
             return Err(refusal("WITH or |>"));
         } else if rows.limit_clause.is_some() || rows.fetch.is_some() {
             return Err(refusal("LIMIT"));
         } else if let SetExpr::Query(inner) = *rows.body {
-            return Split::of(inner);
+            return Split::of(inner, exact_sums);
         }
         // The rows of a view have no order.
         rows.order_by = None;
@@ -143,17 +153,21 @@ impl Split {
         let items = std::mem::take(&mut select.projection).into_iter().map(item);
         let items = items.collect::<Result<Vec<_>>>()?;
         let (keys, grouped_aliases) = keys_of(&select.group_by, &items)?;
+        let is_grouped = match &select.group_by {
+            GroupByExpr::Expressions(listed, _) => !listed.is_empty(),
+            GroupByExpr::All(_) => {
+                items.iter().any(|(value, _)| !has(value, |it| as_aggregate(it).is_some()))
+            }
+        };
 
-        let mut parts = Parts { keys, ..Parts::default() };
+        let mut parts = Parts { keys, exact_sums, ..Parts::default() };
         for value in items.into_iter().map(|(value, _)| value).chain(select.having.take()) {
             Visit::visit(&value, &mut parts).break_value().map_or(Ok(()), Err)?;
         }
-        let is_grouped =
-            !matches!(&select.group_by, GroupByExpr::Expressions(it, _) if it.is_empty());
         if parts.aggregates.is_empty() && !is_grouped {
             return Err(refusal("rows that are not aggregated"));
         }
-        Ok(Split { query, rows, parts, wide_sums: BTreeSet::new(), grouped_aliases })
+        Ok(Split { query, rows, parts, wide_sums: BTreeSet::new(), is_grouped, grouped_aliases })
     }
 
     pub(super) fn with_wide_sums(self, wide_sums: BTreeSet<usize>) -> Split {
@@ -171,16 +185,30 @@ impl Split {
         sums.map(|(number, _)| number).filter(|it| !self.parts.sums.contains(it)).collect()
     }
 
+    /// The numbers of the figures that are sums for a variance.
+    pub fn variance_sums(&self) -> Vec<usize> {
+        Vec::from_iter(self.parts.variance_sums.keys().copied())
+    }
+
     /// The keys and figures of the table's rows.
     pub(super) fn figures(&self) -> Result<Box<Query>> {
         let figure = |(number, call): (usize, &Function)| match self.parts.formulas.get(&number) {
             // This is exact for any sum of up to fifteen digits.
             _ if self.wide_sums.contains(&number) => formula("round(avg * count)", call),
+            _ if self.parts.exact_sums.contains(&number) => Ok(Expr::Function(of_decimals(call))),
             Some(better) if !self.parts.sums.contains(&number) => Ok(better.clone()),
             _ => Ok(Expr::Function(call.clone())),
         };
         let figures = (1..).zip(&self.parts.figures).map(figure).collect::<Result<Vec<_>>>()?;
-        self.keys_with(numbered("figure", &figures))
+        self.without_empty_group(self.keys_with(numbered("figure", &figures))?)
+    }
+
+    fn without_empty_group(&self, mut query: Box<Query>) -> Result<Box<Query>> {
+        if self.is_grouped && self.parts.keys.is_empty() {
+            let has_rows = Parser::new(&Grammar).try_with_sql("count(*) > 0")?.parse_expr()?;
+            select_of(&mut query)?.having = Some(has_rows);
+        }
+        Ok(query)
     }
 
     fn aggregates(&self) -> Vec<SelectItem> {
@@ -201,11 +229,18 @@ impl Split {
         Ok(query)
     }
 
-    /// A statement whose columns show the types of the keys, the figures and the aggregates.
+    /// A statement whose columns show the types of the keys, the figures, the aggregates, and the values that each
+    /// of [`Split::variance_sums`] adds up.
     pub fn for_types(&self) -> Result<Tree> {
         let mut query = self.figures()?;
-        select_of(&mut query)?.projection.extend(self.aggregates());
+        let values = numbered("value", self.parts.variance_sums.values());
+        select_of(&mut query)?.projection.extend([self.aggregates(), values].concat());
         as_statement(query)
+    }
+
+    /// The query as a statement.
+    pub fn as_written(&self) -> Result<Tree> {
+        as_statement(self.query.clone())
     }
 
     /// The view as a statement, before it has any figures.
@@ -240,7 +275,7 @@ impl Split {
             keys.join(", "),
         ))?;
         _ = VisitMut::visit(&mut query, &mut FirstTable(Some(self.figures()?)));
-        Ok(query)
+        self.without_empty_group(query)
     }
 }
 
@@ -338,7 +373,8 @@ impl Parts {
             }
             "avg" | "mean" => {
                 let (sum, count) = (self.figure(call, "sum"), self.figure(call, "count"));
-                format!("sum(figure_{sum}) / nullif(sum(figure_{count}), 0)")
+                let cast = if self.exact_sums.contains(&sum) { "::DOUBLE" } else { "" };
+                format!("sum(figure_{sum}){cast} / nullif(sum(figure_{count}), 0)")
             }
             _ => return Err(refusal(name)),
         })
@@ -359,6 +395,13 @@ impl Parts {
         // A double may not hold a `BIGINT`.
         self.formulas.extend([(numbers[1], sum), (numbers[2], formula("var_pop", call)?)]);
         let [count, sum, variance] = numbers.map(|it| format!("figure_{it}"));
+        self.variance_sums.insert(numbers[1], formula("min", call)?);
+        if self.exact_sums.contains(&numbers[1]) {
+            return Ok(format!(
+                "CASE WHEN sum({count}) > {rows_less} THEN \
+                 merged_whole_m2({count}, {sum}, {variance} * {count}) / (sum({count}) - {rows_less}) END"
+            ));
+        }
         let mean = format!("{sum} / nullif({count}, 0)");
         Ok(format!(
             "CASE WHEN sum({count}) <= {rows_less} THEN NULL \
@@ -379,6 +422,18 @@ fn of_doubles(call: &Function) -> Function {
     call
 }
 
+/// What [`of_doubles`] gave, with a cast to whole decimals in place of its own.
+fn of_decimals(call: &Function) -> Function {
+    let mut call = call.clone();
+    if let FunctionArguments::List(list) = &mut call.args
+        && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(value))] = &mut list.args[..]
+        && let Expr::Cast { data_type, .. } = value
+    {
+        *data_type = DataType::Decimal(ast::ExactNumberInfo::PrecisionAndScale(28, 0));
+    }
+    call
+}
+
 /// Collects the aggregates.
 impl Visitor for Parts {
     type Break = Error;
@@ -392,7 +447,7 @@ impl Visitor for Parts {
             return ControlFlow::Break(refusal("so many keys and aggregates"));
         } else if let Some((call, name)) = as_aggregate(value) {
             let merge = self
-                .merge_of(call, &name)
+                .merge_of(&call, &name)
                 .map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
             number_in(&mut self.aggregates, (value.clone(), merge));
         }

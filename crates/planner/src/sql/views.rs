@@ -245,8 +245,8 @@ impl Writer<'_> {
         let named = |query| subquery(query, alias(own_name.clone(), &view.aliases));
         let from = match &view.materialized {
             None => TableWithJoins { relation: named(query), joins: Vec::new() },
-            Some(Materialized { gives_figures, wide_sums, .. }) => {
-                let split = Split::of(query)?.with_wide_sums(wide_sums.clone());
+            Some(Materialized { gives_figures, wide_sums, exact_sums, .. }) => {
+                let split = Split::of(query, exact_sums.clone())?.with_wide_sums(wide_sums.clone());
                 if *gives_figures {
                     return split.figures();
                 }

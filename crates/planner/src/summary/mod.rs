@@ -29,6 +29,7 @@ pub mod restorer;
 pub mod state;
 pub(crate) mod variance;
 pub(crate) mod weighted;
+pub(crate) mod whole_variance;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};

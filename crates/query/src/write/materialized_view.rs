@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use apiary_dialect::passes::plan_with_meanings;
 use apiary_dialect::time_zone::TimeZone;
+use apiary_dialect::views::missing::columns_needed_by;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::{Account, User};
 use apiary_exec::wire::{Columns, Held};
@@ -20,6 +21,7 @@ use apiary_table::{
 use arrow::datatypes::{DataType, Field, Schema};
 use async_trait::async_trait;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::utils::find_aggregate_exprs;
 use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 use datafusion::sql::parser::Statement as Tree;
 use futures::StreamExt;
@@ -55,15 +57,23 @@ impl Layout {
         };
         let session = || Session::with(catalog, TimeZone::default(), permit.client());
         let (query, session_to_check) = (query.to_owned(), session().await?);
-        let Checked { tree, widths: (keys, figures), inner_sums, read } =
+        let Checked { tree, widths: (keys, figures), inner_sums, variance_sums, read } =
             permit.call(CheckMaterialized { session: session_to_check, query }).await?;
         let Columns(all) = permit.call(DescribeQuery { session: session().await?, tree }).await?;
         let (stored, aggregates) = all.fields().split_at(keys + figures);
+        let (aggregates, values) = aggregates.split_at(aggregates.len() - variance_sums.len());
 
         let mut columns = Vec::from_iter(stored.iter().map(stored_column));
         let mut wide_sums = inner_sums;
         wide_sums.retain(|number| columns[keys + number - 1].data_type().is_integer());
         wide_sums.iter().for_each(|it| columns[keys + it - 1].set_data_type(DataType::Float64));
+        let mut exact_sums = BTreeSet::new();
+        for (number, value) in variance_sums.into_iter().zip(values) {
+            if *value.data_type() == DataType::Int64 {
+                columns[keys + number - 1].set_data_type(DataType::Decimal128(38, 0));
+                exact_sums.insert(number);
+            }
+        }
         let is_time =
             |it: &&Field| matches!(it.data_type(), DataType::Timestamp(..) | DataType::Date32);
         let time = columns[..keys].iter().find(is_time).map(Field::name);
@@ -76,7 +86,7 @@ impl Layout {
             (it.is_numeric() && !matches!(it, DataType::Decimal256(..))).then(|| sql_type(it))
         };
         let types = aggregates.iter().map(|it| number_type(stored_column(it).data_type()));
-        let materialized = Materialized::new(table, &read, types.collect(), wide_sums);
+        let materialized = Materialized::new(table, &read, types.collect(), wide_sums, exact_sums);
         Ok(Layout { materialized, figures: Schema::new(columns), options })
     }
 }
@@ -94,6 +104,7 @@ pub(crate) struct Checked {
     tree: Held<Tree>,
     widths: (usize, usize),
     inner_sums: BTreeSet<usize>,
+    variance_sums: Vec<usize>,
     /// The columns of the table that it reads.
     read: Vec<String>,
 }
@@ -128,17 +139,19 @@ impl Call for CheckMaterialized {
                 |_, _| {},
             )?;
             check_depends_on_rows_alone(&analysed, &[])?;
-            let mut read = BTreeSet::new();
-            state.optimize(&plan)?.apply(|node| {
-                if let LogicalPlan::TableScan(scan) = node {
-                    read.extend(scan.projected_schema.fields().iter().map(|it| it.name().clone()));
-                }
-                Ok(TreeNodeRecursion::Continue)
-            })?;
+
+            // The query's own plan may group by more than is stored.
+            let (as_written, _) = plan_with_meanings(&state, split.as_written()?).await?;
+            let mut nodes = std::iter::successors(Some(&as_written), |it| it.inputs().pop());
+            if let Some(groups) = nodes.find(|it| matches!(it, LogicalPlan::Aggregate(_))) {
+                check_depends_on_rows_alone(groups, &[])?;
+            }
+            let read = &columns_needed_by(as_written)? | &columns_needed_by(plan)?;
             Ok(Checked {
                 tree: Held::new(tree),
                 widths: split.widths(),
                 inner_sums: split.inner_sums(),
+                variance_sums: split.variance_sums(),
                 read: Vec::from_iter(read),
             })
         };
@@ -150,6 +163,9 @@ fn check_depends_on_rows_alone(plan: &LogicalPlan, grouped_aliases: &[String]) -
     let mut problem = None;
     plan.apply_with_subqueries(|node| {
         match node {
+            LogicalPlan::Aggregate(it) if !find_aggregate_exprs(&it.group_expr).is_empty() => {
+                problem = Some("this aggregate, though a query that reads it can".into());
+            }
             LogicalPlan::Projection(_)
             | LogicalPlan::Aggregate(_)
             | LogicalPlan::Filter(_)
@@ -200,7 +216,14 @@ impl Aggregator for Engine {
             ..Request::default()
         };
         let fill = async {
-            let rows = Box::pin(self.execute(request)).await?.stream;
+            let answer = Box::pin(self.execute(request)).await?;
+            // An earlier release may have taken an aggregate for a key.
+            let mut columns = schema.fields().iter().zip(answer.schema.fields());
+            if columns.any(|(ours, its)| ours.name() != its.name() && ours.name() != EXPIRY_COLUMN)
+            {
+                return Err(Error::invalid("it lacks a figure; drop it, and make it again"));
+            }
+            let rows = answer.stream;
             self.fill(figures, rows.map(|rows| as_stored(&rows?, &schema)).boxed()).await
         };
         fill.await.map_err(|error| match error.kind() {

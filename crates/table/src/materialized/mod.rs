@@ -49,6 +49,10 @@ pub struct Materialized {
     /// they may be too large for a `BIGINT`.
     #[serde(default)]
     pub wide_sums: BTreeSet<usize>,
+    /// The numbers of the figures that are sums of `BIGINT`s for a variance, and are kept as decimals, since a
+    /// double may not tell their means apart.
+    #[serde(default)]
+    pub exact_sums: BTreeSet<usize>,
     /// Whether a query is given the figures of the table's rows instead of the view's own columns. Only an
     /// expiry sees a view in this way.
     pub gives_figures: bool,
@@ -98,6 +102,7 @@ impl Materialized {
         columns: &[String],
         aggregate_types: Vec<Option<String>>,
         wide_sums: BTreeSet<usize>,
+        exact_sums: BTreeSet<usize>,
     ) -> Materialized {
         let types = declared_types(table.definition()).filter(|it| columns.contains(it.1));
         Materialized {
@@ -105,6 +110,7 @@ impl Materialized {
             column_types: types.map(|(number, _, declared)| (number, declared)).collect(),
             aggregate_types,
             wide_sums,
+            exact_sums,
             gives_figures: false,
             progress: Progress::default(),
         }

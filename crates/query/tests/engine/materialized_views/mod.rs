@@ -2,6 +2,7 @@
 
 mod generated;
 mod missed_expiries;
+mod spellings;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
