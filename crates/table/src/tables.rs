@@ -457,6 +457,19 @@ impl Tables {
         self.define(name, Operation::Drop { table: state.table_id() }, state.first_id(), key).await
     }
 
+    /// Frees the writer and the state that this node keeps for a name whose table is long gone, unless they are in use.
+    pub fn close(&self, name: &TableName) {
+        let mut known = self.0.known.lock();
+        if known.open.get(name).is_some_and(|table| table.can_close()) {
+            known.close(vec![name.clone()]);
+        }
+    }
+
+    /// Deletes the hints by which the writers of such a table woke its committer.
+    pub async fn delete_wake_hints(&self, name: &TableName) -> Result<()> {
+        Ok(commit::wake_hints::delete_all(self.0.member.bucket(), name).await?)
+    }
+
     /// Adds columns to the table of which `snapshot` is a version, or changes its options.
     pub async fn alter(
         &self,

@@ -16,7 +16,7 @@
 //! are hardly ever written. The catalog gains an entry when one is dropped, as a table may then take its name.
 //!
 //! Once a dropped table has nothing left to collect, the first in line reports that it is *gone*, and the
-//! upkeep owners stop following it. They look again if they win a version, if the catalog gains an entry, as it
+//! upkeep owners close it and stop following it. They look again if they win a version, if the catalog gains an entry, as it
 //! does when the table is made again, and now and then for uploads that have landed late.
 
 use std::panic::AssertUnwindSafe;
@@ -172,6 +172,7 @@ impl UpkeepOwner {
                 Call::Gone(last) => Some(last),
             };
             if let Some(last) = last {
+                self.tables.close(&self.table);
                 let pause = self.env().jitter(TEND_THE_GONE_EVERY * self.stretch());
                 Box::pin(self.env().timeout(pause, self.until_used_after(last))).await;
             }
@@ -336,6 +337,9 @@ impl UpkeepOwner {
                     Ok(_) => live_at = settled_at,
                     Err(_) => {}
                 }
+            }
+            if is_gone {
+                Box::pin(self.tables.delete_wake_hints(&self.table)).await.ok();
             }
             // A node that cannot do the work keeps quiet, so that another will try. So does one that
             // has found no ledger.

@@ -57,7 +57,7 @@ mod queue_poller;
 mod range_fetcher;
 mod takeover_timer;
 pub(crate) mod transact;
-mod wake_hints;
+pub(crate) mod wake_hints;
 pub(crate) mod withheld;
 mod writer;
 

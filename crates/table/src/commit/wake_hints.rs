@@ -56,6 +56,12 @@ pub(crate) async fn wake(
     }
 }
 
+/// Deletes them all. A ring that is lost to this is like one that is lost to the next.
+pub(crate) async fn delete_all(bucket: &Bucket, table: &TableName) -> apiary_bucket::Result<()> {
+    let keys = (MAIN_WAKE_HINT..=SIDE_WAKE_HINTS).map(|it| table.wake_hint_key(it));
+    bucket.delete(&Vec::from_iter(keys)).await
+}
+
 /// The committer's memory of how it last found each wake-up hint.
 pub(crate) struct Listener {
     bucket: Bucket,

@@ -120,6 +120,42 @@ async fn all_the_tables_that_lines_may_make_leave_the_smallest_node_room_for_que
     assert!(for_all <= NODE_BYTES / 4, "each table that is written keeps memory: {for_all} in all");
 }
 
+/// For each table that is long gone: the bytes that the node which wrote it keeps, and the keys of one in the bucket.
+async fn remains_of_a_dropped_table() -> (isize, Vec<String>) {
+    let remains = async |tables| {
+        let store = SimStore::new(0, Profile::near());
+        let (node, options) = (smallest_node(&store), [("history".into(), "5s".into())].into());
+        for table in 0..tables {
+            node.tables.create(&name(table), &rows(0..0).schema(), &options, None).await.unwrap();
+            write(&node, table, 0).await;
+            node.tables.drop_table(&name(table), None).await.unwrap();
+        }
+        sleep(seconds(1_800)).await;
+        let with_node = HEAP_BYTES.get();
+        drop(node);
+        sleep(seconds(5)).await;
+        let bytes = with_node - HEAP_BYTES.get();
+        (bytes, Vec::from_iter(store.contents("").into_keys().filter(|it| it.contains("/t1/"))))
+    };
+    let ((few, _), (more, keys)) = (remains(20).await, remains(100).await);
+    println!("{} bytes for each, and {keys:?}", (more - few) / 80);
+    ((more - few) / 80, keys)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_is_long_gone_keeps_no_writer_and_no_wake_hints() {
+    let (bytes, keys) = remains_of_a_dropped_table().await;
+    assert!(bytes < 10_000, "each keeps {bytes} bytes");
+    assert!(!keys.is_empty() && !keys.iter().any(|it| it.contains("bell")), "{keys:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a dropped name stays")]
+async fn a_table_that_is_long_gone_takes_no_memory() {
+    let (bytes, _) = remains_of_a_dropped_table().await;
+    assert!(bytes < 200, "a dropped name stays, with {bytes} bytes");
+}
+
 async fn write_wide_tables(node: &Node, tables: usize) {
     let column = |at| (format!("f{at:0>100}"), Arc::new(Float64Array::from(vec![1.0])) as ArrayRef);
     let row = RecordBatch::try_from_iter((0..1_000).map(column)).expect("it is one row");
