@@ -37,10 +37,15 @@ pub(crate) fn in_node() {
     }
 }
 
+/// Has a child speak on standard output, and not in the node's log as if it were the node.
+pub(crate) fn to_node() {
+    IS_WORKER.store(true, SeqCst);
+}
+
 /// Has a worker tell its node of such a signal. It ignores those that ask a whole group of processes to stop,
 /// since the node needs it until the requests in hand are finished.
 pub(crate) fn in_worker() {
-    IS_WORKER.store(true, SeqCst);
+    to_node();
     in_node();
     for signal in [libc::SIGTERM, libc::SIGINT, libc::SIGHUP] {
         // SAFETY: no handler is involved.

@@ -12,7 +12,7 @@
 //!   out of work.
 //! - A query worker keeps the last few blocks that it has freed as [`spare`] ones, and may give back the pages of the rest.
 //!   A thread also keeps a few [`small`] ones until it runs out of work.
-//! - A query worker [ends](crate::last_words) rather than take the node past its limit.
+//! - A query worker [ends](crate::last_words) rather than take the node past its limit. So does a task in quarantine.
 //! - The node ends a worker that holds the room which its own work needs.
 //!
 //! No allocation is ever refused, and none unwinds: the standard library does not survive that.
@@ -46,6 +46,8 @@ use crate::last_words;
 
 /// The exit status of a process that wanted more memory than it was allowed.
 pub(crate) const EXIT_OVER_LIMIT: i32 = 77;
+/// That of a task in quarantine for which its node had no room, though another node may have.
+pub(crate) const EXIT_CROWDED_OUT: i32 = 78;
 
 /// Never written in a node, so that checking it costs next to nothing.
 static LIMITED: AtomicBool = AtomicBool::new(false);
@@ -151,11 +153,12 @@ thread_local! {
     static LOOKS_SINCE_COLLECTION: Cell<u32> = const { Cell::new(0) };
 }
 
-/// Which of a node's two processes this is.
+/// Which of a node's processes this is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Role {
     Node,
     Worker,
+    Quarantine,
 }
 
 /// Has the allocator help to keep the node within `limit_bytes`, where the system tells its size.
@@ -194,6 +197,18 @@ impl CountedChild {
             watch.look(0, coming_bytes);
         }
         CountedChild(id)
+    }
+
+    /// Keeps the node below the ceiling of a child that grows, and that does not know of the worker.
+    pub(crate) async fn keep_making_room(&self) -> ! {
+        loop {
+            if let Some(watch) = WATCH.get() {
+                let margin_bytes =
+                    watch.limit_bytes / 100 * (NODE_CEILING_PERCENT - CEILING_PERCENT);
+                tokio::task::spawn_blocking(move || watch.look(0, margin_bytes)).await.ok();
+            }
+            tokio::time::sleep(WAIT_AT_CEILING).await;
+        }
     }
 }
 
@@ -279,7 +294,7 @@ impl Watch {
         }
     }
 
-    /// In a worker, returns only if the node has room for a block of `new_bytes` in place of one of `old_bytes`.
+    /// In a child, returns only if the node has room for a block of `new_bytes` in place of one of `old_bytes`.
     #[cold]
     fn look(&self, old_bytes: usize, new_bytes: usize) {
         LOOKS_SINCE_COLLECTION.set(LOOKS_SINCE_COLLECTION.get().saturating_add(1));
@@ -303,7 +318,7 @@ impl Watch {
                 "a block of {new_bytes} bytes would take the node to {percent}% of its --memory"
             ),
             Culprit::of_allocation(new_bytes, percent),
-            EXIT_OVER_LIMIT,
+            if self.role == Role::Quarantine { EXIT_CROWDED_OUT } else { EXIT_OVER_LIMIT },
         );
     }
 }

@@ -18,9 +18,9 @@ use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
-use crate::allocator;
-use crate::cli;
+use crate::allocator::{self, CountedChild, Role};
 use crate::formats::decode::child::own_program;
+use crate::{cli, last_words};
 
 /// The hidden subcommand that runs [`main`].
 pub const SUBCOMMAND: &str = "run-task";
@@ -56,10 +56,15 @@ impl Child {
             .stdout(Stdio::piped())
             .kill_on_drop(true)
             .spawn()?;
+        let counted = CountedChild::new(process.id().expect("it has not been waited for"), 0);
         let mut lifeline = process.stdin.take().expect("stdin is piped");
         // If the child dies before it has read this, its status will tell why.
         let _ = lifeline.write_all(worker_request).await;
-        process.wait_with_output().await
+        tokio::select! {
+            biased;
+            output = process.wait_with_output() => output,
+            never = counted.keep_making_room() => never,
+        }
     }
 }
 
@@ -70,6 +75,9 @@ fn blame(status: ExitStatus) -> Fault {
     match (status.signal(), status.code()) {
         (Some(signal), _) if told_to_stop.contains(&signal) => Fault::Transient(reason),
         (Some(_), _) | (_, Some(allocator::EXIT_OVER_LIMIT)) => Fault::Lethal,
+        (None, Some(allocator::EXIT_CROWDED_OUT)) => {
+            Fault::Node("its quarantine would have taken the node past its --memory".into())
+        }
         (None, _) => Fault::Node(reason),
     }
 }
@@ -77,7 +85,10 @@ fn blame(status: ExitStatus) -> Fault {
 /// The child's whole life: a worker request from standard input, and its report to standard output.
 pub fn main(worker_request_bytes: usize, child: Child) -> Result<()> {
     let Child { memory_bytes, threads, bucket, spill_dir } = child;
+    last_words::to_node();
     allocator::return_memory_promptly();
+    allocator::share_with_process(std::os::unix::process::parent_id());
+    allocator::keep_within(memory_bytes.max(super::options::LEAST_MEMORY_BYTES), Role::Quarantine);
     // If the machine runs out of memory, Linux is to kill this process and not the node.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     let _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
@@ -116,6 +127,7 @@ mod tests {
         }
         assert_eq!(exited(allocator::EXIT_OVER_LIMIT), Fault::Lethal);
         assert!(matches!(signalled(Signal::TERM), Fault::Transient(_)));
+        assert!(matches!(exited(allocator::EXIT_CROWDED_OUT), Fault::Node(_)));
         assert!(matches!(exited(1), Fault::Node(_)));
     }
 }
