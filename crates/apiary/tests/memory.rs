@@ -618,6 +618,16 @@ async fn an_insert_that_outgrows_its_class_midway_starts_again_and_counts_once()
     board.assert_within_limit();
 }
 
+/// This process stands in for the node. The task is too large for it in its request alone.
+#[test]
+fn a_task_in_quarantine_ends_rather_than_take_its_node_past_its_memory() {
+    let mut task = std::process::Command::new(env!("CARGO_BIN_EXE_apiary"));
+    task.arg("run-task").args([240 << 20, 256 << 20, 1].map(|it| it.to_string())).arg("unused");
+    let output = task.output().expect("it starts");
+    let words = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.code() == Some(78) && words.contains("of its --memory"), "{output:?}");
+}
+
 const BY_SERIES: &str = "WITH (time_column = 'ts', series = 'k')";
 const LAG: &str = "SELECT length(lag(s) OVER (PARTITION BY k ORDER BY ts)) FROM w";
 
@@ -648,7 +658,6 @@ async fn a_window_by_series_is_answered_though_its_later_rows_do_not_fit() {
 
 /// The ledger knows the length only of texts of over 256 bytes.
 #[tokio::test]
-#[should_panic(expected = "a window by series broke off for want of memory")]
 async fn a_window_by_series_is_answered_though_its_later_rows_of_shorter_texts_do_not_fit() {
     let rows = lag_over_later_rows_that_do_not_fit(350_000, 7).await;
     assert_eq!(rows, Some(3_000_000), "a window by series broke off for want of memory");
@@ -686,14 +695,12 @@ async fn a_window_by_series_asks_for_no_memory_ahead_if_it_can_start_again_anywa
 }
 
 #[tokio::test]
-#[should_panic(expected = "a window that fits started again")]
 async fn a_window_by_series_over_a_repeated_long_text_need_not_run_alone() {
     assert_answered_at_first_try(&one_long_text_repeated().await, LAG, 320_000).await;
 }
 
 /// The rows of the range leave before the sorts merge their runs. Those race for the memory, so it is asked ten times.
 #[tokio::test]
-#[should_panic(expected = "a window broke off while its sorts merged")]
 async fn a_sorted_window_is_answered_though_its_first_merges_could_take_all_the_memory() {
     let board = later_rows_that_do_not_fit("", 160_000, 32).await;
     let sql = format!("SELECT value FROM range(100000) UNION ALL {LAG}");

@@ -24,6 +24,7 @@ mod read_ahead;
 mod request;
 mod retry;
 mod views;
+mod wide_windows;
 pub mod worker;
 mod write;
 

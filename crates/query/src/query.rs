@@ -8,8 +8,7 @@ use apiary_dialect::time_zone::{Meaning, TimeZone, with_zones};
 use apiary_exec::error::Result;
 use apiary_exec::runtime::batches::{conform, without_views};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};
-use apiary_exec::runtime::{Class, Permit, Rows, Runner};
-use apiary_exec::scan::ScanExec;
+use apiary_exec::runtime::{Class, Permit, Rows, Runner, hold_back_answer};
 use apiary_planner::catalog::fetch_manifests_for;
 use apiary_planner::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
 use apiary_planner::optimizer::merge_joins::Joins;
@@ -23,23 +22,18 @@ use apiary_planner::summary::packs::Packs;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::execution_plan::EmissionType;
-use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::sql::parser::Statement as Tree;
 use futures::Stream;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
+use crate::wide_windows::may_lack_memory_late;
+
 /// How many rows of a rollup a partial aggregate reads before deciding whether it is worth doing.
 /// The rows are sorted, so this many show whether it will merge any.
 const CELLS_PROBED: usize = 32_768;
-
-/// An answer of no more rows is nearly always whole before any of it has left.
-const FEW_ROWS: usize = 1_000;
 
 /// With fewer rows than this, planning a query a second time costs more than a second pass can save.
 const MANY_ROWS: u64 = 1_000_000;
@@ -214,10 +208,8 @@ impl Query {
             };
             let physical = weighing_wide_rows(physical, state.config_options())?;
             let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
-            // Series order cannot spill, so it must find that it lacks memory while it can still start again.
-            let is_short = logical.max_rows().is_some_and(|rows| rows <= FEW_ROWS);
-            if !is_short && let (Class::Light | Class::Heavy, bytes @ 1..) = (class, overlapping_text_bytes(&physical)) {
-                MemoryConsumer::new("SeriesOrder").register(context.memory_pool()).try_grow(bytes)?;
+            if class != Class::Alone && may_lack_memory_late(&physical, &context) {
+                hold_back_answer();
             }
             let physical = fusion::fuse(physical, &context).await?;
             let in_bulk = || bulk::wherever_it_suits(Arc::clone(&physical));
@@ -297,18 +289,6 @@ impl Query {
             _ => Ok(self.physical.lock().clone()),
         }
     }
-}
-
-/// The memory that scans in series order need for the texts of overlapping files. Scans below a
-/// sort or aggregate that emits only at its end are left out: if they lack memory no row has been
-/// sent, so the query can still start again.
-fn overlapping_text_bytes(plan: &Arc<dyn ExecutionPlan>) -> usize {
-    let gathers = plan.is::<SortExec>() || plan.is::<AggregateExec>();
-    if gathers && plan.properties().emission_type == EmissionType::Final {
-        return 0;
-    }
-    let own_bytes = plan.downcast_ref().map_or(0, ScanExec::overlapping_text_bytes);
-    own_bytes + plan.children().into_iter().map(overlapping_text_bytes).sum::<usize>()
 }
 
 /// Cuts `batch` into slices that stay small once Arrow's string views are expanded. Many views can

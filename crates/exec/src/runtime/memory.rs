@@ -340,6 +340,7 @@ impl Memory {
             first_percent: self.files.used_percent(),
             is_crowded_out: AtomicBool::new(false),
             can_make_way: AtomicBool::new(false),
+            holds_back_answer: AtomicBool::new(false),
             awaits_first_rows: Mutex::new(false),
         });
         self.shares.lock().push(Arc::downgrade(&share));
@@ -485,6 +486,8 @@ pub struct Share {
     is_crowded_out: AtomicBool,
     /// Whether it has run for long and has sent no rows, so that it could be started again.
     pub(super) can_make_way: AtomicBool,
+    /// Set by [`hold_back_answer`](super::hold_back_answer).
+    pub(super) holds_back_answer: AtomicBool,
     /// Whether it is a query in its first seconds that has sent no rows, and so would be started again if it were stopped.
     pub(super) awaits_first_rows: Mutex<bool>,
 }

@@ -367,10 +367,11 @@ impl Runner {
             Outbox::new(self.env.clone(), self.spills.spool(), Arc::clone(&signals));
         // Outside the fast path it is `stream` that minds the time, since it knows whether rows have left.
         permit.can_restart = permit.share.fast_path.is_some();
+        let share = Arc::clone(&permit.share);
         let pump = permit.run(async move {
             let mut batches = pin!(batches);
             while let Some(batch) = batches.next().await {
-                outbox.push(batch?).await?;
+                outbox.push(batch?, share.holds_back_answer.load(Relaxed)).await?;
             }
             Ok(outbox)
         });
@@ -450,6 +451,12 @@ pub fn account_if_alone() -> Option<Account> {
     scheduler::with_current_query(if_alone).flatten()
 }
 
+/// Keeps the answer of the query that this thread works for on disk until it is whole, so that the query can start
+/// again however late it fails.
+pub fn hold_back_answer() {
+    scheduler::with_current_query(|share| share.holds_back_answer.store(true, Relaxed));
+}
+
 async fn queueing<T>(account: &Account, wait: impl Future<Output = T>) -> T {
     account.time(|profile| &mut profile.queue, wait).await
 }
@@ -459,10 +466,14 @@ pub async fn first_rows(rows: &mut Rows) -> Result<Vec<RecordBatch>> {
     let (mut batches, mut bytes) = (Vec::new(), 0);
     while bytes < HELD_BACK_BYTES {
         let Some(batch) = rows.try_next().await? else { break };
-        bytes += batch.get_array_memory_size().max(1024);
+        bytes += held_bytes(&batch);
         batches.push(batch);
     }
     Ok(batches)
+}
+
+fn held_bytes(batch: &RecordBatch) -> usize {
+    batch.get_array_memory_size().max(1024)
 }
 
 /// Only a whole answer leaves the `fast_path` admission class, since a query that has sent rows could not be cut short.

@@ -2,6 +2,7 @@
 //!
 //! As a rule the query waits for its client. If others need its memory meanwhile, it puts its rows on disk
 //! instead, so that it can end. Where the disk has no room for them, it waits after all.
+//! An answer that is [held back](super::hold_back_answer) goes to the disk in the same way, until that is full.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -17,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::spill::Spool;
+use super::{HELD_BACK_BYTES, held_bytes};
 use crate::error::{Error, ErrorKind, Result};
 
 /// An answer of no more batches than this gives up its place without waiting for the client.
@@ -43,6 +45,8 @@ pub(super) struct Outbox {
     spool: Spool,
     /// The blocks of each batch that is on disk, oldest first.
     spooled: VecDeque<Range<usize>>,
+    /// What it has been given, until it has had to let rows reach the client.
+    unseen_bytes: Option<usize>,
 }
 
 impl Outbox {
@@ -52,10 +56,23 @@ impl Outbox {
         signals: Arc<Signals>,
     ) -> (Outbox, mpsc::Receiver<RecordBatch>) {
         let (sender, receiver) = mpsc::channel(BATCHES_AHEAD);
-        (Outbox { env, sender, signals, spool, spooled: VecDeque::new() }, receiver)
+        (
+            Outbox { env, sender, signals, spool, spooled: VecDeque::new(), unseen_bytes: Some(0) },
+            receiver,
+        )
     }
 
-    pub(super) async fn push(&mut self, batch: RecordBatch) -> Result<()> {
+    pub(super) async fn push(&mut self, batch: RecordBatch, holds_back: bool) -> Result<()> {
+        if holds_back && let Some(bytes) = &mut self.unseen_bytes {
+            *bytes += held_bytes(&batch);
+            // The receiver holds back the first rows in any case.
+            if *bytes < HELD_BACK_BYTES {
+                return self.send(batch).await;
+            } else if self.put_on_disk(&batch).await? {
+                return Ok(());
+            }
+        }
+        self.unseen_bytes = None;
         if self.sender.capacity() == BATCHES_AHEAD {
             self.send_oldest().await?;
         }
@@ -66,14 +83,22 @@ impl Outbox {
                 () = self.signals.must_spool.cancelled() => {}
             }
         }
-        if self.spooled.len() < MOST_SPOOLED_BATCHES
-            && let Some(blocks) = self.spool.put(encode(&batch)?).await
-        {
-            self.spooled.push_back(blocks);
+        if self.put_on_disk(&batch).await? {
             return Ok(());
         }
         self.drain().await?;
         self.send(batch).await
+    }
+
+    /// Says whether there was room.
+    async fn put_on_disk(&mut self, batch: &RecordBatch) -> Result<bool> {
+        if self.spooled.len() < MOST_SPOOLED_BATCHES
+            && let Some(blocks) = self.spool.put(encode(batch)?).await
+        {
+            self.spooled.push_back(blocks);
+            return Ok(true);
+        }
+        Ok(false)
     }
 
     /// Sends all that is on disk.

@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use apiary_table::series_copy::SeriesCopy;
-use apiary_table::{Bound, ColumnStats, DataFile, Snapshot};
-use arrow::datatypes::{FieldRef, Schema};
+use apiary_table::{Bound, ColumnStats, DataFile, Definition, Snapshot};
+use arrow::datatypes::{DataType, FieldRef, Schema};
 use datafusion::common::stats::Precision;
 use datafusion::common::{JoinType, Result, Statistics};
 use datafusion::physical_plan::ExecutionPlan;
@@ -51,6 +51,20 @@ pub fn registry() -> StatisticsRegistry {
 pub fn row_bytes(schema: &Schema) -> usize {
     let widths = schema.fields().iter().map(|field| field.data_type().primitive_width());
     widths.map(|width| width.unwrap_or(BYTES_PER_STRING)).sum::<usize>().max(1)
+}
+
+/// About the most that the texts among `columns` take in an average row of `file`. The names of series are taken
+/// to be short, unless the ledger says otherwise.
+pub(super) fn text_bytes(table: &Definition, file: &DataFile, columns: &Schema) -> u64 {
+    let texts = columns.fields().iter().filter(|it| {
+        it.data_type().primitive_width().is_none() && *it.data_type() != DataType::Boolean
+    });
+    let bytes = |name: &String| match file.long_values().find(|it| it.0 == name) {
+        Some((_, sizes)) => sizes.mean as u64,
+        None if table.options.series.contains(name) => 0,
+        None => file.unrecorded_value_bytes(),
+    };
+    texts.map(|it| bytes(it.name())).sum()
 }
 
 /// About how many values the series column `name` has, going by the largest of `files`, if that has a copy.

@@ -32,6 +32,14 @@ pub(super) struct Collector {
     columns: BTreeMap<usize, (usize, usize)>,
 }
 
+impl super::DataFile {
+    /// About the most that an average value takes in a column whose sizes are not recorded. The first release
+    /// recorded none.
+    pub fn unrecorded_value_bytes(&self) -> u64 {
+        (self.size_bytes / self.rows.max(1) * BEST_COMPRESSION as u64).max(LONG_BYTES as u64)
+    }
+}
+
 impl Collector {
     pub(super) fn push(&mut self, batch: &RecordBatch) {
         self.rows += batch.num_rows();

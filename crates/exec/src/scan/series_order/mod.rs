@@ -205,18 +205,21 @@ impl ScanExec {
         })
     }
 
-    /// About how much it will hold in long texts at its worst, if it is in series order.
-    pub fn overlapping_text_bytes(&self) -> usize {
-        let Selection { snapshot, output_schema, series_order, .. } = &*self.selection;
-        let (Some(snapshot), Some(_)) = (snapshot, series_order) else { return 0 };
-        let files = self.files.iter().filter_map(|file| snapshot.file(&file.key).map(|it| &**it));
-        let text_bytes = |file: &DataFile| -> u64 {
-            let read =
-                file.long_values().filter(|it| output_schema.column_with_name(it.0).is_some());
-            read.map(|(_, sizes)| sizes.mean as u64).sum()
+    /// About the most that it can hold in texts at one time, if it is in series order.
+    pub fn overlapping_text_bytes(&self) -> u64 {
+        let Some(snapshot) = self.snapshot().filter(|_| self.is_in_series_order()) else {
+            return 0;
         };
-        let files: Vec<_> = files.filter(|file| text_bytes(file) > 0).collect();
-        most_parquet_at_one_instant(snapshot.definition(), &files, text_bytes) as usize
+        let (table, files) = (snapshot.definition(), self.entries().unwrap_or_default());
+        let row_bytes = |file: &DataFile| estimate::text_bytes(table, file, self.columns());
+        most_parquet_at_one_instant(table, &files, row_bytes)
+    }
+
+    /// About the most that all its texts can take.
+    pub fn text_bytes(&self) -> u64 {
+        let (Some(snapshot), Some(files)) = (self.snapshot(), self.entries()) else { return 0 };
+        let row_bytes = |file| estimate::text_bytes(snapshot.definition(), file, self.columns());
+        files.into_iter().map(|file| file.rows * row_bytes(file)).sum()
     }
 
     /// If it is, then it cannot be cut into pieces of files.
