@@ -139,7 +139,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
 | [New: a file that holds another sound file's bytes is believed](new-a-file-with-anothers-bytes.md) | fixed |
 | [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | fixed |
-| [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **partly fixed: shorter texts, and those in files of the first release, can still break it off** |
+| [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **partly fixed: an answer that is not held back can still break off** |
 | [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | fixed |
 | [A call on rows that share one long text goes on when its client has gone](new-calls-on-rows-that-share-a-long-text.md) | fixed |
 | [On a slow store, a client that goes from node to node never gets a finished job's answer](new-each-join-begins-from-nothing.md) | **partly fixed: a stage that is read in part, and the last step of a long answer, are still lost with the connection** |
@@ -318,9 +318,10 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R40: the pacer took a slow store for a queue](R40-the-pacer-takes-a-slow-store-for-a-queue.md) | fixed |
 | [R41: poison that spreads, dead nodes that stay listed, and a thread that is kept](R41-poison-dead-nodes-and-kept-threads.md) | **partly fixed: a node that joins a job no longer reads its files** |
 | [No node sweeps after the store's clock is put right](new-no-sweep-after-the-clock-is-put-right.md) | fixed |
-| [R40 to R42: late queries, a crash that spreads, and nodes that grow](R40-to-R42-late-queries-crashes-and-growth.md) | **open** |
+| [R42: nodes that pass their memory, and dropped tables that stay](R42-nodes-that-pass-their-memory.md) | **partly fixed: a dropped name still takes some memory and ten objects** |
 | [R43: a reader bars a write, a webhook's path shows, and tokens travel in the clear](R43-tokens-and-webhooks.md) | fixed |
 | [R44: the console wrote to the wrong table, doubled an INSERT, and showed what was not so](R44-the-console-misleads.md) | fixed |
+| [A materialized view misreads its query](new-a-materialized-view-misreads-its-query.md) | fixed |
 | [The loss of the floor's checkpoint costs sound later writes](new-a-lost-checkpoint-costs-later-writes.md) | fixed |
 | [Lines that are sent again undo a correction, once one of them has become good or bad](new-a-resend-is-known-only-by-its-good-lines.md) | fixed |
 | [A transaction sees a primary key twice after its second upsert](new-a-second-upsert-doubles-a-key.md) | fixed |
