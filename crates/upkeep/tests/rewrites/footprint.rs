@@ -126,9 +126,12 @@ async fn remains_of_a_dropped_table() -> (isize, Vec<String>) {
         let store = SimStore::new(0, Profile::near());
         let (node, options) = (smallest_node(&store), [("history".into(), "5s".into())].into());
         for table in 0..tables {
-            node.tables.create(&name(table), &rows(0..0).schema(), &options, None).await.unwrap();
+            node.tables
+                .create(&name(table), &rows(0..0).schema(), &options, None)
+                .await
+                .expect("it is created");
             write(&node, table, 0).await;
-            node.tables.drop_table(&name(table), None).await.unwrap();
+            node.tables.drop_table(&name(table), None).await.expect("it is dropped");
         }
         sleep(seconds(1_800)).await;
         let with_node = HEAP_BYTES.get();
