@@ -36,10 +36,13 @@ A last step that goes on claims the same slots as one that has a client.
 
 ## A run of the history checker
 
-It was the only one, and of the code before these fixes: `--links rural --seed 9203 --duration 300s`, at a load that rose from 22 to 70 on 32 cores. 35 checks passed, and three queries took 63, 65 and 70 s.
+The first of two was of the code before these fixes: `--links rural --seed 9203 --duration 300s`, at a load that rose from 22 to 70 on 32 cores. 35 checks passed, and three queries took 63, 65 and 70 s.
 
 The jobs of that time were not stuck. Each stage of 16 tiny tasks took about 10 s, and some jobs had five in a row. The nodes' logs have tasks that used 0.2 s of a processor and waited 4 s for 10 KB.
 We infer that the pacer's window was at its least, which let a node have three tiny reads under way. It now [lets it have six](R40-the-pacer-takes-a-slow-store-for-a-queue.md).
+
+The second had the fixes and the same options, at a load that rose from 44 to 263. Again 35 checks passed, and one query took 65 s. It had no id, so each of four nodes began it anew, and it was refused once as the swarm was behind.
+Neither run is clean, and at such different loads they do not show what the fixes gain.
 
 ## Committers that unseat each other
 

@@ -10,7 +10,7 @@
 
 **Fix.** It does neither until it knows that the id has no job.
 
-**Test.** `a_node_that_joins_a_job_opens_no_file_to_plan_its_query`. The checker's seed 9203 was run once before the fix, and did not show the bug again. Why three other nodes read the file that time is still not known.
+**Test.** `a_node_that_joins_a_job_opens_no_file_to_plan_its_query`. The checker's seed 9203 was run once before the fix and once after, and neither run showed the bug. Why three other nodes read the file that time is still not known.
 
 **Cost.** A query with an id is planned up to one round trip later. It already waited for that look before it ran.
 
