@@ -18,7 +18,7 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::utils::{base_type, list_ndims};
 use datafusion::common::{DFSchema, Result, not_impl_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, when};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit, when};
 use datafusion::optimizer::AnalyzerRule;
 
 use crate::{functions, rewrite};
@@ -98,4 +98,21 @@ pub(super) fn with_one_depth(arrays: &mut [Expr], schema: &DFSchema) -> Result<b
         has_changed = true;
     }
     Ok(has_changed)
+}
+
+/// Bounds the number of centroids of an approximate percentile, for all of which DataFusion sets memory aside.
+pub(super) fn limit_centroids(call: &mut Expr) -> bool {
+    const MOST: i64 = 100_000;
+    let (name, arguments) = match call {
+        Expr::AggregateFunction(it) => (it.func.name(), &mut it.params.args),
+        Expr::WindowFunction(it) => (it.fun.name(), &mut it.params.args),
+        _ => return false,
+    };
+    let (("approx_percentile_cont", [_, _, count])
+    | ("approx_percentile_cont_with_weight", [_, _, _, count])) = (name, &mut arguments[..])
+    else {
+        return false;
+    };
+    *count = functions::named("least").call(vec![std::mem::take(count), lit(MOST)]);
+    true
 }
