@@ -166,7 +166,10 @@ paths:
           description: With the same key, the same body is applied once, and another body is refused.
           schema: {type: string, minLength: 1, maxLength: 1024}
         - $ref: "#/components/parameters/Encoding"
-        - {name: unless-loaded, in: query, description: "The name of the body's file. The answer is 409 if `apiary load` has loaded the body, or its beginning under that name.", schema: {type: string}}
+        - {name: unless-loaded, in: query, description: "The name of the body's file. Only the rows that the table has not had of it are added. The answer is 409 if there are none, or if the file has been edited.", schema: {type: string}}
+        - {name: again, in: query, description: "The name of the body's file, all of whose rows are added and remembered.", schema: {type: string}}
+        - {name: load, in: query, description: "For `apiary load`. The record that is committed with the rows.", schema: {type: string}}
+        - {name: take-back, in: query, description: "For `apiary load`, with admin scope. Deletes one copy of the body's one row.", schema: {type: string}}
         - {name: delimiter, in: query, description: "For CSV. One character, or `tab`.", schema: {type: string}}
         - {name: decimal, in: query, description: "For CSV. `point` or `comma`.", schema: {type: string}}
         - {name: zone, in: query, description: "For CSV. The zone of times that have no offset.", schema: {type: string}}
@@ -200,6 +203,7 @@ paths:
                 properties:
                   version: {type: integer, description: In which it first became visible.}
                   rows: {type: integer}
+                  title_lines: {type: integer, description: "How many lines above a CSV header were passed over, if any."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/tables/{name}/loads/{hash}:
@@ -522,8 +526,15 @@ components:
         version: {type: integer, description: A version that has those rows.}
         is_complete: {type: boolean}
         has_used_point: {type: boolean, description: Whether numbers like 1.234 were read with a point for want of a decimal mark.}
-        was_refused: {type: boolean, description: Whether the table seemed to have some of the file from elsewhere.}
-        undone: {type: array, items: {type: array, items: {type: integer}}, description: "In answers. Pairs of versions, between which RESTORE has undone all."}
+        values_hash: {type: string, description: A hash of the values of those rows.}
+        last_row: {type: string, description: That of the last of them.}
+        contents: {type: string, description: A hash of the whole file.}
+        first_batch: {type: integer, description: The batches from this one on were committed with their records.}
+        base: {type: object, description: The record that stands if none of those does.}
+        marked: {type: object, description: In answers to POST. As much of the record as is committed and not undone.}
+        last: {type: object, description: In answers to POST. The same for the last batch under its key_prefix.}
+        gaps: {type: array, items: {type: object}, description: In answers to POST. The rows that a repair has lost.}
+        table: {type: string, description: In answers to POST. Tells the table from others that have had its name.}
     Month:
       type: object
       required: [dollars, gets, puts, lists, deletes, bytes_read, bytes_written]

@@ -11,6 +11,7 @@ import time
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from functools import partial
 from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 from urllib.parse import quote
@@ -170,6 +171,9 @@ class Client:
         written = Written(rows=0, version=0)
         with listening(progress) as listener:
             for number, part in enumerate(_parts(data)):
+                if part.num_rows < data.num_rows:
+                    # Otherwise the first half of the rows would pass for a repeat under the key of them all.
+                    part = part.replace_schema_metadata({"part of": f"{data.num_rows} rows"})
                 headers = {"Content-Type": ARROW, "Idempotency-Key": f"{quote(key)}/{number}"}
                 send = partial(Node.post, path=path, headers=headers, body=_encode(part), meanwhile=None)
                 ack = self._see_through(key, send, _written, may_change=True)
@@ -260,9 +264,20 @@ def _to_arrow(rows: Any) -> pa.Table:
         unnamed = [level for level, name in enumerate(rows.index.names) if name is None]
         has_names = len(unnamed) < rows.index.nlevels
         table = pa.Table.from_pandas(rows.droplevel(unnamed) if has_names else rows, preserve_index=has_names)
+        for at, field in enumerate(table.schema):
+            if pa.types.is_date(field.type):
+                values = rows.iloc[:, at] if at < rows.shape[1] else rows.index.get_level_values(field.name)
+                table = table.set_column(at, field.name, _with_times(table.column(at), values))
     else:
         table = rows.to_arrow() if library == "polars" else pa.table(rows)
     return table.cast(pa.schema([(field.name, _plain(field.type)) for field in table.schema]))
+
+
+def _with_times(dates: pa.ChunkedArray, values: Any) -> pa.Array | pa.ChunkedArray:
+    """Arrow makes `dates` of all `values` if the first is one, though later ones have a time of day."""
+    times = [it if isinstance(it, datetime) else None for it in values]
+    known = pa.array(times, from_pandas=True)
+    return dates if known.null_count == len(known) else pc.coalesce(known, dates.cast(known.type))
 
 
 def _plain(kind: pa.DataType) -> pa.DataType:

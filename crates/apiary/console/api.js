@@ -90,6 +90,8 @@ export async function sql(text, { id = freshId(), signal, onRetry, onPart } = {}
       parts.push(new Blob([part.value])); // A browser can keep a blob on its disk.
       await onPart?.(parts);
     }
+    // A proxy can make a cut answer end like a whole one, but only that ends its last line.
+    if (parts.length && (await parts.at(-1).slice(-1).text()) !== "\n") throw new Error("it is cut");
   } catch (error) {
     if (signal?.aborted) throw error;
     const { state, failure } = await progress(id).catch(() => ({}));

@@ -24,6 +24,7 @@ export function examples(table) {
   const group = series.slice(0, 1);
   const by = group.length ? ` by ${table.series[0]}` : "";
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+  const isDate = table.columns.some(({ name, type }) => name === table.time_column && /^Date/.test(type));
   const lately = (span) => `WHERE ${time} BETWEEN now() - INTERVAL '${span}' AND now()`;
   const averages = (bucket, name, span) => [
     `SELECT ${list(`${bucket} AS ${name}`, group, `round(avg(${value}), 4) AS ${value}`)}`,
@@ -39,7 +40,7 @@ export function examples(table) {
     {
       title: `Daily ${measure.name}${by}`,
       note: "six months, in local days",
-      lines: averages(`CAST(${time} AT TIME ZONE '${zone}' AS DATE)`, "day", "6 months"),
+      lines: averages(isDate ? time : `CAST(${time} AT TIME ZONE '${zone}' AS DATE)`, "day", "6 months"),
     },
     series.length && {
       title: "Latest readings",

@@ -34,16 +34,17 @@ function form(table, onEnd) {
     endings = [];
     input.disabled = true;
     show(outcome, `Sending ${file.name}…`);
+    const again = element("button", { onclick: () => add(file, true) }, "Add its rows again");
     try {
       const ack = await send(table, file, isAgain, key);
       const title = ack?.title_lines ? ` Passed over ${count(ack.title_lines, "line")} above its header.` : "";
-      const again = element("button", { onclick: () => add(file, true) }, "Add its rows again");
       if (ack) end(true, element("span", `Added ${count(ack.rows, "row")} from ${file.name}.${title}`));
       else end(false, element("span", `This table has had ${file.name} before, so it was not added again.`), again);
     } catch (error) {
       const verdict = api.isInDoubt(error) ? "It may or may not have been added" : "Nothing was added";
       const settle = element("button", { onclick: () => add(file, isAgain, isAgain ? key : undefined) }, "Make sure that it is added once");
-      end(false, element("p.error", `${verdict}: ${api.explain(error)}`), ...(api.isInDoubt(error) ? [settle] : []));
+      const controls = api.isInDoubt(error) ? [settle] : error.message.includes("it begins like") ? [again] : [];
+      end(false, element("p.error", `${verdict}: ${api.explain(error)}`), ...controls);
     }
     Object.assign(input, { disabled: false, value: "" });
     onEnd().catch(() => {});

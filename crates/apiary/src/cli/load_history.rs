@@ -209,12 +209,7 @@ impl History {
                 known.record = self.note_copy(whole, &bookmarks, file).await?;
                 return Ok(known);
             }
-            Some(earlier) => {
-                let is_last = |(_, it): &Bookmark| it.last.is_at(&earlier);
-                let is_last = earlier.is_bulk || bookmarks.iter().any(is_last);
-                let record = LoadRecord { file: name.clone(), contents: fresh.contents, ..earlier };
-                if is_last { record.tracked() } else { record.forked() }
-            }
+            Some(earlier) => earlier.continued_by(fresh, bookmarks.iter().map(|(_, it)| it)),
             None if self.repeats.again => {
                 let start = by_id.as_ref().map_or(fresh.clone(), |(_, it)| it.shared_with(fresh));
                 let base = own.filter(|own| !own.is_bulk && !start.is_bulk);

@@ -128,7 +128,7 @@ impl LoadRecord {
         LoadRecord { key_prefix, batches, first_batch, base, ..self }
     }
 
-    pub(crate) fn is_at(&self, other: &LoadRecord) -> bool {
+    fn is_at(&self, other: &LoadRecord) -> bool {
         (&self.key_prefix, self.batches) == (&other.key_prefix, other.batches)
     }
 
@@ -144,6 +144,19 @@ impl LoadRecord {
     pub(crate) fn forked(self) -> LoadRecord {
         let key_prefix = places::named(&self.key_of(self.batches), &self.file);
         LoadRecord { key_prefix, batches: 0, first_batch: Some(0), ..self.clone() }.based_on(self)
+    }
+
+    /// The record from which a `new` file goes on that begins with these rows. It keeps their trail, if one of
+    /// `standings` shows that to end here.
+    pub(crate) fn continued_by<'a>(
+        self,
+        new: LoadRecord,
+        standings: impl IntoIterator<Item = &'a Standing>,
+    ) -> LoadRecord {
+        let is_last = self.is_bulk || standings.into_iter().any(|it| it.last.is_at(&self));
+        let record =
+            LoadRecord { file: new.file, contents: new.contents, is_complete: false, ..self };
+        if is_last { record.tracked() } else { record.forked() }
     }
 
     pub(crate) fn based_on(mut self, base: LoadRecord) -> LoadRecord {

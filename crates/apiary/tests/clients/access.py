@@ -1,8 +1,10 @@
 """Tokens and TLS, as each client meets them. The second node has a certificate."""
 
 import contextlib
+import subprocess
 import sys
 import unittest
+from pathlib import Path
 
 import psycopg
 import pyarrow as pa
@@ -56,6 +58,31 @@ class Doors(unittest.TestCase):
             self.assertRaises(errors.InsufficientPrivilege, writer.execute, "DELETE FROM t")
             self.assertRaises(errors.InsufficientPrivilege, reader.execute, "INSERT INTO t VALUES (%s)", [2])
             self.assertEqual(reader.execute("SELECT x FROM t").fetchall(), [(1,)])
+
+    def test_a_token_that_only_adds_goes_on_after_half_a_line(self):
+        def load(text):
+            file.write_text(text)
+            flags = ["--url", URL, "--ca-cert", CERT, "--token", TOKENS["write"]]
+            return subprocess.run([CLUSTER["program"], "load", file, *flags], capture_output=True, text=True)
+
+        file = Path(CLUSTER["dir"]) / "halves.csv"
+        with log_in(TOKENS["admin"]) as admin:
+            admin.execute("CREATE TABLE halves (k INT PRIMARY KEY, x INT)")
+            for text in ("k,x\n1,1\n2,", "k,x\n1,1\n2,20\n3,3"):
+                self.assertEqual(load(text).returncode, 0)
+            self.assertIn("row 3 was loaded while it was half written", load("k,x\n1,1\n2,20\n3,30\n4,40\n").stderr)
+            self.assertEqual(load("k,x\n1,1\n2,20\n3,30\n4,40\n5,50\n").returncode, 0)
+            self.assertEqual([x for (x,) in admin.execute("SELECT x FROM halves WHERE k <> 3 ORDER BY k")], [1, 20, 40, 50])
+
+    @unittest.expectedFailure
+    def test_a_token_that_only_adds_leaves_no_half_of_a_value(self):
+        file, flags = Path(CLUSTER["dir"]) / "torn.csv", ["--url", URL, "--ca-cert", CERT, "--token", TOKENS["write"]]
+        with log_in(TOKENS["admin"]) as admin:
+            admin.execute("CREATE TABLE torn (k INT PRIMARY KEY, x INT)")
+            for text in ("k,x\n1,1\n2,2", "k,x\n1,1\n2,20\n"):
+                file.write_text(text)
+                subprocess.run([CLUSTER["program"], "load", file, *flags], capture_output=True)
+            self.assertEqual(admin.execute("SELECT x FROM torn ORDER BY k").fetchall(), [(1,), (20,)])
 
     def test_revoking_a_token_ends_its_postgres_connections(self):
         with log_in(token("create", "leaver", "--scope", "read")) as leaver:

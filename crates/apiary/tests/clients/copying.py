@@ -53,6 +53,23 @@ class Copy(Connected):
         self.assertEqual(self.send("COPY t FROM STDIN (FORMAT csv, HEADER match)", csv), 4)
         self.assertEqual(self.db.execute("SELECT * FROM t ORDER BY id").fetchall(), EXTREMES)
 
+    def test_lines_end_as_the_first_does(self) -> None:
+        self.db.execute("CREATE TABLE t (s VARCHAR)")
+        for form in ("text", "csv"):
+            copy = f"COPY t FROM STDIN (FORMAT {form}, HEADER)"
+            for ending in (b"\r", b"\r\n", b"\r\r\n"):
+                self.assertEqual(self.send(copy, ending.join([b"s", b"a", b"b", b""])), 2)
+            self.assertRaises(errors.DataError, self.send, copy, b"s\ra\nb\n")
+        self.assertEqual(sql("SELECT s, count(*) FROM t GROUP BY s ORDER BY s"), [("a", 6), ("b", 6)])
+
+    def test_a_header_that_names_no_column_is_reported(self) -> None:
+        self.db.execute("CREATE TABLE t (n INT)")
+        notices = []
+        self.db.add_notice_handler(lambda it: notices.append(it.message_primary))
+        for header in (b"N", b"7"):
+            self.send("COPY t FROM STDIN CSV HEADER", header + b"\n8\n")
+        self.assertEqual(notices, ['line 1 was passed over as the header, but names no column: "7"'])
+
     def test_psql_keeps_awkward_text_apart_from_null(self) -> None:
         self.db.execute("CREATE TABLE t (n INT, s VARCHAR, other INT)")
         self.db.cursor().executemany("INSERT INTO t (n, s) VALUES (%s, %s)", enumerate(AWKWARD))

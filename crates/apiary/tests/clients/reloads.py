@@ -1,5 +1,7 @@
 """`apiary load` adds each row once, whatever has become of its file or its table."""
 
+import os
+import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -224,3 +226,37 @@ class Reloads(WithFiles):
         sql("DELETE FROM t WHERE n < 9")
         self.load(log(0, 12))
         self.has(9, 10, 11)
+
+    def test_random_histories_of_two_logs(self) -> None:
+        """The variable SEEDS gives other seeds, as in `100-200`."""
+        first, last = map(int, os.environ.get("SEEDS", "1-2").split("-"))
+        for seed in range(first, last + 1):
+            with self.subTest(seed=seed):
+                self.setUp()
+                self.live_through(random.Random(seed))
+
+    def live_through(self, dice: random.Random) -> None:
+        ends, versions, story = {100: 103, 700: 703}, [version()], []
+        spellings = {start: ("", "\n") for start in ends}
+        for _ in range(20):
+            restore = f"RESTORE TABLE t TO VERSION {dice.choice(versions)}"
+            changes = [[], [], [restore], ["DROP TABLE t", restore], ["DELETE FROM t"], ["UPDATE t SET ts = NULL"]]
+            for statement in dice.choice([*changes, ["CREATE OR REPLACE TABLE t AS SELECT * FROM t"]]):
+                story.append(statement)
+                sql(statement)
+            start = dice.choice(list(ends))
+            ends[start] += dice.choice([0, 1, 15])
+            if dice.random() < 0.3:
+                spellings[start] = dice.choice(["", "North\n", "Exported today\n"]), dice.choice(["\n", "\r\n"])
+            (title, ending), name = spellings[start], f"t.{start}.csv"
+            text, door = log(start, ends[start], title).replace("\n", ending), dice.choice(["load", "id", "console"])
+            story.append((door, name, ends[start], title, ending))
+            if door == "console":
+                url = f"{URLS[0]}/v1/tables/t/rows?unless-loaded={name}"
+                story.append(call(url, text.encode(), headers={"Content-Type": "text/csv"}))
+            else:
+                flags = ["--batch-size=200"] if door == "load" else ["--id", str(dice.random())]
+                story.append(self.apiary("load", self.write(text, name), *flags).stderr.splitlines()[1:])
+            versions.append(version())
+            stored = column(f"SELECT n FROM t WHERE n BETWEEN {start} AND {start + 500} ORDER BY n")
+            self.assertEqual(stored, list(range(start, ends[start])), (story, versions))

@@ -280,6 +280,17 @@ class EveryDoor(WithFiles):
             self.fail_with("fails its checksum", "load", "rotten.parquet")
         self.assertEqual(sql("SELECT count(*), max(x), min(x) FROM rotten WHERE x > 3000"), [(2, value, value)])
 
+    def test_the_rows_endpoint_says_how_many_lines_it_took_for_a_title(self):
+        sql("CREATE TABLE titled (a INT, b INT)")
+        for title, lines in [(b"", None), (b"North field\nExported today\n", 2)]:
+            self.assertEqual(json.loads(post("titled", title + b"a,b\n1,2\n", "text/csv")[1]).get("title_lines"), lines)
+
+    def test_a_file_of_a_table_of_lines_is_loaded_without_its_hidden_column(self):
+        self.assertEqual(lines("hidden v=1 100"), 204)
+        pq.write_table(pa.table({"time": [NOON], "v": [2.0], "_apiary_nanos": [100]}), self.folder / "hidden.parquet")
+        self.succeed("load", "hidden.parquet")
+        self.assertEqual(column("SELECT v FROM hidden ORDER BY v"), [1, 2])
+
     def test_an_empty_query_id_is_refused(self):
         self.assertEqual(call(f"{URLS[0]}/v1/sql", b'{"sql": "SELECT 1", "query_id": ""}')[0], 400)
 
@@ -516,6 +527,20 @@ class Package(unittest.TestCase):
             self.assertEqual(apiary.Client(URLS).write("chunks", same, key="june").rows, 3)
         self.assertEqual(column("SELECT count(*) FROM chunks"), [3])
 
+    def test_a_key_is_refused_for_half_of_its_rows_and_for_twice_as_many(self):
+        sql("CREATE TABLE halved (x BIGINT)")
+        farm, rows = apiary.Client(URLS), pa.table({"x": range(8)})
+        with mock.patch.object(apiary._client, "PART_BYTES", 32):
+            for key, first, second in [("halved", rows, rows[:4]), ("doubled", rows[:4], rows)]:
+                self.assertEqual(farm.write("halved", first, key=key), farm.write("halved", first, key=key))
+                self.assertRaises(apiary.Refused, farm.write, "halved", second, key=key)
+        self.assertEqual(column("SELECT count(*) FROM halved"), [12])
+
+    def test_a_time_of_day_is_kept_after_a_date(self):
+        sql("CREATE TABLE mixed (ts TIMESTAMP)")
+        apiary.Client(URLS).write("mixed", pd.DataFrame({"ts": [date(2026, 7, 1), None, datetime(2026, 7, 2, 12)]}))
+        self.assertEqual(column("SELECT extract(hour FROM ts) FROM mixed ORDER BY ts"), [0, 12, None])
+
     def test_a_write_that_may_have_been_applied_is_never_called_refused(self):
         sql("CREATE TABLE doubt (x BIGINT)")
         with gateway(lambda _: b"") as losing, gateway(lambda _: b"HTTP/1.0 404 Not Found\r\n\r\n") as refusing:
@@ -638,6 +663,17 @@ class Postgres(unittest.TestCase):
 
 
 class CutAnswers(unittest.TestCase):
+    def test_a_csv_answer_that_fails_is_no_valid_csv(self):
+        body = json.dumps({"sql": "SELECT 1 / (value - 500000) AS x FROM range(1000000)"})
+        link = self.enterContext(contextlib.closing(http.client.HTTPConnection(URLS[0].removeprefix("http://"))))
+        link.request("POST", "/v1/sql", body, {"Accept": "text/csv"})
+        answer, text = link.getresponse(), b""
+        self.assertEqual(answer.status, 200)
+        with contextlib.suppress(ConnectionResetError, http.client.IncompleteRead):
+            while more := answer.read1():
+                text += more
+        self.assertRaises(pd.errors.ParserError, pd.read_csv, io.BytesIO(text))
+
     def test_an_answer_in_http_1_0_ends_cleanly_only_if_it_is_whole(self):
         def ask(rows):
             body = json.dumps({"sql": f"SELECT value FROM range({rows})"})

@@ -109,6 +109,32 @@ class Mishaps(console.Console):
         expect(self.page.locator("#upload")).to_contain_text("has had rain.csv before")
         self.assertEqual(rows_of("loaded"), 2)
 
+    def test_a_file_is_followed_as_it_grows_and_its_table_changes(self):
+        apiary("sql", "CREATE TABLE grown (n INT)")
+        self.open_table("grown")
+        for statement, text, news, rows in [
+            ("SELECT 1", b"Rain\n\nn\n1\n2\n", "Added 2 rows from rain.csv. Passed over 2 lines", 2),
+            ("CREATE OR REPLACE TABLE grown AS SELECT * FROM grown", b"n\r\n1\r\n2\r\n", "has had rain.csv before", 2),
+            ("SELECT 1", b"n\n1\n2\n3\n", "Added 1 row", 3),
+            ("SELECT 1", b"n\n1\n5\n3\n", "Nothing was added: it begins like", 3),
+            ("TRUNCATE grown", b"n\n1\n2\n3\n", "Added 3 rows", 3),
+        ]:
+            apiary("sql", statement)
+            self.upload(buffer=text)
+            expect(self.page.locator("#upload")).to_contain_text(news)
+            self.assertEqual(rows_of("grown"), rows)
+
+    def test_an_answer_that_a_proxy_has_cut_is_not_shown(self):
+        self.page.route("**/v1/sql", lambda route: route.fulfill(body="value\n0\n1", content_type="text/csv"), times=1)
+        self.ask("SELECT * FROM range(3)")
+        expect(self.page.locator("#error")).to_contain_text("broke off")
+
+    def test_the_days_of_a_table_of_dates_do_not_move(self):
+        table = {"name": "days", "time_column": "d", "series": []}
+        table["columns"] = [{"name": "d", "type": "Date32"}, {"name": "mm", "type": "Float64"}]
+        examples = self.page.evaluate("async (table) => (await import('/console/examples.js')).examples(table)", table)
+        self.assertIn("SELECT d AS day", examples[1]["sql"])
+
     def test_a_missing_table_takes_no_file(self):
         self.page.goto(f"{URL}/#tables/missing")
         expect(self.page.locator("#table")).to_have_text("There is no table called missing.")

@@ -5,6 +5,7 @@
 
 mod backup;
 mod kinds;
+mod loads;
 mod repair;
 mod unsteady_store;
 

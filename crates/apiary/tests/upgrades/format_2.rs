@@ -78,8 +78,10 @@ async fn a_bucket_of_format_2_opens_whole() -> Result<()> {
 
     let url = client.request(Method::GET, "").build()?.url().to_string();
     let file = old.rig.dir().join("station.csv");
-    for (new_rows, count) in [("", "5"), ("2026-01-01T00:05:00,5\n", "6")] {
-        fs::write(&file, fs::read_to_string(&file)? + new_rows)?;
+    let text = fs::read_to_string(&file)?;
+    let grown = format!("{text}2026-01-01T00:05:00,5\n");
+    for (text, count) in [(&text, "5"), (&text.replace('\n', "\r\n"), "5"), (&grown, "6")] {
+        fs::write(&file, text)?;
         let mut load = Command::new(APIARY);
         load.arg("load").arg(&file).args(["--url", &url, "--token", old.admin_token()]);
         let output = load.output().await?;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use apiary_table::digits;
+use apiary_table::{NANOS_COLUMN, digits};
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BooleanArray, RecordBatch, StringArray, UInt32Array,
     downcast_dictionary_array, new_null_array,
@@ -39,7 +39,9 @@ pub(super) struct Conformer {
 
 impl Conformer {
     pub(super) fn new(sent: &Schema, table: SchemaRef) -> Result<Conformer, Flaw> {
-        let names = sent.fields().iter().map(|field| field.name().as_str());
+        let mut names = Vec::from_iter(sent.fields().iter().map(|field| field.name().as_str()));
+        // The files of a table of lines, which a repair may have set aside, end with this hidden column.
+        names.pop_if(|name| *name == NANOS_COLUMN);
         let sources = match_columns(names, &table)?;
         for (field, source) in table.fields().iter().zip(&sources) {
             let to = field.data_type();

@@ -275,6 +275,8 @@ pub enum Source {
     Body(Format, Arc<CsvOptions>, Bytes),
     /// One table's part of a body of line protocol.
     Points(lines::Points),
+    /// Another, without so many of its first rows.
+    Rest(Box<Source>, usize),
 }
 
 impl Source {
@@ -283,6 +285,7 @@ impl Source {
         match self {
             Source::Body(.., body) => body.len(),
             Source::Points(points) => points.bytes(),
+            Source::Rest(whole, _) => whole.bytes(),
         }
     }
 
@@ -298,6 +301,9 @@ impl Source {
                 let reader = Box::new(lines::Lines::new(points, table)?);
                 // Rounding their times would merge points.
                 Ok(Decoder::of(reader, limits))
+            }
+            Source::Rest(whole, unwanted_rows) => {
+                Ok(Decoder { unwanted_rows, ..whole.decoder(table, limits)? })
             }
         }
     }
@@ -321,6 +327,8 @@ pub struct Decoder {
     coarse_times: CoarseTimes,
     limits: Limits,
     decoded_bytes: usize,
+    /// So many of the next rows are left out.
+    unwanted_rows: usize,
 }
 
 impl Decoder {
@@ -359,6 +367,7 @@ impl Decoder {
             coarse_times: CoarseTimes::default(),
             limits,
             decoded_bytes: 0,
+            unwanted_rows: 0,
         }
     }
 
@@ -374,15 +383,20 @@ impl Iterator for Decoder {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut reader = self.reader.take()?;
-        // Arrow's decoders panic on some damaged input. The reader is not used after that.
-        let batch = catch_unwind(AssertUnwindSafe(|| reader.read()))
-            .unwrap_or_else(|_| Err(Flaw::new("the body is damaged").into()))
-            .transpose()?
-            .and_then(|batch| self.count(self.coarse_times.round(batch)?));
-        if batch.is_ok() {
-            self.reader = Some(reader);
+        loop {
+            // Arrow's decoders panic on some damaged input. The reader is not used after that.
+            let batch = catch_unwind(AssertUnwindSafe(|| reader.read()))
+                .unwrap_or_else(|_| Err(Flaw::new("the body is damaged").into()))
+                .transpose()?
+                .and_then(|batch| self.count(self.coarse_times.round(batch)?));
+            let Ok(batch) = batch else { return Some(batch) };
+            let unwanted = self.unwanted_rows.min(batch.num_rows());
+            self.unwanted_rows -= unwanted;
+            if unwanted < batch.num_rows() {
+                self.reader = Some(reader);
+                return Some(Ok(batch.slice(unwanted, batch.num_rows() - unwanted)));
+            }
         }
-        Some(batch)
     }
 }
 

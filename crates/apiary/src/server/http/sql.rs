@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Task;
 use apiary_query::{Account, Answer, Compute, Engine, Request, Scope, User};
 use arrow::error::ArrowError;
-use async_stream::try_stream;
+use async_stream::{stream, try_stream};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{ConnectInfo, State};
@@ -29,6 +30,9 @@ use crate::formats::encode::compress::{self, Compressed, Joiner};
 use crate::formats::encode::{Encoder, Format, Part, bytes_to_write, in_pieces, is_one_long_row};
 use crate::media;
 
+/// CSV has no end marker, and a proxy may hide a reset. So an answer that fails ends within a quote.
+const BROKEN_CSV: &[u8] = b"\n\"ERROR: the answer breaks off here";
+const LAST_WORDS: Duration = Duration::from_millis(500);
 const MAX_STATEMENT_BYTES: usize = 8 << 20;
 /// Nodes remember the ids of their latest queries.
 const MAX_ID_BYTES: usize = 1 << 10;
@@ -98,6 +102,17 @@ pub(super) async fn run(
         let _until_the_answer_ends = &listed;
         tracing::warn!("an answer failed midway: {error}");
     });
+    let is_plain_csv = matches!((format, encoding), (Format::Csv, None));
+    let rest = stream! {
+        for await part in rest {
+            if part.is_err() && is_plain_csv {
+                yield Ok(Bytes::from_static(BROKEN_CSV));
+                // The reset would overtake it.
+                node.env().sleep(LAST_WORDS).await;
+            }
+            yield part;
+        }
+    };
     let body = Body::from_stream(stream::iter(first.map(Ok)).chain(rest));
     let headers = [
         ("content-type", format.content_type()),

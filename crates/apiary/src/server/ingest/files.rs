@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use apiary_table::{Ack, Definition, TableName, Version};
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::{Error, Ingest, Prepared};
 use crate::formats::decode::{self, Source};
-use crate::load_record::{LoadRecord, Step, USUAL_BATCH_BYTES, Values, places};
+use crate::load_record::{LoadRecord, Standing, Step, USUAL_BATCH_BYTES, Values, places};
 use crate::server::loaded::{Admission, Loaded};
 use crate::server::memory::Reservation;
 
@@ -40,7 +41,7 @@ impl Ingest {
         }
     }
 
-    /// Commits a whole file called `name`, unless the table has had it or its beginning and it is not to be added `again`.
+    /// Commits the rows of a whole file called `name` that the table has not had, or all of them `again`.
     /// Each sending of one upload has the same `key`.
     pub(super) async fn write_file(
         &self,
@@ -67,30 +68,39 @@ impl Ingest {
             ..LoadRecord::default()
         }
         .tracked();
+        let mut standings = Vec::new();
         for place in &bookmarks {
             let standing = loaded.claim(place, &start).await?;
-            if again {
-                if standing.last.key_prefix != key && !standing.last.is_bulk {
-                    start = start.based_on(standing.last);
-                }
-                continue;
+            if !again {
+                start = standing.shared_with(start);
+                standings.push(standing);
+            } else if standing.last.key_prefix != key && !standing.last.is_bulk {
+                start = start.based_on(standing.last);
             }
-            for earlier in [&standing.last, &standing.marked] {
-                if !self.begins_with(&body.source, definition, earlier).await? {
-                    continue;
-                } else if earlier.key_prefix == key && earlier.rows == values.rows {
-                    return Ok(Ack { version: Version(earlier.version), rows: earlier.rows });
-                }
-                return Err(Error::LoadedBefore { rows: earlier.rows, file: earlier.file.clone() });
+        }
+        // Of the bookmarks of earlier releases, only that of its name leads to a file that has grown.
+        if let Some(namesake) = loaded.bookmark(&places::of_name(&name)).await? {
+            standings.push(loaded.standing(namesake).await?);
+        }
+        if let Some(earlier) = self.beginning((&name, &body.source), definition, &standings).await?
+        {
+            if earlier.rows >= values.rows && earlier.key_prefix == key {
+                return Ok(Ack { version: Version(earlier.version), rows: earlier.rows });
+            } else if earlier.rows >= values.rows {
+                return Err(Error::LoadedBefore(earlier.file));
             }
-            start = standing.shared_with(start);
+            start = earlier.continued_by(start, &standings);
         }
         bookmarks.push(places::of_name(&name));
         try_join_all(bookmarks.iter().map(|place| loaded.note(place, &start))).await?;
 
+        let earlier_rows = start.rows;
         let (batches, rows, sent_hash) = (start.batches + 1, values.rows, start.contents.clone());
         let record = values.noted_in(LoadRecord { batches, rows, sent_bytes, sent_hash, ..start });
         let step = Step::new(&loaded.loads.place(""), &record);
+        let source = Source::Rest(body.source.clone().into(), earlier_rows as usize);
+        let rest = Prepared { source, scope: body.scope, title_lines: 0.into() };
+        let body = if earlier_rows > 0 { &rest } else { body };
         let ack = self.write_step(table, &step, body, reservation).await?;
         let record = LoadRecord { version: ack.version.0, ..record }.completed();
         bookmarks.push(places::of_ending(&record.last_row));
@@ -99,25 +109,41 @@ impl Ingest {
         Ok(ack)
     }
 
-    async fn begins_with(
+    /// The longest record that a file begins with, given the `standings` of its contents, its opening and its name.
+    async fn beginning(
         &self,
-        source: &Source,
+        (name, source): (&str, &Source),
         table: &Arc<Definition>,
-        earlier: &LoadRecord,
-    ) -> Result<bool, Error> {
-        if earlier.rows == 0 {
-            return Ok(false);
-        }
+        standings: &[Standing],
+    ) -> Result<Option<LoadRecord>, Error> {
+        let [same, alike, named, others @ ..] = standings else { return Ok(None) };
         // Under a primary key no row is doubled, and an equal one may be there to undo a correction.
-        Ok(self.hash_of_first(earlier.sent_bytes, source).await == earlier.sent_hash
-            || table.options.primary_key.is_empty()
-                && self.survey(source, table, earlier.rows).await?.values.hash()
-                    == earlier.values_hash)
+        let (own, has_key) = (named.own(name), !table.options.primary_key.is_empty());
+        let mut records = vec![own, &same.marked, &same.last, &alike.last];
+        records.extend(others.iter().map(|it| &it.last));
+        records.sort_by_key(|it| std::cmp::Reverse(it.rows));
+        for earlier in records.into_iter().filter(|it| it.rows > 0) {
+            let around_its_end =
+                text_of(source).get((earlier.sent_bytes as usize).saturating_sub(1)..);
+            let is_within_a_line = |it: &[u8; 2]| !it.iter().any(|byte| b"\r\n".contains(byte));
+            if !around_its_end.and_then(<[u8]>::first_chunk).is_some_and(is_within_a_line)
+                && self.hash_of_first(earlier.sent_bytes, source).await == earlier.sent_hash
+            {
+                return Ok(Some(earlier.clone()));
+            } else if !has_key {
+                let values = self.survey(source, table, earlier.rows).await?.values;
+                match (values.hash() == earlier.values_hash, earlier == own) {
+                    (true, true) => return Ok(Some(earlier.clone())),
+                    (false, false) => {}
+                    _ => return Err(Error::Overlaps(earlier.file.clone())),
+                }
+            }
+        }
+        Ok(None)
     }
 
     async fn hash_of_first(&self, bytes: u64, source: &Source) -> String {
-        let Source::Body(.., body) = source else { unreachable!("lines are no file") };
-        let first = body.slice(..body.len().min(bytes as usize));
+        let first = text_of(source).slice(..source.bytes().min(bytes as usize));
         self.run(move || blake3::hash(&first).to_string()).await
     }
 
@@ -147,6 +173,11 @@ impl Ingest {
         }
         Ok(survey)
     }
+}
+
+fn text_of(source: &Source) -> &Bytes {
+    let Source::Body(.., body) = source else { unreachable!("a file is a whole body") };
+    body
 }
 
 impl Survey {

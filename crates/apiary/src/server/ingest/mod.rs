@@ -88,8 +88,12 @@ pub(super) enum Error {
     Table(#[from] apiary_table::Error),
     #[error("some of the body's tables may have their lines; send it again, because {0}")]
     Unfinished(String),
-    #[error("{rows} of its rows were loaded before, as {file}")]
-    LoadedBefore { rows: u64, file: String },
+    #[error("all its rows were loaded before, as {0}")]
+    LoadedBefore(String),
+    #[error(
+        "it begins like {0}, which the table has had, but is not that file grown; `apiary load` tells more"
+    )]
+    Overlaps(String),
 }
 
 impl Error {
@@ -318,7 +322,7 @@ impl Ingest {
         Limits {
             working_bytes: self.memory.decoder_bytes(),
             total_bytes: match source {
-                Source::Body(.., body) => most_decoded_bytes(body.len()),
+                Source::Body(..) | Source::Rest(..) => most_decoded_bytes(source.bytes()),
                 // Their size was checked before any table was written.
                 Source::Points(_) => usize::MAX,
             },

@@ -57,6 +57,9 @@ trait Reader: Send {
     /// Reads the first record of `data` and returns its length, or `None` if more of it is to come.
     fn read(&mut self, data: &[u8], is_all: bool) -> Result<Option<usize>, Flaw>;
     fn is_full(&self) -> bool;
+    fn passed_over(&self) -> Option<&str> {
+        None
+    }
     /// Takes the rows so far, if there are any.
     fn finish(&mut self) -> Result<Option<RecordBatch>, Flaw>;
 }
@@ -82,6 +85,11 @@ impl CopyDecoder {
     /// Adds the next piece of the data.
     pub fn push(&mut self, piece: BytesMut) {
         self.unread.unsplit(piece);
+    }
+
+    /// The beginning of the line that `HEADER` has left out, if that names no column and so may be a title or a row.
+    pub fn passed_over(&self) -> Option<&str> {
+        self.reader.passed_over()
     }
 
     /// How much of the data is waiting to be decoded.

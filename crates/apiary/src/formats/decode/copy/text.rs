@@ -21,6 +21,10 @@ pub(super) struct Text {
     line: u64,
     /// Whether the line `\.` has come.
     has_ended: bool,
+    /// Whether the first line ended in a carriage return alone, so that all do.
+    has_bare_returns: bool,
+    /// See [`CopyDecoder::passed_over`](super::CopyDecoder::passed_over).
+    passed_over: Option<String>,
 }
 
 /// The text of a field, or `None` for NULL.
@@ -37,11 +41,28 @@ impl Text {
             let zone = Some(zone).filter(|it| !it.is_utc() && table.has_time_zone(field.name()));
             column(field, zone, super::excess(table, field.name()))
         });
-        Text { options, columns, rows, line: 1, has_ended: false }
+        Text {
+            options,
+            columns,
+            rows,
+            line: 1,
+            has_ended: false,
+            has_bare_returns: false,
+            passed_over: None,
+        }
     }
 
     fn syntax(&self) -> Syntax {
-        Syntax { delimiter: self.options.delimiter, ending: b'\n', has_spaces: false }
+        let ending = if self.has_bare_returns { b'\r' } else { b'\n' };
+        Syntax { delimiter: self.options.delimiter, ending, has_spaces: false }
+    }
+
+    /// The length of the first record of `data`, which ends with `ending` or a line feed.
+    fn record_len(&self, data: &[u8], ending: u8) -> Option<usize> {
+        match self.options.format {
+            CopyFormat::Csv => Syntax { ending, ..self.syntax() }.record_len(data),
+            _ => find_unescaped([ending, b'\n'], data).map(|at| at + 1),
+        }
     }
 
     fn read_record(&mut self, record: &[u8]) -> Result<(), Flaw> {
@@ -67,15 +88,17 @@ impl Text {
         }
     }
 
-    fn check_header(&self, header: &str) -> Result<(), Flaw> {
+    fn check_header(&mut self, header: &str) -> Result<(), Flaw> {
         let names = self.columns.iter().map(|it| self.rows.table().field(*it).name().as_str());
-        let written = self.syntax().readable_fields(header.as_bytes());
-        // The whole of such a file would be passed over as its header.
-        if header.contains('\r') {
-            return Err(Flaw::new("lines must end in a line feed, not a carriage return alone"));
-        } else if self.options.matches_header && !written.eq(names.clone()) {
+        let syntax = self.syntax();
+        let written = || syntax.readable_fields(header.as_bytes());
+        if self.options.matches_header && !written().eq(names.clone()) {
             let (names, header) = (Vec::from_iter(names).join(", "), excerpt(header));
             return Err(Flaw::new(format!("expected the columns {names}, but found '{header}'")));
+        } else if !written()
+            .any(|it| names.clone().any(|name| name.eq_ignore_ascii_case(it.trim())))
+        {
+            self.passed_over = Some(excerpt(header));
         }
         Ok(())
     }
@@ -83,14 +106,27 @@ impl Text {
 
 impl Reader for Text {
     fn read(&mut self, data: &[u8], is_all: bool) -> Result<Option<usize>, Flaw> {
-        let len = match self.options.format {
-            CopyFormat::Csv => self.syntax().record_len(data),
-            _ => find_unescaped(b'\n', data).map(|at| at + 1),
-        };
+        if self.line == 1
+            && let Some(len) = self.record_len(data, b'\r')
+        {
+            match data[len - 1..].iter().find(|it| **it != b'\r') {
+                None if !is_all => return Ok(None),
+                next => self.has_bare_returns = next != Some(&b'\n'),
+            }
+        }
+        let len = self.record_len(data, self.syntax().ending);
+        if self.has_bare_returns && len.is_some_and(|len| data[len - 1] == b'\n') {
+            let problem = "it ends in a line feed, but the first line in a carriage return alone";
+            return Err(Flaw::new(problem).at(Position::Line(self.line)));
+        }
         let Some(len) = len.or(is_all.then_some(data.len())) else { return Ok(None) };
         self.read_record(&data[..len]).map_err(|flaw| flaw.at(Position::Line(self.line)))?;
         self.line += self.syntax().lines_in(&data[..len]);
         Ok(Some(len))
+    }
+
+    fn passed_over(&self) -> Option<&str> {
+        self.passed_over.as_deref()
     }
 
     fn is_full(&self) -> bool {
@@ -144,12 +180,12 @@ fn column(field: &Field, zone: Option<Zone>, excess: Excess) -> Box<dyn Column> 
     }
 }
 
-/// Where `wanted` first stands in `text` without a backslash that escapes it.
-fn find_unescaped(wanted: u8, text: &[u8]) -> Option<usize> {
+/// Where one of `wanted` first stands in `text` without a backslash that escapes it.
+fn find_unescaped(wanted: [u8; 2], text: &[u8]) -> Option<usize> {
     let mut at = 0;
     loop {
-        at += memchr::memchr2(wanted, b'\\', text.get(at..)?)?;
-        if text[at] == wanted {
+        at += memchr::memchr3(wanted[0], wanted[1], b'\\', text.get(at..)?)?;
+        if wanted.contains(&text[at]) {
             return Some(at);
         }
         at += 2;
@@ -160,7 +196,7 @@ fn escaped_fields(record: &str, delimiter: u8) -> impl Iterator<Item = &str> {
     let mut rest = Some(record);
     std::iter::from_fn(move || {
         let text = rest.take()?;
-        let end = find_unescaped(delimiter, text.as_bytes());
+        let end = find_unescaped([delimiter; 2], text.as_bytes());
         rest = end.map(|end| &text[end + 1..]);
         Some(&text[..end.unwrap_or(text.len())])
     })

@@ -17,7 +17,7 @@ use super::Session;
 use crate::formats::decode::{CopyDecoder, CopyFormat, CopyOptions};
 use crate::server::Node;
 use crate::server::memory::Reservation;
-use crate::server::postgres::error::{Error, Result, State};
+use crate::server::postgres::error::{Error, Result, State, notice};
 use crate::server::postgres::statement::Target;
 use crate::server::postgres::wire::Inbox;
 
@@ -99,7 +99,12 @@ impl Session {
             let Some(append) = &mut append else { return Ok(None) };
             Ok(node.engine.fill(append, batches.map(Ok).boxed()).await?)
         };
-        let (_workspace, hash) = tokio::try_join!(biased; fill, decode)?;
+        let (_workspace, (hash, passed_over)) = tokio::try_join!(biased; fill, decode)?;
+        if let Some(line) = passed_over {
+            self.outbox.push(notice(&format!(
+                "line 1 was passed over as the header, but names no column: {line:?}"
+            )));
+        }
         let insert = async {
             let Some((view, append)) = view.zip(append) else { return Ok(0) };
             held.insert(&view, append).await
@@ -115,14 +120,14 @@ impl Session {
     }
 }
 
-/// Sends on the rows of all the data, and returns its hash.
+/// Sends on the rows of all the data, and returns its hash with what was [passed over](CopyDecoder::passed_over).
 async fn decode(
     node: &Node,
     demands: mpsc::UnboundedSender<Demand>,
     mut state: (Option<CopyDecoder>, blake3::Hasher),
     mut memory: Reservation,
     mut batches: mpsc::Sender<RecordBatch>,
-) -> Result<blake3::Hash> {
+) -> Result<(blake3::Hash, Option<String>)> {
     let stopped = |why| Error::new(State::QUERY_CANCELED, why);
     let mut has_rows = false;
     loop {
@@ -157,7 +162,10 @@ async fn decode(
             has_rows = true;
         }
         if is_all {
-            return Ok(state.1.finalize());
+            return Ok((
+                state.1.finalize(),
+                state.0.and_then(|it| it.passed_over().map(str::to_owned)),
+            ));
         }
     }
 }

@@ -1,0 +1,62 @@
+//! What a table has loaded follows its rows through a repair and a backup.
+
+use std::path::Path;
+
+use object_store::ObjectStoreExt;
+
+use crate::*;
+
+/// Loads a file of so many `rows`, about ten to a batch.
+async fn load(rig: &Rig, file: &Path, rows: u64) {
+    let text: String = (0..rows).map(|number| format!("{number:04}\n")).collect();
+    std::fs::write(file, format!("batch\n{text}")).unwrap();
+    let arguments = format!("load --batch-size 50 --url {}", rig.nodes().last().unwrap().url());
+    run(command(rig, &arguments).arg(file)).await.unwrap();
+}
+
+async fn counts(client: &Client) -> String {
+    let sql = "SELECT count(*), count(DISTINCT batch) FROM t";
+    client.sql_patiently(sql).await.unwrap().lines().concat()
+}
+
+#[tokio::test]
+async fn a_load_sends_again_the_batches_that_a_repair_has_lost() {
+    let rig = start(1, node_config().args(["--no-upkeep"])).await;
+    let (client, file) = (rig.client(), rig.dir().join("t.csv"));
+    create_table(&client, "1 hour").await;
+    load(&rig, &file, 100).await;
+    for lost in [2, 5, 6] {
+        let key = format!("tables/t/_delta_log/{lost:020}.json");
+        rig.bucket().delete(&key.as_str().into()).await.unwrap();
+    }
+    run(&mut command(&rig, "repair --yes")).await.unwrap();
+    assert_eq!(counts(&client).await, "71,71");
+    for rows in [100, 120] {
+        load(&rig, &file, rows).await;
+        assert_eq!(counts(&client).await, format!("{rows},{rows}"));
+    }
+}
+
+#[tokio::test]
+async fn a_load_goes_on_from_a_backup_that_was_taken_in_its_middle() {
+    let (farm, spare) = tokio::join!(start(1, node_config()), start(0, node_config()));
+    let (client, file) = (farm.client(), farm.dir().join("t.csv"));
+    let archive = format!("file://{}", farm.dir().join("archive").display());
+    std::fs::create_dir(farm.dir().join("archive")).unwrap();
+    create_table(&client, "1 hour").await;
+    let back_up = async {
+        eventually(async || client.table("t").await.unwrap().rows > 0).await;
+        run(command(&farm, "backup --to").arg(&archive)).await.unwrap();
+    };
+    tokio::select! {
+        () = back_up => {}
+        () = load(&farm, &file, 9000) => panic!("the load has outrun the backup"),
+    }
+    run(command(&spare, "restore --from").arg(&archive)).await.unwrap();
+    let client = spare.add_node(node_config()).await.unwrap().client();
+    let rows = client.table("t").await.unwrap().rows + 50;
+    // Only the records can then tell which rows those were.
+    client.sql_patiently("UPDATE t SET ts = now()").await.unwrap();
+    load(&spare, &file, rows).await;
+    assert_eq!(counts(&client).await, format!("{rows},{rows}"));
+}
