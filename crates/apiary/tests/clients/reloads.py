@@ -4,6 +4,7 @@ import os
 import random
 import subprocess
 import time
+import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -178,6 +179,12 @@ class Reloads(WithFiles):
             self.load(rain(0, *dry, 1, 0), "t.north.csv")
             self.load(other, "t.south.csv")
             self.assertEqual(column("SELECT count(*) FROM t"), [8 + other.count(":00")])
+
+    @unittest.expectedFailure
+    def test_a_short_overlap_with_rows_from_another_door(self) -> None:
+        post("t", log(0, 5).encode(), "text/csv")
+        self.apiary("load", self.write(log(3, 9)))
+        self.assertEqual(column("SELECT count(*) FROM t WHERE n = 4"), [1])
 
     def test_half_a_line_without_a_time(self) -> None:
         self.load("n\n1\n2")

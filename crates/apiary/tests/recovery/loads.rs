@@ -41,8 +41,8 @@ async fn a_load_sends_again_the_batches_that_a_repair_has_lost() {
 async fn a_load_goes_on_from_a_backup_that_was_taken_in_its_middle() {
     let (farm, spare) = tokio::join!(start(1, node_config()), start(0, node_config()));
     let (client, file) = (farm.client(), farm.dir().join("t.csv"));
-    let archive = format!("file://{}", farm.dir().join("archive").display());
-    std::fs::create_dir(farm.dir().join("archive")).unwrap();
+    let archive = farm.dir().join("archive");
+    std::fs::create_dir(&archive).unwrap();
     create_table(&client, "1 hour").await;
     let back_up = async {
         eventually(async || client.table("t").await.unwrap().rows > 0).await;
@@ -59,4 +59,18 @@ async fn a_load_goes_on_from_a_backup_that_was_taken_in_its_middle() {
     client.sql_patiently("UPDATE t SET ts = now()").await.unwrap();
     load(&spare, &file, rows).await;
     assert_eq!(counts(&client).await, format!("{rows},{rows}"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lost rows are back")]
+async fn a_load_sends_again_the_rows_of_a_lost_file() {
+    let rig = start(1, node_config().args(["--no-upkeep"])).await;
+    let (client, file) = (rig.client(), rig.dir().join("t.csv"));
+    create_table(&client, "1 hour").await;
+    load(&rig, &file, 30).await;
+    let lost = keys(&rig, "tables/t/data/").await.remove(0);
+    rig.bucket().delete(&lost.as_str().into()).await.unwrap();
+    run(&mut command(&rig, "repair --yes")).await.unwrap();
+    load(&rig, &file, 30).await;
+    assert_eq!(counts(&client).await, "30,30", "the lost rows are back");
 }

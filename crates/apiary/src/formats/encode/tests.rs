@@ -147,6 +147,16 @@ fn a_client_on_loopback_gets_compression_only_by_asking_for_it() {
 }
 
 #[test]
+#[should_panic(expected = "a cut shows")]
+fn csv_that_is_cut_by_a_death_is_no_valid_csv() {
+    let numbers = Arc::new(arrow::array::Int8Array::from(vec![1, 2]));
+    let batch = RecordBatch::try_from_iter([("n", numbers as _)]).unwrap();
+    let part = Encoder::new(Format::Csv, &batch.schema()).unwrap().encode(&batch).unwrap();
+    let reader = arrow::csv::ReaderBuilder::new(batch.schema()).with_header(true).build(&part[..]);
+    assert!(reader.unwrap().any(|rows| rows.is_err()), "a cut shows");
+}
+
+#[test]
 fn csv_that_is_cut_between_its_parts_lacks_the_end_of_its_last_line() {
     let numbers = Arc::new(arrow::array::Int8Array::from(vec![1, 2]));
     let batch = RecordBatch::try_from_iter([("n", numbers as _)]).unwrap();
