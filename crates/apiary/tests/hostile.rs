@@ -626,13 +626,27 @@ async fn planning_that_hardly_allocates_stops_when_its_client_hangs_up() {
 #[tokio::test]
 #[should_panic(expected = "P37: the node still plans for nobody")]
 async fn planning_stops_when_its_client_hangs_up_beside_a_long_query() {
-    let target = Target::start().await;
+    let target = Target::with_memory(8 * MEMORY_BYTES).await;
+    let mut planning = target.keep_planning(1).await;
     let endless = serde_json::json!({ "sql": "SELECT value FROM range(1000000000000)" });
     let request = target.client.clone().timeout(PATIENCE).request(Method::POST, "/v1/sql");
     let _unread = request.json(&endless).send().await.expect("its first rows come");
-    let sql =
-        format!("SELECT {}n{} FROM t", "(CAST(".repeat(23), " IN (1, 2, 3) AS INT))".repeat(23));
-    assert!(target.seconds_in_vain(&sql, 3.0).await < 5.0, "P37: the node still plans for nobody");
+    let worker = target.rig.node(0).query_worker().expect("a worker");
+    planning.shutdown().await;
+    // On a busy machine such a thread gets hardly any time, but is always ready to run.
+    let is_busy = || {
+        let threads = std::fs::read_dir(format!("/proc/{worker}/task")).into_iter().flatten();
+        let mut stats =
+            threads.flatten().flat_map(|it| std::fs::read_to_string(it.path().join("stat")));
+        stats.any(|stat| stat.contains(") R "))
+    };
+    for _ in 0..15 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if !is_busy() {
+            return;
+        }
+    }
+    panic!("P37: the node still plans for nobody");
 }
 
 #[tokio::test]
