@@ -13,3 +13,5 @@
 **Test.** `a_request_is_known_again_though_one_of_its_lines_has_become_good_or_bad`.
 
 **Cost.** One more look-up of a key for a body with bad lines. A line without a time that was bad at first is not added by a repeat under the same `Idempotency-Key`; it stays among the rejected lines.
+
+**Review.** An independent test found a new fault. A line that has become good is not applied by such a repeat if its point exists; it is counted and kept. We kept the fix, since the old fault was silent. Sifting the lines by the definition of the first version would tell, at a cost to every repeat. `a_resend_fills_a_field_whose_line_was_bad_at_first` is expected to fail.

@@ -16,3 +16,5 @@ If the very first versions after the time are dated before it, and nothing later
 **Test.** `a_time_names_the_right_version_or_none_though_dates_are_out_of_order`.
 
 **Cost.** One request for each 1,000 versions of the history, in place of about twenty in all.
+
+**Review.** An independent test found that in a directory bucket the very time that the history shows named the version before, since its dates have nanoseconds. They are now cut to microseconds (`a_node_needs_only_a_directory_and_logs_the_port_that_it_took`).

@@ -283,6 +283,11 @@ async fn a_node_needs_only_a_directory_and_logs_the_port_that_it_took() {
 
     let (mut second, client) = start().await;
     assert_eq!(client.sql_patiently("SELECT n FROM t").await.unwrap().lines(), ["7"]);
+    let history: Value = ask(&client, "*/*", "DESCRIBE HISTORY t").await.json().await.unwrap();
+    let write = history.as_array().unwrap().iter().find(|it| it["operation"] == "WRITE").unwrap();
+    let at = write["committed_at"].as_str().unwrap();
+    let then = client.sql_patiently(&format!("SELECT n FROM t TIMESTAMP AS OF '{at}'")).await;
+    assert_eq!(then.unwrap().lines(), ["7"]);
     assert!(second.wait().await.unwrap().success());
 }
 

@@ -152,6 +152,19 @@ async fn a_resend_leaves_a_null_in_a_point_that_was_once_deleted() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the mended line was not applied")]
+async fn a_resend_fills_a_field_whose_line_was_bad_at_first() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let lines = "air a=1i 100\nair b=0.5 100";
+    send(&client, "ns", "air b=1i 1").await;
+    send(&client, "ns", lines).await;
+    client.sql_patiently("ALTER TABLE air ALTER COLUMN b TYPE DOUBLE").await.unwrap();
+    let reply = post(&client, "/api/v2/write", lines).await;
+    assert_eq!(reply, (204, 0), "the mended line was not applied");
+}
+
+#[tokio::test]
 async fn a_body_with_more_bad_lines_than_can_be_kept_changes_no_table() {
     let rig = start(1, Profile::DIRECT).await;
     let client = rig.client();

@@ -3,7 +3,7 @@
 //! The store's dates need not rise from one version to the next: a repair writes a version again, and a clock
 //! can be wrong for a while. A search by halves would then end anywhere, so all the dates are read.
 
-use chrono::{DateTime, TimeDelta, Utc};
+use chrono::{DateTime, SubsecRound, TimeDelta, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::dates::MOST_DISORDER;
@@ -85,7 +85,7 @@ impl Ledger {
                 return Ok(date);
             }
             let object = self.bucket.get_range(&self.table.version_key(version), 0..0).await?;
-            object.map(|it| it.last_modified).ok_or_else(|| self.missing(version))
+            object.map(|it| it.last_modified.trunc_subsecs(6)).ok_or_else(|| self.missing(version))
         };
         let dates = stream::iter(listed.into_iter().zip((floor.0..).map(Version))).map(date_of);
         dates.buffered(MOST_READ_AHEAD as usize).try_collect().await
