@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use apiary_exec::runtime::cancel;
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::compute::{cast, filter};
 use arrow::datatypes::{FieldRef, IntervalMonthDayNano, Schema};
 use datafusion::common::config::ConfigOptions;
@@ -34,7 +35,6 @@ use crate::functions::own::Own;
 use crate::functions::time::{beyond_the_calendar, instant};
 use crate::functions::zone::Zone;
 use crate::rewrite;
-use crate::text::parse;
 
 /// `key_in_zone(time, zone)` is the time.
 const KEY: Own = Own::new(
@@ -63,7 +63,7 @@ pub(super) fn mark(call: &mut WindowFunction, zone: &str) {
 fn offset(bound: &WindowFrameBound) -> Option<IntervalMonthDayNano> {
     let length = |value: &ScalarValue| match value {
         ScalarValue::IntervalMonthDayNano(span) => *span,
-        written => parse::interval(written.try_as_str()??),
+        written => parse_interval_month_day_nano(written.try_as_str()??).ok(),
     };
     match bound {
         WindowFrameBound::Preceding(value) => length(value)?.checked_neg(),

@@ -22,7 +22,7 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 use datafusion::sql::sqlparser::ast::{DataType as SqlType, ExactNumberInfo};
 
-use super::wide_decimals::{TO_BE_ROUNDED, WIDE};
+use super::wide_decimals::WIDE;
 
 const MOST_NARROW_PLACES: i64 = 18;
 
@@ -54,7 +54,7 @@ pub(super) fn type_for(value: &Expr, schema: &DFSchema) -> DataType {
 pub(super) fn narrow_rounded(call: &mut Expr, schema: &DFSchema) -> bool {
     let Expr::ScalarFunction(function) = call else { return false };
     let ("round" | "trunc" | "floor" | "ceil", [value, places @ ..]) =
-        (function.func.name(), &mut function.args[..])
+        (function.func.name(), &function.args[..])
     else {
         return false;
     };
@@ -66,9 +66,6 @@ pub(super) fn narrow_rounded(call: &mut Expr, schema: &DFSchema) -> bool {
         }
         _ => return false,
     };
-    if let (Expr::Cast(cast), "round" | "trunc") = (value, function.func.name()) {
-        cast.field = Field::new("", TO_BE_ROUNDED, true).into();
-    }
     *call = cast(std::mem::take(call), Decimal128(DECIMAL128_MAX_PRECISION, places));
     true
 }

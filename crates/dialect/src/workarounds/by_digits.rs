@@ -141,8 +141,12 @@ pub(super) const BEFORE_ROUNDING: Own = Own::new(
             let halves = (value * halves_in_one).round();
             let meant = halves / halves_in_one;
             let is_on_one =
-                halves.abs() < 1e13 && (value - meant).abs() <= value.abs() * SLACK && places <= 22;
-            if is_on_one { meant * (1.0 + 2.0 * SLACK) } else { value }
+                halves.abs() < 1e11 && (value - meant).abs() <= value.abs() * SLACK && places <= 22;
+            match (is_on_one, places) {
+                (false, _) => value,
+                (true, 0) => meant,
+                (true, _) => meant * (1.0 + 2.0 * SLACK),
+            }
         };
         let moved: Float64Array = binary(
             values.as_primitive::<Float64Type>(),

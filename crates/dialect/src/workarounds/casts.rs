@@ -120,7 +120,10 @@ fn is_exact_number(data_type: &DataType) -> bool {
 
 fn changes_values(from: &DataType, to: &DataType) -> bool {
     let places = |data_type: &DataType| match data_type {
-        Decimal32(_, places) | Decimal64(_, places) | Decimal128(_, places) => *places,
+        Decimal32(_, places)
+        | Decimal64(_, places)
+        | Decimal128(_, places)
+        | DataType::Decimal256(_, places) => *places,
         _ => 0,
     };
     match (from, to) {

@@ -46,8 +46,16 @@ fn is_quotient(expr: &Expr) -> bool {
     matches!(expr, Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, .. }))
 }
 
+/// Without places, a quotient by itself needs no help, since a double holds a whole or a half exactly.
 fn is_rounding(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc") && call.args.len() == 2)
+    let Expr::ScalarFunction(call) = expr else { return false };
+    match (call.name(), &call.args[..]) {
+        ("round" | "trunc", [_, places]) => rewrite::is_constant(places),
+        ("round" | "trunc" | "floor" | "ceil", [Expr::BinaryExpr(it)]) => {
+            it.op == Operator::Multiply
+        }
+        _ => false,
+    }
 }
 
 /// `expr`, made exact if it rounds a double that in Postgres is a `numeric`.
@@ -56,10 +64,9 @@ fn rounded_by_digits(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Tran
         && let Expr::ScalarFunction(call) = &mut expr
         && inputs.kind(&call.args[0]) == Kind::Numeric
         && call.args[0].get_type(schema).is_ok_and(|it| it.is_floating() || it.is_integer())
-        && rewrite::is_constant(&call.args[1])
     {
-        call.args[0] =
-            BEFORE_ROUNDING.call(vec![std::mem::take(&mut call.args[0]), call.args[1].clone()]);
+        let places = call.args.get(1).cloned().unwrap_or(lit(0i64));
+        call.args[0] = BEFORE_ROUNDING.call(vec![std::mem::take(&mut call.args[0]), places]);
         return Transformed::yes(expr);
     }
     Transformed::no(expr)

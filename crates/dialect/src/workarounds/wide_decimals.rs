@@ -23,10 +23,8 @@ use crate::functions::own::Own;
 const DIGITS: u8 = DECIMAL256_MAX_PRECISION;
 const PLACES: i8 = 38;
 
-/// It holds every value of every decimal that a table can have. No cast rounds to it.
+/// It holds every value of every decimal that a table can have.
 pub const WIDE: DataType = Decimal256(DIGITS, PLACES);
-/// For a value that is about to be rounded anyway.
-pub(super) const TO_BE_ROUNDED: DataType = Decimal256(DIGITS, PLACES - 1);
 
 /// Those of the column that is made for one. They leave room for an identifier of 20 digits.
 pub const STORED_PLACES: i8 = 18;
@@ -55,16 +53,14 @@ fn product(a: i256, b: i256) -> Option<i256> {
     Decimal256Type::is_valid_decimal_precision(product, DIGITS).then_some(product)
 }
 
-/// Casts floats or text. As in Postgres, a `DOUBLE` has 15 digits and a `REAL` six. A double that has
-/// underflowed has fewer, and counts as zero.
+/// Casts floats or text. As in Postgres, a `DOUBLE` has 15 digits and a `REAL` six.
 pub(super) fn read(
     values: &ArrayRef,
     to: &DataType,
     options: &CastOptions<'static>,
 ) -> Result<ArrayRef> {
     let Decimal256(digits, places) = *to else { unreachable!("it is only chosen for those") };
-    let excess = if *to == WIDE { Excess::Refuse } else { Excess::Round };
-    let of_text = |text: &str| match wide_decimal(text.trim(), digits, places, excess) {
+    let of_text = |text: &str| match wide_decimal(text.trim(), digits, places, Excess::Round) {
         None if !options.safe => exec_err!(
             "Cast error: expected a number of up to {digits} digits, {places} of them places, but found '{text:.60}'"
         ),
@@ -73,7 +69,6 @@ pub(super) fn read(
     let numbers: Result<Decimal256Array> = if values.data_type().is_floating() {
         let of_float = |it: f64| match it.abs() {
             _ if *values.data_type() == Float32 => of_text(&format!("{it:.5e}")),
-            _ if it.is_subnormal() => of_text("0"),
             // Seconds since 1970 need a sixteenth for their microseconds.
             1e9..1e10 => of_text(&format!("{it:.6}")),
             _ => of_text(&format!("{it:.14e}")),

@@ -233,3 +233,13 @@ async fn nullif_keeps_the_sign_of_a_zero() {
         "a known issue"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn a_bare_numeric_has_over_38_places() {
+    assert_eq!(
+        answer("SELECT x::numeric > 0 FROM (VALUES (1e-40)) AS t(x)").await,
+        "true",
+        "a known issue"
+    );
+}

@@ -99,6 +99,7 @@ SELECT n, avg(n) OVER w, nth_value(n, 2) OVER w, min(n) OVER (ORDER BY z RANGE B
 SELECT n, count(*) OVER (ORDER BY v RANGE BETWEEN UNBOUNDED PRECEDING AND INTERVAL '1 day' PRECEDING),
   sum(n) OVER (ORDER BY v NULLS FIRST RANGE BETWEEN INTERVAL '7 days' PRECEDING AND INTERVAL '3 hours' PRECEDING)
   FROM (SELECT n, CASE WHEN n % 7 > 0 THEN z END AS v FROM r) x;
+SELECT n, count(*) OVER (ORDER BY z RANGE CAST('1 day' AS INTERVAL) PRECEDING), count(*) OVER (ORDER BY z RANGE INTERVAL '1 day 1 hour' PRECEDING) FROM r;
 SELECT date_trunc('day', z), sum(count(*)) OVER (ORDER BY date_trunc('day', z) RANGE INTERVAL '1 day' PRECEDING) FROM r GROUP BY 1;
 
 -- A TIMESTAMP column stays where it is.
