@@ -533,6 +533,7 @@ components:
         base: {type: object, description: The record that stands if none of those does.}
         marked: {type: object, description: In answers to POST. As much of the record as is committed and not undone.}
         last: {type: object, description: In answers to POST. The same for the last batch under its key_prefix.}
+        coarse_times: {type: array, items: {type: array}, description: In answers to POST. The columns whose times are rounded.}
         gaps: {type: array, items: {type: object}, description: In answers to POST. The rows that a repair has lost.}
         table: {type: string, description: In answers to POST. Tells the table from others that have had its name.}
     Month:

@@ -29,6 +29,10 @@ A repair forgets the keys of lost versions, and the next load fills those gaps u
 The table's values now skip rows only for `--only-new`, and for a record of an earlier release, which has no hash of them. Otherwise they can only refuse a file that no record knows.
 That check stays because deleting it would silently double a rolled log, or an export that is loaded back.
 
+**Review.** An independent test found seven faults in this, of which five were new. A copy that began alike and was then edited was doubled, and so was a rolled log with rounded times or corrected last rows.
+A second gauge followed the first one's trail after `--again`. The key for taking back half a line failed after a `RESTORE` or a new column. A pipe that b51c7532 began could not be finished; it now goes by its number of rows alone.
+A gauge's file that has the very bytes of another's is still taken for a copy, and the load says so.
+
 **Tests.** `tests/clients/reloads.py`, with the seeded `test_random_histories_of_two_logs`; `tests/recovery/loads.rs`; `test_a_token_that_only_adds_goes_on_after_half_a_line`; `test_a_file_is_followed_as_it_grows_and_its_table_changes`.
 Seven kinds of file were also loaded by b51c7532 and by 3e87a7d6, and then by this code. None doubled. One with a new title after b51c7532 needs `--only-new` once, since that release kept nothing to find it by.
 

@@ -415,7 +415,7 @@ async fn record_plan(
     })
 }
 
-fn is_key_taken(error: &anyhow::Error) -> bool {
+pub(super) fn is_key_taken(error: &anyhow::Error) -> bool {
     error.root_cause().to_string() == apiary_table::Error::KeyReused.to_string()
 }
 
@@ -438,7 +438,10 @@ fn cut(
     let (name, mut values) = (file.input.path.display(), Values::default());
     // Rows that were loaded need no longer fit their table.
     let pass = |part| drop(check(&part, &file.schema, &mut values));
-    let parts = Unsent::after(&record, file, bar, pass).context("cannot read it")?;
+    // Of a pipe that an earlier release began, only the number of rows is known.
+    let counted_rows = if record.sent_bytes == 0 { record.rows } else { 0 };
+    let start = LoadRecord { rows: record.rows - counted_rows, ..record.clone() };
+    let parts = Unsent::after(&start, file, bar, pass).context("cannot read it")?;
     let mut parts =
         parts.context(if file.input.is_pipe() { ID_IS_USED } else { "it has just changed" })?;
     let mut is_first = true;
@@ -449,7 +452,8 @@ fn cut(
             let lines = count(part.title_lines, "line");
             bar.suspend(|| eprintln!("{name}: passing over {lines} above the header."));
         }
-        if values.rows == earlier_rows {
+        ensure!(values.rows <= counted_rows || earlier_rows >= counted_rows, ID_IS_USED);
+        if values.rows == earlier_rows || values.rows <= counted_rows {
             continue;
         } else if part.format == Format::Csv
             && !part.body.last().is_some_and(|it| b"\r\n".contains(it))

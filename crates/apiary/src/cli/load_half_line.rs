@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use super::client::{Batch, Forbidden};
 use super::load_history::{History, Known};
 use super::load_unsent::{File, HalfLine};
-use crate::load_record::LoadRecord;
+use crate::load_record::{LoadRecord, places};
 
 impl History {
     /// Takes back the row that was made of half of `line`, and gives the record from which `file` goes on.
@@ -27,13 +27,16 @@ impl History {
         }
         let (client, has_key) = (&self.client, self.has_primary_key().await?);
         // Loads at once, or one after another that died here, take back one row between them.
-        let id = format!("half-{}-{}", earlier.sent_hash, earlier.version);
+        let id =
+            format!("half-{}", places::named(&earlier.key_of(earlier.batches), &earlier.sent_hash));
         let rows = match client
             .write(&self.table, &id, &Batch::arrow(&line.half)?.taken_back())
             .await
         {
             Ok(ack) if ack.rows == 0 && !has_key => return Ok(None),
             Ok(_) => earlier.rows - 1,
+            // It was taken back while the table had other columns.
+            Err(error) if super::load::is_key_taken(&error) => earlier.rows - 1,
             Err(refusal) if has_key && refusal.is::<Forbidden>() => {
                 // A token that may only add can still fill in what the row lacks. The lines after it wait for nobody.
                 let whole = Batch::arrow(&line.whole)?;

@@ -23,6 +23,7 @@ use super::load::MOST_BATCH_BYTES;
 use super::load_overlap::Overlap;
 use super::load_stored::Stored;
 use super::load_unsent::File;
+use crate::formats::decode::CoarseTimes;
 use crate::load_record::places::{self, EMPTIED};
 use crate::load_record::{LoadRecord, Standing, Step};
 
@@ -43,6 +44,7 @@ pub(super) struct History {
     pub(super) table: String,
     /// See [`Standing::table`].
     table_id: String,
+    coarse_times: CoarseTimes,
     pub(super) was_empty: bool,
     has_primary_key: OnceCell<bool>,
     /// Whether `--id` was given.
@@ -86,6 +88,7 @@ impl History {
             client: client.clone(),
             table: table.to_owned(),
             table_id: emptied.table,
+            coarse_times: emptied.coarse_times,
             was_empty: answer.rows == 0,
             has_primary_key: OnceCell::new(),
             has_chosen_id,
@@ -268,6 +271,12 @@ impl History {
         let least_rows = own.as_ref().map_or(0, |it| it.rows);
         let mut longer = Vec::from_iter(bookmarks.iter().map(|(_, it)| &it.last));
         longer.retain(|it| it.rows > least_rows && !it.is_bulk && !self.repeats.again);
+        // A file with a trail of its own is no copy of one on another. Earlier releases gave copies new trails.
+        let is_apart = |it: &LoadRecord| {
+            own.as_ref()
+                .is_some_and(|own| own.key_prefix != it.key_prefix && !own.values_hash.is_empty())
+        };
+        longer.retain(|it| !is_apart(it) || it.values_hash.is_empty());
         longer.sort_by_key(|it| Reverse((it.rows, it.version)));
         longer.dedup_by_key(|it| &it.sent_hash);
         for theirs in longer {
@@ -314,6 +323,7 @@ impl History {
             client: self.client.clone(),
             table: self.table.clone(),
             schema: schema.clone(),
+            coarse_times: self.coarse_times.clone(),
             version: 0,
         }
     }

@@ -57,14 +57,15 @@ impl History {
         let found = found.context(CANNOT_TELL)?;
         let is_alike = |it: &LoadRecord| it.rows > 0 && it.values_hash == alike.values_hash;
         // The records know rows that have since been changed, or have expired.
-        let (stored, leading) = if self.is_in_doubt(&found, &new, alike.has_begun()).await? {
+        let rolled = file.rows_up_to_last_of(namesake).await?;
+        let (stored, leading) = if let Some(rows) =
+            rolled.filter(|rows| found.stored == 0 || found.last.0 + 1 < *rows)
+        {
+            (rows, rows)
+        } else if self.is_in_doubt(&found, &new).await? {
             (found.stored, found.leading)
         } else if file.first_rows(alike.rows, &new).await?.as_ref().is_some_and(is_alike) {
             (alike.rows, alike.rows)
-        } else if let Some(rows) =
-            file.rows_up_to_last_of(namesake).await?.filter(|_| found.stored == 0)
-        {
-            (rows, rows)
         } else {
             return Ok(new);
         };
@@ -90,26 +91,21 @@ impl History {
         let mut table = self.stored(schema);
         let compare = move || Overlap::of([Ok(part)].into_iter(), &mut table);
         let found = tokio::task::spawn_blocking(compare).await?.context(CANNOT_TELL)?;
-        match self.is_in_doubt(&found, new, false).await? {
+        match self.is_in_doubt(&found, new).await? {
             true => Err(self.refusal(found.stored, false)),
             false => Ok(()),
         }
     }
 
     /// Two parts of one log agree wherever both have rows, so what they share ends only where one of them ends. Two
-    /// sensors part ways. If `has_parted`, the file is known to have done so from one that begins alike.
-    async fn is_in_doubt(
-        &self,
-        found: &Overlap,
-        new: &LoadRecord,
-        has_parted: bool,
-    ) -> Result<bool> {
+    /// sensors part ways.
+    async fn is_in_doubt(&self, found: &Overlap, new: &LoadRecord) -> Result<bool> {
         let &Overlap { rows, stored, telling, is_timed, .. } = found;
         let ((first, first_row), (last, last_row)) = (&found.first, &found.last);
         let is_run = stored == last + 1 - first;
-        // Of rows that came by another door, no record says where they end.
+        // No record says where rows end that came by another door, or in a copy that has been edited.
         let is_dense = is_run || is_timed && 2 * stored > last + 1 - first;
-        if found.readings.len() >= BEYOND_CHANCE && is_dense && !has_parted {
+        if found.readings.len() >= BEYOND_CHANCE && is_dense {
             return Ok(true);
         } else if telling == 0 || !is_run {
             return Ok(false);

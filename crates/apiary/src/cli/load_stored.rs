@@ -11,6 +11,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use tokio::runtime::Handle;
 
 use super::client::{Answer, Client};
+use crate::formats::decode::{self, CoarseTimes};
 
 /// A query names so many values of a column. For more it has their range.
 const MOST_LISTED: usize = 32;
@@ -22,6 +23,7 @@ pub(super) struct Stored {
     pub(super) client: Client,
     pub(super) table: String,
     pub(super) schema: SchemaRef,
+    pub(super) coarse_times: CoarseTimes,
     /// The newest version that has been read.
     pub(super) version: u64,
 }
@@ -40,6 +42,7 @@ pub(super) enum Found {
 impl Stored {
     /// Whether the table has each of `rows`. Each of its own stands for only one, also of those `seen` just before.
     pub(super) fn find(&mut self, rows: &RecordBatch, seen: &mut Seen) -> Result<Vec<Found>> {
+        let rows = &self.coarse_times.round(rows.clone()).map_err(decode::Error::from)?;
         let types = Vec::from_iter(self.schema.fields().iter().map(|it| it.data_type().clone()));
         let converter = RowConverter::new(types.iter().cloned().map(SortField::new).collect())?;
         let ours = converter.convert_columns(rows.columns())?;

@@ -13,6 +13,7 @@ mod values;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::values::Values;
+use crate::formats::decode::CoarseTimes;
 
 pub(crate) const USUAL_BATCH_BYTES: usize = 16 << 20;
 /// How many [bases](LoadRecord::base) a bookmark keeps.
@@ -76,6 +77,8 @@ pub(crate) struct Standing {
     pub(crate) last: LoadRecord,
     /// What a repair has lost of the rows that are `marked`.
     pub(crate) gaps: Vec<Gap>,
+    /// How the table rounds times.
+    pub(crate) coarse_times: CoarseTimes,
     /// Tells the table from others that have had its name.
     pub(crate) table: String,
 }

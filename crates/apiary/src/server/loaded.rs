@@ -3,6 +3,7 @@
 use apiary_bucket::{Bucket, Claim, checksum};
 use apiary_table::{Ack, Error, IdempotencyKey, Loads, Result, TableName, Tables, Version};
 
+use crate::formats::decode::CoarseTimes;
 use crate::load_record::places::EMPTIED;
 use crate::load_record::{Gap, LoadRecord, Standing, Step};
 
@@ -71,10 +72,18 @@ impl Loaded {
     }
 
     pub(super) async fn standing(&self, bookmark: LoadRecord) -> Result<Standing> {
-        let table = self.loads.place("");
+        let (table, coarse_times) =
+            (self.loads.place(""), CoarseTimes::of(self.loads.definition()));
         if bookmark.is_bulk {
             let last = self.sent_in_bulk(&bookmark).await?;
-            return Ok(Standing { bookmark, marked: last.clone(), last, gaps: Vec::new(), table });
+            return Ok(Standing {
+                bookmark,
+                marked: last.clone(),
+                last,
+                gaps: Vec::new(),
+                coarse_times,
+                table,
+            });
         }
         let mut marked = self.what_is_left_of(&bookmark).await?;
         marked.is_complete &= marked.contents == bookmark.contents;
@@ -95,7 +104,14 @@ impl Loaded {
                 last = after(&last, ack, record);
             }
         }
-        Ok(Standing { bookmark, gaps: self.gaps(&marked).await?, marked, last, table })
+        Ok(Standing {
+            bookmark,
+            gaps: self.gaps(&marked).await?,
+            coarse_times,
+            marked,
+            last,
+            table,
+        })
     }
 
     async fn committed(&self, trail: &LoadRecord, batch: u64) -> Result<Option<Committed>> {

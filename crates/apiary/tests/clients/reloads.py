@@ -186,6 +186,35 @@ class Reloads(WithFiles):
         self.apiary("load", self.write(log(3, 9)))
         self.assertEqual(column("SELECT count(*) FROM t WHERE n = 4"), [1])
 
+    def test_a_mended_copy_under_a_new_name_is_refused(self) -> None:
+        self.load(log(0, 20))
+        self.fail_with("of it already", "load", self.write(log(0, 25).replace(",9\n", ",90\n"), "t.mended.csv"))
+
+    def test_a_rolled_log_is_seen_though_times_are_rounded_or_its_last_rows_corrected(self) -> None:
+        sql("DROP TABLE t")
+        sql("CREATE TABLE t (ts TIMESTAMP(0), n INT)")
+        self.load(log(0, 20).replace(":00,", ":00.25,"))
+        rolled = log(10, 30).replace(":00,", ":00.25,")
+        self.fail_with("of it already", "load", self.write(rolled, "t.week.csv"))
+        sql("UPDATE t SET ts = NULL WHERE n > 11")
+        self.succeed("load", self.write(rolled), "--only-new")
+        self.has(*range(30))
+
+    def test_half_a_line_is_taken_back_again_after_a_restore(self) -> None:
+        self.load(log(0, 13)[:-2])
+        torn = version()
+        self.load(log(0, 15))
+        sql(f"RESTORE TABLE t TO VERSION {torn}")
+        self.load(log(0, 20))
+        self.has(*range(20))
+
+    def test_a_gauge_that_was_declared_another_stays_apart(self) -> None:
+        self.load(log(0, 3), "t.north.csv")
+        self.succeed("load", self.write(log(0, 3), "t.south.csv"), "--again")
+        for name in ("t.north.csv", "t.south.csv"):
+            self.load(log(0, 5 if "north" in name else 6), name)
+        self.has(*range(5), *range(6))
+
     def test_half_a_line_without_a_time(self) -> None:
         self.load("n\n1\n2")
         self.load("n\n1\n25\n")

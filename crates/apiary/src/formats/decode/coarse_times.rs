@@ -7,18 +7,18 @@ use arrow::array::RecordBatch;
 use super::Flaw;
 
 /// Each such column of a table, with its `n`.
-#[derive(Default)]
-pub(super) struct CoarseTimes(Vec<(usize, u8)>);
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct CoarseTimes(Vec<(usize, u8)>);
 
 impl CoarseTimes {
-    pub(super) fn of(table: &Definition) -> CoarseTimes {
+    pub(crate) fn of(table: &Definition) -> CoarseTimes {
         let columns = table.schema.fields().iter().enumerate();
         CoarseTimes(
             columns.filter_map(|(at, it)| Some((at, table.second_digits(it.name())?))).collect(),
         )
     }
 
-    pub(super) fn round(&self, rows: RecordBatch) -> Result<RecordBatch, Flaw> {
+    pub(crate) fn round(&self, rows: RecordBatch) -> Result<RecordBatch, Flaw> {
         if self.0.is_empty() {
             return Ok(rows);
         }

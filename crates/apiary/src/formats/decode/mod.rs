@@ -39,7 +39,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 
-use self::coarse_times::CoarseTimes;
+pub(crate) use self::coarse_times::CoarseTimes;
 pub use self::copy::{BINARY_SIGNATURE, CopyDecoder, CopyFormat, CopyOptions, numeric_as_text};
 pub use self::csv::syntax::Syntax;
 pub use self::csv::{CsvOptions, Evidence, HEADER_SEARCH_BYTES, Header, Inference, infer};
