@@ -77,10 +77,10 @@ class Reloads(WithFiles):
         self.fail_with("has 5 rows of it already", "load", self.write(log(0, 10)))
         sql("DELETE FROM t")
         self.load(log(0, 10))
-        for name, end in [("copy.csv", 10), ("t.csv", 12)]:
+        for name, end, status in [("copy.csv", 10, 409), ("t.csv", 12, 200), ("t.csv", 12, 409)]:
             url = f"{URLS[0]}/v1/tables/t/rows?unless-loaded={name}"
-            self.assertEqual(call(url, log(0, end).encode(), headers={"Content-Type": "text/csv"})[0], 409)
-        self.has(*range(10))
+            self.assertEqual(call(url, log(0, end).encode(), headers={"Content-Type": "text/csv"})[0], status)
+            self.has(*range(end))
 
     def test_half_a_line_gives_way_to_the_whole(self) -> None:
         self.load(log(0, 13)[:-2])
