@@ -20,10 +20,14 @@ Keeping the errors alone would not do. "`UPDATE`, and `INSERT` if that changed n
 At first every error was kept. The history checker (5 nodes, seed 5011) then had an outage fail a statement within a savepoint, and 117 resends were told of that outage again. Only refusals are kept now; `an_outage_that_the_first_attempt_got_over_does_not_fail_the_second` shows it.
 An independent attempt to break the fix found two more: a `RETURNING` whose rows were not kept got 40003 for ever, and a table that the transaction creates and drops could not be read. The first is now run and its writes discarded, and writes to the second are always run (`each_attempt_has_its_scratch_table_and_more_returned_rows_than_are_kept`).
 
-**Limits.** A `RETURNING` whose rows were not kept, and that fails when run again, as on its own keys, gets 40003 as it did before. The transcript has at most 256 KiB, and b51c7532 kept none. Beyond it a count is 0, and a program that branches on it can still get 55000. So can one that went on without a statement that met an outage, or without a `COPY` whose data could not be decoded.
-A statement that is described before it runs, as one with `RETURNING` is, still fails there if its column has been renamed.
-The transcript is that of the first attempt to reach its `COMMIT`. If that one failed and a second committed, a third is given the first one's counts.
+Later an independent test of resends killed a first attempt in its `COMMIT`, let a second commit, and was given the first one's `RETURNING` rows in a third. The slot had only the first transcript.
+An attempt whose replies differ now stores its own, and its commit records which (`idempotency/transcripts.rs`). Reading that code showed the reverse too: an attempt that another overtook was confirmed in counts that never came true. It now gets 40003.
+A `RETURNING` that can no longer be described takes its columns from the transcript, and rows that are too many to keep no longer push out the counts. `interrupted.rs` in `query/tests/engine` has the tests.
+
+**Limits.** Beyond 256 KiB, a `RETURNING` is run again, and gives other rows or 40003 (`a_resend_is_told_returned_rows_of_any_size` is expected to fail). A backup holds a day's transcripts in memory, so keeping more needs a place for them that it copies one by one.
+Beyond 2 MiB of other replies a count is 0, and a program that branches on it can get 55000. So can one that went on without a statement that met an outage, or without a `COPY` whose data could not be decoded. b51c7532 kept no transcript.
+A driver that has a statement described before it binds its values, as asyncpg does, still fails there if a column has been renamed.
 
 **Test.** `resending.py` in `tests/clients`; `a_batch_is_known_again_though_it_would_break_a_key_that_was_added_since` in `tests/writes`.
 
-**Cost.** One more request for a transaction that has an id, and a read of the ledger before a write with an id or a key is turned down.
+**Cost.** One more request for a transaction that has an id, one more for a later attempt that runs, and a read of the ledger before a write with an id or a key is turned down.

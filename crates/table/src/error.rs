@@ -90,6 +90,11 @@ pub enum Error {
         "could not serialize access to table {0}: another writer changed the same rows; nothing was applied to it"
     )]
     RowsChanged(TableName),
+    /// Another attempt at a transaction has committed while this one ran, and its statements found other rows.
+    #[error(
+        "another attempt has committed this transaction, with other counts or rows; send it again to learn them"
+    )]
+    Overtaken,
     /// A node of format 2 has committed a transaction to some of its tables, and not to this one.
     #[error(
         "an earlier release committed part of this transaction, and table {0} lacks its writes; make them under a new id"
@@ -194,6 +199,7 @@ impl Error {
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,
             Error::Internal(_) => ErrorKind::Internal,
             Error::Unconfirmed
+            | Error::Overtaken
             | Error::PartlyCommitted(_)
             | Error::LeaseLost(_)
             | Error::Withheld { .. }

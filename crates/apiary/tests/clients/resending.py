@@ -40,6 +40,14 @@ class Resending(Case):
                     db.commit()
         self.assertEqual((values("a"), values("b")), ([0, 1, 2], [0, 1, 2]))
 
+    def test_rows_are_returned_again_though_their_column_has_been_renamed(self):
+        sql("CREATE TABLE r (x INT, moistrue INT)")
+        for change in ["RENAME COLUMN moistrue TO moisture", "DROP COLUMN moisture", "ADD COLUMN more INT"]:
+            with begin(0, "returns") as db:
+                self.assertEqual(db.execute("INSERT INTO r VALUES (1, %s) RETURNING moistrue", [5]).fetchall(), [(5,)])
+            sql(f"ALTER TABLE r {change}")
+        self.assertEqual(values("r"), [1])
+
     def test_a_copy_is_known_again_though_the_columns_have_changed(self):
         sql("CREATE TABLE c (x INT, moistrue INT)")
         for change in ["RENAME COLUMN moistrue TO moisture", "ADD COLUMN more INT", "DROP COLUMN more"]:

@@ -2,14 +2,26 @@
 
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_table::{AttemptError, Reply, TableName, Transaction};
+use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 
 use super::Report;
 use crate::engine::Engine;
+use crate::request::Request;
 
 impl Engine {
+    /// The columns that the `RETURNING` of `request` had for a committed attempt at its transaction.
+    pub async fn columns_returned_before(request: &Request) -> Result<Option<SchemaRef>> {
+        let Some(transaction) = &request.transaction else { return Ok(None) };
+        transaction.ask_again();
+        match transaction.foresee(&request.identity()).await? {
+            Some(reply @ Reply::Rows(..)) => Ok(outcome_of(reply)?.returned.map(|it| it.schema())),
+            _ => Ok(None),
+        }
+    }
+
     /// Adds a `COPY`, for which `text` stands, to `transaction`. `insert` holds its rows and counts them.
     pub async fn hold_copy(
         transaction: &Transaction,

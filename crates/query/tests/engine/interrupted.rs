@@ -170,3 +170,59 @@ async fn a_commit_of_two_tables_ends_in_both_or_in_neither() {
         assert_eq!([a.contains('1'), outcome.is_ok(), rival.is_err()], [requests == DECIDED; 3]);
     }
 }
+
+const TAKE: &str = "DELETE FROM b RETURNING x";
+
+#[tokio::test]
+async fn a_resend_is_told_the_rows_of_the_attempt_that_committed() {
+    for others in [&[][..], &["INSERT INTO a VALUES (0)"]] {
+        let (first, node) = two_nodes().await;
+        node.run(&["INSERT INTO b VALUES (1)"]).await;
+        let _commit = first.send_up_to(&[others, &[TAKE]].concat(), 0).await;
+        node.run(&["UPDATE b SET x = 2"]).await;
+        for _ in 0..2 {
+            let attempt = node.attempt(others).await.unwrap();
+            assert_eq!(node.ask_in(&attempt, TAKE).await.unwrap(), ["2"]);
+            attempt.commit().await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_overtaken_attempt_is_not_confirmed_in_rows_that_it_never_took() {
+    let node = Node::with_two_tables(&store()).await;
+    node.run(&["INSERT INTO b VALUES (1)"]).await;
+    let first = node.attempt(&[TAKE]).await.unwrap();
+    node.run(&["INSERT INTO b VALUES (2)"]).await;
+    let second = node.attempt(&[TAKE]).await.unwrap();
+    first.commit().await.unwrap();
+    assert!(matches!(second.commit().await, Err(apiary_table::Error::Overtaken)));
+    let third = node.attempt(&[]).await.unwrap();
+    assert_eq!(node.ask_in(&third, TAKE).await.unwrap(), ["1"]);
+    third.commit().await.unwrap();
+    assert_eq!(node.both().await, ["", "2"]);
+}
+
+#[tokio::test]
+async fn counts_are_kept_beside_more_returned_rows_than_are() {
+    let node = Node::with_two_tables(&store()).await;
+    for _ in 0..2 {
+        let fill = "INSERT INTO a SELECT value FROM range(40000) RETURNING x";
+        let attempt = node.attempt(&[fill]).await.unwrap();
+        assert_eq!(node.ask_in(&attempt, "INSERT INTO b VALUES (1)").await.unwrap(), ["1"]);
+        attempt.commit().await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the resend is told other rows")]
+async fn a_resend_is_told_returned_rows_of_any_size() {
+    let node = Node::with_two_tables(&store()).await;
+    node.run(&["INSERT INTO b SELECT value FROM range(40000)"]).await;
+    for _ in 0..2 {
+        let attempt = node.attempt(&[]).await.unwrap();
+        let rows = node.ask_in(&attempt, TAKE).await.unwrap();
+        assert_eq!(rows.len(), 40_000, "the resend is told other rows");
+        attempt.commit().await.unwrap();
+    }
+}

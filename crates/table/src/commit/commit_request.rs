@@ -63,6 +63,9 @@ pub(crate) struct Request {
     /// The version of the [loaded](crate::Loads) rows from which it goes on. It is refused if they have been undone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) follows: Option<Version>,
+    /// Recorded beside `key`, to say which attempt at a transaction it was that committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) transcript_key: Option<Key>,
     pub(crate) operation: Operation,
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -160,6 +163,7 @@ impl Request {
         Request {
             key,
             former_key: None,
+            transcript_key: None,
             inherited_keys: Vec::new(),
             follows: None,
             operation,
@@ -196,11 +200,19 @@ impl Request {
     /// About how much memory the request takes.
     pub(crate) fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
-        let other_bytes = OVERHEAD_BYTES + self.key_check.as_ref().map_or(0, |it| it.size_bytes());
-        match &self.operation {
-            Operation::Append { inline: Some(batch), .. } => other_bytes + batch_bytes(batch),
-            _ => other_bytes,
-        }
+        let paths_bytes = |paths: &BTreeSet<String>| paths.iter().map(String::len).sum::<usize>();
+        let own_bytes = match &self.operation {
+            Operation::Append { inline: Some(batch), .. } => batch_bytes(batch),
+            Operation::Rewrite { remove, .. } => paths_bytes(remove),
+            Operation::Transact(it) => {
+                paths_bytes(&it.remove) + it.keep_only.as_ref().map_or(0, paths_bytes)
+            }
+            _ => 0,
+        };
+        OVERHEAD_BYTES
+            + own_bytes
+            + self.files().iter().map(Add::memory_bytes).sum::<usize>()
+            + self.key_check.as_ref().map_or(0, |it| it.size_bytes())
     }
 }
 
@@ -338,6 +350,24 @@ mod tests {
             let commit_request = zstd::bulk::compress(plain, 1).unwrap();
             assert_eq!(CommitRequest::decode("key", &commit_request), CommitRequest::Fence);
         }
+    }
+
+    #[test]
+    fn the_size_of_a_request_counts_its_files() {
+        let file = serde_json::json!({
+            "path": "a", "partitionValues": {}, "size": 1, "modificationTime": 0, "dataChange": true,
+            "stats": "x".repeat(10_000),
+        });
+        let (table, files) = (Uuid::nil(), vec![serde_json::from_value(file).unwrap(); 10]);
+        let operation = Operation::Append {
+            table,
+            rows: 2,
+            files,
+            is_inline: false,
+            inline: None,
+            time_column: None,
+        };
+        assert!(Request::new(None, operation).size_bytes() > 100_000);
     }
 
     #[test]

@@ -521,7 +521,7 @@ impl<'a> Draft<'a> {
     /// Records the key of `request`, which has been applied, with the count that its client is given.
     fn record_key(&mut self, request: &Request, rows: u64) {
         let version = self.state.next;
-        if let Some(key) = request.key {
+        for key in request.key.into_iter().chain(request.transcript_key) {
             self.used_keys.insert(key.name, UsedKey { key, version, rows });
         }
         if self.needs_reminder(request) {

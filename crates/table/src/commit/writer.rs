@@ -211,7 +211,9 @@ impl Writer {
 
     async fn send(&self, request: Request) -> Result<Decision> {
         let Context { ledger, lease, common, .. } = &*self.context;
-        let memory = self.memory.clone().try_acquire_many_owned(request.size_bytes() as u32);
+        // A request that names every file of a large table must still get through, beside small ones.
+        let bytes = request.size_bytes().min(MOST_WAITING_BYTES / 2);
+        let memory = self.memory.clone().try_acquire_many_owned(bytes as u32);
         let memory = memory.map_err(|_| Error::Overloaded(ledger.table.clone()))?;
         let (reply, decision) = oneshot::channel();
         let (awaited, _under_way) = common.abandoned.follow(lease);

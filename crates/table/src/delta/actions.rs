@@ -75,6 +75,14 @@ pub(crate) struct Add {
     pub(crate) tags: BTreeMap<String, String>,
 }
 
+impl Add {
+    /// About how much memory it takes.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 256;
+        OVERHEAD_BYTES + self.stats.len() + self.tags.values().map(String::len).sum::<usize>()
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Remove {

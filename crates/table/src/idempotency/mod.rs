@@ -17,6 +17,7 @@ mod remake;
 pub(crate) mod runs;
 mod sizes;
 pub(crate) mod statement;
+mod transcripts;
 
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ pub struct IdempotencyKey {
     scope: Option<Uuid>,
     /// See [`Request::follows`](crate::commit::commit_request::Request).
     pub(crate) follows: Option<Version>,
+    /// To be recorded beside it, if this attempt has a [transcript](transcripts) of its own.
+    pub(crate) transcript: Option<Key>,
 }
 
 impl IdempotencyKey {
@@ -53,8 +56,8 @@ impl IdempotencyKey {
     }
 
     fn new(key: Key, outlives_table: bool) -> IdempotencyKey {
-        let (meant_for, found_in, scope, follows) = Default::default();
-        IdempotencyKey { key, outlives_table, meant_for, found_in, scope, follows }
+        let (meant_for, found_in, scope, follows, transcript) = Default::default();
+        IdempotencyKey { key, outlives_table, meant_for, found_in, scope, follows, transcript }
     }
 
     /// The key of a statement. It outlives a DROP, or a repeated DROP would hit the next table.
@@ -66,6 +69,10 @@ impl IdempotencyKey {
 
     pub(crate) fn is_of_statement(&self) -> bool {
         self.outlives_table
+    }
+
+    pub(crate) fn for_any_table(self) -> IdempotencyKey {
+        IdempotencyKey { meant_for: None, ..self }
     }
 
     pub(crate) fn has_text_of(&self, other: Key) -> bool {

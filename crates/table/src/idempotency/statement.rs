@@ -120,7 +120,7 @@ struct Record {
     /// A query took the id. Other queries may share it, since their jobs keep them apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_query: bool,
-    /// Only for the first table of a transaction.
+    /// Only for a transaction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     transcript: Option<Transcript>,
 }
@@ -254,9 +254,9 @@ impl Tables {
             name: Some(statement.table.clone()),
             at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
             is_query: false,
-            transcript,
+            transcript: transcript.clone(),
         };
-        let Record { binding, table: id, first_id, version: found_in, .. } =
+        let Record { binding, table: id, first_id, version: found_in, transcript: first, .. } =
             table.bind(key, ours).await?;
         match binding.route(key) {
             Route::Run => {}
@@ -267,7 +267,18 @@ impl Tables {
         }
         let first_id_of = |id| now.filter(|it| it.has_had_id(id)).map_or(id, |it| it.first_id());
         let meant_for = first_id.or(id.map(first_id_of));
-        let refusal = match attempt(IdempotencyKey { meant_for, found_in, ..statement.key }).await {
+        let transcript = match first.zip(transcript) {
+            Some((first, ours)) => Box::pin(table.keep_transcript(key, &first, &ours)).await?,
+            None => None,
+        };
+        let refusal = match attempt(IdempotencyKey {
+            meant_for,
+            found_in,
+            transcript,
+            ..statement.key
+        })
+        .await
+        {
             Ok(None) => None,
             // Without a ledger this is a CREATE whose own text is at fault, so no attempt can succeed.
             Err(error) if error.is_refusal() && table.has_ledger().await? => Some(error),
@@ -277,7 +288,7 @@ impl Tables {
             outcome => return outcome,
         };
         let found = if refusal.is_some() { Verdict::Refused } else { Verdict::Done };
-        match (table.settle(key, found).await?, refusal) {
+        match (table.settle(key, found, transcript).await?, refusal) {
             ((Verdict::Done, ack), _) => Ok(Some(ack)),
             ((Verdict::Refused, _), Some(refusal)) if !refusal.is_key_reused() => Err(refusal),
             ((Verdict::Refused, _), _) => Err(Error::RefusedBefore.into()),
@@ -390,9 +401,15 @@ impl Table {
     }
 
     /// The verdict that the ledger has under `key`, which is `found` unless another came first.
-    async fn settle(&self, key: Key, found: Verdict) -> Result<(Verdict, Ack)> {
+    async fn settle(
+        &self,
+        key: Key,
+        found: Verdict,
+        transcript_key: Option<Key>,
+    ) -> Result<(Verdict, Ack)> {
         for verdict in [found, found.opposite()] {
-            let decision = self.writer().await?.submit(verdict.request(key)).await?;
+            let request = Request { transcript_key, ..verdict.request(key) };
+            let decision = self.writer().await?.submit(request).await?;
             if decision.outcome != Outcome::KeyReused {
                 return Ok((verdict, self.acknowledge(Uuid::nil(), &decision, 0).await?));
             }

@@ -36,8 +36,9 @@ impl Intent<'_> {
         Ok(match self {
             Intent::Apply(key) => {
                 let is_statement = key.is_some_and(|key| key.is_of_statement());
+                let transcript_key = key.and_then(|key| key.transcript);
                 let key = key.map(|key| key.for_table(name, first_id)).transpose()?;
-                Request { is_statement, ..Request::new(key, operation) }
+                Request { is_statement, transcript_key, ..Request::new(key, operation) }
             }
             Intent::Prepare(joint) => {
                 Request { part_of: Some(joint.clone()), ..Request::new(None, operation) }
@@ -62,19 +63,15 @@ impl Transaction {
         let is_repeat = self.repeats_a_committed_attempt(self.key_for(&id)).await?;
         if has_several && self.is_of_format_2() {
             return Box::pin(self.complete_from_format_2(&id)).await;
-        } else if is_repeat {
-            return Ok(());
-        } else if !has_several {
-            return self.commit_once(&id, &lead, others).await;
+        } else if !is_repeat {
+            let tables = &self.0.tables;
+            if has_several && !tables.table(&lead).has_ledger().await? {
+                tables.enter(&lead, std::time::Duration::ZERO).await?;
+                tables.begin_ledger(&lead).await?;
+            }
+            self.commit_once(&id, &lead, others).await?;
         }
-        let tables = &self.0.tables;
-        if !tables.table(&lead).has_ledger().await? {
-            tables.enter(&lead, std::time::Duration::ZERO).await?;
-            tables.begin_ledger(&lead).await?;
-        }
-        self.commit_once(&id, &lead, others).await?;
-        // It may have been another attempt that committed, on a node that has died since.
-        tables.finish_decided(&self.written()).await.map_err(Error::after_commit)
+        Box::pin(self.defer_to_the_committed_attempt()).await.map_err(Error::after_commit)
     }
 
     /// Commits `lead` and the `others`, unless the lead has recorded an outcome under `id`.
@@ -91,8 +88,8 @@ impl Transaction {
         };
         let statement = Statement { table: lead.clone(), key: self.key_for(id), if_absent };
         // A lead that is left as it is need not be the table that the first attempt found.
-        let attempt = |key| {
-            let key = if if_absent == IfAbsent::Skip { statement.key } else { key };
+        let attempt = |key: IdempotencyKey| {
+            let key = if if_absent == IfAbsent::Skip { key.for_any_table() } else { key };
             self.commit_led_by(lead, others, Some(key))
         };
         Box::pin(self.0.tables.once_with(&statement, Some(self.transcript()), attempt)).await?;
@@ -132,6 +129,7 @@ impl Transaction {
                 self.0.tables.offer_primary_key(&held.without_rows()?, columns, intent).await?;
             return Ok(Some(Ack { version, rows: 0 }));
         } else if let Intent::Apply(key) = intent
+            && key.is_none_or(|key| key.transcript.is_none())
             && held.only_inserts()
             && held.added.is_empty()
         {
@@ -175,7 +173,9 @@ impl Transaction {
         if let Some(rows) = held.inline_rows()? {
             append.push(rows).await?;
         }
-        append.decide(key).await.map_err(|error| held.blame(error))?.1
+        let (decision, ack) = append.decide(key).await.map_err(|error| held.blame(error))?;
+        self.note_outcome(decision.outcome);
+        ack
     }
 
     async fn submit_up_to_date(&self, name: &TableName, intent: Intent<'_>) -> Result<Option<Ack>> {
@@ -220,7 +220,8 @@ impl Transaction {
         if is_turned_down {
             self.take_files_back(&held);
         }
-        let ack = table.acknowledge(held.first_id, &decision?, rows).await;
+        let decision = decision?;
+        let ack = table.acknowledge(held.first_id, &decision, rows).await;
         let ack = ack.map_err(|error| match error {
             Error::NotFound(name) | Error::ColumnsChanged(name) if held.replaces_any => {
                 Error::Conflicted(name)
@@ -229,6 +230,7 @@ impl Transaction {
             other => other,
         })?;
         if applies {
+            self.note_outcome(decision.outcome);
             self.announce(&held, latest.is_some_and(|it| is_view(&it.definition))).await;
         }
         Ok(Some(ack))

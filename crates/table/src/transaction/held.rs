@@ -215,14 +215,11 @@ impl Held {
 
     pub(super) fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
-        let file_bytes = |file: &Add| {
-            OVERHEAD_BYTES + file.stats.len() + file.tags.values().map(String::len).sum::<usize>()
-        };
         let columns_bytes = self.definition.as_ref().map_or(0, |it| it.open_bytes());
         OVERHEAD_BYTES * (1 + self.replaced.len() + self.alterations.len())
             + columns_bytes
             + self.redo_log.as_ref().map_or(0, |log| log.size_bytes)
-            + self.files().map(file_bytes).sum::<usize>()
+            + self.files().map(Add::memory_bytes).sum::<usize>()
             + self.inline.as_ref().map_or(0, batch_bytes)
     }
 }

@@ -17,6 +17,7 @@ use super::held::Held;
 use super::transcript::{Place, Reply, Transcript};
 use super::{Transaction, format_2};
 use crate::idempotency::Key;
+use crate::ledger::Outcome;
 use crate::{Error, IdempotencyKey, Result, Snapshot, Standing, TableName};
 
 /// A transaction's id, and what it knows of the attempts that have been made under it.
@@ -25,6 +26,10 @@ pub(super) struct Attempts {
     id: Option<String>,
     ours: Transcript,
     has_asked: bool,
+    /// Whether no attempt had committed when this one made its first write.
+    was_first_to_write: bool,
+    /// Whether it is this attempt that has committed.
+    has_applied: bool,
     is_of_format_2: bool,
     /// An attempt that has committed.
     earlier: Option<Arc<Earlier>>,
@@ -86,6 +91,12 @@ impl Transaction {
             all = Some(joined(all.as_deref(), text));
         }
         Ok(self.is_committed(table).await?.then_some(joint))
+    }
+
+    /// The reply that a committed attempt got to the write `text`, if that is the next. It needs no plan.
+    pub async fn foresee(&self, text: &str) -> Result<Option<Reply>> {
+        let place = place(self.savepoint().text.as_deref(), text);
+        Ok(self.earlier().await?.map(|it| it.transcript.reply(&place)))
     }
 
     /// Records the `reply` to a write to `table`. Unless it has failed, the table
@@ -162,6 +173,26 @@ impl Transaction {
         }
     }
 
+    /// Notes what the ledger has said to the request that commits this attempt.
+    pub(super) fn note_outcome(&self, outcome: Outcome) {
+        self.0.attempts.lock().has_applied = outcome == Outcome::Applied;
+    }
+
+    /// Some attempt has committed. If that was another, this finishes it, and fails if our client was told other
+    /// counts or rows than came true. The next attempt will be told the true ones.
+    pub(super) async fn defer_to_the_committed_attempt(&self) -> Result<()> {
+        if self.0.attempts.lock().has_applied {
+            return Ok(());
+        }
+        self.ask_again();
+        let Some(earlier) = self.earlier().await? else { return Ok(()) };
+        let attempts = self.0.attempts.lock();
+        match attempts.was_first_to_write && earlier.transcript.contradicts(&attempts.ours) {
+            true => Err(Error::Overtaken),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn id(&self) -> Option<String> {
         self.0.attempts.lock().id.clone()
     }
@@ -190,13 +221,19 @@ impl Transaction {
         };
         let mut earlier = None;
         if let Some((first, key, transcript)) = self.0.tables.first_attempt(&id).await? {
-            let transcript = transcript.unwrap_or_else(|| Transcript::unknown(first));
+            let mut transcript = transcript.unwrap_or_else(|| Transcript::unknown(first.clone()));
             self.0.attempts.lock().is_of_format_2 = !transcript.is_atomic;
             if Box::pin(self.has_committed(&id, &transcript)).await? {
+                if transcript.is_atomic {
+                    let lead = self.0.tables.table(&first);
+                    transcript = Box::pin(lead.committed_transcript(key, transcript)).await?;
+                }
                 earlier = Some(Arc::new(Earlier { key, transcript }));
             }
         }
+        let is_first_write = self.savepoint().statements == 0;
         let attempts = &mut *self.0.attempts.lock();
+        attempts.was_first_to_write |= is_first_write && earlier.is_none();
         (attempts.has_asked, attempts.earlier) = (true, earlier.clone());
         Ok(earlier)
     }

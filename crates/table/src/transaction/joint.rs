@@ -129,13 +129,13 @@ impl Attempt<'_> {
         self.former_views = self.names();
         self.former_views
             .retain(|name| tables.known_definition(name).is_some_and(|it| it.view().is_some()));
-        let key = key.map(|key| key.for_table(&held.name, held.first_id)).transpose()?;
-        let request =
-            Request { key, is_statement: key.is_some(), ..Request::finishing(self.joint.id, true) };
+        let finish = Operation::Finish { id: self.joint.id, commits: true };
+        let request = Intent::Apply(key).request(&held.name, held.first_id, finish)?;
         let lead = tables.table(&held.name);
         self.stage = Stage::InDoubt;
         let decision = lead.writer().await?.submit(request).await?;
         let outcome = decision.outcome;
+        self.transaction.note_outcome(outcome);
         self.stage =
             if outcome == Outcome::Applied { Stage::Committed } else { Stage::Uncommitted };
         match outcome {

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::TableName;
 
 /// Replies beyond this are not kept.
-const MOST_BYTES: usize = 256 << 10;
+const MOST_BYTES: usize = 2 << 20;
+/// Beyond this, a `RETURNING` keeps only its count.
+const MOST_BYTES_WITH_ROWS: usize = 256 << 10;
 /// About what each takes besides its texts.
 const OVERHEAD_BYTES: usize = 48;
 
@@ -61,7 +63,22 @@ impl Transcript {
         self.replies.get(place).cloned().unwrap_or(Reply::Count(u64::from(!self.is_cut)))
     }
 
+    pub(crate) fn without_replies(self) -> Transcript {
+        Transcript { replies: BTreeMap::new(), is_cut: true, ..self }
+    }
+
+    /// Whether the client of another attempt is known to have been told something else.
+    pub(super) fn contradicts(&self, other: &Transcript) -> bool {
+        !self.is_cut && !other.is_cut && self.replies != other.replies
+    }
+
     pub(super) fn note_reply(&mut self, place: Place, reply: Reply) {
+        let reply = match reply {
+            Reply::Rows(count, rows) if self.size_bytes + rows.len() > MOST_BYTES_WITH_ROWS => {
+                Reply::Count(count)
+            }
+            reply => reply,
+        };
         let bytes = match &reply {
             Reply::Count(_) => 0,
             Reply::Rows(_, rows) => rows.len(),

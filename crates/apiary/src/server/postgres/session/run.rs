@@ -204,9 +204,7 @@ impl Session {
             };
         }
         if let Some((_, schema @ None)) = &mut portal.returning {
-            self.admit().await?;
-            let columns =
-                self.inspector().columns(portal.sql.clone(), None, &Default::default()).await?;
+            let columns = Box::pin(self.returned_columns(&portal.sql)).await?;
             *schema = Some(portal.names.apply(columns));
         }
         let schema = match (&portal.cursor, &portal.returning) {

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use apiary_query::{Answer, Request, Scope};
+use apiary_query::{Answer, Engine, Request, Scope};
 use arrow::array::AsArray;
-use arrow::datatypes::UInt64Type;
+use arrow::datatypes::{SchemaRef, UInt64Type};
 use futures::TryStreamExt;
 
 use super::Session;
@@ -64,6 +64,21 @@ impl Session {
         self.login.node.engine.execute(request).await?;
         self.is_committing = false;
         Ok(())
+    }
+
+    /// The columns of the `RETURNING` of `sql`. If it has been committed under its id, it need no longer fit its table.
+    pub(super) async fn returned_columns(&mut self, sql: &str) -> Result<SchemaRef> {
+        let scope = self.admit().await?;
+        match self.inspector().columns(sql.to_owned(), None, &Default::default()).await {
+            Err(error)
+                if self.login.settings.query_id().is_some() && self.transaction.is_open() =>
+            {
+                self.held_writes()?;
+                let before = Engine::columns_returned_before(&self.request(sql, scope)).await?;
+                Ok(before.ok_or(error)?)
+            }
+            columns => Ok(columns?),
+        }
     }
 
     /// Commits the held writes, unless a block is open. However that ends, they are no longer held.
