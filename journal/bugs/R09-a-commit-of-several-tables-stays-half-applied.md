@@ -19,7 +19,13 @@
 | Readers wait for a part that is decided. | Letting them see the old rows. | Tables used to be committed in the order of their writes, and a program may rely on that. |
 | Format 3. | A switch for when the last older node has gone. | A paused node of b51c7532 would commit past a reservation. The step between formats already shuts it out. |
 
-**What is left.** A transaction whose id was first used under format 2 is still committed table by table, since some of its tables may have their writes (`transaction/format_2.rs`).
+**An independent attempt to break the fix** found three bugs in it, each of which now has a test.
+
+- A row that equalled one which a decided commit was about to delete was taken for stored, and so lost. The reservation had left out the files in which a write finds its rows.
+- The catalog lacked a decided table. Every reading for a client now goes through `Table::latest`, which waits for decided parts.
+- After a repair had lost one table's version, a resend doubled the other's rows or stored nothing. Only the lead had recorded the id; now each table does.
+
+**What is left.** A transaction whose id was first used under format 2 is still committed table by table, since some of its tables may have their writes (`transaction/completion.rs`).
 While the lead's ledger is damaged, a part cannot be finished: writes that need its keys or files get that error, and readers go on without it. A repair that loses a part's file or version says so, and the other tables keep their writes.
 
 **Test.** `a_commit_of_two_tables_ends_in_both_or_in_neither` and `a_backup_has_a_commit_of_two_tables_in_both_or_neither` were expected to fail. They called a method for each table, which is gone, so they now stop the node's requests instead.

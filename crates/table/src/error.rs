@@ -95,9 +95,9 @@ pub enum Error {
         "another attempt has committed this transaction, with other counts or rows; send it again to learn them"
     )]
     Overtaken,
-    /// A node of format 2 has committed a transaction to some of its tables, and not to this one.
+    /// A repair, or a node of format 2, has left a transaction in some of its tables and not in this one.
     #[error(
-        "an earlier release committed part of this transaction, and table {0} lacks its writes; make them under a new id"
+        "a repair or an earlier release has left table {0} without the writes of this transaction, which its other tables have; make them under a new id"
     )]
     PartlyCommitted(TableName),
     /// A transaction has written more files than it can keep track of.

@@ -212,7 +212,7 @@ impl Tables {
 
     /// The newest version in the ledger of this name, whether or not a table exists there now.
     pub async fn head(&self, name: &TableName) -> Result<Option<Version>> {
-        Ok(self.table(name).ledger.partial_latest(Care::Thorough).await?.next.previous())
+        Ok(self.table(name).partial_latest().await?.next.previous())
     }
 
     /// The same for fewer requests, where no answer rests on it.
@@ -228,7 +228,7 @@ impl Tables {
     /// The same, with only what `keep` takes from each, so that the rest can be freed meanwhile.
     pub async fn list<T>(&self, keep: impl Fn(Snapshot) -> T) -> Result<Vec<T>> {
         let names = Vec::from_iter(self.0.catalog.names().await?.iter().cloned());
-        let read = |name| async move { self.table(&name).ledger.latest_checked_thoroughly().await };
+        let read = |name| async move { self.table(&name).latest().await };
         let mut states = stream::iter(names).map(read).buffered(CONCURRENT_READS);
         let (mut listed, mut held_bytes, memory) = (Vec::new(), 0, self.memory());
         while let Some(state) = states.next().await {
@@ -244,14 +244,12 @@ impl Tables {
 
     /// The table at a version that has every write acknowledged before the call, on any node.
     pub async fn snapshot(&self, name: &TableName) -> Result<Snapshot> {
-        let ledger = &self.table(name).ledger;
-        Snapshot::new(self.read_finished(|| ledger.latest_checked_thoroughly(), |it| it).await?)
+        Snapshot::new(self.table(name).latest().await?)
     }
 
     /// [`Tables::snapshot`] without the table's old manifests, for a caller that seldom looks at its files.
     pub async fn snapshot_for_definition(&self, name: &TableName) -> Result<Snapshot> {
-        let ledger = &self.table(name).ledger;
-        Snapshot::new(self.read_finished(|| ledger.partial_latest(Care::Thorough), |it| it).await?)
+        Snapshot::new(self.table(name).partial_latest().await?)
     }
 
     /// [`Tables::snapshot`] for fewer requests, where no answer rests on it. It may be from before versions that
@@ -313,7 +311,7 @@ impl Tables {
     /// The table at an earlier version, which is pinned at once: it may be about to leave the history.
     pub async fn snapshot_as_of(&self, name: &TableName, wanted: AsOf) -> Result<(Snapshot, Pin)> {
         let ledger = &self.table(name).ledger;
-        let head = ledger.latest_checked_thoroughly().await?;
+        let head = self.table(name).latest().await?;
         let newest = head.next.previous().ok_or_else(|| Error::NotFound(name.clone()))?;
         let version = match wanted {
             AsOf::Version(version) => Some(version).filter(|&version| version <= newest),
@@ -351,9 +349,7 @@ impl Tables {
     ) -> Result<Version> {
         let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
         // With a key, this may be the very request that made the table; only the ledger knows.
-        if key.is_none()
-            && self.table(name).ledger.latest_checked_thoroughly().await?.definition.is_some()
-        {
+        if key.is_none() && self.table(name).latest().await?.definition.is_some() {
             return Err(Error::AlreadyExists(name.clone()));
         }
         self.enter(name, Duration::ZERO).await?;
@@ -446,7 +442,7 @@ impl Tables {
         name: &TableName,
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
-        let state = self.table(name).ledger.latest_checked_thoroughly().await?;
+        let state = self.table(name).latest().await?;
         if state.definition.is_none() && (key.is_none() || state.next == Version(0)) {
             return Err(Error::NotFound(name.clone()));
         }

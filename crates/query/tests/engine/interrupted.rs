@@ -226,3 +226,22 @@ async fn a_resend_is_told_returned_rows_of_any_size() {
         attempt.commit().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_row_is_not_taken_for_stored_while_a_decided_commit_deletes_it() {
+    let (first, node) = two_nodes().await;
+    node.run(&["INSERT INTO b VALUES (1)"]).await;
+    let commit = first.send_up_to(&MOVE, DECIDED).await;
+    let fill = |mut append: apiary_table::Append| async move {
+        let column = Arc::new(arrow::array::Int64Array::from(vec![1]));
+        let rows =
+            arrow::array::RecordBatch::try_new(append.definition().schema.clone(), vec![column]);
+        append.on_match(apiary_table::OnMatch::Replace);
+        append.push(rows.unwrap()).await.map(|()| append)
+    };
+    let b = apiary_table::TableName::parse("b").unwrap();
+    node.tables.ingest(&b, None, fill).await.unwrap();
+    first.link.heal();
+    commit.await.unwrap().unwrap();
+    assert_eq!(node.both().await, ["1", "1"]);
+}

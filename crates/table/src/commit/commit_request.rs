@@ -73,7 +73,7 @@ pub(crate) struct Request {
     /// Needed by a request that brings new rows to a table with a primary key, or that adds one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) key_check: Option<Arc<KeyCheck>>,
-    /// If given, the request is only prepared. It then has no key, and no rows but in files.
+    /// If given, the request is only prepared. It then has no rows but in files.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) part_of: Option<Arc<Joint>>,
 }

@@ -451,7 +451,9 @@ impl<'a> Draft<'a> {
         if part.joint.lead == self.state.table {
             self.set_part(part.joint.clone(), None);
         }
-        self.apply(request)
+        let rows = self.apply(request);
+        self.record_key(request, rows);
+        rows
     }
 
     /// Makes the changes of `request`, and returns the count that its client is given.

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use super::commit_request::{Operation, Request};
 use super::transact::{Redefinition, Transact};
 use crate::delta::actions::Add;
+use crate::idempotency::Key;
 use crate::ledger::State;
 use crate::{TableName, Version};
 
@@ -40,6 +41,8 @@ pub(crate) struct Joint {
     pub(crate) lead: TableName,
     /// Only the lead is told of them.
     pub(crate) others: Vec<TableName>,
+    /// The key of its id. Each table records it with its writes, in case a repair loses those of another.
+    pub(crate) key: Option<Key>,
     /// The only node that may ask the lead to commit.
     pub(crate) node: NodeId,
     /// Of two that wait for each other, the lower goes first. A transaction's attempts all have the same.
@@ -105,7 +108,13 @@ impl Request {
             (Reach::Table, _) | (_, Reach::Table) => true,
             (Reach::Rows(ours), Reach::Rows(theirs)) => {
                 let checks = self.key_check.as_ref().zip(other.key_check.as_ref());
+                // A write leaves out the rows that it finds stored, so they must not be about to go.
+                let matches = |it: &Request, removed| {
+                    it.key_check.as_ref().is_some_and(|it| !it.matched.is_disjoint(removed))
+                };
                 !ours.is_disjoint(theirs)
+                    || matches(self, theirs)
+                    || matches(other, ours)
                     || checks.is_some_and(|(ours, theirs)| ours.ranges.overlaps(&theirs.ranges))
             }
         }

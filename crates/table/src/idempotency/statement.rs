@@ -236,7 +236,7 @@ impl Tables {
         let found = match statement.if_absent {
             IfAbsent::Create => None,
             IfAbsent::Skip | IfAbsent::Refuse => {
-                let state = table.ledger.partial_latest(Care::Thorough).await?;
+                let state = table.partial_latest().await?;
                 if state.next == Version(0) {
                     notes::leave(&table.ledger.bucket, key.name).await?;
                 }
@@ -299,7 +299,7 @@ impl Tables {
     /// longer fit the table, but a refusal would say that it had not been applied.
     pub async fn earlier_ack(&self, name: &TableName, key: IdempotencyKey) -> Result<Option<Ack>> {
         let table = self.table(name);
-        let state = table.ledger.partial_latest(Care::Thorough).await?;
+        let state = table.partial_latest().await?;
         let inherited = state.definition.as_ref().map(|it| key.inherited_by(it));
         for (key, last) in inherited.unwrap_or_default() {
             if let Some(ack) = table.ack_of(key).await?.filter(|ack| ack.version <= last) {

@@ -40,7 +40,7 @@ impl Tables {
         let (swapper, mut copies) = (Swapper::new(self.table(name)).await?, BTreeMap::new());
         let persist = async {
             loop {
-                let latest = swapper.table.ledger.latest_checked_thoroughly().await?;
+                let latest = swapper.table.latest().await?;
                 let redefinition = self.redefinition_for(&old, &latest).await?;
                 match swapper.restore(&old, &latest, redefinition, &mut copies, key).await {
                     Err(Error::Conflicted(_) | Error::ColumnsChanged(_) | Error::NotFound(_)) => {}

@@ -41,7 +41,9 @@ impl Intent<'_> {
                 Request { is_statement, transcript_key, ..Request::new(key, operation) }
             }
             Intent::Prepare(joint) => {
-                Request { part_of: Some(joint.clone()), ..Request::new(None, operation) }
+                let (part_of, key) =
+                    (Some(joint.clone()), joint.key.filter(|_| joint.lead != *name));
+                Request { part_of, is_statement: key.is_some(), ..Request::new(key, operation) }
             }
         })
     }
@@ -61,8 +63,8 @@ impl Transaction {
         let Some(id) = id else { return self.commit_led_by(&lead, others, None).await.map(drop) };
 
         let is_repeat = self.repeats_a_committed_attempt(self.key_for(&id)).await?;
-        if has_several && self.is_of_format_2() {
-            return Box::pin(self.complete_from_format_2(&id)).await;
+        if has_several && (is_repeat || self.is_of_format_2()) {
+            Box::pin(self.complete(&id)).await?;
         } else if !is_repeat {
             let tables = &self.0.tables;
             if has_several && !tables.table(&lead).has_ledger().await? {
@@ -87,12 +89,14 @@ impl Transaction {
             _ => IfAbsent::Refuse,
         };
         let statement = Statement { table: lead.clone(), key: self.key_for(id), if_absent };
+        let mut transcript = self.transcript();
+        transcript.others.clone_from(&others);
         // A lead that is left as it is need not be the table that the first attempt found.
         let attempt = |key: IdempotencyKey| {
             let key = if if_absent == IfAbsent::Skip { key.for_any_table() } else { key };
             self.commit_led_by(lead, others, Some(key))
         };
-        Box::pin(self.0.tables.once_with(&statement, Some(self.transcript()), attempt)).await?;
+        Box::pin(self.0.tables.once_with(&statement, Some(transcript), attempt)).await?;
         Ok(())
     }
 

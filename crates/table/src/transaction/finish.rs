@@ -15,7 +15,8 @@ use futures::{StreamExt, stream};
 use crate::commit::commit_request::{Operation, Request};
 use crate::commit::joint::{Fate, Joint, JointId, Part};
 use crate::ledger::{Care, State};
-use crate::{Result, TableName, Tables};
+use crate::table::Table;
+use crate::{Error, Result, TableName, Tables};
 
 /// A part is left to its own node for this long.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -29,6 +30,25 @@ const LONGEST_DETOUR: Duration = Duration::from_secs(20);
 const FASTEST_POLL: Duration = Duration::from_millis(10);
 const SLOWEST_POLL: Duration = Duration::from_secs(1);
 const CONCURRENT_TABLES: usize = 16;
+
+impl Table {
+    /// The newest state, for a client. It has the joint commits that are [decided](Tables::read_finished).
+    pub(crate) async fn latest(&self) -> Result<Arc<State>> {
+        self.finished(|| self.ledger.latest_checked_thoroughly()).await
+    }
+
+    /// The same, without the old manifests.
+    pub(crate) async fn partial_latest(&self) -> Result<Arc<State>> {
+        self.finished(|| self.ledger.partial_latest(Care::Thorough)).await
+    }
+
+    async fn finished<F: Future<Output = Result<Arc<State>>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<Arc<State>> {
+        self.common.tables.upgrade().ok_or(Error::Unconfirmed)?.read_finished(read, |it| it).await
+    }
+}
 
 impl Tables {
     /// Returns once the table `name` no longer has the prepared part of `id`. The request that waits for that may

@@ -15,7 +15,7 @@ use chrono::{DateTime, Utc};
 
 use super::held::Held;
 use super::transcript::{Place, Reply, Transcript};
-use super::{Transaction, format_2};
+use super::{Transaction, completion};
 use crate::idempotency::Key;
 use crate::ledger::Outcome;
 use crate::{Error, IdempotencyKey, Result, Snapshot, Standing, TableName};
@@ -221,15 +221,10 @@ impl Transaction {
         };
         let mut earlier = None;
         if let Some((first, key, transcript)) = self.0.tables.first_attempt(&id).await? {
-            let mut transcript = transcript.unwrap_or_else(|| Transcript::unknown(first.clone()));
+            let transcript = transcript.unwrap_or_else(|| Transcript::unknown(first.clone()));
             self.0.attempts.lock().is_of_format_2 = !transcript.is_atomic;
-            if Box::pin(self.has_committed(&id, &transcript)).await? {
-                if transcript.is_atomic {
-                    let lead = self.0.tables.table(&first);
-                    transcript = Box::pin(lead.committed_transcript(key, transcript)).await?;
-                }
-                earlier = Some(Arc::new(Earlier { key, transcript }));
-            }
+            let committed = Box::pin(self.committed_attempt(&first, key, transcript)).await?;
+            earlier = committed.map(|transcript| Arc::new(Earlier { key, transcript }));
         }
         let is_first_write = self.savepoint().statements == 0;
         let attempts = &mut *self.0.attempts.lock();
@@ -238,23 +233,45 @@ impl Transaction {
         Ok(earlier)
     }
 
-    /// Whether the attempt of `transcript`, or another under its `id`, has committed. If so, this finishes it.
-    async fn has_committed(&self, id: &str, transcript: &Transcript) -> Result<bool> {
-        let (tables, written) = (&self.0.tables, &transcript.tables);
-        if !transcript.is_atomic {
-            for table in written {
-                if self.has_writes_of(transcript, table).await? {
-                    return Ok(true);
+    /// The transcript of the attempt that has committed under `key`, given the `first`. If there is one, this
+    /// finishes it, and notes which tables have its writes: all, unless they need [completion].
+    async fn committed_attempt(
+        &self,
+        lead: &TableName,
+        key: Key,
+        first: Transcript,
+    ) -> Result<Option<Transcript>> {
+        if !first.is_atomic {
+            for table in &first.tables {
+                if self.has_writes_of(&first, table).await? {
+                    return Ok(Some(first));
                 }
             }
-        } else if tables.standing(id).await? == Some(Standing::Done) {
-            if written.len() > 1 {
-                tables.finish_decided(written).await.map_err(Error::after_commit)?;
-            }
-            self.0.attempts.lock().committed.extend(written.iter().map(|it| (it.clone(), true)));
-            return Ok(true);
+            return Ok(None);
         }
-        Ok(false)
+        let (tables, mut is_in_others) = (&self.0.tables, false);
+        let has_key = |name: &TableName| {
+            let table = tables.table(name);
+            async move { table.ack_of(key).await.map(|ack| ack.is_some()) }
+        };
+        // The lead is asked last, since it gets the key first.
+        for other in &first.others {
+            is_in_others = is_in_others || has_key(other).await?;
+        }
+        let is_in_lead = has_key(lead).await?;
+        if !is_in_lead && !is_in_others {
+            return Ok(None);
+        }
+        let transcript = tables.table(lead).committed_transcript(key, first).await?;
+        tables.finish_decided(&transcript.others).await.map_err(Error::after_commit)?;
+        for table in &transcript.tables {
+            let is_committed = match transcript.others.contains(table) {
+                true => has_key(table).await?,
+                false => table != lead || is_in_lead,
+            };
+            self.0.attempts.lock().committed.insert(table.clone(), is_committed);
+        }
+        Ok(Some(transcript))
     }
 
     /// Whether `table` has the writes of the attempt of `transcript`.
@@ -264,7 +281,7 @@ impl Transaction {
         let (None, Some(id), Some(first)) = (known, self.id(), first) else {
             return Ok(known == Some(true));
         };
-        let id = format_2::id_for(&id, first, table);
+        let id = completion::id_in_format_2(&id, first, table);
         let is_committed = Box::pin(self.0.tables.standing(&id)).await? == Some(Standing::Done);
         self.0.attempts.lock().committed.insert(table.clone(), is_committed);
         Ok(is_committed)

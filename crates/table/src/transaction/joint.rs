@@ -80,9 +80,12 @@ impl Transaction {
         let member = self.0.tables.member();
         let env = member.bucket().env();
         let rank = (member.bucket().store_time().timestamp_millis(), env.random_u64());
+        let recorded = key.map(|key| key.scoped(Default::default()));
         for _ in 0..MOST_ATTEMPTS {
             let (id, node) = (JointId(env.random_u64()), member.lease().node());
-            let joint = Joint { id, lead: lead.clone(), others: others.clone(), node, rank }.into();
+            let joint =
+                Joint { id, lead: lead.clone(), others: others.clone(), key: recorded, node, rank }
+                    .into();
             let mut attempt =
                 Attempt { transaction: self, joint, stage: Stage::Clear, former_views: Vec::new() };
             let outcome = match attempt.decide(key, &mut client).await {

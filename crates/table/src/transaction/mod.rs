@@ -19,9 +19,9 @@
 //! unless they were committed. If the node dies they are collected like any other orphans.
 
 mod commit;
+mod completion;
 mod descent;
 mod finish;
-mod format_2;
 mod held;
 mod id;
 mod joint;
@@ -404,8 +404,7 @@ impl Transaction {
     }
 
     async fn latest(&self, name: &TableName) -> Result<Arc<State>> {
-        let ledger = &self.0.tables.table(name).ledger;
-        self.0.tables.read_finished(|| ledger.latest_checked_thoroughly(), |it| it).await
+        self.0.tables.table(name).latest().await
     }
 
     fn held(&self, name: &TableName) -> Option<Arc<Held>> {

@@ -35,9 +35,12 @@ pub(super) type Place = String;
 pub(crate) struct Transcript {
     /// In the order of their first writes.
     pub(super) tables: Vec<TableName>,
-    /// False if they were committed as in [format 2](super::format_2).
+    /// False if they were committed as in [format 2](super::completion).
     #[serde(default)]
     pub(super) is_atomic: bool,
+    /// Those besides the lead that it changes. Each records its key.
+    #[serde(default)]
+    pub(super) others: Vec<TableName>,
     /// Those of them that it has created and dropped again. Each attempt makes its own.
     pub(super) scratch: BTreeSet<TableName>,
     /// What `now()` was.

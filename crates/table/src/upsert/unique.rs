@@ -125,8 +125,7 @@ impl Conversion<'_> {
         let Conversion { table, first, .. } = *self;
         let (env, id) = (table.ledger.bucket.env(), first.definition().id);
         let first_id = first.definition().first_id();
-        let (began, snapshot) =
-            (env.now(), Snapshot::new(table.ledger.latest_checked_thoroughly().await?)?);
+        let (began, snapshot) = (env.now(), Snapshot::new(table.latest().await?)?);
         if snapshot.definition().id != id {
             return Err(snapshot.state().why_not(first_id));
         }

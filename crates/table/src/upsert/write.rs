@@ -21,7 +21,7 @@ use super::plan::Plan;
 use crate::commit::commit_request::{Operation, Reason, Request, TimeColumn};
 use crate::commit::{Decision, Writer};
 use crate::idempotency::Key;
-use crate::ledger::{Care, Outcome};
+use crate::ledger::Outcome;
 use crate::rewrite::{Condition, Deletion, Party, Upload, rewriting_bytes};
 use crate::table::Table;
 use crate::{DataFile, Definition, Error, Result, Snapshot, Version};
@@ -169,7 +169,7 @@ impl Write {
         progress: &mut Progress,
         identity: &Identity,
     ) -> Result<Option<(Decision, u64)>> {
-        let state = self.table.ledger.partial_latest(Care::Thorough).await?;
+        let state = self.table.partial_latest().await?;
         let (version, table_when_sent) =
             (state.next.previous().unwrap_or_default(), state.definition.clone());
         let unsent = |outcome| Decision { version, outcome, table_when_sent };
@@ -194,7 +194,8 @@ impl Write {
         progress.rewritten_bytes = plan.dropped.values().map(|(file, _)| file.size_bytes).sum();
         let writes_nothing = plan.inline.is_none() && plan.files.is_empty() && !plan.adds_own_files;
         // With a key even this must be recorded, or a second copy could undo a later correction.
-        if writes_nothing && identity.key.is_none() {
+        // And only the ledger can say whether a prepared part is about to remove the rows.
+        if writes_nothing && identity.key.is_none() && snapshot.state().parts.is_empty() {
             return Ok(Some((unsent(Outcome::Applied), plan.rows)));
         }
         if unless_overtaken(self.copy(&snapshot, &mut plan, &mut progress.copies).await)?.is_none()

@@ -333,3 +333,32 @@ async fn a_resend_completes_what_format_2_left_half_done_if_that_removes_nothing
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_makes_up_for_the_one_version_that_a_repair_has_lost() -> Result<()> {
+    for table in ["a", "z"] {
+        let (store, node, _) = two_tables(0).await?;
+        adding(&node, Some("id"), &["a", "z"], 1).await?.commit().await?;
+        let (lost, _) = store.contents(&format!("tables/{table}/_delta_log/0")).pop_last().unwrap();
+        try_join_all(["a", "z"].map(|it| write(&node, it, 2))).await?;
+        node.link.pause();
+        store.damage(&lost, None);
+        let other = Node::start(&store);
+        Repair::plan(other.bucket(), &name(table), Default::default()).await?.apply().await?;
+        for _ in 0..2 {
+            adding(&other, Some("id"), &["a", "z"], 1).await?.commit().await?;
+            assert_eq!(both(&other).await?, up_to(2));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_list_of_tables_has_those_of_a_decided_commit() -> Result<()> {
+    let (store, node, _) = two_tables(0).await?;
+    let transaction = adding(&node, None, &["a"], 1).await?;
+    transaction.create(&name("new"), &schema(), &BTreeMap::new(), false).await?;
+    let _commit = commit_and_pause(&node, &transaction, DECIDED).await;
+    assert_eq!(Node::start(&store).tables.all().await?.len(), 3);
+    Ok(())
+}

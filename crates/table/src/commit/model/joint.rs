@@ -165,7 +165,8 @@ impl Joints {
                 let table =
                     if is_first == (self.0 == Some(Flaw::LeadPreparedLast)) { OTHER } else { LEAD };
                 let lead = world.tables[LEAD].0.state.table.clone();
-                let joint = Joint { id, lead, others: Vec::new(), node: node(1), rank: (0, 0) };
+                let joint =
+                    Joint { id, lead, others: Vec::new(), key: None, node: node(1), rank: (0, 0) };
                 let request = Request::new(None, world.operation(index, table));
                 match world.decide(table, Request { part_of: Some(joint.into()), ..request }) {
                     Outcome::Applied if is_first => Attempt::PrepareSecond,
