@@ -19,9 +19,10 @@
 | Readers wait for a part that is decided. | Letting them see the old rows. | Tables used to be committed in the order of their writes, and a program may rely on that. |
 | Format 3. | A switch for when the last older node has gone. | A paused node of b51c7532 would commit past a reservation. The step between formats already shuts it out. |
 
-**An independent attempt to break the fix** found three bugs in it, each of which now has a test.
+**An independent attempt to break the fix** found four bugs in it, each of which now has a test.
 
 - A row that equalled one which a decided commit was about to delete was taken for stored, and so lost. The reservation had left out the files in which a write finds its rows.
+- Sixty clients on `rural` waited up to 44 s, since each last step took a commit request of its own. Those of appends now share one.
 - The catalog lacked a decided table. Every reading for a client now goes through `Table::latest`, which waits for decided parts.
 - After a repair had lost one table's version, a resend doubled the other's rows or stored nothing. Only the lead had recorded the id; now each table does.
 

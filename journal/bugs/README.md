@@ -336,6 +336,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
 | [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | fixed |
+| [New: a request's files were not counted as memory](new-a-requests-files-are-not-counted.md) | fixed |
 | [New: a backup of a damaged bucket deletes the good one](new-backup-of-a-damaged-bucket.md) | fixed |
 | [`interval - 1` is minus one second, where a column has that name](new-column-called-interval.md) | fixed |
 | [An `executemany` stores its rows twice on a busy node](new-executemany-doubles-on-a-busy-node.md) | fixed |

@@ -36,7 +36,7 @@ const FORMAT_1_REQUESTS: &[u8] = br#"{"requests":"#;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum CommitRequest {
-    /// Requests to be decided together and in order. Only appends share a commit request.
+    /// Requests to be decided together and in order. Each of several must be [able to](Request::may_share).
     #[serde(rename = "requests_3", alias = "requests_2")]
     Requests {
         /// A version that did not exist yet at a time when the write queue's owner was not fenced.
@@ -114,6 +114,9 @@ pub(crate) enum Operation {
     Finish {
         id: JointId,
         commits: bool,
+        /// Whether its sender knows that the part does nothing but append.
+        #[serde(default)]
+        only_appends: bool,
     },
     /// Forgets joint commits that this table has led, and that all their tables have applied.
     Forget(BTreeSet<JointId>),
@@ -186,6 +189,14 @@ impl Request {
 
     pub(crate) fn is_append(&self) -> bool {
         matches!(self.operation, Operation::Append { .. })
+    }
+
+    /// Whether it can always share a version with appends, and so also a commit request.
+    pub(crate) fn may_share(&self) -> bool {
+        match self.operation {
+            Operation::Finish { commits, only_appends, .. } => !commits || only_appends,
+            _ => self.is_append() || self.part_of.is_some() && !self.needs_whole_table(),
+        }
     }
 
     /// The files that the request would add.
@@ -305,8 +316,8 @@ impl CommitRequest {
         let CommitRequest::Requests { requests, .. } = &mut commit_request else {
             return Ok(commit_request);
         };
-        if requests.len() > 1 && !requests.iter().all(Request::is_append) {
-            return Err("only appends may share a commit request".into());
+        if requests.len() > 1 && !requests.iter().all(Request::may_share) {
+            return Err("its requests cannot share a version".into());
         }
         for request in requests {
             if let Operation::Append { is_inline: true, inline, rows, .. } = &mut request.operation

@@ -279,7 +279,7 @@ impl Committer<'_> {
         let requests = || self.waiting.iter().flat_map(|found| found.commit_request.requests());
         for request in requests() {
             let request = match request.operation {
-                Operation::Finish { id, commits: true } => {
+                Operation::Finish { id, commits: true, .. } => {
                     self.state.prepared(id).unwrap_or(request)
                 }
                 _ => request,

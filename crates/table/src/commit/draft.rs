@@ -300,7 +300,7 @@ impl<'a> Draft<'a> {
     fn purpose_of(&self, request: &Request) -> Purpose {
         match request.operation {
             _ if request.part_of.is_some() && !request.needs_whole_table() => Purpose::Housekeeping,
-            Operation::Finish { id, commits: true } => {
+            Operation::Finish { id, commits: true, .. } => {
                 Purpose::of(&self.prepared(id).unwrap_or(request).operation)
             }
             _ => Purpose::of(&request.operation),
@@ -459,7 +459,7 @@ impl<'a> Draft<'a> {
     /// Makes the changes of `request`, and returns the count that its client is given.
     fn apply(&mut self, request: &Request) -> u64 {
         let (operation_name, rows) = match &request.operation {
-            Operation::Finish { id, commits } => return self.finish_part(*id, *commits),
+            Operation::Finish { id, commits, .. } => return self.finish_part(*id, *commits),
             Operation::Forget(ids) => {
                 for &id in ids {
                     if self.prepared(id).is_none() {

@@ -35,6 +35,10 @@ pub(super) fn flaw(state: &State, changes: &[Change], requests: &[&Request]) -> 
         (Operation::Append { is_inline: true, .. }, _) if request.part_of.is_some() => {
             Some("it prepares rows that are in no file".into())
         }
+        (Operation::Finish { id, only_appends: true, .. }, _) => {
+            let does_more = |it: &&Request| !it.is_append() && it.operation != Operation::Nothing;
+            state.prepared(*id).filter(does_more).map(|_| "it takes a part for an append".into())
+        }
         (Operation::Condemn(watermark), _) if *watermark > state.next => {
             Some("it raises the watermark past the end of the ledger".into())
         }

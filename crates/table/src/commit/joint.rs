@@ -98,7 +98,7 @@ impl State {
 impl Request {
     /// Applies the prepared part of the joint commit `id` if it `commits`, and otherwise drops it.
     pub(crate) fn finishing(id: JointId, commits: bool) -> Request {
-        Request::new(None, Operation::Finish { id, commits })
+        Request::new(None, Operation::Finish { id, commits, only_appends: false })
     }
 
     /// Whether applying either could make the other inapplicable.

@@ -329,10 +329,10 @@ impl Context {
             let Some(first) = backlog.pop_front() else { continue };
 
             let mut bytes =
-                if first.0.is_append() { first.0.size_bytes() } else { FULL_COMMIT_REQUEST_BYTES };
+                if first.0.may_share() { first.0.size_bytes() } else { FULL_COMMIT_REQUEST_BYTES };
             let mut taken = vec![first];
             while let Some(next) =
-                backlog.pop_front_if(|next| bytes < FULL_COMMIT_REQUEST_BYTES && next.0.is_append())
+                backlog.pop_front_if(|next| bytes < FULL_COMMIT_REQUEST_BYTES && next.0.may_share())
             {
                 bytes += next.0.size_bytes();
                 taken.push(next);

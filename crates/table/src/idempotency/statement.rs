@@ -441,7 +441,7 @@ impl Table {
     }
 
     /// What the request with `key` was told, if it has been applied.
-    async fn ack_of(&self, key: Key) -> Result<Option<Ack>> {
+    pub(crate) async fn ack_of(&self, key: Key) -> Result<Option<Ack>> {
         let used = Box::pin(self.use_of(key)).await?.filter(|used| used.key == key);
         Ok(used.map(|UsedKey { version, rows, .. }| Ack { version, rows }))
     }

@@ -188,12 +188,7 @@ impl Tables {
     }
 
     /// The ledger turns this down only if somebody else has finished the part.
-    pub(super) async fn submit_finish(
-        &self,
-        name: &TableName,
-        id: JointId,
-        commits: bool,
-    ) -> Result<()> {
+    async fn submit_finish(&self, name: &TableName, id: JointId, commits: bool) -> Result<()> {
         self.table(name).writer().await?.submit(Request::finishing(id, commits)).await.map(drop)
     }
 

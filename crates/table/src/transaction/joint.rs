@@ -116,6 +116,12 @@ impl Attempt<'_> {
         [&self.joint.lead].into_iter().chain(&self.joint.others).cloned().collect()
     }
 
+    fn finishing(&self, name: &TableName, commits: bool) -> Operation {
+        let held = self.transaction.held(name).filter(|_| commits);
+        let only_appends = held.is_some_and(|it| it.only_inserts() && it.new_key.is_none());
+        Operation::Finish { id: self.joint.id, commits, only_appends }
+    }
+
     /// Prepares every table, and asks the lead to commit. `None` if somebody has had it dropped first.
     async fn decide(
         &mut self,
@@ -132,7 +138,7 @@ impl Attempt<'_> {
         self.former_views = self.names();
         self.former_views
             .retain(|name| tables.known_definition(name).is_some_and(|it| it.view().is_some()));
-        let finish = Operation::Finish { id: self.joint.id, commits: true };
+        let finish = self.finishing(&held.name, true);
         let request = Intent::Apply(key).request(&held.name, held.first_id, finish)?;
         let lead = tables.table(&held.name);
         self.stage = Stage::InDoubt;
@@ -176,7 +182,7 @@ impl Attempt<'_> {
 
     /// Applies or drops the parts that are left, if any are.
     async fn finish(&mut self) -> Result<()> {
-        let (transaction, id) = (self.transaction, self.joint.id);
+        let transaction = self.transaction;
         let (tables, others) = (&transaction.0.tables, self.joint.others.clone());
         let (names, commits) = match self.stage {
             Stage::Clear => return Ok(()),
@@ -184,11 +190,11 @@ impl Attempt<'_> {
             Stage::InDoubt => (others, tables.fate_of(&self.joint, true).await? == Fate::Committed),
             Stage::Committed => (others, true),
         };
-        for_each_table(
-            &names,
-            |name| async move { tables.submit_finish(&name, id, commits).await },
-        )
-        .await?;
+        let finish = |name: TableName| {
+            let request = Request::new(None, self.finishing(&name, commits));
+            async move { tables.table(&name).writer().await?.submit(request).await.map(drop) }
+        };
+        for_each_table(&names, finish).await?;
         for held in self.names().iter().filter_map(|name| transaction.held(name)) {
             if commits {
                 transaction.announce(&held, self.former_views.contains(&held.name)).await;

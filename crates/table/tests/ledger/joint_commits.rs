@@ -362,3 +362,15 @@ async fn the_list_of_tables_has_those_of_a_decided_commit() -> Result<()> {
     assert_eq!(Node::start(&store).tables.all().await?.len(), 3);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn commits_that_only_append_share_their_requests() -> Result<()> {
+    let (store, node, _) = two_tables(0).await?;
+    store.set_profile(Profile::rural());
+    let transactions = try_join_all((0..200).map(|_| adding(&node, None, &["a", "z"], 1))).await?;
+    let began = store.env().now();
+    try_join_all(transactions.iter().map(Transaction::commit)).await?;
+    assert!(store.env().since(began) < seconds(20), "{:?}", store.env().since(began));
+    assert_eq!(rows_in_ledger(&store, "z").await?, 20_100);
+    Ok(())
+}
