@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import bisect
+import functools
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -211,9 +212,27 @@ class KeyedHistory:
         for write in writes:
             if write.is_lines and len(write.attempts) > 1 and not write.is_void:
                 is_open = any(self.known_before(a.sent) < version <= self.over_by(a) for a in write.attempts)
-                if is_open and any(self.rows.at(version - 1, key) is None for key in write.keys):
+                if is_open and any(self._has_been_deleted(write, key, version) for key in write.keys):
                     effects.add(Effect(write, restores=True))
         return effects
+
+    def _has_been_deleted(self, write: Write, key: int, version: int) -> bool:
+        """Its point is missing before the version, or has been since the lines were first applied."""
+        applied = min(write.may_have_made or write.versions or [version])
+        return None in self.rows.between(min(applied, version - 1), version - 1, key)
+
+    def _put_back(self, write: Write, key: int, version: int, row: Row | None) -> set[Row | None]:
+        """What lines that come again may make of a point. They fill the NULLs of one that others have put back in part."""
+        steps = [step for step in write.steps if key in step.keys]
+        if row is None:
+            whole = functools.reduce(lambda so_far, step: step.applied_to(so_far), steps, row)
+            starts = [self.known_before(a.sent) for a in write.attempts if version <= self.over_by(a)]
+            is_deleted_meanwhile = any(self.rows.between(min([*starts, version - 1]), version - 1, key))
+            return {whole, None} if is_deleted_meanwhile else {whole}
+        rows = {row}
+        for step in steps if self._has_been_deleted(write, key, version) else ():
+            rows |= {step.applied_to(each) for each in rows}
+        return {each for each in rows if all(old in (None, new) for old, new in zip(row, each))}
 
     def _covering(self, version: int, effects: set[Effect]) -> set[Effect]:
         """Writes that may have followed those effects, and set a value back to what it was before the version."""
@@ -264,10 +283,12 @@ class KeyedHistory:
     def _apply(self, effect: Effect, version: int, before: Outcomes) -> Outcomes:
         """An UPDATE or DELETE may pass over a row that has arrived since it was sent. A plain INSERT needs a new key."""
         after, own = dict(before), set()
+        if effect.restores:
+            for key in effect.write.keys:
+                after[key] = frozenset().union(*(self._put_back(effect.write, key, version, row) for row in before[key]))
+            return after
         for step in effect.write.steps:
             for key in step.keys:
-                if effect.restores and None not in before[key]:
-                    continue
                 rows = {step.applied_to(row) for row in after[key] if step.verb != "insert" or row is None}
                 if step.verb not in ("update", "delete"):
                     own.add(key)
