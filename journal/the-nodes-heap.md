@@ -122,3 +122,9 @@ The ceilings leave 15 for those. The cure is to count such pages in place of a m
 
 So the C library's heap makes this case worse, though it keeps a long-running node smaller. The last build was less optimised, and its program may be larger. It showed no gain, and was removed.
 The test is unchanged, and fails now and then. The memory that opening a wide table takes is the next suspect.
+
+## 90 minutes on `3e87a7d6`, with Postgres clients
+
+`python -m checker.endurance --seed 3802` ran at a load of 20 to 300. No node died, and no request got 422. Nodes of 256 MiB peaked at 252 to 255 MiB, and their heaps were level from the twentieth minute. Those of 640 peaked at 431 and 436, and still gained 8 and 12 MiB in the last half hour.
+
+One of 26 checks failed, on 20 versions of keyed tables. The checker did not know that resent lines fill the NULLs of a deleted point (R14), nor that a point can be deleted while they are under way. With both in its model, every version of those two tables is explained. That change has had no independent review.

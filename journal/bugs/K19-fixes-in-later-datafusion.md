@@ -37,5 +37,5 @@ A fix whose only test is in Rust was not tried.
 Postgres and DuckDB do not both accept any of these. The tests are in `rare_forms.rs`.
 
 - Now answered: `trunc(-0.0)`, `array_concat` of a NULL and an array of arrays, comparisons through `arrow_cast` to another unit of time, `array_slice` with a step near 2^31, `make_array` of a column that has no type, and a `RANGE` frame ordered by arrays with NULLs.
-- The fuzzer found a 500 for `approx_percentile_cont` with 2^63 centroids. It now has at most 100,000.
+- The fuzzer found a 500 for `approx_percentile_cont` with 2^63 centroids. It now has at most 100,000, and a larger constant is refused.
 - Now refused by name: `approx_distinct` of nested values, a look-up of an array or a struct in a map, and `arrow_cast` to a 16-bit float, a dictionary of floats or run-end encoding.

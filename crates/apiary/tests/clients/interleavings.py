@@ -135,7 +135,7 @@ class Client:
             self.send_begin(query_id)
             answers = [self.send(statement.sql) for statement, _ in script]
             answers.append(self.send("ROLLBACK" if "40001" in answers else "COMMIT"))
-            if "40001" not in answers:
+            if "40001" not in answers and answers[-1] != "40003":
                 break
         return answers
 

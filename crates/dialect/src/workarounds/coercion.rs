@@ -182,7 +182,7 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     if bare_numeric::narrow_rounded(&mut expr, schema) {
         return Ok(Transformed::yes(expr));
     }
-    let is_limited = rare_forms::limit_centroids(&mut expr);
+    let is_limited = rare_forms::limit_centroids(&mut expr)?;
     let has_new_keys = match &mut expr {
         Expr::WindowFunction(call) => inner_nulls::split_keys(&mut call.params.order_by, schema),
         // The order of a `DISTINCT` aggregate can only be by its argument.

@@ -17,7 +17,7 @@ use arrow::datatypes::DataType::{self, Dictionary, Float16, Map, RunEndEncoded};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::utils::{base_type, list_ndims};
-use datafusion::common::{DFSchema, Result, not_impl_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit, when};
 use datafusion::optimizer::AnalyzerRule;
 
@@ -101,18 +101,23 @@ pub(super) fn with_one_depth(arrays: &mut [Expr], schema: &DFSchema) -> Result<b
 }
 
 /// Bounds the number of centroids of an approximate percentile, for all of which DataFusion sets memory aside.
-pub(super) fn limit_centroids(call: &mut Expr) -> bool {
+pub(super) fn limit_centroids(call: &mut Expr) -> Result<bool> {
     const MOST: i64 = 100_000;
     let (name, arguments) = match call {
         Expr::AggregateFunction(it) => (it.func.name(), &mut it.params.args),
         Expr::WindowFunction(it) => (it.fun.name(), &mut it.params.args),
-        _ => return false,
+        _ => return Ok(false),
     };
     let (("approx_percentile_cont", [_, _, count])
     | ("approx_percentile_cont_with_weight", [_, _, _, count])) = (name, &mut arguments[..])
     else {
-        return false;
+        return Ok(false);
     };
+    let is_too_many =
+        |it: &Expr| Ok(matches!(it, Expr::Literal(ScalarValue::Int64(Some(n)), _) if *n > MOST));
+    if count.exists(is_too_many)? {
+        return not_impl_err!("an approximate percentile has at most {MOST} centroids");
+    }
     *count = functions::named("least").call(vec![std::mem::take(count), lit(MOST)]);
-    true
+    Ok(true)
 }

@@ -12,10 +12,7 @@ async fn rare_forms_are_answered() {
             "SELECT array_slice([1, 2, 3], 2, 3, 2147483647), array_slice([1, 2, 3], 3, 1, -9223372036854775807)",
             "[2] [3]",
         ),
-        (
-            "SELECT approx_percentile_cont(value, 0.5, 9223372036854775807) = 1 FROM range(3)",
-            "true",
-        ),
+        ("SELECT approx_percentile_cont(value, 0.5, 100000) = 1 FROM range(3)", "true"),
         ("SELECT cardinality([x, x]) FROM (VALUES (NULL), (NULL)) t(x)", "2, 2"),
         (
             "SELECT count(*) OVER (ORDER BY a) FROM (VALUES ([[1, NULL]]), ([[1, NULL]])) t(a)",
