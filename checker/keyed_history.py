@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import bisect
-import functools
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -225,14 +224,16 @@ class KeyedHistory:
         """What lines that come again may make of a point. They fill the NULLs of one that others have put back in part."""
         steps = [step for step in write.steps if key in step.keys]
         if row is None:
-            whole = functools.reduce(lambda so_far, step: step.applied_to(so_far), steps, row)
+            whole: Row | None = None
+            for step in steps:
+                whole = step.applied_to(whole)
             starts = [self.known_before(a.sent) for a in write.attempts if version <= self.over_by(a)]
             is_deleted_meanwhile = any(self.rows.between(min([*starts, version - 1]), version - 1, key))
             return {whole, None} if is_deleted_meanwhile else {whole}
-        rows = {row}
+        rows: set[Row | None] = {row}
         for step in steps if self._has_been_deleted(write, key, version) else ():
             rows |= {step.applied_to(each) for each in rows}
-        return {each for each in rows if all(old in (None, new) for old, new in zip(row, each))}
+        return {each for each in rows if each and all(old in (None, new) for old, new in zip(row, each))}
 
     def _covering(self, version: int, effects: set[Effect]) -> set[Effect]:
         """Writes that may have followed those effects, and set a value back to what it was before the version."""
