@@ -7,6 +7,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
 - [Checking the promises again](checking-the-promises-again.md)
 - [Checking the fixes to e253b37, keys and the worker](checking-format-2.md)
+- [Transactions in random interleavings](interleaved-transactions.md)
 - [A hunt for wrong answers](a-hunt-for-wrong-answers.md)
 - [Reviewing the shortcuts](reviewing-the-shortcuts.md)
 - [Attacking a node with each kind of token](attacking-a-node.md)
@@ -130,6 +131,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Keeping partial aggregates](kept-partials.md)
 - [Running a query without the rewrite that failed](failed-rewrites.md)
 - [What the history checker and the reviews found](independent-checks.md), and [a review of changed tests](reviewing-changed-tests.md), with [a later one](reviewing-the-tests-changed-after-b51c7532.md)
+- [Reviewing the tests that may have been weakened](reviewing-the-weakened-tests.md)
 - [One history checker](one-checker.md)
 - [A newcomer's reading of the code](a-newcomers-reading.md)
 - [Checking the promises again](checking-the-promises-again.md), against [the frozen list](../docs/internals/promises.md)

@@ -116,7 +116,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | K16 | [Four known issues came of nodes, files and backups of 674a16c](K16-what-the-first-release-left.md) | fixed, but for one thing that only an old backup can cause, which the upgrade step states |
 | K17 | [Bytes were parsed or believed before their checksum had passed](K17-bytes-believed-before-their-checksum.md) | fixed |
 | K18 | [`ts AT TIME ZONE 'UTC' AT TIME ZONE z` was refused](K18-at-time-zone-utc.md) | fixed |
-| K19 | [Wrong results that DataFusion has fixed since release 55](K19-fixes-in-later-datafusion.md) | fixed, but for the forms listed last |
+| K19 | [Wrong results that DataFusion has fixed since release 55](K19-fixes-in-later-datafusion.md) | fixed |
 | K20 | [Local buckets did not add up](K20-local-buckets-do-not-add-up.md) | fixed |
 | K21 | [Five departures from Delta's protocol and S3's documents](K21-delta-and-s3-as-documented.md) | fixed, except that `vacuumProtocolCheck` was tried and left out |
 | K22 | [Three faults of the console](K22-three-faults-of-the-console.md) | fixed |
@@ -139,7 +139,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
 | [New: a file that holds another sound file's bytes is believed](new-a-file-with-anothers-bytes.md) | fixed |
 | [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | fixed |
-| [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **partly fixed: shorter texts, and those in files of the first release, can still break it off** |
+| [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **partly fixed: an answer that is not held back can still break off** |
 | [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | fixed |
 | [A call on rows that share one long text goes on when its client has gone](new-calls-on-rows-that-share-a-long-text.md) | fixed |
 | [On a slow store, a client that goes from node to node never gets a finished job's answer](new-each-join-begins-from-nothing.md) | **partly fixed: a stage that is read in part, and the last step of a long answer, are still lost with the connection** |
@@ -280,7 +280,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R6: a held `DELETE` or `UPDATE` takes another writer's equal row](R06-a-held-delete-takes-another-writers-row.md) | fixed |
 | [R7: a primary key has duplicates after lines without timestamps](R07-untimed-lines-escape-a-primary-key.md) | fixed |
 | [R8: `SET apiary.query_id; INSERT; RESET` drops the id, so a resend doubles the rows](R08-reset-takes-the-id-away.md) | fixed |
-| [R9: a `COMMIT` of several tables can stay half applied](R09-a-commit-of-several-tables-stays-half-applied.md) | **partly fixed: a second attempt no longer runs on top of the first, but the `COMMIT` is not atomic** |
+| [R9: a `COMMIT` of several tables can stay half applied](R09-a-commit-of-several-tables-stays-half-applied.md) | fixed |
 | [R10: a redone upsert loses its unchanged rows, and its count can be false](R10-a-redone-upsert-loses-rows.md) | fixed |
 | [R11: a write that was applied is told "not applied" when it is sent again](R11-an-applied-write-is-told-not-applied.md) | **partly fixed** |
 | [R12: `DELETE ... RETURNING` commits, and then fails with a code that means "not applied"](R12-returning-fails-after-its-commit.md) | fixed |
@@ -290,19 +290,20 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R16: a batch doubles after `RESTORE` of a dropped table, and a paused write reports damage](R16-keys-after-a-restore-and-false-damage.md) | fixed |
 | [R17: rows of a CSV file are taken for a title or a header](R17-rows-taken-for-a-title.md) | fixed |
 | [R18: numbers, times and line ends in files are misread](R18-values-are-misread.md) | fixed |
-| [R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25](R19-parameters-told-to-be-integers.md) | **partly fixed: a parameter that is a bare column of some `INSERT ... SELECT` gets no type** |
-| [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | **partly fixed: a *cast* of a column of floats or text to a bare `NUMERIC` still rounds to ten places** |
-| [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | **partly fixed** |
-| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | **partly fixed** |
-| [R23: empty text comes back from CSV as NULL, and a cut CSV answer can look whole](R23-csv-empty-text-and-cut-answers.md) | **partly fixed: a reader that takes a last line without its ending still cannot tell a cut** |
+| [R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25](R19-parameters-told-to-be-integers.md) | fixed |
+| [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | fixed up to 38 places |
+| [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | fixed, but for three limits |
+| [Leads on files, and smaller faults at their doors](new-leads-on-files.md) | fixed, or no bug |
+| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | fixed |
+| [R23: empty text comes back from CSV as NULL, and a cut CSV answer can look whole](R23-csv-empty-text-and-cut-answers.md) | **partly fixed: a reader that takes a last line without its ending still cannot tell a cut by the node's death** |
 | [R23: drivers read infinity as NaN or throw, and SQLAlchemy cannot list schemas](R23-forms-that-drivers-read.md) | fixed |
 | [R24: a materialized view differs from its own query](R24-a-materialized-view-differs-from-its-query.md) | fixed |
 | [R25: a view shows other columns once its table gains, loses or regains one](R25-a-view-changes-its-meaning.md) | fixed |
 | [R26: `DISTINCT ON` invents rows from ties, and a `WITH` query gives two results](R26-ties-and-with-queries.md) | fixed |
 | [R27: a repair doubles or loses rows beside a change of columns, a RESTORE or an expiry](R27-repair-knows-every-kind-of-version.md) | fixed |
-| [R28: after the upgrade a column reads as the clock, and lines double or go to other columns](R28-the-upgrade-changes-meanings.md) | **partly fixed: a batch of format 1 that is cut anew can still double, for two rare mixes of names** |
+| [R28: after the upgrade a column reads as the clock, and lines double or go to other columns](R28-the-upgrade-changes-meanings.md) | fixed |
 | [R29: a materialized view loses or doubles expired rows](R29-a-materialized-view-misses-an-expiry.md) | **partly fixed: a keyed row that is sent again after it has expired still counts twice** |
-| [R30: sums of durations wrap at a day, and other rare wrong answers](R30-rare-wrong-answers.md) | **partly fixed: DataFusion's rare forms, and a day in a `RANGE` frame, are as they were** |
+| [R30: sums of durations wrap at a day, and other rare wrong answers](R30-rare-wrong-answers.md) | fixed |
 | [R31: alerts stay silent, or post from a trial restore](R31-alerts.md) | fixed |
 | [R31: the upgrade leaves a false lost shed](R31-the-upgrade-leaves-a-lost-shed.md) | fixed |
 | [R32: one damaged table fails every table's backup](R32-one-damaged-table-fails-the-backup.md) | fixed |
@@ -313,17 +314,29 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R36: a line named like a view got its batch 503 for ever](R36-a-line-named-like-a-view.md) | fixed |
 | [R37: a `write` token, which "can destroy nothing", overwrote any keyed row or point](R37-a-write-token-overwrites.md) | fixed |
 | [R38: savepoints take a node past its memory, and unread answers give others 422](R38-what-a-connection-holds.md) | fixed |
-| [R39: one slow write held up those of other tables](R39-a-slow-write-holds-up-others.md) | **partly fixed: a slow `DELETE` still holds up its own table, and begins again on each node** |
-| [R40 to R42: late queries, a crash that spreads, and nodes that grow](R40-to-R42-late-queries-crashes-and-growth.md) | **open** |
+| [R39: one slow write held up those of other tables](R39-a-slow-write-holds-up-others.md) | fixed |
+| [R40: one failure was paid for in every stage of a query](R40-one-failure-is-paid-for-in-every-stage.md) | **partly fixed: a swarm that is behind still answers late, and a query that is not spread begins again on each node** |
+| [R40: the pacer took a slow store for a queue](R40-the-pacer-takes-a-slow-store-for-a-queue.md) | fixed |
+| [R41: poison that spreads, dead nodes that stay listed, and a thread that is kept](R41-poison-dead-nodes-and-kept-threads.md) | **partly fixed: a node that joins a job no longer reads its files** |
+| [No node sweeps after the store's clock is put right](new-no-sweep-after-the-clock-is-put-right.md) | fixed |
+| [R42: nodes that pass their memory, and dropped tables that stay](R42-nodes-that-pass-their-memory.md) | **partly fixed: a dropped name still takes some memory and ten objects** |
 | [R43: a reader bars a write, a webhook's path shows, and tokens travel in the clear](R43-tokens-and-webhooks.md) | fixed |
 | [R44: the console wrote to the wrong table, doubled an INSERT, and showed what was not so](R44-the-console-misleads.md) | fixed |
+| [A materialized view misreads its query](new-a-materialized-view-misreads-its-query.md) | fixed |
 | [The loss of the floor's checkpoint costs sound later writes](new-a-lost-checkpoint-costs-later-writes.md) | fixed |
+| [Lines that are sent again undo a correction, once one of them has become good or bad](new-a-resend-is-known-only-by-its-good-lines.md) | fixed |
+| [A transaction sees a primary key twice after its second upsert](new-a-second-upsert-doubles-a-key.md) | fixed |
+| [`TIMESTAMP AS OF` takes the wrong version](new-a-time-names-the-wrong-version.md) | fixed |
+| [A transaction cannot write a column that was added after its first write](new-a-transaction-misses-a-new-column.md) | fixed |
+| [Of two Telegrafs that race to make a table, one drops its readings](new-two-telegrafs-race-to-make-a-table.md) | fixed |
+| [A line that its token may not apply still adds its columns](new-a-forbidden-line-adds-its-columns.md) | **open** |
 | [A repair leaves two rows for one point of line protocol](new-a-repair-doubles-points.md) | fixed |
 | [A repair ignores a backup that has every row](new-a-repair-ignores-the-newest-backup.md) | fixed |
 | [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | **open** |
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
-| [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | **partly fixed: a `COMMIT` of several tables that is under way at the backup's instant is still in only its first tables (R9)** |
+| [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | fixed |
+| [New: a request's files were not counted as memory](new-a-requests-files-are-not-counted.md) | fixed |
 | [New: a backup of a damaged bucket deletes the good one](new-backup-of-a-damaged-bucket.md) | fixed |
 | [`interval - 1` is minus one second, where a column has that name](new-column-called-interval.md) | fixed |
 | [An `executemany` stores its rows twice on a busy node](new-executemany-doubles-on-a-busy-node.md) | fixed |
@@ -335,3 +348,5 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Steady updates keep untouched rows from expiring](new-steady-updates-hold-up-expiry.md) | **open** |
 | [Telegraf's output for InfluxDB 1 dropped a batch of over 128 measurements](new-telegraf-drops-a-batch-of-many-measurements.md) | fixed up to 1,024 measurements |
 | [Telegraf's Postgres output drops its readings while the store is away](new-telegraf-drops-readings-in-an-outage.md) | fixed |
+| [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed |
+| [Leads on SQL answers and drivers](new-leads-on-sql-answers.md) | fixed, but for the names of some keys |

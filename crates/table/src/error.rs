@@ -2,7 +2,7 @@
 
 use apiary_swarm::LeaseLost;
 
-use crate::TableName;
+use crate::{AttemptError, TableName};
 
 /// The result of an operation on a table.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -60,6 +60,16 @@ pub enum Error {
     /// A write that [keeps stored values](crate::Append::keep_stored_values) would change one in the row with this key.
     #[error("this token may add values but not replace them, and another is stored for {0}")]
     WouldReplace(String),
+    /// A time names no one version of a table.
+    #[error(
+        "the store's clock was wrong around version {version} of table {table}, so that time names no one version; find yours with DESCRIBE HISTORY, and give its number"
+    )]
+    DatesInDisorder {
+        /// The table.
+        table: TableName,
+        /// The first version that is dated after that time.
+        version: crate::Version,
+    },
     /// The key was first used for something else.
     #[error("this idempotency key or query id was already used with different content")]
     KeyReused,
@@ -80,14 +90,16 @@ pub enum Error {
         "could not serialize access to table {0}: another writer changed the same rows; nothing was applied to it"
     )]
     RowsChanged(TableName),
-    /// A transaction has been committed to some of its tables, and cannot be to this one just now.
-    #[error("the transaction is partly committed, and table {table} lacks its writes: {cause}")]
-    PartlyCommitted {
-        /// The table.
-        table: TableName,
-        /// What keeps them from it.
-        cause: String,
-    },
+    /// Another attempt at a transaction has committed while this one ran, and its statements found other rows.
+    #[error(
+        "another attempt has committed this transaction, with other counts or rows; send it again to learn them"
+    )]
+    Overtaken,
+    /// A repair, or a node of format 2, has left a transaction in some of its tables and not in this one.
+    #[error(
+        "a repair or an earlier release has left table {0} without the writes of this transaction, which its other tables have; make them under a new id"
+    )]
+    PartlyCommitted(TableName),
     /// A transaction has written more files than it can keep track of.
     #[error(
         "the transaction is too large: its list of files would exceed {most_mib} MiB; commit it in parts"
@@ -113,6 +125,9 @@ pub enum Error {
         /// The newest.
         newest: crate::Version,
     },
+    /// A slow change has reserved a file that this one would replace.
+    #[error("a long statement is rewriting the same files of table {0}; nothing was applied")]
+    Reserved(TableName),
     /// Too many writes are waiting on this node.
     #[error("too many writes to table {0} are waiting on this node")]
     Overloaded(TableName),
@@ -162,6 +177,7 @@ impl Error {
             | Error::InvalidDefinition(_)
             | Error::InvalidRows(_)
             | Error::KeyTwice(_)
+            | Error::DatesInDisorder { .. }
             | Error::TransactionTooLarge { .. }
             | Error::TooWide { .. } => ErrorKind::Invalid,
             Error::WouldReplace(_) => ErrorKind::Forbidden,
@@ -174,6 +190,7 @@ impl Error {
             | Error::Cancelled
             | Error::Recovery(_) => ErrorKind::Conflict,
             Error::Overloaded(_)
+            | Error::Reserved(_)
             | Error::TooManyToList
             | Error::Conflicted(_)
             | Error::ColumnsChanged(_)
@@ -182,7 +199,8 @@ impl Error {
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,
             Error::Internal(_) => ErrorKind::Internal,
             Error::Unconfirmed
-            | Error::PartlyCommitted { .. }
+            | Error::Overtaken
+            | Error::PartlyCommitted(_)
             | Error::LeaseLost(_)
             | Error::Withheld { .. }
             | Error::Bucket(_) => ErrorKind::Unavailable,
@@ -194,9 +212,9 @@ impl Error {
         self.kind() == ErrorKind::Damaged
     }
 
-    /// The other tables of a transaction have its writes, and `cause` keeps them from `table`.
-    pub fn partly_committed(table: &TableName, cause: impl ToString) -> Error {
-        Error::PartlyCommitted { table: table.clone(), cause: cause.to_string() }
+    /// This error, for a client whose write has been committed and so must not be told otherwise.
+    pub(crate) fn after_commit(self) -> Error {
+        if self.denies_applying() { Error::Unconfirmed } else { self }
     }
 
     pub(crate) fn damaged(key: impl Into<String>, reason: impl ToString) -> Error {

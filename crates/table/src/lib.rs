@@ -42,20 +42,24 @@ pub use append::{Ack, Append, MAX_ROW_BYTES, SortedAppend};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use column_names::{BoundColumn, ColumnNames};
+pub use commit::withheld::withholding;
 pub use data_file::{
     Checksums, Contents, DataFile, FileChecksum, FileTags, Incompressible, PageFilters,
     ParquetWriter, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes, WholeChecksum,
     encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, ColumnChange, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN,
-    TableOptions, check_columns, check_definition, is_banned_in_column_name,
+    Alteration, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
+    NANOS_COLUMN, TableOptions, check_columns, check_definition, is_banned_in_column_name,
 };
-pub use delta::schema::{declared_with_time_zone, declared_without_scale, lacks_scale};
+pub use delta::schema::{
+    declared_for_lines, declared_with_second_digits, declared_with_time_zone,
+    declared_without_scale, lacks_scale,
+};
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
-pub use idempotency::{IdempotencyKey, KeySizes};
+pub use idempotency::{IdempotencyKey, KeySizes, Loads};
 pub use ledger::acknowledged::Acknowledged;
 pub use ledger::{AsOf, Commit, Manifest, Prefetcher, SnapshotCheck, Version, history};
 pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_time};

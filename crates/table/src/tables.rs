@@ -40,6 +40,16 @@ const CONCURRENT_READS: usize = 16;
 #[derive(Debug, Clone)]
 pub struct Tables(Arc<Shared>);
 
+/// Leads back to [`Tables`] from what they own.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct WeakTables(Weak<Shared>);
+
+impl WeakTables {
+    pub(crate) fn upgrade(&self) -> Option<Tables> {
+        self.0.upgrade().map(Tables)
+    }
+}
+
 #[derive(Debug)]
 struct Shared {
     member: Member,
@@ -107,11 +117,11 @@ impl Tables {
     /// The tables in `member`'s bucket. Writes are made under its lease.
     pub fn new(member: Member) -> Tables {
         let catalog = Catalog::new(member.bucket().clone());
-        let shared = Arc::new(Shared {
+        let shared = Arc::new_cyclic(|shared| Shared {
             member,
             catalog,
             found_full: Default::default(),
-            common: Arc::default(),
+            common: Arc::new(Common::of(WeakTables(shared.clone()))),
             known: Mutex::default(),
         });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
@@ -202,7 +212,7 @@ impl Tables {
 
     /// The newest version in the ledger of this name, whether or not a table exists there now.
     pub async fn head(&self, name: &TableName) -> Result<Option<Version>> {
-        Ok(self.table(name).ledger.partial_latest(Care::Thorough).await?.next.previous())
+        Ok(self.table(name).partial_latest().await?.next.previous())
     }
 
     /// The same for fewer requests, where no answer rests on it.
@@ -218,7 +228,7 @@ impl Tables {
     /// The same, with only what `keep` takes from each, so that the rest can be freed meanwhile.
     pub async fn list<T>(&self, keep: impl Fn(Snapshot) -> T) -> Result<Vec<T>> {
         let names = Vec::from_iter(self.0.catalog.names().await?.iter().cloned());
-        let read = |name| async move { self.table(&name).ledger.latest_checked_thoroughly().await };
+        let read = |name| async move { self.table(&name).latest().await };
         let mut states = stream::iter(names).map(read).buffered(CONCURRENT_READS);
         let (mut listed, mut held_bytes, memory) = (Vec::new(), 0, self.memory());
         while let Some(state) = states.next().await {
@@ -234,12 +244,12 @@ impl Tables {
 
     /// The table at a version that has every write acknowledged before the call, on any node.
     pub async fn snapshot(&self, name: &TableName) -> Result<Snapshot> {
-        Snapshot::new(self.table(name).ledger.latest_checked_thoroughly().await?)
+        Snapshot::new(self.table(name).latest().await?)
     }
 
     /// [`Tables::snapshot`] without the table's old manifests, for a caller that seldom looks at its files.
     pub async fn snapshot_for_definition(&self, name: &TableName) -> Result<Snapshot> {
-        Snapshot::new(self.table(name).ledger.partial_latest(Care::Thorough).await?)
+        Snapshot::new(self.table(name).partial_latest().await?)
     }
 
     /// [`Tables::snapshot`] for fewer requests, where no answer rests on it. It may be from before versions that
@@ -286,7 +296,9 @@ impl Tables {
     /// It is [partial](Tables::partial_snapshot).
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, SnapshotCheck)> {
         let prefetcher = self.0.common.prefetcher.get().and_then(Weak::upgrade);
-        let (state, doubt) = self.table(name).ledger.latest_with_pending_check(prefetcher).await?;
+        let ledger = &self.table(name).ledger;
+        let read = || ledger.latest_with_pending_check(prefetcher.clone());
+        let (state, doubt) = self.read_finished(read, |it| &it.0).await?;
         Ok((Snapshot::new(state)?, doubt))
     }
 
@@ -299,11 +311,11 @@ impl Tables {
     /// The table at an earlier version, which is pinned at once: it may be about to leave the history.
     pub async fn snapshot_as_of(&self, name: &TableName, wanted: AsOf) -> Result<(Snapshot, Pin)> {
         let ledger = &self.table(name).ledger;
-        let head = ledger.latest_checked_thoroughly().await?;
+        let head = self.table(name).latest().await?;
         let newest = head.next.previous().ok_or_else(|| Error::NotFound(name.clone()))?;
         let version = match wanted {
             AsOf::Version(version) => Some(version).filter(|&version| version <= newest),
-            AsOf::Time(time) => ledger.version_at(time, newest).await?,
+            AsOf::Time(time) => ledger.version_as_of(time, newest).await?,
         };
         if let Some(version) = version {
             let pin = Pin::after(Duration::ZERO, &self.0.member, name, version);
@@ -337,9 +349,7 @@ impl Tables {
     ) -> Result<Version> {
         let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
         // With a key, this may be the very request that made the table; only the ledger knows.
-        if key.is_none()
-            && self.table(name).ledger.latest_checked_thoroughly().await?.definition.is_some()
-        {
+        if key.is_none() && self.table(name).latest().await?.definition.is_some() {
             return Err(Error::AlreadyExists(name.clone()));
         }
         self.enter(name, Duration::ZERO).await?;
@@ -432,7 +442,7 @@ impl Tables {
         name: &TableName,
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
-        let state = self.table(name).ledger.latest_checked_thoroughly().await?;
+        let state = self.table(name).latest().await?;
         if state.definition.is_none() && (key.is_none() || state.next == Version(0)) {
             return Err(Error::NotFound(name.clone()));
         }
@@ -441,6 +451,19 @@ impl Tables {
             self.check_materialized_views(name, table, None).await?;
         }
         self.define(name, Operation::Drop { table: state.table_id() }, state.first_id(), key).await
+    }
+
+    /// Frees the writer and the state that this node keeps for a name whose table is long gone, unless they are in use.
+    pub fn close(&self, name: &TableName) {
+        let mut known = self.0.known.lock();
+        if known.open.get(name).is_some_and(|table| table.can_close()) {
+            known.close(vec![name.clone()]);
+        }
+    }
+
+    /// Deletes the hints by which the writers of such a table woke its committer.
+    pub async fn delete_wake_hints(&self, name: &TableName) -> Result<()> {
+        Ok(commit::wake_hints::delete_all(self.0.member.bucket(), name).await?)
     }
 
     /// Adds columns to the table of which `snapshot` is a version, or changes its options.
@@ -603,7 +626,9 @@ impl Closer for TableCloser {
         let close = async {
             let tables = Tables(self.0.upgrade().ok_or(Error::Unconfirmed)?);
             let table = tables.table(&TableName::parse(name)?);
-            commit::fence(table.writer().await?.context(), node).await
+            commit::fence(table.writer().await?.context(), node).await?;
+            tables.finish_parts_of(node, &table.ledger.table).await;
+            Ok(())
         };
         close.await.map_err(into_bucket_error)
     }

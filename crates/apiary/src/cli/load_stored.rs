@@ -11,6 +11,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use tokio::runtime::Handle;
 
 use super::client::{Answer, Client};
+use crate::formats::decode::{self, CoarseTimes};
 
 /// A query names so many values of a column. For more it has their range.
 const MOST_LISTED: usize = 32;
@@ -22,6 +23,7 @@ pub(super) struct Stored {
     pub(super) client: Client,
     pub(super) table: String,
     pub(super) schema: SchemaRef,
+    pub(super) coarse_times: CoarseTimes,
     /// The newest version that has been read.
     pub(super) version: u64,
 }
@@ -40,6 +42,7 @@ pub(super) enum Found {
 impl Stored {
     /// Whether the table has each of `rows`. Each of its own stands for only one, also of those `seen` just before.
     pub(super) fn find(&mut self, rows: &RecordBatch, seen: &mut Seen) -> Result<Vec<Found>> {
+        let rows = &self.coarse_times.round(rows.clone()).map_err(decode::Error::from)?;
         let types = Vec::from_iter(self.schema.fields().iter().map(|it| it.data_type().clone()));
         let converter = RowConverter::new(types.iter().cloned().map(SortField::new).collect())?;
         let ours = converter.convert_columns(rows.columns())?;
@@ -47,7 +50,7 @@ impl Stored {
         let mut counts = HashMap::<&[u8], (u64, u64)>::new();
         ours.iter().for_each(|row| counts.entry(row.data()).or_default().0 += 1);
         let mut answer =
-            self.run("SELECT *", conditions(rows).into_iter().flatten().take(MOST_CONDITIONS))?;
+            self.select(conditions(rows).into_iter().flatten().take(MOST_CONDITIONS))?;
         self.version = self.version.max(answer.version().unwrap_or(0));
         for batch in answer.batches()? {
             let batch = batch?;
@@ -70,17 +73,8 @@ impl Stored {
         Ok(found.collect())
     }
 
-    /// Deletes the one `row`, unless it has been changed or the table has others like it. Says whether it did.
-    pub(super) fn take_back(&mut self, row: &RecordBatch) -> Result<bool> {
-        let all = Option::<Vec<_>>::from_iter(conditions(row));
-        match (self.find(row, &mut Seen::new())?[0], all) {
-            (Found::Yes, Some(all)) => self.run("DELETE", all.into_iter()).map(|_| true),
-            _ => Ok(false),
-        }
-    }
-
-    fn run(&self, verb: &str, conditions: impl Iterator<Item = String>) -> Result<Answer> {
-        let start = format!("{verb} FROM \"{}\" WHERE true", self.table);
+    fn select(&self, conditions: impl Iterator<Item = String>) -> Result<Answer> {
+        let start = format!("SELECT * FROM \"{}\" WHERE true", self.table);
         let sql = conditions.fold(start, |sql, it| format!("{sql} AND ({it})"));
         Handle::current().block_on(self.client.sql(&sql, &self.client.fresh_id()))
     }

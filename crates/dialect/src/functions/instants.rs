@@ -15,6 +15,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::compute::kernels::cmp;
 use arrow::datatypes::DataType::{self, Date32, Float64, Int64, Timestamp, Utf8};
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
 use arrow::datatypes::{Field, FieldRef, Float64Type, TimestampMicrosecondType as Micros};
@@ -63,6 +64,27 @@ pub(super) const STRPTIME_TZ: Own = Own::new(
 /// What `CAST(time AS TIMESTAMP(digits))` is planned as.
 pub(super) const ROUND_TIME: Own =
     Own::new("round_time", "a timestamp and from 0 to 6 digits", round_time_types, round_time);
+
+/// `part_of_time(value, most)` is the value, which must be from zero to that.
+pub(super) const PART_OF_TIME: Own = Own::new(
+    "part_of_time",
+    "a value and its limit",
+    |given| {
+        let [value, most] = given else { return None };
+        let value = if is_text(value) { most } else { value };
+        Some((vec![value.clone(), most.clone()], value.clone()))
+    },
+    |call| {
+        let (values, most) = (call.array(0)?, call.array(1)?);
+        let compared = convert(&values, most.data_type())?;
+        let zero = ScalarValue::new_zero(most.data_type())?.to_scalar()?;
+        match cmp::lt(&compared, &zero)?.true_count() + cmp::gt(&compared, &most)?.true_count() {
+            0 => Ok(values),
+            _ => exec_err!("an hour, a minute or a second is out of range"),
+        }
+    },
+)
+.with_column_name(|parts| parts.first().cloned().unwrap_or_default());
 
 fn to_timestamp_types(given: &[DataType]) -> Option<Types> {
     let types = match given {
@@ -156,12 +178,17 @@ fn round_time_types(given: &[DataType]) -> Option<Types> {
     digits.is_integer().then(|| (vec![time.clone(), Int64], time))
 }
 
-/// A half is rounded away from 1970, as in DuckDB. Postgres rounds it away from 2000.
 fn round_time(call: &Call) -> Result<ArrayRef> {
     let ColumnarValue::Scalar(ScalarValue::Int64(Some(digits @ 0..=6))) = call.value(1) else {
         return plan_err!("a time is rounded to a constant number of digits, from 0 to 6");
     };
-    let (step, times) = (10i64.pow(6 - *digits as u32), call.array(0)?);
+    round_times(&call.array(0)?, *digits as u8)
+}
+
+/// `times`, in microseconds, with up to 6 `digits` of a second's fraction. A half is rounded away from 1970, as in
+/// DuckDB. Postgres rounds it away from 2000.
+pub fn round_times(times: &ArrayRef, digits: u8) -> Result<ArrayRef> {
+    let step = 10i64.pow(6 - u32::from(digits));
     let round = |time: i64| Some(time.checked_add(time.signum() * (step / 2))? / step * step);
     Ok(Arc::new(map_values(times.as_primitive::<Micros>(), round)?))
 }

@@ -41,7 +41,8 @@ const MEANINGS: &[(&str, &str)] = &[
     ),
     (
         "make_timestamp",
-        "(make_date($1, $2, $3) + ($4 * INTERVAL '1 hour' + $5 * INTERVAL '1 minute' + $6 * INTERVAL '1 second'))",
+        "(make_date($1, $2, $3) + part_of_time(part_of_time($4, 24) * INTERVAL '1 hour' \
+         + part_of_time($5, 59) * INTERVAL '1 minute' + part_of_time($6, 60e0) * INTERVAL '1 second', INTERVAL '24 hours'))",
     ),
     ("make_timestamptz", "CAST(make_timestamp($1, $2, $3, $4, $5, $6) AS TIMESTAMPTZ)"),
     ("make_timestamptz", "timezone($7, make_timestamp($1, $2, $3, $4, $5, $6))"),
@@ -69,7 +70,7 @@ pub(crate) const CLOCK_WORDS: [(&str, &str); 2] =
     [("localtime", "CAST(now() AS TIME)"), ("localtimestamp", "CAST(now() AS TIMESTAMP)")];
 
 /// What `expr` means, if it is a synonym.
-pub(super) fn meaning(expr: &Expr) -> Result<Option<Expr>> {
+pub fn meaning(expr: &Expr) -> Result<Option<Expr>> {
     // DuckDB's `INTERVAL 1 HOUR`, which a window's frame takes only with quotes, and `INTERVAL (n) HOUR`.
     if let Expr::Interval(interval @ Interval { value, leading_field: Some(_), .. }) = expr
         && let Expr::Value(count) = &**value

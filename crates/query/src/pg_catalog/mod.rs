@@ -44,7 +44,7 @@ use crate::engine::Engine;
 use crate::query::Query;
 use crate::request::Answer;
 use crate::worker::{Call, Client, Context, Permit, Piece, Session};
-use crate::write::transaction::views;
+use crate::write::transaction::{unless_columns_are_new, views};
 
 /// Marks a statement as being about Postgres itself.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -127,6 +127,12 @@ impl Inspector {
         *error == reads_a_table() && sql.to_lowercase().contains("information_schema")
     }
 
+    /// Whether `sql`, which has been answered as an inspection, takes the one advisory lock that is not refused.
+    pub fn takes_lock_of_telegraf(sql: &str) -> bool {
+        sql.contains(functions::LOCK_FUNCTION)
+            && sql.contains(&functions::LOCK_OF_TELEGRAF.to_string())
+    }
+
     /// Runs a query about Postgres itself.
     pub async fn ask(&mut self, sql: String, inspection: Inspection) -> Result<Answer> {
         let attempt = |permit: Permit| {
@@ -185,7 +191,7 @@ impl Inspector {
     ) -> Result<SchemaRef> {
         let attempt = |permit: Permit| {
             let about = about.clone();
-            async move {
+            let described = async move {
                 let (question, _pins) = match self.prepare(sql, about, aspect, seen, &permit).await
                 {
                     Err(error) if Inspector::leaves_to_engine(sql, &error) => {
@@ -194,7 +200,8 @@ impl Inspector {
                     prepared => prepared?,
                 };
                 Ok(permit.call(Describe { question, aspect }).await?.0)
-            }
+            };
+            async { unless_columns_are_new(self.transaction.as_ref(), described.await).await }
         };
         self.client().serve_through_deaths(sql, attempt).await
     }

@@ -1,15 +1,27 @@
 //! Adding a write to a [`Transaction`], unless an earlier attempt under the same id has settled it.
 
 use apiary_exec::error::{Error, ErrorKind, Result};
-use apiary_table::{AttemptError, Error as TableError, Reply, TableName, Transaction};
+use apiary_table::{AttemptError, Reply, TableName, Transaction};
+use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 
 use super::Report;
 use crate::engine::Engine;
+use crate::request::Request;
 
 impl Engine {
+    /// The columns that the `RETURNING` of `request` had for a committed attempt at its transaction.
+    pub async fn columns_returned_before(request: &Request) -> Result<Option<SchemaRef>> {
+        let Some(transaction) = &request.transaction else { return Ok(None) };
+        transaction.ask_again();
+        match transaction.foresee(&request.identity()).await? {
+            Some(reply @ Reply::Rows(..)) => Ok(outcome_of(reply)?.returned.map(|it| it.schema())),
+            _ => Ok(None),
+        }
+    }
+
     /// Adds a `COPY`, for which `text` stands, to `transaction`. `insert` holds its rows and counts them.
     pub async fn hold_copy(
         transaction: &Transaction,
@@ -45,13 +57,15 @@ pub(super) async fn hold(
         _ => {
             let before = transaction.savepoint();
             match write.await.inspect_err(|_| transaction.roll_back_to(before)) {
+                // The rollback has taken the new columns with it.
+                Err(error) if error == Error::new_columns() => {
+                    transaction.follow_columns().await?;
+                    Err(error)
+                }
                 Err(error) if error.denies_applying() => {
                     transaction.ask_again();
                     match transaction.recall(table, texts).await? {
                         Some(reply) => outcome_of(reply),
-                        None if error.is_refusal() && transaction.is_completing(table) => {
-                            Err(TableError::partly_committed(table, error).into())
-                        }
                         None => Err(error),
                     }
                 }
@@ -63,8 +77,7 @@ pub(super) async fn hold(
     if outcome.as_ref().is_err_and(|error| !error.is_refusal()) {
         return outcome;
     }
-    let read = Vec::from_iter(outcome.iter().flat_map(|it| it.versions.keys().cloned()));
-    transaction.note(table, texts, &read, reply_to(&outcome)?).await?;
+    transaction.note(table, texts, reply_to(&outcome)?).await?;
     outcome
 }
 

@@ -12,6 +12,7 @@
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
 //! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
 //!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
+//!   Their waits come from one [`budget`].
 //!   One that takes a task over asks the nodes that have its data for [`parts`] of it.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
@@ -23,19 +24,22 @@
 //!
 //! The [last step](last_step), which makes an answer of the results, is left to each node that waits for it.
 //!
-//! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
+//! Work too small for all this stays where it arrived, and is only reported on ([`local`]). So does a
+//! [`long_write`], which its client can wait for at any node.
 //!
 //! A job that is off the board is deleted in time ([`garbage`]), and its id can then be used again.
 
 mod assignment;
 mod attempt;
 mod board;
+mod budget;
 pub(crate) mod garbage;
 mod holders;
 mod job;
 mod keys;
 mod last_step;
 mod local;
+mod long_write;
 mod manifest;
 mod participant_set;
 mod parts;
@@ -72,11 +76,13 @@ use self::worker::Worker;
 use crate::membership::fence::Fencer;
 use crate::{Member, Node};
 
+pub use self::budget::PROMISE;
 pub use self::garbage::pins;
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
 pub use self::last_step::LastStep;
 pub use self::local::LocalJob;
+pub use self::long_write::{LongWrite, Working};
 pub use self::parts::Part;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
 pub use self::reports::Activity;

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::envelope;
+use super::joint::{Joint, JointId};
 use super::transact::Transact;
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName};
@@ -35,8 +36,8 @@ const FORMAT_1_REQUESTS: &[u8] = br#"{"requests":"#;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum CommitRequest {
-    /// Requests to be decided together and in order. Only appends share a commit request.
-    #[serde(rename = "requests_2")]
+    /// Requests to be decided together and in order. Each of several must be [able to](Request::may_share).
+    #[serde(rename = "requests_3", alias = "requests_2")]
     Requests {
         /// A version that did not exist yet at a time when the write queue's owner was not fenced.
         #[serde(rename = "basis")]
@@ -59,6 +60,12 @@ pub(crate) struct Request {
     /// Its [keys in dropped tables](crate::IdempotencyKey::inherited_by). They are only looked up too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) inherited_keys: Vec<(Key, Version)>,
+    /// The version of the [loaded](crate::Loads) rows from which it goes on. It is refused if they have been undone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) follows: Option<Version>,
+    /// Recorded beside `key`, to say which attempt at a transaction it was that committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) transcript_key: Option<Key>,
     pub(crate) operation: Operation,
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -66,6 +73,9 @@ pub(crate) struct Request {
     /// Needed by a request that brings new rows to a table with a primary key, or that adds one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) key_check: Option<Arc<KeyCheck>>,
+    /// If given, the request is only prepared. It then has no rows but in files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) part_of: Option<Arc<Joint>>,
 }
 
 /// The time column that a writer took the table to have, which may be none.
@@ -100,6 +110,16 @@ pub(crate) enum Operation {
         rows_removed: u64,
     },
     Transact(Transact),
+    /// Applies or drops the prepared part of a [joint commit](super::joint).
+    Finish {
+        id: JointId,
+        commits: bool,
+        /// Whether its sender knows that the part does nothing but append.
+        #[serde(default)]
+        only_appends: bool,
+    },
+    /// Forgets joint commits that this table has led, and that all their tables have applied.
+    Forget(BTreeSet<JointId>),
     Append {
         /// The table that the rows were checked against, and the only one that may have them.
         table: Uuid,
@@ -146,10 +166,13 @@ impl Request {
         Request {
             key,
             former_key: None,
+            transcript_key: None,
             inherited_keys: Vec::new(),
+            follows: None,
             operation,
             is_statement: false,
             key_check: None,
+            part_of: None,
         }
     }
 
@@ -168,6 +191,14 @@ impl Request {
         matches!(self.operation, Operation::Append { .. })
     }
 
+    /// Whether it can always share a version with appends, and so also a commit request.
+    pub(crate) fn may_share(&self) -> bool {
+        match self.operation {
+            Operation::Finish { commits, only_appends, .. } => !commits || only_appends,
+            _ => self.is_append() || self.part_of.is_some() && !self.needs_whole_table(),
+        }
+    }
+
     /// The files that the request would add.
     pub(crate) fn files(&self) -> &[Add] {
         match &self.operation {
@@ -180,11 +211,19 @@ impl Request {
     /// About how much memory the request takes.
     pub(crate) fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
-        let other_bytes = OVERHEAD_BYTES + self.key_check.as_ref().map_or(0, |it| it.size_bytes());
-        match &self.operation {
-            Operation::Append { inline: Some(batch), .. } => other_bytes + batch_bytes(batch),
-            _ => other_bytes,
-        }
+        let paths_bytes = |paths: &BTreeSet<String>| paths.iter().map(String::len).sum::<usize>();
+        let own_bytes = match &self.operation {
+            Operation::Append { inline: Some(batch), .. } => batch_bytes(batch),
+            Operation::Rewrite { remove, .. } => paths_bytes(remove),
+            Operation::Transact(it) => {
+                paths_bytes(&it.remove) + it.keep_only.as_ref().map_or(0, paths_bytes)
+            }
+            _ => 0,
+        };
+        OVERHEAD_BYTES
+            + own_bytes
+            + self.files().iter().map(Add::memory_bytes).sum::<usize>()
+            + self.key_check.as_ref().map_or(0, |it| it.size_bytes())
     }
 }
 
@@ -277,8 +316,8 @@ impl CommitRequest {
         let CommitRequest::Requests { requests, .. } = &mut commit_request else {
             return Ok(commit_request);
         };
-        if requests.len() > 1 && !requests.iter().all(Request::is_append) {
-            return Err("only appends may share a commit request".into());
+        if requests.len() > 1 && !requests.iter().all(Request::may_share) {
+            return Err("its requests cannot share a version".into());
         }
         for request in requests {
             if let Operation::Append { is_inline: true, inline, rows, .. } = &mut request.operation
@@ -322,6 +361,24 @@ mod tests {
             let commit_request = zstd::bulk::compress(plain, 1).unwrap();
             assert_eq!(CommitRequest::decode("key", &commit_request), CommitRequest::Fence);
         }
+    }
+
+    #[test]
+    fn the_size_of_a_request_counts_its_files() {
+        let file = serde_json::json!({
+            "path": "a", "partitionValues": {}, "size": 1, "modificationTime": 0, "dataChange": true,
+            "stats": "x".repeat(10_000),
+        });
+        let (table, files) = (Uuid::nil(), vec![serde_json::from_value(file).unwrap(); 10]);
+        let operation = Operation::Append {
+            table,
+            rows: 2,
+            files,
+            is_inline: false,
+            inline: None,
+            time_column: None,
+        };
+        assert!(Request::new(None, operation).size_bytes() > 100_000);
     }
 
     #[test]

@@ -94,7 +94,7 @@ impl Transact {
     }
 
     /// What becomes of it in the version after `state`.
-    pub(super) fn judge(&self, state: &State) -> Outcome {
+    pub(crate) fn judge(&self, state: &State) -> Outcome {
         let is_as_seen = match &self.redefinition {
             Redefinition::Alter { before, .. } | Redefinition::ChangeColumns { before, .. } => {
                 state.definition.as_ref() == Some(before)
@@ -148,6 +148,13 @@ impl Transact {
                     )
                 });
                 changes.push(Change::Define(successor));
+            }
+        }
+        // A RESTORE also undoes what was committed while it was being prepared.
+        for change in changes.iter_mut().filter(|_| self.keep_only.is_some()) {
+            if let Change::Define(Some(table)) = change {
+                let before = state.definition.as_deref();
+                *table = Arc::new(Definition::clone(table).restored_in(state.next, before));
             }
         }
         changes.extend(self.add.iter().cloned().map(Change::AddFile));

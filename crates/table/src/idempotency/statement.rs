@@ -120,7 +120,7 @@ struct Record {
     /// A query took the id. Other queries may share it, since their jobs keep them apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_query: bool,
-    /// Only for the first table of a transaction.
+    /// Only for a transaction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     transcript: Option<Transcript>,
 }
@@ -236,7 +236,7 @@ impl Tables {
         let found = match statement.if_absent {
             IfAbsent::Create => None,
             IfAbsent::Skip | IfAbsent::Refuse => {
-                let state = table.ledger.partial_latest(Care::Thorough).await?;
+                let state = table.partial_latest().await?;
                 if state.next == Version(0) {
                     notes::leave(&table.ledger.bucket, key.name).await?;
                 }
@@ -254,9 +254,9 @@ impl Tables {
             name: Some(statement.table.clone()),
             at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
             is_query: false,
-            transcript,
+            transcript: transcript.clone(),
         };
-        let Record { binding, table: id, first_id, version: found_in, .. } =
+        let Record { binding, table: id, first_id, version: found_in, transcript: first, .. } =
             table.bind(key, ours).await?;
         match binding.route(key) {
             Route::Run => {}
@@ -267,7 +267,18 @@ impl Tables {
         }
         let first_id_of = |id| now.filter(|it| it.has_had_id(id)).map_or(id, |it| it.first_id());
         let meant_for = first_id.or(id.map(first_id_of));
-        let refusal = match attempt(IdempotencyKey { meant_for, found_in, ..statement.key }).await {
+        let transcript = match first.zip(transcript) {
+            Some((first, ours)) => Box::pin(table.keep_transcript(key, &first, &ours)).await?,
+            None => None,
+        };
+        let refusal = match attempt(IdempotencyKey {
+            meant_for,
+            found_in,
+            transcript,
+            ..statement.key
+        })
+        .await
+        {
             Ok(None) => None,
             // Without a ledger this is a CREATE whose own text is at fault, so no attempt can succeed.
             Err(error) if error.is_refusal() && table.has_ledger().await? => Some(error),
@@ -277,7 +288,7 @@ impl Tables {
             outcome => return outcome,
         };
         let found = if refusal.is_some() { Verdict::Refused } else { Verdict::Done };
-        match (table.settle(key, found).await?, refusal) {
+        match (table.settle(key, found, transcript).await?, refusal) {
             ((Verdict::Done, ack), _) => Ok(Some(ack)),
             ((Verdict::Refused, _), Some(refusal)) if !refusal.is_key_reused() => Err(refusal),
             ((Verdict::Refused, _), _) => Err(Error::RefusedBefore.into()),
@@ -288,7 +299,7 @@ impl Tables {
     /// longer fit the table, but a refusal would say that it had not been applied.
     pub async fn earlier_ack(&self, name: &TableName, key: IdempotencyKey) -> Result<Option<Ack>> {
         let table = self.table(name);
-        let state = table.ledger.partial_latest(Care::Thorough).await?;
+        let state = table.partial_latest().await?;
         let inherited = state.definition.as_ref().map(|it| key.inherited_by(it));
         for (key, last) in inherited.unwrap_or_default() {
             if let Some(ack) = table.ack_of(key).await?.filter(|ack| ack.version <= last) {
@@ -390,9 +401,15 @@ impl Table {
     }
 
     /// The verdict that the ledger has under `key`, which is `found` unless another came first.
-    async fn settle(&self, key: Key, found: Verdict) -> Result<(Verdict, Ack)> {
+    async fn settle(
+        &self,
+        key: Key,
+        found: Verdict,
+        transcript_key: Option<Key>,
+    ) -> Result<(Verdict, Ack)> {
         for verdict in [found, found.opposite()] {
-            let decision = self.writer().await?.submit(verdict.request(key)).await?;
+            let request = Request { transcript_key, ..verdict.request(key) };
+            let decision = self.writer().await?.submit(request).await?;
             if decision.outcome != Outcome::KeyReused {
                 return Ok((verdict, self.acknowledge(Uuid::nil(), &decision, 0).await?));
             }
@@ -404,7 +421,7 @@ impl Table {
     }
 
     /// How the name of `key` has been used, if it has.
-    async fn use_of(&self, key: Key) -> Result<Option<UsedKey>> {
+    pub(super) async fn use_of(&self, key: Key) -> Result<Option<UsedKey>> {
         let mut keys = Lookup::new(self.ledger.bucket.clone(), self.common.key_sizes());
         let mut state = self.ledger.partial_latest(Care::Thorough).await?;
         let used = loop {
@@ -424,7 +441,7 @@ impl Table {
     }
 
     /// What the request with `key` was told, if it has been applied.
-    async fn ack_of(&self, key: Key) -> Result<Option<Ack>> {
+    pub(crate) async fn ack_of(&self, key: Key) -> Result<Option<Ack>> {
         let used = Box::pin(self.use_of(key)).await?.filter(|used| used.key == key);
         Ok(used.map(|UsedKey { version, rows, .. }| Ack { version, rows }))
     }

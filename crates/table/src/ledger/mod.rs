@@ -7,6 +7,7 @@
 //! How the end is told from a version that the store has lost is in [`losses`].
 
 pub(crate) mod acknowledged;
+mod as_of;
 mod catch_up;
 mod change;
 mod checkpoints;
@@ -142,6 +143,11 @@ impl Ledger {
     /// The files as they were last read, if they are in memory.
     pub(crate) fn known_files(&self) -> Files {
         self.known.lock().as_ref().map(|known| known.state.files.clone()).unwrap_or_default()
+    }
+
+    /// The parts of joint commits as they were last read, if they are in memory.
+    pub(crate) fn known_parts(&self) -> crate::commit::joint::Parts {
+        self.known.lock().as_ref().map(|known| known.state.parts.clone()).unwrap_or_default()
     }
 
     /// The handle with which to read. A thorough reader's requests are urgent, because a client is

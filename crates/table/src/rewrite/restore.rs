@@ -40,7 +40,7 @@ impl Tables {
         let (swapper, mut copies) = (Swapper::new(self.table(name)).await?, BTreeMap::new());
         let persist = async {
             loop {
-                let latest = swapper.table.ledger.latest_checked_thoroughly().await?;
+                let latest = swapper.table.latest().await?;
                 let redefinition = self.redefinition_for(&old, &latest).await?;
                 match swapper.restore(&old, &latest, redefinition, &mut copies, key).await {
                     Err(Error::Conflicted(_) | Error::ColumnsChanged(_) | Error::NotFound(_)) => {}
@@ -71,6 +71,7 @@ impl Tables {
                 self.check_materialized_views(name, now, None).await?;
             }
             let anew = Box::pin(self.rejoined(old, then.anew(old.version(), env)?)).await?;
+            let anew = anew.restored((old.version(), then), latest.next);
             return Ok(Redefinition::Replace(Some(Arc::new(anew))));
         };
         let primary_key = &now.options.primary_key;

@@ -13,22 +13,26 @@
 //! same row, and the transaction fails with [`Error::RowsChanged`], unless only upserts are affected
 //! and they can be [applied again](redo).
 //!
+//! Several tables are committed [jointly](crate::commit::joint): all of them, or none.
+//!
 //! The files are [pinned](crate::Pin) while the transaction lives, and deleted when it is dropped
 //! unless they were committed. If the node dies they are collected like any other orphans.
 
 mod commit;
+mod completion;
 mod descent;
+mod finish;
 mod held;
 mod id;
+mod joint;
 mod keys;
 mod redo;
 mod relocate;
 mod replace;
 mod transcript;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -37,6 +41,7 @@ use arrow::datatypes::Schema;
 use futures::channel::mpsc::Sender;
 use parking_lot::Mutex;
 
+pub(crate) use self::commit::Intent;
 use self::held::Held;
 use self::id::Attempts;
 use self::redo::Insert;
@@ -68,8 +73,6 @@ pub struct Transaction(Arc<Shared>);
 struct Shared {
     tables: Tables,
     attempts: Mutex<Attempts>,
-    /// Whether it was this attempt that committed the last table, and not another with its id.
-    has_applied: AtomicBool,
     held: Mutex<Savepoint>,
     uploads: Mutex<BTreeMap<TableName, Uploads>>,
 }
@@ -89,7 +92,7 @@ pub struct Savepoint {
 /// until it ends, since a savepoint or an open cursor may need them.
 #[derive(Debug)]
 struct Uploads {
-    paths: Vec<String>,
+    paths: BTreeSet<String>,
     /// Keeps those files, and the committed ones that they replace.
     _pin: Pin,
 }
@@ -110,8 +113,8 @@ impl Savepoint {
 impl Tables {
     /// Begins a transaction, which costs nothing until it is written to.
     pub fn transaction(&self) -> Transaction {
-        let (attempts, has_applied, held, uploads) = Default::default();
-        Transaction(Arc::new(Shared { tables: self.clone(), attempts, has_applied, held, uploads }))
+        let (attempts, held, uploads) = Default::default();
+        Transaction(Arc::new(Shared { tables: self.clone(), attempts, held, uploads }))
     }
 }
 
@@ -176,6 +179,24 @@ impl Transaction {
             Some(held) => held.without_rows(),
             None => self.0.tables.snapshot(name).await,
         }
+    }
+
+    /// Has [`Transaction::view_of_columns`] show what others have since done to the definitions of the
+    /// tables that this transaction has written. Returns whether any has other columns now.
+    pub async fn follow_columns(&self) -> Result<bool> {
+        let mut has_any_changed = false;
+        for held in self.savepoint().tables {
+            let Some(seen) = &held.definition else { continue };
+            if !self.is_known_committed(&held.name) {
+                let mut followed = Held::clone(&held);
+                followed.follow_definition(&*self.latest(&held.name).await?)?;
+                if followed.definition.is_some_and(|now| now.schema != seen.schema) {
+                    self.brought_up_to_date(&held).await?;
+                    has_any_changed = true;
+                }
+            }
+        }
+        Ok(has_any_changed)
     }
 
     /// Holds the creation of a table. With `if_absent`, a table that somebody else creates before
@@ -251,9 +272,7 @@ impl Transaction {
         let Some(key) = view.definition().row_key_for(&write.rule) else {
             return self.hold_unmatched(held, write).await;
         };
-        let (before, view) = self.view_for_matching(&held, &write, &key).await?;
-        let _pin = self.0.tables.pin(&view);
-        let (mut held, plan) = self.matched(before.clone(), &view, &write).await?;
+        let (before, (mut held, plan)) = self.matched_by_key(&held, &write, &key).await?;
         let count = plan.rows;
         held.has_upserts |= !matches!(write.rule, OnMatch::Fail);
         held.redo_log = Insert::of(&write, count)?.and_then(|it| self.log_after(&before, it));
@@ -385,7 +404,7 @@ impl Transaction {
     }
 
     async fn latest(&self, name: &TableName) -> Result<Arc<State>> {
-        self.0.tables.table(name).ledger.latest_checked_thoroughly().await
+        self.0.tables.table(name).latest().await
     }
 
     fn held(&self, name: &TableName) -> Option<Arc<Held>> {
@@ -432,15 +451,17 @@ impl Transaction {
     /// Makes it this transaction's duty to commit `file` or delete it.
     fn own(&self, held: &Held, mut file: Upload) -> Option<Add> {
         let file = file.add.take()?;
-        self.with_uploads(held, |paths| paths.push(file.path.clone()));
+        self.with_uploads(held, |paths| _ = paths.insert(file.path.clone()));
         Some(file)
     }
 
-    fn with_uploads(&self, held: &Held, change: impl FnOnce(&mut Vec<String>)) {
+    fn with_uploads(&self, held: &Held, change: impl FnOnce(&mut BTreeSet<String>)) {
         let pin = || Pin::soon(self.0.tables.member(), &held.name, held.first_read);
         let mut uploads = self.0.uploads.lock();
         let uploads = uploads.entry(held.name.clone());
-        change(&mut uploads.or_insert_with(|| Uploads { paths: Vec::new(), _pin: pin() }).paths);
+        change(
+            &mut uploads.or_insert_with(|| Uploads { paths: BTreeSet::new(), _pin: pin() }).paths,
+        );
     }
 }
 

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::TableName;
 
 /// Replies beyond this are not kept.
-const MOST_BYTES: usize = 256 << 10;
+const MOST_BYTES: usize = 2 << 20;
+/// Beyond this, a `RETURNING` keeps only its count.
+const MOST_BYTES_WITH_ROWS: usize = 256 << 10;
 /// About what each takes besides its texts.
 const OVERHEAD_BYTES: usize = 48;
 
@@ -31,8 +33,14 @@ pub(super) type Place = String;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Transcript {
-    /// In the order in which they are committed.
+    /// In the order of their first writes.
     pub(super) tables: Vec<TableName>,
+    /// False if they were committed as in [format 2](super::completion).
+    #[serde(default)]
+    pub(super) is_atomic: bool,
+    /// Those besides the lead that it changes. Each records its key.
+    #[serde(default)]
+    pub(super) others: Vec<TableName>,
     /// Those of them that it has created and dropped again. Each attempt makes its own.
     pub(super) scratch: BTreeSet<TableName>,
     /// What `now()` was.
@@ -43,10 +51,6 @@ pub(crate) struct Transcript {
     pub(super) columns: BTreeMap<Place, Vec<String>>,
     /// Whether there were too many of those to keep.
     is_cut: bool,
-    /// By table, the other tables whose writes have read it.
-    readers: BTreeMap<String, BTreeSet<TableName>>,
-    /// Each table whose writes have read another, with that one, if it was then written again.
-    outdated: BTreeSet<(TableName, TableName)>,
     #[serde(skip)]
     size_bytes: usize,
 }
@@ -62,7 +66,22 @@ impl Transcript {
         self.replies.get(place).cloned().unwrap_or(Reply::Count(u64::from(!self.is_cut)))
     }
 
+    pub(crate) fn without_replies(self) -> Transcript {
+        Transcript { replies: BTreeMap::new(), is_cut: true, ..self }
+    }
+
+    /// Whether the client of another attempt is known to have been told something else.
+    pub(super) fn contradicts(&self, other: &Transcript) -> bool {
+        !self.is_cut && !other.is_cut && self.replies != other.replies
+    }
+
     pub(super) fn note_reply(&mut self, place: Place, reply: Reply) {
+        let reply = match reply {
+            Reply::Rows(count, rows) if self.size_bytes + rows.len() > MOST_BYTES_WITH_ROWS => {
+                Reply::Count(count)
+            }
+            reply => reply,
+        };
         let bytes = match &reply {
             Reply::Count(_) => 0,
             Reply::Rows(_, rows) => rows.len(),
@@ -78,26 +97,6 @@ impl Transcript {
         if self.take_room(names.iter().map(String::len).sum()) {
             self.columns.insert(place, names.to_vec());
         }
-    }
-
-    pub(super) fn note_write(&mut self, table: &TableName, read: &[String]) {
-        let readers = self.readers.get(table.as_str()).into_iter().flatten();
-        self.outdated.extend(readers.map(|reader| (reader.clone(), table.clone())));
-        for other in read.iter().filter(|it| *it != table.as_str()) {
-            self.readers.entry(other.clone()).or_default().insert(table.clone());
-        }
-    }
-
-    /// Whether a write to one of its tables has read another of them.
-    pub(super) fn ties_tables(&self) -> bool {
-        let mut lasting = self.tables.iter().filter(|table| !self.scratch.contains(table));
-        lasting.any(|table| self.readers.contains_key(table.as_str()))
-    }
-
-    /// Whether nothing shows that the `later` attempt has written other rows to `table` than this one.
-    pub(super) fn is_repeated_by(&self, later: &Transcript, table: &TableName) -> bool {
-        let mut outdated = self.outdated.iter().filter(|(_, read)| !self.scratch.contains(read));
-        outdated.all(|(reader, _)| reader != table) && self.replies == later.replies
     }
 
     fn take_room(&mut self, bytes: usize) -> bool {

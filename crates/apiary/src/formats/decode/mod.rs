@@ -15,6 +15,7 @@
 //! turned into Arrow by a [`child`] process first.
 
 pub mod child;
+mod coarse_times;
 mod column;
 mod conform;
 mod copy;
@@ -38,6 +39,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 
+pub(crate) use self::coarse_times::CoarseTimes;
 pub use self::copy::{BINARY_SIGNATURE, CopyDecoder, CopyFormat, CopyOptions, numeric_as_text};
 pub use self::csv::syntax::Syntax;
 pub use self::csv::{CsvOptions, Evidence, HEADER_SEARCH_BYTES, Header, Inference, infer};
@@ -273,6 +275,8 @@ pub enum Source {
     Body(Format, Arc<CsvOptions>, Bytes),
     /// One table's part of a body of line protocol.
     Points(lines::Points),
+    /// Another, without so many of its first rows.
+    Rest(Box<Source>, usize),
 }
 
 impl Source {
@@ -281,6 +285,7 @@ impl Source {
         match self {
             Source::Body(.., body) => body.len(),
             Source::Points(points) => points.bytes(),
+            Source::Rest(whole, _) => whole.bytes(),
         }
     }
 
@@ -288,11 +293,17 @@ impl Source {
     pub fn decoder(self, table: &Definition, limits: Limits) -> Result<Decoder, Error> {
         match self {
             Source::Body(format, csv, body) => {
-                Decoder::with_options(format, &csv, body, table.schema.clone(), limits)
+                let decoder =
+                    Decoder::with_options(format, &csv, body, table.schema.clone(), limits)?;
+                Ok(Decoder { coarse_times: CoarseTimes::of(table), ..decoder })
             }
             Source::Points(points) => {
                 let reader = Box::new(lines::Lines::new(points, table)?);
-                Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
+                // Rounding their times would merge points.
+                Ok(Decoder::of(reader, limits))
+            }
+            Source::Rest(whole, unwanted_rows) => {
+                Ok(Decoder { unwanted_rows, ..whole.decoder(table, limits)? })
             }
         }
     }
@@ -313,8 +324,11 @@ impl Source {
 /// The batches of one body. It blocks while it works, and ends after its first error.
 pub struct Decoder {
     reader: Option<Box<dyn Reader>>,
+    coarse_times: CoarseTimes,
     limits: Limits,
     decoded_bytes: usize,
+    /// So many of the next rows are left out.
+    unwanted_rows: usize,
 }
 
 impl Decoder {
@@ -344,7 +358,17 @@ impl Decoder {
                 Box::new(ipc::Ipc::new(child::Child::start(body, limits)?, table, limits))
             }
         };
-        Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
+        Ok(Decoder::of(reader, limits))
+    }
+
+    fn of(reader: Box<dyn Reader>, limits: Limits) -> Decoder {
+        Decoder {
+            reader: Some(reader),
+            coarse_times: CoarseTimes::default(),
+            limits,
+            decoded_bytes: 0,
+            unwanted_rows: 0,
+        }
     }
 
     fn count(&mut self, batch: RecordBatch) -> Result<RecordBatch, Error> {
@@ -359,15 +383,20 @@ impl Iterator for Decoder {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut reader = self.reader.take()?;
-        // Arrow's decoders panic on some damaged input. The reader is not used after that.
-        let batch = catch_unwind(AssertUnwindSafe(|| reader.read()))
-            .unwrap_or_else(|_| Err(Flaw::new("the body is damaged").into()))
-            .transpose()?
-            .and_then(|batch| self.count(batch));
-        if batch.is_ok() {
-            self.reader = Some(reader);
+        loop {
+            // Arrow's decoders panic on some damaged input. The reader is not used after that.
+            let batch = catch_unwind(AssertUnwindSafe(|| reader.read()))
+                .unwrap_or_else(|_| Err(Flaw::new("the body is damaged").into()))
+                .transpose()?
+                .and_then(|batch| self.count(self.coarse_times.round(batch)?));
+            let Ok(batch) = batch else { return Some(batch) };
+            let unwanted = self.unwanted_rows.min(batch.num_rows());
+            self.unwanted_rows -= unwanted;
+            if unwanted < batch.num_rows() {
+                self.reader = Some(reader);
+                return Some(Ok(batch.slice(unwanted, batch.num_rows() - unwanted)));
+            }
         }
-        Some(batch)
     }
 }
 

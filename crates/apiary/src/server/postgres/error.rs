@@ -1,7 +1,6 @@
 //! Failures, each under the SQLSTATE from which a driver picks its exception.
 
 use apiary_query::ErrorKind;
-use apiary_table::TableName;
 use arrow::error::ArrowError;
 use pgwire::error::PgWireError;
 use pgwire::messages::PgWireBackendMessage;
@@ -43,6 +42,7 @@ impl State {
     pub(super) const SYNTAX_OR_ACCESS_RULE: State = State("42000");
     pub(super) const INSUFFICIENT_PRIVILEGE: State = State("42501");
     pub(super) const SYNTAX_ERROR: State = State("42601");
+    pub(super) const DUPLICATE_COLUMN: State = State("42701");
     pub(super) const UNDEFINED_COLUMN: State = State("42703");
     pub(super) const UNDEFINED_OBJECT: State = State("42704");
     pub(super) const UNDEFINED_FUNCTION: State = State("42883");
@@ -67,7 +67,7 @@ impl State {
 
 /// The engine has one kind for all that is the statement's fault. Only its words tell more, and if
 /// those change, the state is merely less exact.
-const BY_WORDS: [(&str, State); 14] = [
+const BY_WORDS: [(&str, State); 15] = [
     // These come first, since they quote users' values.
     ("duplicate key value violates", State::UNIQUE_VIOLATION),
     ("cannot affect a row a second time", State::CARDINALITY_VIOLATION),
@@ -76,6 +76,7 @@ const BY_WORDS: [(&str, State); 14] = [
     ("ON CONFLICT needs", State::INVALID_COLUMN_REFERENCE),
     ("syntax error", State::SYNTAX_ERROR),
     ("No field named", State::UNDEFINED_COLUMN),
+    ("two columns named", State::DUPLICATE_COLUMN),
     ("Invalid function", State::UNDEFINED_FUNCTION),
     ("cannot be called with", State::UNDEFINED_FUNCTION),
     ("Divide by zero", State::DIVISION_BY_ZERO),
@@ -126,28 +127,6 @@ impl Error {
             ),
             false => self,
         }
-    }
-
-    /// This error, if it stopped the commit of `tables` after so many of them were `committed`.
-    pub(super) fn during_commit(self, tables: &[TableName], committed: usize) -> Error {
-        let is_unknown = self.is_fatal || self.leaves_a_write_open();
-        if tables.len() < 2 || committed == 0 && !is_unknown {
-            return self.during_write();
-        }
-        let (committed, rest) = tables.split_at(committed);
-        let (unknown, not_committed) = rest.split_at(usize::from(is_unknown).min(rest.len()));
-        let list = |tables: &[TableName]| match tables {
-            [] => "none".to_owned(),
-            _ => Vec::from_iter(tables.iter().map(TableName::as_str)).join(", "),
-        };
-        let message = format!(
-            "the COMMIT was interrupted (committed: {}; may or may not be committed: {}; not committed: {}): {self}",
-            list(committed),
-            list(unknown),
-            list(not_committed),
-        );
-        tracing::warn!("{message}");
-        Error { state: State::STATEMENT_COMPLETION_UNKNOWN, message, ..self }
     }
 
     /// This error, if it came when a write had been committed.

@@ -12,6 +12,7 @@ use super::keys::Keys;
 use super::row_groups::{Remains, salvage};
 use super::take_back::TakeBack;
 use super::{LostFile, Overlap, Report, SetAside, Source, Versions, strays, unflip};
+use crate::commit::joint::Part;
 use crate::delta::checkpoint;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Entry, Ledger, State};
@@ -36,6 +37,7 @@ pub(super) struct Plan {
     pub(super) in_hand: BTreeMap<String, Bytes>,
     pub(super) replaceable: Vec<Needed>,
     pub(super) rebuilt_keys: Option<Vec<UsedKey>>,
+    pub(super) forgotten_keys: Vec<UsedKey>,
     /// The damaged files that have sound row groups. They are not in `state`.
     pub(super) partly_lost: Vec<Arc<DataFile>>,
     /// By key, the files that are yet to be converted, each with the key of its original.
@@ -78,6 +80,7 @@ impl Plan {
             in_hand,
             replaceable,
             rebuilt_keys,
+            forgotten_keys: Vec::new(),
             partly_lost,
             converted: BTreeMap::new(),
             loss,
@@ -114,6 +117,7 @@ impl Plan {
             || plan.log.floors.missing().next().is_some()
             || plan.findings.damage.keys().any(|key| key.starts_with(&table.write_queues_prefix()));
         plan.plan_small_objects(&replay);
+        replay.give_up_parts_before_a_loss();
         plan.plan_files(inspector, &mut replay).await?;
         plan.plan_vouched_files(&mut replay).await?;
         replay.doubts_figures |= replay.may_have_expired(replay.state.files.keys());
@@ -136,6 +140,8 @@ impl Plan {
         plan.take_back =
             TakeBack::plan(inspector, &plan.log, &mut replay, &mut plan.report).await?;
 
+        plan.report.lost_files.extend(replay.give_up_parts(Part::is_at_odds_with)?);
+
         let returned = &plan.take_back.keys;
         let keys = Keys::recover(inspector, &plan.log, &replay, keeps_lost_rows, returned).await?;
         if keys.rebuilt.is_none() {
@@ -143,6 +149,7 @@ impl Plan {
         }
         plan.report.begins_anew |= keys.rebuilt.is_some();
         (plan.rebuilt_keys, plan.report.lost_keys) = (keys.rebuilt, keys.lost);
+        plan.forgotten_keys = keys.forgotten;
         let replaced = replay.replaced.iter().map(|&it| Versions { first: it, last: it });
         plan.report.lost_versions = replay.lost.iter().map(Into::into).chain(replaced).collect();
         replay.undone_deletes.extend(&plan.report.undone_deletes);
@@ -267,7 +274,7 @@ impl Plan {
             Role::Summary(file, _) | Role::Copy(file, _) => {
                 !replay.columns.is_outdated(file.path())
             }
-            Role::Keys(_) | Role::Rows(_) => true,
+            Role::Keys(_) | Role::Rows(_) | Role::Prepared(_) => true,
         });
         let verdicts = inspector.verdicts(&objects, definition.as_deref()).await?;
         for (object, verdict) in objects.into_iter().zip(verdicts) {
@@ -275,6 +282,10 @@ impl Plan {
                 (Verdict::Replaceable(source), _) => {
                     self.report.put_back.insert(object.key.clone(), source);
                     self.replaceable.push(object);
+                }
+                (Verdict::Lost, Role::Prepared(file)) => {
+                    self.report.begins_anew = true;
+                    self.report.lost_files.extend(replay.give_up_parts(|part, _| part.adds(file))?);
                 }
                 (Verdict::Lost, Role::Rows(file)) => {
                     self.report.begins_anew = true;

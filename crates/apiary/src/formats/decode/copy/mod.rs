@@ -15,6 +15,7 @@ use bytes::{Buf, BytesMut};
 use self::binary::Binary;
 pub use self::binary::{BINARY_SIGNATURE, numeric_as_text};
 use self::text::Text;
+use super::coarse_times::CoarseTimes;
 use super::{Error, Flaw, match_columns};
 
 /// One of the three formats of `COPY`.
@@ -49,12 +50,16 @@ pub struct CopyOptions {
 pub struct CopyDecoder {
     unread: BytesMut,
     reader: Box<dyn Reader>,
+    coarse_times: CoarseTimes,
 }
 
 trait Reader: Send {
     /// Reads the first record of `data` and returns its length, or `None` if more of it is to come.
     fn read(&mut self, data: &[u8], is_all: bool) -> Result<Option<usize>, Flaw>;
     fn is_full(&self) -> bool;
+    fn passed_over(&self) -> Option<&str> {
+        None
+    }
     /// Takes the rows so far, if there are any.
     fn finish(&mut self) -> Result<Option<RecordBatch>, Flaw>;
 }
@@ -74,12 +79,17 @@ impl CopyDecoder {
             CopyFormat::Binary => Box::new(Binary::new(table, columns)),
             _ => Box::new(Text::new(table, columns, options.clone(), zone)),
         };
-        Ok(CopyDecoder { unread: BytesMut::new(), reader })
+        Ok(CopyDecoder { unread: BytesMut::new(), reader, coarse_times: CoarseTimes::of(table) })
     }
 
     /// Adds the next piece of the data.
     pub fn push(&mut self, piece: BytesMut) {
         self.unread.unsplit(piece);
+    }
+
+    /// The beginning of the line that `HEADER` has left out, if that names no column and so may be a title or a row.
+    pub fn passed_over(&self) -> Option<&str> {
+        self.reader.passed_over()
     }
 
     /// How much of the data is waiting to be decoded.
@@ -94,15 +104,19 @@ impl CopyDecoder {
         {
             self.unread.advance(len);
             if self.reader.is_full() {
-                return Ok(self.reader.finish()?);
+                return self.finish();
             }
         }
         match is_all {
             _ if self.unread.len() > MAX_ROW_BYTES => Err(Flaw::long_row().into()),
             true if !self.unread.is_empty() => Err(Flaw::new("the data ends within a row").into()),
-            true => Ok(self.reader.finish()?),
+            true => self.finish(),
             false => Ok(None),
         }
+    }
+
+    fn finish(&mut self) -> Result<Option<RecordBatch>, Error> {
+        Ok(self.reader.finish()?.map(|it| self.coarse_times.round(it)).transpose()?)
     }
 }
 

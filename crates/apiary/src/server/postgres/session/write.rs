@@ -2,10 +2,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use apiary_query::{Answer, Request, Scope};
-use apiary_table::TableName;
+use apiary_query::{Answer, Engine, Request, Scope};
 use arrow::array::AsArray;
-use arrow::datatypes::UInt64Type;
+use arrow::datatypes::{SchemaRef, UInt64Type};
 use futures::TryStreamExt;
 
 use super::Session;
@@ -13,20 +12,7 @@ use crate::server::postgres::error::{Error, Result, State};
 use crate::server::postgres::settings::{QUERY_ID, Term};
 use crate::server::postgres::transaction::Writes;
 
-/// A commit that is under way, whose outcome would be unknown if it were dropped.
-#[derive(Default)]
-pub(super) struct Committing {
-    /// Those of a transaction, in the order in which they are committed. A single statement has none.
-    pub(super) tables: Vec<TableName>,
-    pub(super) committed: usize,
-}
-
 impl Session {
-    /// Returns how many rows it inserted, updated or deleted.
-    pub(super) async fn write(&mut self, sql: &str) -> Result<u64> {
-        self.write_for(sql, Vec::new()).await
-    }
-
     /// What this client may do, unless it may not write just now.
     pub(super) async fn admit_write(&mut self) -> Result<Scope> {
         self.transaction.check_may_write()?;
@@ -42,14 +28,14 @@ impl Session {
         self.is_last && !self.transaction.is_open() && self.transaction.held().is_none()
     }
 
-    /// As [`Session::write`], for `sql` that [stands for](Request::stands_for) what the client sent.
-    pub(super) async fn write_for(&mut self, sql: &str, stands_for: Vec<String>) -> Result<u64> {
+    /// Returns how many rows `sql` changed, which [stands for](Request::stands_for) what the client sent.
+    pub(super) async fn write(&mut self, sql: &str, stands_for: Vec<String>) -> Result<u64> {
         let count = self.answer_write(sql, stands_for).await?.stream.try_next().await?;
         let count = count.as_ref().and_then(|it| it.column(0).as_primitive_opt::<UInt64Type>());
         Ok(count.and_then(|it| it.values().first().copied()).unwrap_or(0))
     }
 
-    /// As [`Session::write_for`], with the engine's whole answer.
+    /// As [`Session::write`], with the engine's whole answer.
     pub(super) async fn answer_write(
         &mut self,
         sql: &str,
@@ -58,17 +44,41 @@ impl Session {
         let scope = self.admit_write().await?;
         let query_id = self.login.settings.query_id().map(str::to_owned);
         let request = if self.is_alone() {
-            self.begin_commit(Vec::new()).await?;
-            Request { query_id, ..self.request(sql, scope) }
+            self.begin_commit().await?;
+            Request { query_id, stands_for, ..self.request(sql, scope) }
         } else {
             self.held_writes()?;
             Request { stands_for, ..self.request(sql, scope) }
         };
         let answer = self.login.node.engine.execute(request).await?;
         self.has_committed.store(self.is_alone(), Relaxed);
-        self.committing = None;
+        self.is_committing = false;
         self.transaction.account()?;
         Ok(answer)
+    }
+
+    pub(super) async fn write_outside_transaction(&mut self, sql: &str) -> Result<()> {
+        let scope = self.admit_write().await?;
+        self.begin_commit().await?;
+        let request = Request { transaction: None, ..self.request(sql, scope) };
+        self.login.node.engine.execute(request).await?;
+        self.is_committing = false;
+        Ok(())
+    }
+
+    /// The columns of the `RETURNING` of `sql`. If it has been committed under its id, it need no longer fit its table.
+    pub(super) async fn returned_columns(&mut self, sql: &str) -> Result<SchemaRef> {
+        let scope = self.admit().await?;
+        match self.inspector().columns(sql.to_owned(), None, &Default::default()).await {
+            Err(error)
+                if self.login.settings.query_id().is_some() && self.transaction.is_open() =>
+            {
+                self.held_writes()?;
+                let before = Engine::columns_returned_before(&self.request(sql, scope)).await?;
+                Ok(before.ok_or(error)?)
+            }
+            columns => Ok(columns?),
+        }
     }
 
     /// Commits the held writes, unless a block is open. However that ends, they are no longer held.
@@ -87,26 +97,19 @@ impl Session {
             // The next transaction would make its writes under it, before it had set its own.
             self.login.settings.set(QUERY_ID, Some(""), Term::UntilReset)?;
         }
-        // Whatever can be known to fail does so before any table has changed.
-        for table in tables.iter().filter(|_| tables.len() > 1) {
-            held.prepare(table).await?;
-        }
-        self.begin_commit(tables.clone()).await?;
+        self.begin_commit().await?;
         let uninterrupted = self.uninterrupted.clone();
         let _until_the_last_table = (tables.len() > 1).then(|| uninterrupted.try_lock());
-        writes.loss = Some("the COMMIT failed or was interrupted; some may have been committed");
-        for table in &tables {
-            held.commit(table).await?;
-            self.committing.iter_mut().for_each(|it| it.committed += 1);
-        }
-        (self.committing, writes.loss) = (None, None);
+        writes.loss = Some("the COMMIT failed or was interrupted; they may have been committed");
+        held.commit().await?;
+        (self.is_committing, writes.loss) = (false, None);
         Ok(())
     }
 
-    async fn begin_commit(&mut self, tables: Vec<TableName>) -> Result<()> {
+    async fn begin_commit(&mut self) -> Result<()> {
         // A hang-up may be hidden behind a long pipeline of writes, and then shows only as we send.
         self.outbox.flush().await?;
-        self.committing = Some(Committing { tables, committed: 0 });
+        self.is_committing = true;
         Ok(())
     }
 
