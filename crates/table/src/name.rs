@@ -244,6 +244,10 @@ impl TableName {
         format!("given-up/{self}/{version:020}-{nonce:016x}")
     }
 
+    pub(crate) fn removed_rows_key(&self, record: RecordId) -> String {
+        format!("{}.removed", self.given_up_key(record))
+    }
+
     pub(crate) fn head_hint_key(&self) -> String {
         format!("hints/{self}/outline")
     }

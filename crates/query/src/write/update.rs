@@ -126,6 +126,7 @@ impl Engine {
             }
         });
         let mut append = transaction.append(view).await?;
+        append.replace_stored_rows();
         let (_workspace, rows) =
             tokio::try_join!(biased; self.fill(&mut append, new_rows.boxed()), delete)?;
         let primary_key = &view.definition().options.primary_key;

@@ -1,11 +1,10 @@
-//! A table goes through every kind of change. Then each of its objects is lost in turn, and later comes back.
+//! A table goes through every kind of change. Then each of its objects is lost or damaged in turn, and later comes back.
 //! After either repair each row must be there once, with a value that it has had, or the report must name a loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use apiary_bucket::sim::SimStore;
-use apiary_query::ErrorKind;
 use apiary_table::TableName;
 use apiary_table::check::{self, Depth};
 use apiary_table::repair::{Options, Repair, Report};
@@ -26,6 +25,7 @@ enum Step {
     Delete,
     Truncate,
     Update,
+    UpdateAll,
     Expire,
     AddColumn,
     DropColumn,
@@ -33,6 +33,8 @@ enum Step {
     RenameKey,
     Widen,
     Replace,
+    /// Replaces it with other values.
+    Recompute,
     /// To what the table was so many steps ago.
     Restore(usize),
     DropAndRestore,
@@ -128,6 +130,10 @@ impl History {
                 Delete => format!("DELETE FROM r WHERE {id} = {some_id}"),
                 Truncate => "DELETE FROM r".into(),
                 Update => format!("UPDATE r SET {value} = {at}00 WHERE {id} = {some_id}"),
+                UpdateAll => format!("UPDATE r SET {value} = {value} + 1000"),
+                Recompute => format!(
+                    "CREATE OR REPLACE TABLE r AS SELECT * REPLACE (-{value} - 1::INT AS {value}) FROM r"
+                ),
                 AddColumn => format!("ALTER TABLE r ADD COLUMN note{at} VARCHAR"),
                 DropColumn if names.len() == 2 => continue,
                 DropColumn => format!("ALTER TABLE r DROP COLUMN {last}"),
@@ -147,7 +153,7 @@ impl History {
             };
             run(node, &sql).await;
             past_rows.extend(rows(node, "").await);
-            if matches!(step, Replace | Restore(_) | DropAndRestore)
+            if matches!(step, Replace | Recompute | Restore(_) | DropAndRestore)
                 || matches!(step, Rename | RenameKey | DropColumn) && !before.is_empty()
             {
                 whole_since = version().await;
@@ -196,6 +202,7 @@ impl History {
                 bucket.put(other, bytes.clone()).await.unwrap();
             }
         }
+        store.damage(key, way.harm.done_to(&self.objects[key]));
         let context = format!("after {:?} and the loss of {key}, {way:?}", self.steps);
         let first = self.repair(&store, way.adopts_files, &context).await;
         let log = "tables/r/_delta_log/";
@@ -250,8 +257,6 @@ impl History {
                     let ids = BTreeSet::from_iter(expired.iter().chain(rows.keys()));
                     assert_eq!(count, [ids.len().to_string()], "the view miscounts {context}");
                 }
-                // Nothing was left of its definition.
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => assert!(reports.iter().any(Report::has_losses), "{error} {context}"),
             }
         }
@@ -268,8 +273,34 @@ impl History {
     }
 }
 
+/// What becomes of an object. Each number is taken modulo its length.
+#[derive(Debug, Clone, Copy)]
+enum Harm {
+    Gone,
+    CutAt(usize),
+    BitFlipped(usize),
+    /// Sixteen bytes from here on.
+    Garbled(usize),
+}
+
+impl Harm {
+    fn done_to(self, sound: &Bytes) -> Option<Bytes> {
+        let (mut bytes, length) = (sound.to_vec(), sound.len());
+        match self {
+            Harm::Gone => return None,
+            Harm::CutAt(at) => bytes.truncate(at % length),
+            Harm::BitFlipped(at) => bytes[at / 8 % length] ^= 1 << (at % 8),
+            Harm::Garbled(at) => {
+                bytes[at % length..].iter_mut().take(16).for_each(|it| *it ^= 0x55)
+            }
+        }
+        Some(bytes.into())
+    }
+}
+
 #[derive(Debug, Clone, Copy)]
 struct Way {
+    harm: Harm,
     has_hints: bool,
     adopts_files: bool,
     /// Whether a column is renamed and widened between the two repairs.
@@ -279,6 +310,7 @@ struct Way {
 impl Way {
     fn numbered(bits: u64) -> Way {
         Way {
+            harm: Harm::Gone,
             has_hints: bits & 1 == 0,
             adopts_files: bits & 2 > 0,
             changes_meanwhile: bits & 4 > 0,
@@ -346,10 +378,52 @@ async fn a_materialized_view_counts_each_row_once_or_refuses() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "is there twice")]
 async fn adopting_the_files_of_a_lost_update_doubles_no_row() {
-    let history = History::of(&[Insert, Update, Insert], false).await;
-    history.lose(history.version_of("UPDATE"), Way::numbered(2)).await;
+    for (step, operation) in
+        [(Update, "UPDATE"), (UpdateAll, "UPDATE"), (Recompute, "CREATE TABLE")]
+    {
+        let history = History::of(&[Insert, step, Insert, Compact, Insert], false).await;
+        for way in [2, 3].map(Way::numbered) {
+            let [_, second] = history.lose(history.version_of(operation), way).await;
+            assert_eq!(second, history.rows, "{step:?} {way:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_definition_comes_back_with_its_version_unless_it_has_been_replaced_since() {
+    let view = |number| format!("CREATE OR REPLACE VIEW v AS SELECT {number}");
+    for (versions, meanwhile, right) in [
+        (1, vec![], Some("0")),
+        (2, vec![], Some("1")),
+        (1, vec![view(7)], Some("7")),
+        (2, vec![view(7)], Some("7")),
+        (1, vec![view(7), "DROP VIEW v".into()], None),
+    ] {
+        let store = store();
+        let run_all = async |statements: Vec<String>| {
+            let node = Node::start(&store);
+            for sql in statements {
+                run(&node, &sql).await;
+            }
+            node.tables.member().leave().await;
+        };
+        let repair = async || {
+            let plan = Repair::plan(&store.connect().0, &name("v"), Options::default()).await;
+            plan.unwrap().apply().await.unwrap()
+        };
+        run_all((0..versions).map(view).collect()).await;
+        let log = store.contents(&format!("tables/v/_delta_log/{:020}", versions - 1));
+        let (key, bytes) = log.first_key_value().unwrap();
+        store.damage(key, Some(Bytes::new()));
+        store.contents("hints/v/").keys().for_each(|key| store.damage(key, None));
+        assert!(repair().await.has_losses());
+        run_all(meanwhile.clone()).await;
+        store.damage(key, Some(bytes.clone()));
+        repair().await;
+        let rows = Node::start(&store).ask("SELECT * FROM v").await.ok();
+        assert_eq!(rows, right.map(|it| vec![it.to_owned()]), "{versions} {meanwhile:?}");
+    }
 }
 
 /// `APIARY_REPAIR_SEEDS=100..200` plays others.
@@ -369,10 +443,10 @@ async fn whatever_is_lost_of_any_history_each_row_is_there_once_or_reported() {
         let steps = Vec::from_iter([Insert].into_iter().chain(middle).chain([Insert]));
         println!("seed {seed}: {steps:?}");
         let has_key = below(3) == 0;
-        // Otherwise it would meet the known issue above.
-        let may_adopt = has_key || !steps.contains(&Update);
-        let way = |way: Way| Way { adopts_files: way.adopts_files && may_adopt, ..way };
+        let way = |harm| Way { harm, ..Way::numbered(env.random_u64()) };
+        let damages = [|_| Harm::CutAt(0), Harm::CutAt, Harm::BitFlipped, Harm::Garbled];
+        let damage = || damages[below(damages.len())](below(usize::MAX));
         let history = History::of(&steps, has_key).await;
-        history.lose_each(|| vec![way(Way::numbered(env.random_u64()))]).await;
+        history.lose_each(|| vec![way(Harm::Gone), way(damage())]).await;
     }
 }

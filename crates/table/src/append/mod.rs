@@ -12,7 +12,7 @@ use arrow::compute::concat_batches;
 pub use self::sorted::SortedAppend;
 use crate::commit::commit_request::{TimeColumn, batch_bytes};
 use crate::commit::{Decision, Writer};
-use crate::data_file::{FileBuilder, conform};
+use crate::data_file::{FileBuilder, Replacing, conform};
 use crate::rewrite::Upload;
 use crate::table::Table;
 use crate::upsert::check::KeyCheck;
@@ -51,6 +51,8 @@ pub struct Append {
     former_key: Option<IdempotencyKey>,
     rule: OnMatch,
     keeps_values: bool,
+    /// The mark for its files.
+    pub(crate) replacing: Option<Replacing>,
     /// If its rows are matched by a key.
     keys: Option<Keys>,
     rows: u64,
@@ -137,6 +139,7 @@ impl Append {
             former_key: None,
             rule: OnMatch::default(),
             keeps_values: false,
+            replacing: None,
             rows: 0,
             rows_distinct: 0,
             pending: Vec::new(),
@@ -171,6 +174,11 @@ impl Append {
     /// Has the write fail with [`Error::WouldReplace`] if its rule would change a stored value that is not NULL.
     pub fn keep_stored_values(&mut self) {
         self.keeps_values = true;
+    }
+
+    /// Says that its rows are new values for stored ones.
+    pub fn replace_stored_rows(&mut self) {
+        self.replacing = Some(Replacing::default());
     }
 
     /// Has the write count as a repeat also if `key` has been used for the same rows.
@@ -343,6 +351,7 @@ impl Append {
     }
 
     async fn upload(&mut self, file: FileBuilder) -> Result<()> {
+        let file = file.marked(self.replacing.as_ref());
         let upload = Upload::of_new_rows(&self.table, &self.writer, file).await?;
         self.keep(upload);
         Ok(())

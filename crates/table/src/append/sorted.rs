@@ -51,7 +51,8 @@ impl SortedAppend<'_> {
 
     /// Uploads a file, with its summaries and its copy.
     pub async fn add(&mut self, file: SortedFile) -> Result<()> {
-        let Append { table, writer, definition, .. } = &*self.append;
+        let Append { table, writer, definition, replacing, .. } = &*self.append;
+        let file = file.marked(replacing.as_ref());
         let swapper = Swapper::for_a_client(table.clone(), writer.clone());
         let layout = SortedLayout { level: 1, ..SortedLayout::default() };
         let (upload, tally) = file.upload(&swapper, definition, &layout).await?;

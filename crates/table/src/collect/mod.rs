@@ -37,7 +37,8 @@ use crate::commit::commit_request::{CommitRequest, Operation, Request};
 use crate::idempotency::index;
 use crate::ledger::{Ledger, State, dates};
 use crate::name::{boundary, leading_version};
-use crate::recovery::repair::given_up;
+use crate::recovery::repair::{given_up, removed};
+use crate::rewrite::{Party, claim_of};
 use crate::table::Table;
 use crate::{Error, Result, TableName, Tables, Version};
 
@@ -159,8 +160,10 @@ impl Round<'_> {
         if let Some(oldest_kept) = ledger.version_at(cutoff, self.newest).await?
             && oldest_kept > ledger.read_floor().await?
             && self.is_surely_old(oldest_kept, &measured).await?
+            && !self.is_being_repaired().await
             && let Some(state) = ledger.state_at(oldest_kept).await?
         {
+            Box::pin(removed::note_up_to(ledger, &self.head, oldest_kept)).await?;
             ledger.write_checkpoint(state).await?;
             // The versions that say the same are about to go, so it had better be readable.
             if let Some(read_back) = ledger.checkpoint(oldest_kept).await? {
@@ -173,6 +176,12 @@ impl Round<'_> {
             }
         }
         ledger.state_at_floor().await
+    }
+
+    /// A claim that is dated after this round's time may be from before the store's clock was set back.
+    async fn is_being_repaired(&self) -> bool {
+        let claim = claim_of(self.ledger, Party::Repair).await;
+        claim.is_some_and(|it| it.last_modified < self.now + LONGEST_GRACE)
     }
 
     /// Whether other [dates] bear out the two by which `version` is older than the history.

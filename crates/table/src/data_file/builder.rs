@@ -13,7 +13,9 @@ use parquet::file::properties::{EnabledStatistics, WriterPropertiesBuilder};
 use parquet::schema::types::ColumnPath;
 
 use super::contents::conform;
-use super::{Incompressible, ParquetWriter, checksums, encodings, key_ranges, long_values};
+use super::{
+    Incompressible, ParquetWriter, Replacing, checksums, encodings, key_ranges, long_values,
+};
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::name::Origin;
@@ -156,6 +158,12 @@ impl FileBuilder {
             slices: None,
             row_group_bytes: ROW_GROUP_MEMORY_BYTES,
         })
+    }
+
+    /// Gives the file that `mark`, if there is one.
+    pub(crate) fn marked(mut self, mark: Option<&Replacing>) -> FileBuilder {
+        mark.into_iter().for_each(|it| self.parquet.add_to_footer(it.footer_entry()));
+        self
     }
 
     /// Encodes `batches`, off the threads that keep the node responsive.

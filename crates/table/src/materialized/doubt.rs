@@ -30,6 +30,17 @@ impl Definition {
         self.expiries().map(|it| self.with_expiries(&in_doubt(it))).transpose()
     }
 
+    /// The same, once it is back. A materialized view that was not settled cannot tell an expiry that it has
+    /// missed from one before it was made, so it doubts them all.
+    pub(crate) fn after_an_absence(&self) -> Result<Definition> {
+        match self.materialized().is_some_and(|it| it.progress.last == 0) {
+            true => self.with_materialized(|it| {
+                (it.progress.last, it.progress.discarded) = (1, Vec::from_iter(Some(1..2)));
+            }),
+            false => Ok(self.clone()),
+        }
+    }
+
     /// Undoes the doubt that was cast on `before`. `None` if there has been an expiry since.
     pub(crate) fn with_figures_as(&self, before: &Definition) -> Result<Option<Definition>> {
         if before.with_figures_in_doubt()?.is_none_or(|it| it.last_expiry() != self.last_expiry()) {

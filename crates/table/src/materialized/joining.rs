@@ -72,16 +72,16 @@ impl Tables {
         })?;
         let mut progress = view.progress.clone();
         if progress.last == 0 {
-            // Unless the next version settled it, it cannot tell an expiry that it missed from one before it was made.
+            // The next version may have settled it.
             let next = self.snapshot_as_of(name, AsOf::Version(old.version().next())).await.ok();
             let next =
                 next.filter(|(it, _)| it.definition().id == old.definition().id && it.rows() == 0);
-            progress = match next.as_ref().and_then(|(it, _)| it.definition().materialized()) {
-                Some(settled) if settled.progress.last > 0 => settled.progress.clone(),
-                _ => Progress { last: 1, discarded: Vec::from_iter(Some(1..2)), ..progress },
-            };
+            if let Some(later) = next.as_ref().and_then(|(it, _)| it.definition().materialized()) {
+                progress = later.progress.clone();
+            }
         }
         restored
-            .with_materialized(|it| it.progress = Progress { ignores_missing: false, ..progress })
+            .with_materialized(|it| it.progress = Progress { ignores_missing: false, ..progress })?
+            .after_an_absence()
     }
 }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::commit_request::Reason;
-use crate::data_file::{FileBuilder, Handling, Incompressible};
+use crate::data_file::{FileBuilder, Handling, Incompressible, Replacing};
 use crate::ledger::{Change, Ledger, dates};
 use crate::recovery::bulk::unless_damaged;
 use crate::{
@@ -304,6 +304,10 @@ impl SortedFile {
         let builder =
             FileBuilder::sorted(definition, slice_minutes, capacity_bytes, incompressible)?;
         Ok(SortedFile { builder, hours, slice_minutes })
+    }
+
+    pub(crate) fn marked(self, mark: Option<&Replacing>) -> SortedFile {
+        SortedFile { builder: self.builder.marked(mark), ..self }
     }
 
     /// Encodes the next rows, on this thread.

@@ -34,6 +34,8 @@ const RESERVED_WAITED_FOR: Duration = Duration::from_secs(5 * 60);
 pub(crate) enum Party {
     Delete,
     Upkeep,
+    /// Only the collector gives way to it, by leaving the floor where it is.
+    Repair,
 }
 
 impl Party {
@@ -41,6 +43,7 @@ impl Party {
         match self {
             Party::Delete => "delete",
             Party::Upkeep => "upkeep",
+            Party::Repair => "repair",
         }
     }
 
@@ -48,7 +51,7 @@ impl Party {
     fn waited_for(self) -> Duration {
         Duration::from_secs(match self {
             Party::Delete => 120,
-            Party::Upkeep => 30,
+            Party::Upkeep | Party::Repair => 30,
         })
     }
 }
@@ -83,14 +86,7 @@ impl Table {
         party: Party,
         reserved: impl Fn() -> Option<Reserved>,
     ) -> Never {
-        let bucket = &self.ledger.bucket;
-        let began = bucket.env().now();
-        while bucket.env().since(began) < LONGEST_CLAIM {
-            let claim = reserved().map_or(party.name().into(), |it| it.encode());
-            bucket.put(&self.right_of_way_key(party), claim).await.ok();
-            bucket.env().sleep(CLAIM_EVERY).await;
-        }
-        std::future::pending().await
+        keep_claiming(&self.ledger, party, reserved).await
     }
 
     pub(crate) async fn release_right_of_way(&self, party: Party) {
@@ -178,6 +174,26 @@ impl Table {
     fn right_of_way_key(&self, party: Party) -> String {
         self.ledger.table.right_of_way_key(party.name())
     }
+}
+
+/// Claims the right of way for `party` for as long as it is polled.
+async fn keep_claiming<Never>(
+    Ledger { bucket, table, .. }: &Ledger,
+    party: Party,
+    reserved: impl Fn() -> Option<Reserved>,
+) -> Never {
+    let began = bucket.env().now();
+    while bucket.env().since(began) < LONGEST_CLAIM {
+        let claim = reserved().map_or(party.name().into(), |it| it.encode());
+        bucket.put(&table.right_of_way_key(party.name()), claim).await.ok();
+        bucket.env().sleep(CLAIM_EVERY).await;
+    }
+    std::future::pending().await
+}
+
+/// Asks the collector to leave the floor where it is, for as long as it is polled.
+pub(crate) async fn hold_floor<Never>(ledger: &Ledger) -> Never {
+    keep_claiming(ledger, Party::Repair, || None).await
 }
 
 /// The claim of `party` to the right of way, if it has one.

@@ -9,9 +9,10 @@ use uuid::Uuid;
 
 use super::redo::RedoLog;
 use crate::commit::commit_request::batch_bytes;
-use crate::data_file::{COPY_OF, conform};
+use crate::data_file::{COPY_OF, Replacing, conform};
 use crate::delta::actions::Add;
 use crate::ledger::{Change, State};
+use crate::recovery::repair::given_up::path_hash;
 use crate::{Alteration, DataFile, Definition, Error, Result, Snapshot, TableName, Version};
 
 /// Its lists share structure, so that a savepoint costs little.
@@ -101,6 +102,13 @@ impl Held {
 
     pub(super) fn only_inserts(&self) -> bool {
         !self.is_redefined() && self.replaced.is_empty()
+    }
+
+    /// The mark for the files of its new rows, once it has taken out stored ones.
+    pub(super) fn replacing(&self) -> Option<Replacing> {
+        let replaces_table = self.replaces_any || self.is_anew() && !self.found.is_nil();
+        let paths = Vec::from_iter(self.replaced.keys().map(|path| path_hash(path)));
+        (replaces_table || !paths.is_empty()).then_some(Replacing(paths))
     }
 
     /// Whether it changes no row and no column. It may still add a primary key.

@@ -262,6 +262,7 @@ impl Transaction {
         let mut append =
             Append::new(table.clone(), table.writer().await?, view.definition().clone());
         append.on_match(OnMatch::Fail);
+        append.replacing = self.held(view.name()).and_then(|held| held.replacing());
         Ok(append)
     }
 
@@ -297,9 +298,10 @@ impl Transaction {
 
     /// As [`Transaction::insert`], for rows that have the keys of rows that have just been deleted, so
     /// that nothing need be matched before the commit.
-    pub async fn insert_again(&self, view: &Snapshot, append: Append) -> Result<u64> {
-        let write = append.finish().await?;
-        self.hold_unmatched(self.held_for(view), write).await
+    pub async fn insert_again(&self, view: &Snapshot, mut append: Append) -> Result<u64> {
+        let held = self.held_for(view);
+        append.replacing = held.replacing();
+        self.hold_unmatched(held, append.finish().await?).await
     }
 
     async fn hold_unmatched(&self, held: Held, write: Write) -> Result<u64> {
@@ -357,7 +359,8 @@ impl Transaction {
     async fn with_rows_in_files(&self, mut held: Held) -> Result<Held> {
         if let (Some(rows), Some(definition)) = (held.inline_rows()?, &held.definition) {
             let table = self.0.tables.table(&held.name);
-            let file = FileBuilder::for_table(definition)?.push(vec![rows], &table.ledger.bucket);
+            let file = FileBuilder::for_table(definition)?.marked(held.replacing().as_ref());
+            let file = file.push(vec![rows], &table.ledger.bucket);
             let upload = Upload::of_new_rows(&table, &*table.writer().await?, file.await?).await?;
             let file = self.own(&held, upload);
             held.added.extend(file);

@@ -253,9 +253,7 @@ async fn a_repair_that_takes_longer_than_the_history_mends_just_the_damage() -> 
     Ok(())
 }
 
-/// See `journal/bugs/new-a-check-follows-the-writers-for-ever.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the command is still following the collector")]
 async fn a_repair_of_a_lost_file_ends_though_a_few_round_trips_outlast_the_history() {
     let farm @ (store, _, lasting) = &farm_with_a_lasting_file().await.unwrap();
     store.damage(lasting, None);

@@ -143,12 +143,32 @@ async fn rows_that_were_sent_again_and_then_changed_do_not_come_back() -> Result
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a known issue")]
-async fn rows_that_were_sent_again_and_changed_before_the_history_do_not_come_back() {
-    let (store, node, hidden) = sent_again_and_changed(true).await.unwrap();
-    bring_back(&store, hidden, &node).await.unwrap();
-    repair(&store, Options::default()).await.unwrap();
-    assert!(!Node::start(&store).read().await.unwrap().contains_key(&2), "a known issue");
+async fn rows_that_were_sent_again_and_changed_before_the_history_do_not_come_back() -> Result<()> {
+    for (is_update, is_repaired_between) in [(false, false), (true, false), (true, true)] {
+        let (store, node, hidden) = sent_again_and_changed(is_update).await?;
+        add_depth(&node, DataType::Int64).await?;
+        if is_repaired_between {
+            // Only the history needs it, and a repair gives that up.
+            hide(&store, [file_of(1)]);
+            assert!(repair(&store, Options::default()).await?.begins_anew);
+        }
+        bring_back(&store, hidden, &Node::start(&store)).await?;
+        let report = repair(&store, Options::default()).await?;
+        let right = (0..10).filter(|&it| it != 2).chain(is_update.then_some(10));
+        assert_eq!(Node::start(&store).read().await?, batches(right));
+        assert!(!report.has_losses(), "{report:#?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_says_so_if_it_cannot_know_which_rows_were_changed() -> Result<()> {
+    let (store, node, hidden) = sent_again_and_changed(true).await?;
+    bring_back(&store, hidden, &node).await?;
+    hide(&store, store.contents("given-up/").into_keys().filter(|it| it.ends_with(".removed")));
+    let report = repair(&store, Options::default()).await?;
+    assert!(report.has_losses() && report.taken_back.len() == 2, "{report:#?}");
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

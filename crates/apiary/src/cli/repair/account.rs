@@ -93,6 +93,13 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
     if report.is_rebuilt_from_files {
         writeln!(out, "  The list of files is made from the bucket, so deleted rows may be back.")?;
     }
+    if report.may_undo_changes {
+        writeln!(
+            out,
+            "  IN DOUBT: the rows that are taken back. Not all changes since the earlier repair are known, so any \
+             that were sent again and then updated or deleted are back as they were."
+        )?;
+    }
     if report.has_inferred_columns {
         writeln!(
             out,

@@ -262,6 +262,10 @@ impl ParquetWriter {
         Ok(start)
     }
 
+    pub(super) fn add_to_footer(&mut self, entry: parquet::file::metadata::KeyValue) {
+        self.file.append_key_value_metadata(entry);
+    }
+
     /// Ends a file that will never leave this process.
     pub fn finish(mut self) -> Result<Vec<u8>> {
         self.end_row_group()?;

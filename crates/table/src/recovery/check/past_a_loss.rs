@@ -22,7 +22,7 @@ use crate::{DataFile, Definition, Version};
 /// The stretch from a lost version to the next that is known to define the table.
 #[derive(Debug)]
 pub(crate) struct Gap {
-    pub(super) since: Version,
+    pub(crate) since: Version,
     /// The paths of the files that its readable versions added.
     pub(crate) added: BTreeSet<String>,
 }

@@ -22,6 +22,7 @@ use crate::idempotency::UsedKey;
 use crate::ledger::{Change, Entry, State};
 use crate::name::leading_version;
 use crate::recovery::columns::Columns;
+use crate::recovery::repair::removed::Removal;
 use crate::{DataFile, Error, Result, Version};
 
 const READ_AHEAD: u64 = 64;
@@ -80,7 +81,7 @@ pub(crate) struct Replay {
     /// What versions did to rows that `state` lacked, and was therefore left out.
     pub(crate) left_out: Vec<RowChange>,
     /// The changes that took rows out of the table while an earlier repair's loss was on record.
-    pub(crate) removals: Vec<RowChange>,
+    pub(crate) removals: Vec<Removal>,
     /// By path, the outputs of the rewrites that were left out.
     pub(super) never_added: BTreeMap<String, Add>,
     /// The paths of live files that `state` lacks, because lost versions added them. A `RESTORE` named them.
@@ -428,8 +429,9 @@ impl Replay {
         if removes_rows && transforms {
             self.last_transformation = rewrite.version;
         }
-        if removes_rows && !inputs.is_empty() && self.state.given_up.is_some() {
-            self.removals.push(RowChange::of(rewrite));
+        if removes_rows && self.state.given_up.is_some() {
+            let file_at = |path: &str| Some(self.named.get(path)?.file.clone());
+            self.removals.extend(Removal::all_in(&RowChange::of(rewrite), &self.state, file_at));
         }
         for &path in &rewrite.inputs {
             if let Some(named) = self.named.get_mut(path) {

@@ -68,6 +68,12 @@ pub(crate) struct Loss {
     /// The table before this loss put figures in doubt, as long as nothing else has.
     #[serde(default)]
     pub(super) undoubted: Option<Arc<Definition>>,
+    /// The first lost version that no known definition of the table came after.
+    #[serde(default)]
+    pub(super) undefined_since: Option<Version>,
+    /// The definition that has stood in for any of those versions'.
+    #[serde(default)]
+    pub(super) stand_in: Option<Arc<Definition>>,
 }
 
 /// What has come back of one [`Loss`].

@@ -25,14 +25,17 @@ mod parts;
 mod plan;
 mod redo;
 mod refit;
+pub(crate) mod removed;
 mod report;
 mod row_groups;
+mod row_id;
 mod steps;
 mod strays;
 mod summaries;
 mod take_back;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::{Bucket, Slot};
 use apiary_swarm::Holding;
@@ -41,9 +44,11 @@ use self::files::Inspector;
 use self::plan::Plan;
 pub use self::report::{LostFile, LostKeys, Overlap, Report, SetAside, Source, Versions};
 use crate::commit::HOLDING_KIND;
+use crate::ledger::Ledger;
 use crate::ledger::rebase::version_beyond;
 use crate::recovery::backup::{Archive, Manifest};
 use crate::recovery::check::{Check, Depth};
+use crate::rewrite::{Party, keep_claiming};
 use crate::{Error, Result, Summariser, TableName};
 
 /// What a repair may draw on besides the bucket, and how far it may go.
@@ -69,8 +74,10 @@ pub struct Repair {
 }
 
 impl Repair {
-    /// Checks the table and works out what to do about it, without writing.
+    /// Checks the table and works out what to do about it. It writes nothing but a hint to the collector.
     pub async fn plan(bucket: &Bucket, name: &TableName, options: Options) -> Result<Repair> {
+        let _holding =
+            bucket.spawn(hold_floor_once_it_moves(Ledger::new(bucket.clone(), name.clone())));
         let check = Check::make(bucket, name, Depth::Contents).await?;
         // The plan reads again whatever the check has not found sound.
         let inspector = Inspector::new(bucket.reading_twice(), options, &check);
@@ -129,6 +136,18 @@ impl Repair {
         (plan.log.floor, plan.log.rebased_at) = (version, version);
         plan.delete_old_log().await?;
         Ok(plan.report)
+    }
+}
+
+/// A plan must begin again whenever the floor passes it, which on a slow link may be every time.
+async fn hold_floor_once_it_moves(ledger: Ledger) {
+    const LOOK_EVERY: Duration = Duration::from_secs(10);
+    let mut first = None;
+    loop {
+        ledger.bucket.env().sleep(LOOK_EVERY).await;
+        if ledger.read_floor().await.is_ok_and(|floor| floor > *first.get_or_insert(floor)) {
+            return keep_claiming(&ledger, Party::Repair, || false).await;
+        }
     }
 }
 

@@ -223,6 +223,7 @@ impl Plan {
             adopted: adopted.map(|it| path_hash(TableName::file_path(&it.key))).collect(),
             has_adopted: !self.report.adopted.is_empty(),
             columns: replay.columns.for_the_record(),
+            undefined_since: replay.gap.as_ref().map(|gap| gap.since),
             let_go: replay.let_go.iter().map(|path| path_hash(path)).collect(),
             unnamed_up_to: replay
                 .last_costly_loss()
@@ -346,7 +347,7 @@ impl Plan {
             replay.define(replay.state.definition.clone(), false);
             replay.doubts_figures = true;
         }
-        for stray in strays::judge(inspector, &replay.state, &lines).await? {
+        for stray in strays::judge(inspector, &self.log, &replay.state, &lines).await? {
             let is_wanted = adopts
                 && stray.overlap == Overlap::None
                 // The sound rows of a damaged file have not been compared with it.

@@ -42,6 +42,31 @@ struct Redo<'a> {
     unfit: Vec<Add>,
 }
 
+/// Gives `state` the last definition that it had, if a version with that is among those `returned` and nobody has
+/// given it another since. Other columns or another key are left to [`apply`], since they depend on the rows.
+pub(super) fn redefine(loss: &mut Loss, returned: &Returned, state: &mut State) -> Result<()> {
+    let Some(since) = loss.undefined_since.filter(|_| state.definition == loss.stand_in) else {
+        return Ok(());
+    };
+    let mut later = returned.versions.iter().rev().filter(|entry| entry.version >= since);
+    let last = later.find_map(|entry| Some((entry, definition_in(entry)?)));
+    let Some((entry, Some(defined))) = last else { return Ok(()) };
+    let has_no_files = |it: &Definition| it.view().is_some() && it.materialized().is_none();
+    let fits = state.definition.as_ref().is_none_or(|now| {
+        has_no_files(now) && has_no_files(defined)
+            || (now.id, now.stored_schema(), now.row_key())
+                == (defined.id, defined.stored_schema(), defined.row_key())
+                && (now.view(), now.expiries()) == (defined.view(), defined.expiries())
+    });
+    if fits {
+        let definition = Some(Arc::new(defined.after_an_absence()?));
+        loss.columns.learn(&definition);
+        (loss.undefined_since, loss.stand_in) = (Some(entry.version.next()), definition.clone());
+        state.definition = definition;
+    }
+    Ok(())
+}
+
 /// Takes out of `state` what the `returned` versions removed, and out of `loss` what is no longer lost.
 pub(super) async fn apply(
     log: &Log,

@@ -59,6 +59,8 @@ pub struct Report {
     pub taken_back: Vec<LostFile>,
     /// How many more rows have come back, which the table had been sent again meanwhile.
     pub rows_sent_again: u64,
+    /// Whether some rows that are taken back may have been sent again and then updated, deleted or expired.
+    pub may_undo_changes: bool,
 }
 
 /// Where the original bytes of an object come from.
@@ -191,6 +193,7 @@ impl Report {
             returned_versions: Vec::new(),
             taken_back: Vec::new(),
             rows_sent_again: 0,
+            may_undo_changes: false,
         }
     }
 
@@ -206,6 +209,7 @@ impl Report {
             && self.lost_keys.is_empty()
             && self.set_aside.iter().all(|it| it.overlap != Overlap::Unknown)
             && !self.doubts_figures
+            && !self.may_undo_changes
             && self.undone_writes.is_empty()
             && self.undone_deletes.is_empty())
     }

@@ -63,14 +63,25 @@ impl Plan {
     /// Writes down what this repair and earlier ones have given up, and has the state name that record.
     pub(super) async fn record_losses(&mut self, version: Version, began_at_ms: i64) -> Result<()> {
         let Ledger { bucket, table, .. } = &self.log.ledger;
-        let own = Loss { repaired_in: version, began_at_ms, ..std::mem::take(&mut self.loss) };
+        let stand_in = self.loss.undefined_since.and(self.state.definition.clone());
+        let own =
+            Loss { repaired_in: version, began_at_ms, stand_in, ..std::mem::take(&mut self.loss) };
         let mut losses = std::mem::take(&mut self.take_back.losses);
         losses.push(own);
-        losses.retain(|loss| !loss.is_made_good() && self.state.definition.is_some());
+        let exists = self.state.definition.is_some();
+        losses.retain(|loss| !loss.is_made_good() && (exists || loss.undefined_since.is_some()));
         let id = RecordId { version, nonce: bucket.env().random_u64() };
         self.state.given_up = (!losses.is_empty()).then_some(id);
         if let Some(key) = self.state.given_up.map(|id| table.given_up_key(id)) {
             bucket.put(&key, checksum::encode(&key, &losses)).await?;
+        }
+        if losses.iter().any(|loss| loss.repaired_in < version) {
+            let mut note = std::mem::take(&mut self.take_back.noted);
+            for removal in &self.take_back.removals {
+                note.add(bucket, removal).await?;
+            }
+            note.next = version.next();
+            note.write(&self.log.ledger, id).await?;
         }
         Ok(())
     }

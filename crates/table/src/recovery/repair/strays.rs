@@ -8,9 +8,10 @@
 //! after it. So the output of a rewrite is preferred to its inputs.
 //!
 //! Where rows have a key, a stray may hold an earlier or a later version of a row. So its keys are looked for too.
+//! Without a key, only its [mark](Replacing) shows that a file has new values for the rows of others.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_bucket::Listed;
@@ -19,9 +20,10 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 
 use super::files::Inspector;
+use super::given_up::path_hash;
 use super::{LostFile, Overlap};
 use crate::data_file::checksums::FILE_TAG;
-use crate::data_file::{checksums, row_hashes};
+use crate::data_file::{Replacing, checksums, row_hashes};
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::ledger::State;
@@ -44,6 +46,7 @@ pub(super) struct Stray {
     pub(super) file: Option<Arc<DataFile>>,
     pub(super) description: LostFile,
     pub(super) overlap: Overlap,
+    mark: Option<Replacing>,
 }
 
 /// The strays of the table, in the order in which they are to be judged.
@@ -126,6 +129,7 @@ pub(super) async fn describe(
 /// Looks for the rows of each of `strays` in the files of `replay`.
 pub(super) async fn judge(
     inspector: &Inspector,
+    log: &Log,
     state: &State,
     lines: &[&Listed],
 ) -> Result<Vec<Stray>> {
@@ -139,12 +143,13 @@ pub(super) async fn judge(
         let (table, line, definition) =
             (state.table.clone(), line.clone(), state.definition.clone());
         let read = move || {
+            let mark = Replacing::of(&object.bytes);
             let read =
                 definition.as_ref().and_then(|it| read_stray(&table, &line, it, object.bytes));
             let Some((file, mut hashes)) = read else {
                 let description = LostFile { key: line.key, rows: 0, times: None };
                 return (
-                    Stray { file: None, description, overlap: Overlap::Unknown },
+                    Stray { file: None, description, overlap: Overlap::Unknown, mark: None },
                     Hashes::default(),
                 );
             };
@@ -154,7 +159,7 @@ pub(super) async fn judge(
                 hashes.truncate(sample_rows);
             }
             let description = LostFile::of(&file, definition.as_deref());
-            (Stray { file: Some(file), description, overlap: Overlap::None }, hashes)
+            (Stray { file: Some(file), description, overlap: Overlap::None, mark }, hashes)
         };
         let (stray, sample) = bucket.env().compute(read).await;
         sought.rows.add(sample.rows);
@@ -173,14 +178,40 @@ pub(super) async fn judge(
     for file in state.files.values().filter(|file| overlaps_in_time(file)) {
         sought.look_in(inspector, file, &definition.schema).await?;
     }
-    for (index, stray) in strays.iter_mut().enumerate() {
-        let Some(file) = &stray.file else { continue };
-        stray.overlap = sought.overlap(index);
-        if stray.overlap == Overlap::None {
+    // These go first, so that whatever has been merged from them overlaps them.
+    let has_old_rows_in_table = have_old_rows_in_table(&strays, log, state);
+    let mut order = Vec::from_iter(0..strays.len());
+    order.sort_by_key(|&index| !has_old_rows_in_table[index]);
+    let mut replaced = BTreeSet::new();
+    for index in order {
+        let Stray { file: Some(file), overlap, mark, .. } = &mut strays[index] else { continue };
+        *overlap = sought.overlap(index);
+        if *overlap == Overlap::None {
             sought.look_in(inspector, file, &definition.schema).await?;
+            if has_old_rows_in_table[index] || replaced.contains(&path_hash(file.path())) {
+                *overlap = Overlap::Some;
+            }
         }
+        replaced
+            .extend(mark.iter().filter(|_| *overlap == Overlap::None).flat_map(|it| it.0.clone()));
     }
     Ok(strays)
+}
+
+/// For each of `strays`, whether it has new values for rows that `state` may have.
+fn have_old_rows_in_table(strays: &[Stray], log: &Log, state: &State) -> Vec<bool> {
+    let hash = |key: &String| TableName::file_path_of(key).map(|path| path_hash(&path));
+    let listed = BTreeSet::from_iter(log.files.iter().filter_map(|line| hash(&line.key)));
+    let unnamed = BTreeSet::from_iter(strays.iter().filter_map(|it| hash(&it.description.key)));
+    let oldest = state.files.keys().filter_map(leading_version).min();
+    let has_old_rows = |Stray { mark, description, .. }: &Stray| {
+        let Some(Replacing(paths)) = mark else { return false };
+        // A lost compaction may have made the replaced files from any that are older.
+        let has_older = oldest.is_some() && oldest <= leading_version(&description.key);
+        let is_in_table = |path| listed.contains(path) && (has_older || !unnamed.contains(path));
+        paths.is_empty() && has_older || paths.iter().any(is_in_table)
+    };
+    strays.iter().map(has_old_rows).collect()
 }
 
 /// The columns in which two versions of one row agree. There are none if the table's rows have no key.

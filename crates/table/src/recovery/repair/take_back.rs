@@ -2,23 +2,23 @@
 //!
 //! The returned versions are [applied](super::redo) in order, as far as they changed rows. What they added, and the files that
 //! have returned, become new files of the table. Clients were told to send lost rows again, so each row is first
-//! looked for among those written since, and is left out if it is there, or was until the table's history
-//! shows it to have been updated or deleted.
+//! looked for among those written since, and is left out if it is there, or was until it
+//! was [removed](super::removed).
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use apiary_swarm::NodeId;
-use arrow::array::{Array, AsArray, BooleanArray};
+use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::Int16Type;
-use twox_hash::XxHash64;
 
 use super::files::Inspector;
 use super::given_up::{self, Loss, Returned, path_hash};
 use super::old_rows::OldRows;
+use super::removed::{Note, Removal};
+use super::row_id::RowId;
 use super::{LostFile, Overlap, Report, SetAside, redo, strays};
-use crate::data_file::{FileBuilder, row_hashes};
+use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Change, Ledger, State};
@@ -27,8 +27,7 @@ use crate::recovery::bulk::unless_damaged;
 use crate::recovery::check::effect::Kind;
 use crate::recovery::check::log::Log;
 use crate::recovery::check::replay::Replay;
-use crate::upsert::key::RowKey;
-use crate::{Contents, DataFile, Definition, Error, NANOS_COLUMN, Result, Version};
+use crate::{Contents, DataFile, Definition, Error, Result, Version};
 
 /// The hashes of this many rows are in memory at a time, unless one file has more.
 const MOST_SOUGHT_ROWS: u64 = 4 << 20;
@@ -46,6 +45,9 @@ pub(super) struct TakeBack {
     pub(super) has_returns: bool,
     /// The table before a loss that has now been made good put figures in doubt.
     pub(super) undoubted: Option<Arc<Definition>>,
+    /// The rows that have left the table since the first of the `losses`: the earlier ones, and the later.
+    pub(super) noted: Note,
+    pub(super) removals: Vec<Removal>,
     pieces: Vec<Piece>,
     /// By path, which rows count of the files, returned or live, that have [old rows](OldRows).
     is_kept: BTreeMap<String, Vec<bool>>,
@@ -71,8 +73,14 @@ impl TakeBack {
     ) -> Result<TakeBack> {
         let losses = unless_damaged(given_up::read(&inspector.bucket, &replay.state).await)?;
         let mut plan = TakeBack::default();
+        if let Some(record) = replay.state.given_up {
+            plan.noted = Note::read(&log.ledger, record, log.floor).await?;
+            plan.removals = std::mem::take(&mut replay.removals);
+            plan.removals.retain(|it| it.version >= plan.noted.next);
+        }
         for (index, mut loss) in losses.into_iter().flatten().enumerate() {
             let returned = loss.returned(log).await?;
+            redo::redefine(&mut loss, &returned, &mut replay.state)?;
             if returned.keys(&log.ledger.table).next().is_some()
                 && replay.state.definition.is_some()
             {
@@ -93,7 +101,8 @@ impl TakeBack {
                     &replay.state,
                 )
                 .await?;
-                let unnamed = adopt(inspector, &mut loss, &returned, &replay.state, report).await?;
+                let unnamed =
+                    adopt(inspector, log, &mut loss, &returned, &replay.state, report).await?;
                 let files = [files, unnamed].concat();
                 plan.choose_rows(inspector, log, (index, &loss), files, replay, report).await?;
                 if loss.is_made_good() && loss.left_out.is_empty() {
@@ -188,12 +197,16 @@ impl TakeBack {
                     copies.entry(hash).and_modify(|count| *count += 1);
                 }
             }
-            for change in replay.removals.iter().filter(|it| it.version >= loss.repaired_in) {
-                let named = |path: &String| Some(&replay.named.get(path.as_str())?.file);
-                let inputs = change.inputs.iter().filter_map(named).filter(may_have_copies);
-                let outputs = change.outputs.iter().filter_map(|add| named(&add.path));
-                let (inputs, outputs) = (Vec::from_iter(inputs), Vec::from_iter(outputs));
-                count_removed(inspector, log, replay, (&inputs, &outputs), &mut copies).await?;
+            let mut count = |id| _ = copies.entry(id).and_modify(|count| *count += 1);
+            let noted = self.noted.rows.iter().filter(|it| it.0 >= loss.repaired_in);
+            noted.flat_map(|(_, ids)| ids).copied().for_each(&mut count);
+            let mut knows_removals = !self.noted.has_gaps && self.noted.fits(table);
+            for removal in self.removals.iter().filter(|it| it.version >= loss.repaired_in) {
+                if may_have_copies(&&removal.file) {
+                    let read =
+                        unless_damaged(removal.for_each(&inspector.bucket, &mut count).await)?;
+                    knows_removals &= read.is_some() && RowId::last(&removal.table, table);
+                }
             }
 
             for (whole, hashes, add) in group {
@@ -212,6 +225,7 @@ impl TakeBack {
                 let rows = is_wanted.true_count() as u64;
                 report.rows_sent_again += whole.rows - copied_rows - rows;
                 if rows > 0 {
+                    report.may_undo_changes |= !knows_removals;
                     report.taken_back.push(LostFile { rows, ..whole });
                     self.pieces.push(Piece { loss: Some(index), add, is_wanted });
                 }
@@ -260,46 +274,10 @@ impl TakeBack {
     }
 }
 
-/// Adds to `copies` the rows that a change took out of the table: those of its `inputs` that its `outputs` lack.
-async fn count_removed(
-    inspector: &Inspector,
-    log: &Log,
-    Replay { state, columns, .. }: &Replay,
-    (inputs, outputs): (&[&Arc<DataFile>], &[&Arc<DataFile>]),
-    copies: &mut HashMap<RowId, u64>,
-) -> Result<()> {
-    let table = state.definition.as_ref().expect("a table that has losses exists");
-    let ids_of = async |file| {
-        let contents = inspector.contents(file).await?;
-        contents
-            .and_then(|it| columns.fit(it, table, &log.ledger))
-            .map(|it| row_ids(it, table))
-            .transpose()
-    };
-    let mut removed = HashMap::<RowId, u64>::new();
-    for &input in inputs {
-        for id in ids_of(input).await?.into_iter().flatten().filter(|it| copies.contains_key(it)) {
-            *removed.entry(id).or_default() += 1;
-        }
-    }
-    if removed.is_empty() {
-        return Ok(());
-    }
-    for &output in outputs {
-        let Some(ids) = ids_of(output).await? else { return Ok(()) };
-        for id in ids {
-            removed.entry(id).and_modify(|count| *count = count.saturating_sub(1));
-        }
-    }
-    for (id, count) in removed {
-        *copies.entry(id).or_default() += count;
-    }
-    Ok(())
-}
-
 /// Those of the `returned` files that nothing names whose rows are nowhere else. The others are set aside.
 async fn adopt(
     inspector: &Inspector,
+    log: &Log,
     loss: &mut Loss,
     returned: &Returned,
     state: &State,
@@ -314,7 +292,7 @@ async fn adopt(
     if !lines.is_empty() && loss.columns.current().is_some_and(|it| it.id == state.table_id()) {
         returned.files.iter().try_for_each(|add| state.apply(Change::AddFile(add.clone())))?;
     }
-    for stray in strays::judge(inspector, &state, &lines).await? {
+    for stray in strays::judge(inspector, log, &state, &lines).await? {
         match stray.file.filter(|_| stray.overlap == Overlap::None) {
             Some(file) => files.push(file.add()),
             None => {
@@ -340,32 +318,10 @@ fn gone(ledger: &Ledger, add: &Add) -> Error {
     Error::damaged(ledger.table.file_key(&add.path), "it has gone again during the repair")
 }
 
-/// What a row is known by.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-enum RowId {
-    /// A hash of its key, which no other row may have.
-    Key(u64),
-    /// A hash of all its values.
-    Values(u64),
-}
-
 fn row_ids(contents: Contents, table: &Definition) -> Result<Vec<RowId>> {
-    // These hashes must tell the points of different buckets apart at every time.
-    let (key, mut ids) = (table.row_key().map(|key| RowKey { older: None, ..key }), Vec::new());
+    let mut ids = Vec::new();
     for batch in contents.batches(table.stored_schema().clone())? {
-        let batch = batch?;
-        let keys = key.as_ref().map(|key| (key.is_primary, key.hashes(&batch)));
-        // Without a primary key only lines that had a timestamp have a key, and only those have nanoseconds.
-        let nanos = batch.column_by_name(NANOS_COLUMN).map(|it| it.as_primitive::<Int16Type>());
-        let key_of = |row: usize| {
-            let (is_primary, keys) = keys.as_ref()?;
-            let nanos =
-                if *is_primary { 0 } else { nanos.filter(|it| it.is_valid(row))?.value(row) };
-            let time = [&keys[row].1.to_le_bytes()[..], &nanos.to_le_bytes()].concat();
-            Some(RowId::Key(XxHash64::oneshot(keys[row].0, &time)))
-        };
-        let values = row_hashes(&batch).into_iter().enumerate();
-        ids.extend(values.map(|(row, hash)| key_of(row).unwrap_or(RowId::Values(hash))));
+        ids.extend(RowId::of_each(&batch?, table));
     }
     Ok(ids)
 }
