@@ -46,7 +46,7 @@ pub use env::{Env, Moment, Task};
 pub use error::{Error, Result};
 pub use floor::{Floor, FloorMark};
 pub use location::Location;
-pub use measured::MeasuredTime;
+pub use measured::{MeasuredTime, Measurements};
 pub use names::{is_decimal, is_hex, name_in};
 pub use pacing::Moved;
 pub use probe::{PROBES, is_probe_key};

@@ -14,7 +14,7 @@
 //! The nodes pool their spans in one hint. Spans are only ever united, so a hint that is lost, stale or
 //! overwritten makes things look younger and no older, and running nodes put back what they know.
 //!
-//! A bucket may have dates from before anybody measured: those of an earlier build, or of a backup.
+//! A bucket may have dates from before anybody measured: those of an earlier build, or of its backups.
 //! They have no second witness and count as they stand, or an upgrade would begin every retention anew.
 //! A slot says where they end, so that the loss of the hint cannot pass a later leap off as such time.
 
@@ -65,7 +65,7 @@ struct Correction {
 }
 
 /// The hint.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Record {
     spans: Vec<Span>,
     corrections: Vec<Correction>,
@@ -74,6 +74,13 @@ struct Record {
     /// Whether the writer's own wall clock agreed.
     #[serde(default)]
     is_vouched_for: bool,
+}
+
+/// All that a bucket records of its measured time, for a backup to keep.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Measurements {
+    since_ms: i64,
+    record: Record,
 }
 
 /// What a node has made of the hint and of its own spans, as of when it last read the hint.
@@ -292,10 +299,30 @@ impl Bucket {
         Ok(Record { spans, corrections: time.corrections.clone(), latest: *latest, is_vouched_for })
     }
 
-    /// Has the dates of a bucket that no node has run on count as they stand only up to `time`, at which its backup
-    /// was taken. What follows is a gap.
-    pub async fn begin_measuring_at(&self, time: DateTime<Utc>) -> Result<()> {
-        self.claim_since(time.timestamp_millis()).await.map(drop)
+    /// `None` if no node has measured anything. This only reads.
+    pub async fn measurements(&self) -> Result<Option<Measurements>> {
+        let record: Record = self.get_hint(KEY).await?.unwrap_or_default();
+        let first_ms = record.spans.iter().map(|span| span.0).min();
+        let since_ms = self.get_hint(SINCE_KEY).await?.or(first_ms);
+        Ok(since_ms.map(|since_ms| Measurements { since_ms, record }))
+    }
+
+    /// Gives a bucket that no node has run on the time that had been `measured` by `time`, at which its backup was
+    /// taken. Without that, its dates up to then count as they stand. What follows is a gap.
+    pub async fn begin_measuring_at(
+        &self,
+        time: DateTime<Utc>,
+        measured: Option<Measurements>,
+    ) -> Result<()> {
+        let time_ms = time.timestamp_millis();
+        let Some(Measurements { since_ms, mut record }) = measured else {
+            return self.claim_since(time_ms).await.map(drop);
+        };
+        let unrecorded = record.latest.map(|(_, end_ms)| (end_ms, time_ms));
+        record.spans.extend(unrecorded.filter(|(start, end)| end - start <= SLACK_MS));
+        (record.latest, record.is_vouched_for) = (Some((time_ms, time_ms)), false);
+        self.put_hint(KEY, &record).await?;
+        self.claim_since(since_ms.min(time_ms)).await.map(drop)
     }
 
     /// Returns what is in the slot afterwards.

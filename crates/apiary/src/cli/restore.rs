@@ -116,7 +116,7 @@ pub async fn run(options: Options) -> Result<()> {
         damage.is_empty() || options.skip_damaged,
         "the backup is damaged: restore another to an empty bucket, or give --skip-damaged"
     );
-    bucket.begin_measuring_at(backup.began_at).await?;
+    bucket.begin_measuring_at(backup.began_at, manifest.measured.clone()).await?;
     apiary_table::delete_obsolete_objects(&bucket).await?;
     chain.finish_restore(&settings).await?;
     chain.identify_bucket().await?;

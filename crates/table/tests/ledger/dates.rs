@@ -314,7 +314,7 @@ async fn a_leap_between_a_backup_and_the_first_node_after_its_restore_adds_no_ag
     store.leap(days(100));
     let restorer = store.connect().0;
     restorer.witness_time("hints/now").await?;
-    restorer.begin_measuring_at(backed_up_at).await?;
+    restorer.begin_measuring_at(backed_up_at, None).await?;
     let restored = Node::start(&store);
     assert!(restored.keeps(&store, first.version).await?);
     store.pass(days(11));

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use apiary_bucket::{Bucket, Chain, Claim, Slot};
+use apiary_bucket::{Bucket, Chain, Claim, Measurements, Slot};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
@@ -104,6 +104,9 @@ pub struct Manifest {
     /// The tables that could not be copied. It has the previous backup's copy of each, if there was one.
     #[serde(default)]
     pub damaged_tables: BTreeMap<TableName, DamagedTable>,
+    /// Which of the time between its dates had really passed.
+    #[serde(default)]
+    pub measured: Option<Measurements>,
 }
 
 /// A table that was damaged in the bucket when a backup was taken.

@@ -114,7 +114,8 @@ impl Archive {
 
         // These are read before the tables, so that none tells of rows which the backup lacks.
         let mut loads = loads::read(&copier.careful, &previous, &BTreeMap::new()).await?;
-        let mut manifest = Manifest { settings, ..Manifest::default() };
+        let measured = copier.careful.measurements().await?;
+        let mut manifest = Manifest { settings, measured, ..Manifest::default() };
         let mut copied_tables = BTreeMap::new();
         for (name, place) in copier.secure_a_cut(&previous).await?.tables {
             let copy = match place.state {
