@@ -23,6 +23,7 @@ use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
 use crate::length_of_time::length_of_time;
 use crate::line_names::OlderRows;
+use crate::materialized::expired_keys::Companion;
 use crate::materialized::{Expiries, MISSING_ROWS, Step};
 use crate::{AlertState, Error, LineNames, Result, Version, View};
 
@@ -50,6 +51,8 @@ const VIEW: &str = "apiary-view";
 const EXPIRIES: &str = "apiary-expiries";
 /// Holds [`Definition::key_name`]. A new table is given it among its options, though it is none.
 pub const KEY_NAME: &str = "apiary-keyName";
+/// Holds [`Definition::companion`] as JSON.
+const COMPANION: &str = "apiary-companion";
 const PRIMARY_KEY: &str = "primary_key";
 const OPTIONS: [&str; 6] =
     ["time_column", "series", PRIMARY_KEY, "retention", "history", "key_retention"];
@@ -350,6 +353,15 @@ impl Definition {
 
     pub(crate) fn with_expiries(&self, expiries: &Expiries) -> Result<Definition> {
         self.with_property(EXPIRIES, expiries)
+    }
+
+    /// Present if it holds the expired keys of another table.
+    pub(crate) fn companion(&self) -> Option<Companion> {
+        serde_json::from_str(self.metadata.configuration.get(COMPANION)?).ok()
+    }
+
+    pub(crate) fn with_companion(&self, companion: &Companion) -> Result<Definition> {
+        self.with_property(COMPANION, companion)
     }
 
     fn with_property(&self, name: &str, value: &impl Serialize) -> Result<Definition> {

@@ -70,6 +70,11 @@ pub enum Error {
         /// The first version that is dated after that time.
         version: crate::Version,
     },
+    /// A write would change the row with this key, which only the figures of a materialized view still have.
+    #[error(
+        "the row {0} has expired, and a materialized view counts it as it was, so it cannot be changed"
+    )]
+    Expired(String),
     /// The key was first used for something else.
     #[error("this idempotency key or query id was already used with different content")]
     KeyReused,
@@ -185,6 +190,7 @@ impl Error {
             Error::AlreadyExists(_)
             | Error::Dropped(_)
             | Error::DuplicateKey(_)
+            | Error::Expired(_)
             | Error::KeyReused
             | Error::RefusedBefore
             | Error::Cancelled
@@ -215,6 +221,10 @@ impl Error {
     /// This error, for a client whose write has been committed and so must not be told otherwise.
     pub(crate) fn after_commit(self) -> Error {
         if self.denies_applying() { Error::Unconfirmed } else { self }
+    }
+
+    pub(crate) fn duplicate_of_expired(key: String) -> Error {
+        Error::DuplicateKey(key + ", which has expired, and which a materialized view still counts")
     }
 
     pub(crate) fn damaged(key: impl Into<String>, reason: impl ToString) -> Error {

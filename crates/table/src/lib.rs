@@ -64,6 +64,7 @@ pub use ledger::acknowledged::Acknowledged;
 pub use ledger::{AsOf, Commit, Manifest, Prefetcher, SnapshotCheck, Version, history};
 pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};
+pub use materialized::expired_keys::Novelty;
 pub use materialized::expiry::Aggregator;
 pub use materialized::{EXPIRY_COLUMN, Materialized};
 pub use memory::{Claim, Memory, Resident, TableRoom, TableTurn, Workspace, open_bytes};

@@ -77,6 +77,8 @@ pub(crate) struct Table {
     pub(crate) common: Arc<Common>,
     /// Whether this node's last compaction found one of its inputs replaced.
     pub(crate) was_overtaken: AtomicBool,
+    /// How many of its expiries in a row have.
+    pub(crate) lost_expiries: AtomicU64,
     /// The rows of the last snapshot that a job has referred to.
     pub(crate) rows_referred_to: AtomicU64,
     /// Held by the write on this node whose turn it is to replace rows.
@@ -113,6 +115,7 @@ impl Table {
             ledger,
             common,
             was_overtaken: AtomicBool::new(false),
+            lost_expiries: AtomicU64::new(0),
             rows_referred_to: AtomicU64::new(0),
             correcting: Arc::default(),
             last_keys: Default::default(),

@@ -227,7 +227,8 @@ impl Tables {
 
     /// The same, with only what `keep` takes from each, so that the rest can be freed meanwhile.
     pub async fn list<T>(&self, keep: impl Fn(Snapshot) -> T) -> Result<Vec<T>> {
-        let names = Vec::from_iter(self.0.catalog.names().await?.iter().cloned());
+        let mut names = Vec::from_iter(self.0.catalog.names().await?.iter().cloned());
+        names.retain(|name| !name.is_of_expired_keys());
         let read = |name| async move { self.table(&name).latest().await };
         let mut states = stream::iter(names).map(read).buffered(CONCURRENT_READS);
         let (mut listed, mut held_bytes, memory) = (Vec::new(), 0, self.memory());
@@ -356,7 +357,7 @@ impl Tables {
         self.create_entered(name, definition, key).await
     }
 
-    async fn create_entered(
+    pub(crate) async fn create_entered(
         &self,
         name: &TableName,
         definition: Definition,

@@ -55,6 +55,14 @@ impl UpkeepTask for Retention {
             }
             snapshot => snapshot?,
         };
+        if self.tables.keep_keys_as_long_as_figures(&snapshot).await? {
+            return Ok(Round {
+                if_changed: IF_CHANGED,
+                at_latest: Some(SHORTEST_WAIT),
+                routine: None,
+            });
+        }
+        let follows_views = table.is_of_expired_keys() && snapshot.rows() > 0;
         let ageing = self.tables.ageing(&snapshot).await?;
         let now_ms = self.bucket.store_time().timestamp_millis();
         let first_ms = snapshot.expiries_ms(now_ms, &ageing).map(|(_, expiry_ms)| expiry_ms).min();
@@ -86,7 +94,8 @@ impl UpkeepTask for Retention {
         Ok(Round {
             if_changed: if snapshot.files().any(is_overdue) { IF_OVERDUE } else { IF_CHANGED },
             at_latest,
-            routine: (at_latest.is_some() || doubtful > 0).then_some(CHECK_CLOCK_EVERY),
+            routine: (at_latest.is_some() || doubtful > 0 || follows_views)
+                .then_some(CHECK_CLOCK_EVERY),
         })
     }
 }

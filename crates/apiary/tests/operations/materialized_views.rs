@@ -70,3 +70,24 @@ async fn figures_outlive_their_rows_and_come_back_from_a_backup_with_views_and_a
     assert_eq!(ask(&client, "SELECT name FROM system.alerts").await?, "dry");
     output(&mut apiary(&restored, &["check"])).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_come_again_after_they_have_expired_count_once() -> Result<()> {
+    let rig = start(1, node()).await?;
+    let client = rig.client();
+    let send = async |lines: &'static str| {
+        let reply = client.request(reqwest::Method::POST, "/write?precision=s");
+        anyhow::Ok(reply.body(lines).send().await?.text().await?)
+    };
+    send("rain,gauge=a mm=1 10\nrain,gauge=a mm=2 30\nrain,gauge=a mm=4 50").await?;
+    ask(&client, "CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(mm) FROM rain").await?;
+    ask(&client, "ALTER TABLE rain SET (retention = '1 second')").await?;
+    until_answer(&client, "SELECT count(*) FROM rain", "0").await?;
+
+    assert_eq!(send("rain,gauge=a mm=1 10\nrain,gauge=a mm=2 30\nrain,gauge=a mm=4 50").await?, "");
+    assert_eq!(send("rain,gauge=a mm=1 10\nrain,gauge=a mm=8 20").await?, "");
+    let reply = send("rain,gauge=a mm=2 30\nrain,gauge=a mm=99 50\nrain,gauge=b mm=16 50").await?;
+    ensure!(reply.contains("has expired"), "{reply}");
+    assert_eq!(ask(&client, "FROM total").await?, "5,31.0");
+    Ok(())
+}

@@ -80,6 +80,9 @@ impl Engine {
         permit: &Permit,
         report: &mut Report,
     ) -> Result<apiary_table::Result<Ack>> {
+        if transaction.written().is_empty() {
+            self.tables.give_way_to_expiry(write.table()).await;
+        }
         match write {
             Write::Update { table, source } => {
                 Box::pin(self.hold_update(request, transaction, &table, source, permit, report))

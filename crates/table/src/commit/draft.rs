@@ -214,7 +214,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Which requests of `found` would be applied but for their keys. `None` unless the commit request is sound, in an
-    /// open write queue, and made for the table's present key.
+    /// open write queue, and made for the table's present key and for no time at which rows have expired.
     pub(crate) fn applicable(&self, found: &QueuedRequest) -> Option<Vec<bool>> {
         let QueuedRequest { node, slot, commit_request } = found;
         let has_begun =
@@ -223,9 +223,12 @@ impl<'a> Draft<'a> {
             && !self.fenced.contains(node)
             && (has_begun
                 || *slot == Slot::FIRST && !commit_request.predates(self.state.watermark));
-        let (key, requests) =
-            (self.state.definition.as_ref()?.row_key(), commit_request.requests());
-        let has_key = |it: &Request| it.key_check.as_ref().map(|check| &check.key) == key.as_ref();
+        let table = self.state.definition.as_ref()?;
+        let (key, requests) = (table.row_key(), commit_request.requests());
+        let has_key = |it: &Request| {
+            let check = it.key_check.as_ref().filter(|check| check.covers_expiries_of(table));
+            check.map(|check| &check.key) == key.as_ref()
+        };
         let is_sound = self.damaged_keys.is_none()
             && flaw(self.state, &self.changes, &Vec::from_iter(requests)).is_none();
         let is_applied = |request| self.judge_operation(request) == Outcome::Applied;
@@ -342,6 +345,7 @@ impl<'a> Draft<'a> {
             }
             (_, Some(check)) => {
                 table.row_key().as_ref() == Some(&check.key)
+                    && check.covers_expiries_of(table)
                     && check.matched.iter().all(|path| self.is_live(path))
                     && self.nearby.as_ref().is_some_and(|files| files.are_clear_of(check))
                     && !self.checked.iter().any(|earlier| earlier.ranges.overlaps(&check.ranges))

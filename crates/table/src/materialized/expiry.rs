@@ -100,9 +100,14 @@ impl Tables {
         views.iter().try_for_each(|view| view.check_figures_for(table.definition()))?;
         // A view is ahead of a table that has come back from a backup or a drop.
         let attempts = views.iter().filter_map(|it| it.definition().materialized());
-        let number = attempts.map(|it| it.progress.last).fold(seen.begun, u64::max) + 1;
+        let mut number = attempts.map(|it| it.progress.last).fold(seen.begun, u64::max) + 1;
+        let mut companion = None;
+        if !views.is_empty() && table.definition().has_key() {
+            let found = companion.insert(Box::pin(self.companion_for(table)).await?);
+            number = number.max(found.definition().companion().map_or(0, |it| it.last + 1));
+        }
 
-        let mut expected = seen.clone();
+        let (mut expected, mut keys) = (seen.clone(), None);
         if !views.is_empty() {
             let aggregator =
                 aggregator.ok_or_else(|| Error::internal("this node runs no queries"))?;
@@ -113,6 +118,13 @@ impl Tables {
                 let add = self.add_figures(view, &rows, (seen.committed, number), aggregator);
                 add.await.map_err(|it| as_conflict(it, table))?;
             }
+            keys = match &companion {
+                Some(companion) => {
+                    let add = Box::pin(self.remember_keys(companion, &rows, &views, number));
+                    Some(add.await.map_err(|it| as_conflict(it, table))?)
+                }
+                None => seen.keys.clone().map(|it| it.up_to(seen.committed)),
+            };
         }
 
         let before = self.snapshot(table.name()).await?.definition().clone();
@@ -121,7 +133,8 @@ impl Tables {
         {
             return Err(Error::Conflicted(table.name().clone()));
         }
-        let mut after = Expiries { begun: number, committed: number, kept: number, ..expected };
+        let mut after =
+            Expiries { begun: number, committed: number, kept: number, keys, ..expected };
         let origin = |view: &Snapshot| (view.name().clone(), Some(view.definition().origin()));
         after.views.extend(views.iter().map(origin));
         let after = Arc::new(before.with_expiries(&after)?);
@@ -190,7 +203,7 @@ fn with_only(table: &Snapshot, files: &[&Arc<DataFile>]) -> Result<Snapshot> {
 }
 
 /// Matches the figures of the attempts after this one.
-struct Above(i64);
+pub(super) struct Above(pub(super) i64);
 
 impl Condition for Above {
     fn candidates(&self, view: &Snapshot) -> Vec<Arc<DataFile>> {

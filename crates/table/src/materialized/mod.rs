@@ -17,6 +17,7 @@
 //! the query first checks that the view's [has all those figures](Snapshot::check_figures_for).
 
 mod doubt;
+pub(crate) mod expired_keys;
 pub(crate) mod expiry;
 mod joining;
 
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use self::expired_keys::Remembered;
 use crate::{Alteration, Definition, Error, Result, Snapshot, TableName, Tables, View};
 
 /// The last column of the figures, which has the number of the expiry that added each row.
@@ -81,6 +83,9 @@ pub(crate) struct Expiries {
     committed: u64,
     /// Figures above this number may be discarded at any moment. `RESTORE` leaves it when it lowers `committed`.
     kept: u64,
+    /// Present while views count rows that had [keys](expired_keys).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    keys: Option<Remembered>,
 }
 
 /// A change to the [`Expiries`] of a table, or the [`Progress`] of a view.
@@ -93,6 +98,8 @@ pub(crate) enum Step {
     Begin { seen: Expiries, number: u64 },
     /// Fails unless the view's record is as `seen`.
     AddFigures { seen: Progress, committed: u64, number: u64 },
+    /// Fails unless the last attempt that added keys to a companion is the one `seen`.
+    AddKeys { seen: u64, number: u64 },
 }
 
 impl Materialized {
@@ -177,6 +184,13 @@ impl Step {
                 if definition.materialized().is_some_and(|it| it.progress == *seen) =>
             {
                 definition.with_materialized(|it| it.progress = seen.after(*committed, *number))
+            }
+            Step::AddKeys { seen, number }
+                if let Some(mut companion) =
+                    definition.companion().filter(|it| it.last == *seen) =>
+            {
+                companion.last = *number;
+                definition.with_companion(&companion)
             }
             _ => Err(overtaken()),
         }

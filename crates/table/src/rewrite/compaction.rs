@@ -238,7 +238,7 @@ impl Compaction {
     }
 }
 
-fn claim_right_of_way(swapper: &Swapper) -> Task<()> {
+pub(super) fn claim_right_of_way(swapper: &Swapper) -> Task<()> {
     let table = swapper.table.clone();
     swapper
         .table

@@ -360,10 +360,14 @@ impl Deletion {
             drop(copy);
             Fate::Dropped
         } else {
-            let (upload, written) =
+            let (mut upload, written) =
                 self.swapper.upload(copy, definition, file.tags_for_copy(definition)).await?;
             if written != kept {
                 return Err(Error::Internal(format!("a DELETE made {written:?} of {kept:?}")));
+            }
+            // Rows have no age until their first merge, which would wait for each copy to rest.
+            if definition.options.retention.is_some() && file.committed_by_ms().is_none() {
+                upload.add.iter_mut().for_each(|it| it.modification_time = file.uploaded_ms());
             }
             Fate::Replaced(upload)
         };

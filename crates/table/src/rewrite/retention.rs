@@ -6,14 +6,17 @@
 //! nothing at all, since a sensor's clock is no better than a node's.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use apiary_bucket::MeasuredTime;
 
 use super::Swapper;
+use super::compaction::claim_right_of_way;
+use super::turns::Party;
 use crate::commit::commit_request::Reason;
 use crate::ledger::dates;
-use crate::{Aggregator, DataFile, Result, Snapshot, Tables};
+use crate::{Aggregator, DataFile, Error, Result, Snapshot, TableName, Tables};
 
 /// Stores give Last-Modified in whole seconds.
 const GRAIN_MS: i64 = 1_000;
@@ -110,13 +113,41 @@ impl Tables {
             .filter(|(_, expiry_ms)| *expiry_ms <= now_ms)
             .map(|it| it.0)
             .collect();
-        if !expired.is_empty() {
-            swapper.table.give_way_to_deletes(&expired).await?;
-            if let Some(seen) = snapshot.definition().expiries() {
-                return Box::pin(self.expire_into_views(snapshot, seen, expired, aggregator)).await;
-            }
+        let (table, reason) = (&swapper.table, Reason::Retention(retention));
+        let swap = || swapper.swap(snapshot, reason, expired.iter().copied(), Vec::new(), None);
+        if expired.is_empty() {
+            return Ok(swap().await?.rows);
         }
-        let reason = Reason::Retention(retention);
-        Ok(swapper.swap(snapshot, reason, expired.into_iter(), Vec::new(), None).await?.rows)
+        let right_of_way =
+            (table.lost_expiries.load(Relaxed) > 1).then(|| claim_right_of_way(&swapper));
+        table.give_way_to_deletes(&expired).await?;
+        let outcome = match snapshot.definition().expiries() {
+            Some(seen) => {
+                Box::pin(self.expire_into_views(snapshot, seen, expired.clone(), aggregator)).await
+            }
+            None => swap().await.map(|ack| ack.rows),
+        };
+        if matches!(outcome, Err(Error::Conflicted(_)))
+            && let now = table.snapshot().await?
+            && expired.iter().any(|file| now.file(&file.key).is_none())
+        {
+            // The claim is left standing, to cover the gap before the next attempt.
+            table.lost_expiries.fetch_add(1, Relaxed);
+            return outcome;
+        }
+        table.lost_expiries.store(0, Relaxed);
+        if let Some(claim) = right_of_way {
+            drop(claim);
+            table.release_right_of_way(Party::Upkeep).await;
+        }
+        outcome
+    }
+
+    /// Waits while upkeep has the right of way on a table whose rows expire. Steady updates would otherwise
+    /// replace the same file before each attempt to merge or drop it.
+    pub async fn give_way_to_expiry(&self, name: &TableName) {
+        if self.known_definition(name).is_some_and(|it| it.options.retention.is_some()) {
+            self.table(name).give_way_to_upkeep().await;
+        }
     }
 }

@@ -123,7 +123,7 @@ impl Table {
         futures::join!(self.give_way_to_upkeep(), self.reserved()).1.is_some()
     }
 
-    async fn give_way_to_upkeep(&self) -> bool {
+    pub(super) async fn give_way_to_upkeep(&self) -> bool {
         let (env, party) = (self.ledger.bucket.env(), Party::Upkeep);
         let must_wait = self.has_right_of_way(party).await;
         if must_wait {

@@ -150,7 +150,13 @@ impl Transaction {
         let searcher = Searcher::new(&self.0.tables.table(&held.name), table.clone(), key.clone());
         let all = Vec::from_iter(view.files().cloned());
         let ranges = searcher.check_unique(&new, &all).await.map_err(|error| held.blame(error))?;
-        Ok(Some(KeyCheck::new(key, ranges).after_examining(latest.files.values(), &table)))
+        let check = KeyCheck::new(key, ranges).after_examining(latest.files.values(), &table);
+        if table.has_expired_at(&check.key, &check.times)
+            && let Some(expired) = Box::pin(self.0.tables.expired_keys(&held.name, &table)).await?
+        {
+            Box::pin(expired.refuse_any_of(&searcher, &new)).await.map_err(|it| held.blame(it))?;
+        }
+        Ok(Some(KeyCheck { last_expiry: table.expiries().map(|_| table.last_expiry()), ..check }))
     }
 }
 

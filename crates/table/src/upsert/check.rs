@@ -33,6 +33,9 @@ pub(crate) struct KeyCheck {
     pub(crate) matched: BTreeSet<String>,
     /// If given, the committer may match the request's inline rows itself, by this rule.
     pub(crate) rule: Option<PlainRule>,
+    /// The last expiry among whose [keys](crate::materialized::expired_keys) the writer has looked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) last_expiry: Option<u64>,
 }
 
 /// The rules that cannot fail, and whose count does not depend on what is stored.
@@ -77,7 +80,16 @@ impl KeyCheck {
         ranges.shrink_to(MOST_COMMIT_REQUEST_SPANS);
         let (times, (examined, matched)) = (ranges.times(), Default::default());
         let (ranges, covers_all_rows) = (Arc::new(ranges), key.is_primary);
-        KeyCheck { key, ranges, covers_all_rows, times, examined, matched, rule: None }
+        KeyCheck {
+            key,
+            ranges,
+            covers_all_rows,
+            times,
+            examined,
+            matched,
+            rule: None,
+            last_expiry: None,
+        }
     }
 
     pub(crate) fn with_rule(self, rule: Option<PlainRule>) -> KeyCheck {

@@ -83,7 +83,7 @@ fn nanos(key: &RowKey, rows: &RecordBatch) -> Option<Int16Array> {
 }
 
 /// Which of a write's `rows` can match another, and the nanoseconds of each.
-pub(super) fn identified(key: &RowKey, rows: &RecordBatch) -> Vec<(usize, i16)> {
+pub(crate) fn identified(key: &RowKey, rows: &RecordBatch) -> Vec<(usize, i16)> {
     match nanos(key, rows) {
         Some(nanos) => nanos.iter().enumerate().filter_map(|(row, it)| Some((row, it?))).collect(),
         None => (0..rows.num_rows()).map(|row| (row, 0)).collect(),

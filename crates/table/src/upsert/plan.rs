@@ -16,6 +16,7 @@ use super::write::{Proposed, Write};
 use crate::append::{MOST_INLINE_BYTES, check_row_sizes};
 use crate::commit::commit_request::batch_bytes;
 use crate::data_file::{FileBuilder, conform};
+use crate::materialized::expired_keys::{ExpiredKeys, Novelty};
 use crate::rewrite::Upload;
 use crate::{DataFile, Definition, Error, Result, Snapshot};
 
@@ -50,6 +51,10 @@ struct Planner<'a> {
     ranges: KeyRanges,
     count: u64,
     uploads: Vec<Upload>,
+    /// Read when a row first has a time at which some have expired.
+    expired: Option<Option<ExpiredKeys>>,
+    /// Whether a row has been left out because it has expired.
+    has_repeats: bool,
 }
 
 impl Write {
@@ -92,6 +97,8 @@ impl Write {
             ranges: KeyRanges::default(),
             count: 0,
             uploads: Vec::new(),
+            expired: None,
+            has_repeats: false,
         };
         let mut plan = match &self.proposed {
             Proposed::Rows(rows) => planner.plan_rows(rows.clone()).await?,
@@ -104,6 +111,7 @@ impl Write {
         let examined = check.key.fetch_files_near(&check.times, state, definition).await?;
         let mut check = check.after_examining(examined.iter(), definition);
         check.matched = matched;
+        check.last_expiry = definition.expiries().map(|_| definition.last_expiry());
         plan.check = Some(check);
         let finish = |(path, (file, mut rows)): (_, (_, BooleanBufferBuilder))| {
             (path, (file, rows.finish()))
@@ -149,7 +157,7 @@ impl Planner<'_> {
         if write.is_distinct_by(&searcher.key) {
             let (mut chunks, mut has_hits) = (searcher.chunks(&own, schema, chunk_bytes), false);
             while !has_hits && let Some(rows) = chunks.next().await? {
-                has_hits = !self.look_up(rows).await?.1.is_empty();
+                has_hits = !self.look_up(rows).await?.1.is_empty() || self.has_repeats;
             }
             if !has_hits {
                 return Ok(write.plan_unexamined(None));
@@ -186,7 +194,45 @@ impl Planner<'_> {
         };
         let (rows, sought);
         (rows, sought, self.ranges) = ledger.bucket.env().compute(prepare).await?;
-        Ok((rows, self.searcher.find(&self.files, &sought, definition.stored_schema()).await?))
+        let hits = self.searcher.find(&self.files, &sought, definition.stored_schema()).await?;
+        let may_have_expired = definition.expiries().is_some()
+            && definition.has_expired_at(&self.searcher.key, &sought.ranges.times());
+        Ok((
+            if may_have_expired { Box::pin(self.without_expired(rows)).await? } else { rows },
+            hits,
+        ))
+    }
+
+    /// Leaves out those of `rows` whose keys have expired. Fails if the write's rule would have changed one.
+    async fn without_expired(&mut self, rows: RecordBatch) -> Result<RecordBatch> {
+        let Searcher { ledger, common, definition, key } = self.searcher.clone();
+        if self.expired.is_none() {
+            self.expired = Some(common.tables()?.expired_keys(&ledger.table, &definition).await?);
+        }
+        let Some(Some(expired)) = &self.expired else { return Ok(rows) };
+        let novelties = expired.novelties(&rows).await?;
+        let those =
+            |novelty| take(&rows, (0..rows.num_rows()).filter(|&it| novelties[it] == novelty));
+        let (repeats, corrections) = (those(Novelty::Repeat)?, those(Novelty::Correction)?);
+        let (rule, sent_for) = (self.write.rule.clone(), self.write.definition.clone());
+        if corrections.num_rows() > 0 && !matches!(rule, OnMatch::Ignore | OnMatch::KeepPoints) {
+            return Err(Error::Expired(key.describe(&corrections, 0)));
+        } else if repeats.num_rows() > 0 && matches!(rule, OnMatch::Fail) {
+            return Err(Error::duplicate_of_expired(key.describe(&repeats, 0)));
+        }
+        // A repeat is just what was stored, so it can stand in for that.
+        let apply_rule = move || {
+            let merged =
+                Meeting::new(&key, &definition, &repeats, &repeats)?.merge(&rule, &sent_for)?;
+            let is_changed =
+                |&(new, &old): &(usize, &usize)| merged.rows.slice(new, 1) != repeats.slice(old, 1);
+            let changed = merged.replaced.iter().enumerate().find(is_changed);
+            changed.map_or(Ok(()), |(_, &row)| Err(Error::Expired(key.describe(&repeats, row))))
+        };
+        ledger.bucket.env().compute_at_low_priority(apply_rule).await?;
+        let new = those(Novelty::New)?;
+        self.has_repeats |= new.num_rows() < rows.num_rows();
+        Ok(new)
     }
 
     /// Applies the write's rule to `rows` and `hits`, and returns the rows to write.

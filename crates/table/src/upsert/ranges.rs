@@ -235,7 +235,7 @@ impl Times {
         Times(vec![(i64::MIN, i64::MAX)])
     }
 
-    fn covering(times: impl Iterator<Item = (i64, i64)>) -> Times {
+    pub(crate) fn covering(times: impl Iterator<Item = (i64, i64)>) -> Times {
         let mut spans = Vec::from_iter(times.map(|(first, last)| Span { series: 0, first, last }));
         spans.sort_unstable();
         join_spans(&mut spans, 0, MOST_TIME_SPANS);
@@ -244,6 +244,14 @@ impl Times {
 
     pub(crate) fn union<'a>(all: impl Iterator<Item = &'a Times>) -> Times {
         Times::covering(all.flat_map(|times| times.0.iter().copied()))
+    }
+
+    /// Whether it overlaps `other`, whose times count in so many of its own.
+    pub(crate) fn meets(&self, other: &Times, unit: i64) -> bool {
+        other
+            .0
+            .iter()
+            .any(|it| self.overlaps(&(it.0.saturating_mul(unit)..=it.1.saturating_mul(unit))))
     }
 
     pub(crate) fn overlaps(&self, times: &RangeInclusive<i64>) -> bool {

@@ -310,3 +310,56 @@ async fn rows_outlast_dates_that_leap_to_before_the_time_stated_at_their_commit(
         assert_eq!(nodes[0].status().await.rows, rows);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leap_of_the_clock_before_a_backup_adds_no_age_after_its_restore() -> Result<()> {
+    const DAY: u64 = 24 * 3_600;
+    let (store, mut nodes) = farm(0, Profile::near(), 1, &[("retention", "30 days")]).await;
+    nodes[0].begin_upkeep();
+    nodes[0].write(&rows(0..10)).await;
+    sleep(seconds(60)).await;
+    store.pass(seconds(20 * DAY));
+    sleep(seconds(60)).await;
+    store.leap(seconds(100 * DAY));
+    sleep(seconds(60)).await;
+    let (bucket, connect) = (nodes[0].member.bucket(), |store: &SimStore| store.connect().0);
+    bucket.record_measured_time().await?;
+    let archive = apiary_table::backup::Archive::new(connect(&SimStore::new(1, Profile::near())));
+    let taken = archive.take(bucket, Default::default(), Default::default(), &|_| ()).await?;
+
+    let store = SimStore::new(2, Profile::near());
+    store.leap(seconds(121 * DAY));
+    let bucket = connect(&store);
+    archive.restore(&taken.manifest, &bucket, seconds(0), false, &|_| ()).await?;
+    bucket.begin_measuring_at(taken.backup.began_at, taken.manifest.measured).await?;
+    let node = Node::start(&store);
+    for rows_left in [10, 0] {
+        for _ in 0..3 {
+            node.tables.expire(&node.snapshot().await).await?;
+        }
+        assert_eq!(node.status().await.rows, rows_left);
+        store.pass(seconds(11 * DAY));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_expire_though_their_file_is_rewritten_all_the_time() {
+    use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+    static CHOSEN: AtomicI64 = AtomicI64::new(0);
+    let (_store, mut nodes) = farm(0, Profile::near(), 2, KEPT_FOR_80_S).await;
+    nodes.iter_mut().for_each(Node::begin_upkeep);
+    nodes[0].write(&rows(0..5_000)).await;
+    let (tables, name) = (&nodes[1].tables, crate::farm::readings());
+    let rewrite = async {
+        while nodes[1].snapshot().await.rows() > 0 {
+            tables.give_way_to_expiry(&name).await;
+            CHOSEN.fetch_add(1, Relaxed);
+            let one = std::sync::Arc::new(crate::farm::WhereId(|id| id == CHOSEN.load(Relaxed)));
+            let change = tables.transaction();
+            change.delete(&nodes[1].snapshot().await, one, 1 << 20, None).await.ok();
+            change.commit_with_key(&name, None).await.ok();
+        }
+    };
+    tokio::time::timeout(seconds(150), rewrite).await.expect("the rows expire");
+}

@@ -6,6 +6,7 @@
 //! refuses the whole. A body that fills a file by itself is [sorted on its way](Load).
 
 mod files;
+mod expired;
 mod opener;
 mod parted;
 mod points;

@@ -297,6 +297,16 @@ impl Ingest {
     ) -> Result<(), Error> {
         let refusal = match self.commit(table, (points, sent), request).await {
             Err(Error::Table(refusal @ TableError::WouldReplace(_))) => refusal,
+            Err(Error::Table(TableError::Expired(_))) => {
+                let (rest, rejected) = self.split_by_expiry(table, points).await?;
+                if rest.count() == points.count() {
+                    return Err(TableError::Conflicted(table.clone()).into());
+                } else if rest.count() > 0 {
+                    Box::pin(self.commit_allowed(table, &rest, request)).await?;
+                }
+                request.rejected.lock().merge(rejected);
+                return Ok(());
+            }
             outcome => return outcome,
         };
         let (adding, replacing) = self.split_by_replacing(table, points).await?;

@@ -1,5 +1,6 @@
 //! A materialized view gives what its query would if no row had ever expired.
 
+mod expired_keys;
 mod generated;
 mod missed_expiries;
 mod spellings;
@@ -122,19 +123,6 @@ impl Node {
             "{sql}: {outcome:?}"
         );
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn a_key_that_is_sent_again_after_it_has_expired_counts_once() {
-    let node = Node::start(&store());
-    node.must("CREATE TABLE r (ts TIMESTAMP, PRIMARY KEY (ts)) WITH (retention = '1ms')").await;
-    node.must("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r").await;
-    let write = "INSERT INTO r VALUES ('2026-07-01') ON CONFLICT DO NOTHING";
-    node.must(write).await;
-    node.expire_all().await;
-    node.must(write).await;
-    assert_eq!(node.must("SELECT * FROM v").await, ["1"], "a known issue");
 }
 
 #[tokio::test]

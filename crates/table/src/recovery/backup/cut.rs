@@ -64,6 +64,7 @@ impl Cut {
                 // Whatever the dates say, a materialized view that is older than its table would lack figures.
                 let is_materialized = |state: &State| {
                     state.definition.as_ref().is_some_and(|it| it.materialized().is_some())
+                        || state.table.is_of_expired_keys()
                 };
                 return self.round(None, is_materialized).await.map(drop);
             };
