@@ -365,6 +365,20 @@ async fn the_original_stands_in_for_a_lost_copy() {
 }
 
 #[tokio::test]
+async fn an_original_is_converted_though_a_version_before_it_is_lost_too() {
+    for change in [Rename, Widen] {
+        let history = History::of(&[Insert, Insert, Insert, change], false).await;
+        let (store, lost) = (store(), [format!("_delta_log/{:020}", 2), format!("data/{:020}", 4)]);
+        for (key, bytes) in &history.objects {
+            if !lost.iter().any(|it| key.contains(it)) {
+                store.connect().0.put(key, bytes.clone()).await.unwrap();
+            }
+        }
+        assert_eq!(history.repair(&store, false, &format!("{change:?}")).await.len(), 6);
+    }
+}
+
+#[tokio::test]
 async fn a_file_that_returns_after_a_change_of_columns_is_converted() {
     let history = History::of(&[Insert, Insert], false).await;
     let [first, second] = history.lose(history.losable().last().unwrap(), Way::numbered(4)).await;
@@ -419,10 +433,10 @@ async fn a_definition_comes_back_with_its_version_unless_it_has_been_replaced_si
         store.contents("hints/v/").keys().for_each(|key| store.damage(key, None));
         assert!(repair().await.has_losses());
         run_all(meanwhile.clone()).await;
-        store.damage(key, Some(bytes.clone()));
-        repair().await;
+        store.connect().0.put(key, bytes.clone()).await.unwrap();
+        let report = repair().await;
         let rows = Node::start(&store).ask("SELECT * FROM v").await.ok();
-        assert_eq!(rows, right.map(|it| vec![it.to_owned()]), "{versions} {meanwhile:?}");
+        assert_eq!(rows, right.map(|it| vec![it.to_owned()]), "{meanwhile:?} {report:?}");
     }
 }
 

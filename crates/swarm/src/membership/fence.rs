@@ -87,11 +87,18 @@ pub(crate) struct Fencer {
     closers: Mutex<BTreeMap<String, Arc<dyn Closer>>>,
     /// A filled slot of each lease that was watched before.
     cursors: Mutex<BTreeMap<NodeId, Slot>>,
+    /// The nodes that it has lately seen expire, which the roster may not show yet.
+    expired: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Fencer {
     pub(crate) fn new(bucket: Bucket, floors: Arc<FloorChain>) -> Fencer {
-        Fencer { bucket, floors, closers: Mutex::default(), cursors: Mutex::default() }
+        let (closers, cursors, expired) = Default::default();
+        Fencer { bucket, floors, closers, cursors, expired }
+    }
+
+    pub(crate) fn has_seen_expire(&self, node: NodeId) -> bool {
+        self.expired.lock().contains(&node)
     }
 
     pub(crate) fn register(&self, kind: &str, closer: Arc<dyn Closer>) {
@@ -103,7 +110,14 @@ impl Fencer {
         let env = self.bucket.env();
         loop {
             match self.follow(node, watcher).await {
-                Ok(Some(state)) => return state,
+                Ok(Some(state)) => {
+                    let mut expired = self.expired.lock();
+                    if expired.len() >= MOST_CURSORS {
+                        expired.clear();
+                    }
+                    expired.extend((state == NodeState::Expired).then_some(node));
+                    return state;
+                }
                 Ok(None) => continue,
                 Err(error) => tracing::debug!(%node, %error, "cannot watch"),
             }

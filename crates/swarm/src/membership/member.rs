@@ -274,6 +274,12 @@ impl Member {
         self.shared.fencer.watch(node, &()).await
     }
 
+    /// Whether this node has heard that the lease of `node` has expired. That costs no request.
+    pub fn knows_expired(&self, node: NodeId) -> bool {
+        self.shared.fencer.has_seen_expire(node)
+            || self.cached_roster().node(node).is_some_and(|it| it.state == NodeState::Expired)
+    }
+
     /// Tells the roster that this node's disk can serve only one in `slowness` of a full share of the data.
     pub async fn announce_slowness(&self, slowness: u8) {
         let line = self.shared.line(self.lease().node(), NodeState::Alive);

@@ -300,7 +300,12 @@ impl Committer<'_> {
 
     /// The next version, its inline rows and the commit requests that it decides. `None` if they must all wait.
     async fn draft(&mut self) -> Result<Option<(Entry, Vec<RecordBatch>, Vec<QueuedRequest>)>> {
-        let Context { ledger, lease, .. } = self.context;
+        let Context { ledger, lease, common, .. } = self.context;
+        // An expired node has been fenced here already, unless the heartbeats that named this table are lost.
+        let is_expired = |node| common.tables().is_ok_and(|it| it.member().knows_expired(node));
+        for found in self.waiting.iter_mut().filter(|found| is_expired(found.node)) {
+            found.commit_request = Arc::new(super::commit_request::CommitRequest::Fence);
+        }
         super::column_change::complete(self.context, &self.state, &mut self.waiting).await;
         let requests = self.waiting.iter().flat_map(|found| found.commit_request.requests());
         let names: BTreeSet<_> = requests.flat_map(|request| request.key_names()).collect();

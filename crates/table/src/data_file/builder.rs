@@ -203,6 +203,7 @@ impl FileBuilder {
     pub(crate) fn finish(self) -> Result<Encoded> {
         let FileBuilder { mut parquet, stats, long_values, schema, keys, .. } = self;
         let mut tags = BTreeMap::from_iter(long_values.tag(&schema));
+        tags.extend(super::hidden_nan::tag(&stats));
         let keys = keys.map(|(key, ranges)| (key, ranges.finish()));
         if let Some((key, ranges)) = &keys {
             let encoded = key_ranges::encode(key, ranges);

@@ -6,6 +6,7 @@ mod contents;
 mod copy;
 mod encodings;
 mod entries;
+mod hidden_nan;
 mod incompressible;
 pub(crate) mod key_ranges;
 mod lasting_hash;

@@ -43,13 +43,19 @@ enum Source {
 impl RowGroups {
     /// About the most of `file` that is in memory while one row group is read.
     pub(crate) fn held_bytes(file: &DataFile) -> u64 {
-        file.size_bytes.min(ROW_GROUP_BYTES)
+        if has_only_whole_checksum(file) {
+            file.size_bytes
+        } else {
+            file.size_bytes.min(ROW_GROUP_BYTES)
+        }
     }
 
     /// `None` if the file is not in the bucket.
     pub(crate) async fn open(bucket: &Bucket, file: Arc<DataFile>) -> Result<Option<RowGroups>> {
         let mut tail_bytes = TAIL_BYTES;
-        while file.size_bytes > READ_WHOLE_BYTES.max(tail_bytes * 4) {
+        while !has_only_whole_checksum(&file)
+            && file.size_bytes > READ_WHOLE_BYTES.max(tail_bytes * 4)
+        {
             let range = file.size_bytes - tail_bytes..file.size_bytes;
             let Some(end) = bucket.get_range(&file.key, range).await? else { return Ok(None) };
             if let Some((footer, checksums)) = sound_footer(&file, &end.bytes) {
@@ -136,6 +142,11 @@ impl RowGroups {
             batch.map_err(|error| Error::damaged(&file.key, error))
         })))
     }
+}
+
+/// Nothing less than all its bytes tells a large file of the first release from another.
+fn has_only_whole_checksum(file: &DataFile) -> bool {
+    matches!(file.checksum(), Some(super::FileChecksum::OfWhole(_)))
 }
 
 /// The footer in the `end` of `file`, if all that follows the last column chunk is there and sound.

@@ -124,6 +124,18 @@ impl Definition {
         Definition::try_from(metadata)
     }
 
+    /// The same table, which has lost the record of any columns that were added since the `next` version. Those that
+    /// are added from now on are marked, so that no view takes one for a lost one.
+    pub(crate) fn unsure_of_later_columns(&self, next: Version) -> Result<Definition> {
+        let mark = Uuid::from_u64_pair(self.id.as_u64_pair().0, next.0);
+        let (mut metadata, mut lineage) = (self.metadata(), self.lineage());
+        if self.view().is_none() {
+            lineage.branches.0.insert(self.next_column_number(), mark);
+            lineage.record_in(&mut metadata);
+        }
+        Definition::try_from(metadata)
+    }
+
     /// The same table with the columns and options that it had in the `earlier` definition.
     pub(crate) fn taken_back_to(&self, earlier: &Definition, env: &Env) -> Result<Definition> {
         let mut dropped_columns = earlier.lineage().dropped_columns;

@@ -113,6 +113,12 @@ impl Collector {
         }
     }
 
+    /// Whether it has met a NaN or an infinity.
+    pub(crate) fn has_unbounded_floats(&self) -> bool {
+        let mut bounds = self.columns.iter().flat_map(|it| &it.range).flat_map(|it| [&it.0, &it.1]);
+        bounds.any(|bound| matches!(bound, Bound::Float(it) if !it.is_finite()))
+    }
+
     pub(crate) fn finish(&self) -> String {
         let columns = self.columns.iter().map(|column| {
             let (min, max) = column.range.clone().unzip();

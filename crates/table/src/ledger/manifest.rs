@@ -208,7 +208,7 @@ impl Manifest {
         self.extent.totals.rows
     }
 
-    pub(super) fn totals(&self) -> Totals {
+    pub(crate) fn totals(&self) -> Totals {
         self.extent.totals
     }
 

@@ -27,7 +27,10 @@ impl Definition {
             let number = expiries.begun + STRIDE;
             Expiries { begun: number, committed: number, kept: number, ..expiries.clone() }
         };
-        self.expiries().map(|it| self.with_expiries(&in_doubt(it))).transpose()
+        self.expiries()
+            .filter(|it| !it.views.is_empty())
+            .map(|it| self.with_expiries(&in_doubt(it)))
+            .transpose()
     }
 
     /// The same, once it is back. A materialized view that was not settled cannot tell an expiry that it has

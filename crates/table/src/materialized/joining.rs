@@ -59,9 +59,11 @@ impl Tables {
         restored: Definition,
     ) -> Result<Definition> {
         let name = old.name();
-        if let Some(expiries) = restored.expiries() {
+        // A table may have had views only later, and one of those must notice the expiries from now on.
+        if restored.view().is_none() {
+            let expiries = restored.expiries().cloned().unwrap_or_default();
             let begun = expiries.begun + self.member().bucket().env().random_u64() % MOST_SKIPPED;
-            return restored.with_expiries(&Expiries { begun, ..expiries.clone() });
+            return restored.with_expiries(&Expiries { begun, ..expiries });
         }
         let Some(view) = restored.materialized() else { return Ok(restored) };
         self.register(name, &view.table).await.map_err(|error| match error {

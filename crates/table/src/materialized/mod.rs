@@ -248,10 +248,12 @@ impl Snapshot {
         else {
             return Ok(());
         };
-        let has_figures = table.expiries().is_none_or(|expiries| match progress.last {
-            0 => expiries.views.get(self.name()) != Some(&Some(self.definition().origin())),
-            _ => progress.has(expiries.committed),
-        });
+        let known_as = table.expiries().and_then(|it| it.views.get(self.name()));
+        let has_figures = match progress.last {
+            0 => known_as != Some(&Some(self.definition().origin())),
+            // A table that has forgotten the view lets its rows expire without it.
+            _ => known_as.is_some() && progress.has(table.last_expiry()),
+        };
         let name = self.name();
         Err(Error::InvalidDefinition(if !self.is_made_of(of, table) {
             format!("the materialized view {name} is of an earlier table {of}; RESTORE that")
@@ -312,9 +314,13 @@ impl Tables {
         check_none_breaks(&self.materialized_views(name, before).await?, name, after)
     }
 
-    /// Fails if `alteration` would keep a materialized view of the table from being read.
+    /// Fails if `alteration` would keep a materialized view of the table from being read. A view that is to go on
+    /// without some figures is first made known to its table again, which may have forgotten it.
     pub async fn check_alteration(&self, table: &Snapshot, alteration: &Alteration) -> Result<()> {
         let Ok(after) = table.definition().altered(alteration) else { return Ok(()) };
+        if let Some(view) = after.materialized().filter(|it| it.progress.ignores_missing) {
+            return self.register(table.name(), &view.table).await;
+        }
         self.check_materialized_views(table.name(), table.definition(), Some(&after)).await
     }
 

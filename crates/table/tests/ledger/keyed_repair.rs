@@ -196,3 +196,36 @@ impl Condition for Everything {
         Ok(vec![true; rows.num_rows()].into())
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_row_vanishes_with_the_version_that_dropped_the_primary_key() -> Result<()> {
+    let (a, b) = (|value| row("a", 1, value), |value| row("b", 1, value));
+    for (later, is_evident) in [
+        (vec![vec![a(2), b(1), b(2)]], true),
+        (vec![vec![a(2), b(1)], vec![b(2)]], true),
+        (vec![vec![a(2)]], false),
+    ] {
+        let options = [("time_column", "ts"), ("primary_key", "sensor,ts")];
+        let (store, nodes) = farm(Profile::near(), 1, &options).await;
+        nodes[0].put(&[a(1)]).await?;
+        let snapshot = nodes[0].tables.snapshot(&readings()).await?;
+        let drop_key = apiary_table::Alteration::default().set_option("primary_key", None);
+        let lost = nodes[0].tables.alter(&snapshot, drop_key, None).await?;
+        for rows in later {
+            nodes[0].put(&rows).await?;
+        }
+        nodes[0].link.pause();
+        let (bucket, _) = store.connect();
+        bucket.delete(&[version_key(lost.0), "hints/readings/outline".into()]).await?;
+
+        let plan =
+            apiary_table::repair::Repair::plan(&bucket, &readings(), Options::default()).await?;
+        let (planned, report) = (plan.report().rows, plan.apply().await?);
+        let right = if is_evident { vec![a(1), a(2), b(1), b(2)] } else { vec![a(2)] };
+        assert_eq!(Node::start(&store).rows().await?, right);
+        assert_eq!([planned, report.rows], [right.len() as u64; 2]);
+        let kept = store.contents("repairs/").into_keys().filter(|it| it.ends_with(".parquet"));
+        assert_eq!(kept.count(), usize::from(!is_evident));
+    }
+    Ok(())
+}

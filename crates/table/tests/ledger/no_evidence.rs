@@ -1,4 +1,4 @@
-//! Losses that leave the bucket as it would be had the lost objects never been written. Each is a known issue.
+//! Losses that leave the bucket as it would be had the lost objects never been written.
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::{Profile, SimStore};
@@ -44,22 +44,34 @@ async fn a_drop_that_did_nothing_is_not_run_again_though_its_id_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a known issue")]
 async fn an_expired_node_is_shut_out_of_a_table_that_only_its_lost_heartbeats_named() {
+    expire_while_it_writes_to("lanes/").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a known issue")]
+async fn so_is_one_whose_version_was_on_its_way_to_the_store() {
+    expire_while_it_writes_to("tables/readings/_delta_log/").await;
+}
+
+async fn expire_while_it_writes_to(prefix: &'static str) {
     let (store, nodes) = farm(0, Profile::near(), 2).await;
     let (zombie, id) = (&nodes[1], nodes[1].id());
-    zombie.link.stall_before(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+    zombie.link.stall_before(move |verb, key| verb == Verb::Put && key.starts_with(prefix));
     let wake_when_expired = async {
+        // So that the zombie must commit its own request.
+        nodes[0].link.pause();
         zombie.link.stalled().await;
+        nodes[0].link.resume();
         let mut beats = store.contents(&format!("nodes/{id}/"));
         beats.retain(|_, bytes| bytes.windows(8).any(|it| it == b"readings"));
         beats.keys().for_each(|key| store.damage(key, None));
         assert_eq!(nodes[0].member.watch(id).await, NodeState::Expired);
         zombie.link.heal();
-        nodes[0].write(2).await.unwrap();
+        nodes[0].write(2).await.expect("it is committed");
         sleep(seconds(60)).await;
     };
     let both = futures::future::join(zombie.write(1), wake_when_expired);
-    let (_, ()) = timeout(seconds(900), both).await.unwrap();
-    assert!(!nodes[0].read().await.unwrap().contains_key(&1), "a known issue");
+    let (_, ()) = timeout(seconds(900), both).await.expect("both end");
+    assert!(!nodes[0].read().await.expect("it is read").contains_key(&1), "a known issue");
 }

@@ -561,6 +561,17 @@ async fn a_stream_that_skips_rewrites_gets_every_appended_row() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a known issue")]
+async fn a_stream_that_skips_rewrites_gets_the_new_rows_of_an_upsert() {
+    let (store, nodes) = farm(Profile::near(), 1, KEYED).await;
+    nodes[0].put(&[row("a", 0, 0)]).await.unwrap();
+    let ack = nodes[0].put(&[row("a", 0, 1), row("a", 1, 0)]).await.unwrap();
+    let (_, version) =
+        store.contents(&crate::repair::version_key(ack.version.0)).pop_first().unwrap();
+    assert!(!String::from_utf8_lossy(&version).contains(r#"{"remove""#), "a known issue");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_primary_key_sees_the_lines_that_came_without_timestamps() -> Result<()> {
     let (_, nodes) = farm(Profile::near(), 1, PLAIN).await;
     let (node, tables) = (&nodes[0], &nodes[0].tables);

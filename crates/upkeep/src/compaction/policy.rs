@@ -229,8 +229,10 @@ pub(super) fn plan(
     items.retain(|item| !left_out.damaged.contains(&item.file.key));
     items.retain(|item| !left_out.reserved.contains(&item.file.key));
     let has_retention = snapshot.definition().options.retention.is_some();
+    let hiding_nan = snapshot.files_that_may_hide_nan();
     let is_outdated = |it: &Item| {
         it.file.is_outdated()
+            || hiding_nan.contains(it.file.key.as_str())
             || SeriesCopy::is_due(it.file, snapshot.definition())
             || has_retention && it.was_written_sorted()
     };
@@ -242,9 +244,10 @@ pub(super) fn plan(
     items.retain(|item| !left_out.young.contains(&item.file.key));
     let (level_zero, sorted_layout): (Vec<_>, Vec<_>) =
         items.into_iter().partition(|item| item.level == 0);
-    let (aged, level_zero): (Vec<_>, Vec<_>) = level_zero
-        .into_iter()
-        .partition(|item| has_retention && item.file.committed_by_ms().is_some());
+    let (aged, level_zero): (Vec<_>, Vec<_>) = level_zero.into_iter().partition(|item| {
+        has_retention && item.file.committed_by_ms().is_some()
+            || hiding_nan.contains(item.file.key.as_str())
+    });
     let (bulk, trickle): (Vec<_>, Vec<_>) = level_zero.into_iter().partition(is_bulk);
     planner.trickle(&trickle);
     // Questions are slow until these have summaries, so in a backlog they go first.

@@ -206,3 +206,32 @@ async fn the_late_rows_of_a_load_join_their_cells() {
         check_tags(&snapshot, &audit)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_with_a_nan_is_written_again_once_unless_it_is_known_to_show_that() {
+    for (count, is_older) in [(1, false), (1, true), (50_000, true)] {
+        let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+        let (schema, mut columns, _) = rows_at(0..count, |_| Some(SPRING)).into_parts();
+        columns[3] = Arc::new(Float64Array::from_value(f64::NAN, count as usize));
+        nodes[0].write(&RecordBatch::try_new(schema, columns).unwrap()).await;
+        nodes[0].member.leave().await;
+        let tidy_files = async || {
+            let mut node = Node::start(&store);
+            node.begin_upkeep();
+            node.until_tidy(seconds(600)).await;
+            let keys = Vec::from_iter(node.snapshot().await.files().map(|it| it.key.clone()));
+            node.member.leave().await;
+            keys
+        };
+        let before = tidy_files().await;
+        for (key, version) in
+            store.contents("tables/readings/_delta_log/0").iter().filter(|_| is_older)
+        {
+            let actions = str::from_utf8(&version[apiary_bucket::checksum::BYTES..]).unwrap();
+            let actions = actions.replace("apiary.showsNan", "apiary.whatever");
+            store.damage(key, Some(apiary_bucket::checksum::prepend(key, actions.as_bytes())));
+            store.damage("hints/readings/manifest-list", None);
+        }
+        assert_eq!(tidy_files().await != before, is_older, "{count} rows");
+    }
+}

@@ -145,6 +145,12 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
         };
         writeln!(out, "  LOST: {keys} of {}. {advice}", versions(used_in))?;
     }
+    if report.has_lost_its_key {
+        writeln!(
+            out,
+            "  The primary key is dropped, since later rows show that a lost version did so."
+        )?;
+    }
     if report.superseded_rows > 0 {
         let rows = count(report.superseded_rows, "row");
         writeln!(out, "  Left out {rows} whose key a later row has.")?;

@@ -119,3 +119,55 @@ async fn a_row_that_a_view_cannot_count_keeps_only_its_own_file() {
     assert_eq!(node.must("DELETE FROM r").await, ["1"]);
     assert_eq!(node.must("FROM v0").await, ["7"]);
 }
+
+#[tokio::test]
+async fn a_restored_view_refuses_if_its_table_has_gone_back_to_before_it() {
+    let node = Node::start(&store());
+    node.make_views(&[]).await;
+    node.add_batch(1).await;
+    let table = node.version_of("r").await;
+    node.must("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r").await;
+    node.expire_all().await;
+    let view = node.version_of("v").await;
+    for sql in
+        ["DROP MATERIALIZED VIEW v", "DROP TABLE r", &format!("RESTORE TABLE r TO VERSION {table}")]
+    {
+        node.must(sql).await;
+    }
+    node.expire_all().await;
+    node.must(&format!("RESTORE TABLE v TO VERSION {view}")).await;
+    node.refuses("FROM v", "lacks the figures").await;
+}
+
+#[tokio::test]
+async fn views_stay_right_beside_an_older_copy_that_stands_in_for_their_table() {
+    let (node, archive) =
+        (Node::start(&store()), apiary_table::backup::Archive::new(store().connect().0));
+    let back_up = async || {
+        let taken = archive.take(&node.bucket, Default::default(), Default::default(), &|_| {});
+        taken.await.unwrap().manifest
+    };
+    node.must("CREATE TABLE r (id INT)").await;
+    back_up().await;
+    for sql in [
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r",
+        "ALTER TABLE r ADD COLUMN warmth INT",
+        "CREATE VIEW warm AS SELECT warmth FROM r",
+        "INSERT INTO r VALUES (1, 20)",
+    ] {
+        node.must(sql).await;
+    }
+    node.store.contents("tables/r/data/").keys().for_each(|key| node.store.damage(key, None));
+    let (manifest, elsewhere) = (back_up().await, store());
+    archive
+        .restore(&manifest, &elsewhere.connect().0, Default::default(), true, &|_| {})
+        .await
+        .unwrap();
+
+    let copy = Node::start(&elsewhere);
+    copy.must("ALTER TABLE r ADD COLUMN battery INT").await;
+    copy.must("INSERT INTO r VALUES (2, 3300)").await;
+    copy.refuses("FROM warm", "warmth").await;
+    copy.expire_all().await;
+    assert_eq!(copy.must("FROM v").await, ["1"]);
+}

@@ -202,6 +202,14 @@ async fn a_large_file_of_an_earlier_release_that_holds_anothers_bytes_is_named()
 }
 
 #[tokio::test]
+async fn the_search_for_keys_names_such_a_file_too() {
+    let writer = with_anothers_bytes("tables", 200_000).await;
+    forget_checksums_of_ends(&writer);
+    let add_key = "ALTER TABLE readings ADD PRIMARY KEY (sensor, ts)";
+    Node::start(&writer.store).refuses(add_key, "tables/readings/data/").await;
+}
+
+#[tokio::test]
 async fn a_sound_large_file_of_an_earlier_release_is_read_and_is_due_to_be_written_again() {
     let writer = empty_farm().await;
     let insert = "INSERT INTO readings (ts, field, sensor, moisture, depth)

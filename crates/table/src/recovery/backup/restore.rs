@@ -10,8 +10,9 @@ use super::{Archive, Manifest, Progress};
 use crate::catalog::Catalog;
 use crate::commit::joint::Fate;
 use crate::ledger::{Ledger, Stamp, State, rebase};
+use crate::materialized::Step;
 use crate::recovery::bulk::{map_within_memory, unless_damaged};
-use crate::{Error, Result};
+use crate::{Alteration, Definition, Error, Result, TableName, Version};
 
 impl Archive {
     /// Writes the tables of `manifest` into `bucket`, which holds nothing else and has no nodes.
@@ -66,6 +67,11 @@ impl Archive {
             let mut state = self.with_parts_finished(manifest, &state, bucket).await?;
             // What repairs gave up can only come back to the bucket that lost it.
             state.given_up = None;
+            if let Some(table) = &mut state.definition
+                && manifest.damaged_tables.contains_key(name)
+            {
+                *table = self.among_newer_views(manifest, name, table, state.next).await?.into();
+            }
             if let Some(definition) = &mut state.definition
                 && let Some(mut view) = definition.view().cloned()
                 && let Some(alert) = &mut view.alert
@@ -101,6 +107,26 @@ impl Archive {
         }
         state.parts.clear();
         Ok(state)
+    }
+
+    /// A `table` that is older than the rest of `manifest`, since it stands in for a damaged one. Views may have
+    /// been made of it since, and of columns that it did not have yet. `next` is the version that it lacks.
+    async fn among_newer_views(
+        &self,
+        manifest: &Manifest,
+        name: &TableName,
+        table: &Definition,
+        next: Version,
+    ) -> Result<Definition> {
+        let mut table = table.unsure_of_later_columns(next)?;
+        for other in manifest.tables.keys() {
+            let state = unless_damaged(self.state(manifest, other).await)?.flatten();
+            let view = state.as_ref().and_then(|it| it.definition.as_ref()?.materialized());
+            if view.is_some_and(|view| view.table == *name) {
+                table = table.altered(&Alteration::of_expiry(Step::Register(other.clone())))?;
+            }
+        }
+        Ok(table)
     }
 
     /// Reads all that restoring `manifest` would, and returns the damage that it would meet.

@@ -31,6 +31,8 @@ impl Replay {
     pub(super) fn apply_anew(&mut self, entry: &Entry, rewrites: &[Rewrite], aids: &Aids) {
         let kind = Kind::of(entry);
         if let Some(definition) = definition_in(entry) {
+            // The files of the gap were not written for columns that only this version gives the table.
+            self.gap.iter_mut().filter(|_| gives_a_new_id(entry)).for_each(|gap| gap.added.clear());
             let has_files = !rewrites.is_empty();
             self.define(definition.clone(), has_files);
         }

@@ -11,48 +11,80 @@ use apiary_swarm::NodeId;
 use arrow::datatypes::Schema;
 
 use super::plan::Plan;
+use super::{LostFile, Overlap, SetAside};
 use crate::ledger::{Change, Ledger};
-use crate::name::Origin;
+use crate::name::{Origin, leading_version};
 use crate::upsert::key::RowKey;
 use crate::upsert::search::{Searcher, Sought};
-use crate::{Contents, DataFile, Error, NANOS_COLUMN, Result, Version};
+use crate::{Alteration, Contents, DataFile, Error, NANOS_COLUMN, Result, Version};
 
 const CHUNK_BYTES: usize = 8 << 20;
 
+/// By path, the files that have a key of a later one, and which of their rows have none.
+type Kept = BTreeMap<String, Vec<bool>>;
+
 impl Plan {
-    /// Replaces each file that has a key of a later file with a copy that lacks those rows.
-    pub(super) async fn drop_superseded_rows(&mut self, version: Version) -> Result<()> {
+    /// Finds and reports the rows that have the key of a later row. If they show instead that a lost version
+    /// dropped the primary key, the table loses that.
+    pub(super) async fn find_superseded_rows(&mut self) -> Result<Kept> {
         let keyed = self.state.definition.clone().and_then(|it| Some((it.row_key()?, it)));
         let Some((key, definition)) =
             keyed.filter(|(key, _)| key.is_primary || self.report.has_losses())
         else {
-            return Ok(());
+            return Ok(Kept::new());
         };
         let Ledger { bucket, table, .. } = &self.log.ledger;
         let ledger = Arc::new(Ledger::new(bucket.clone(), table.clone()));
+        let may_be_dropped = key.is_primary && self.loss.undefined_since.is_some();
+        let last_lost = self.report.lost_versions.iter().map(|it| it.last).max();
         let searcher = Searcher { ledger, common: Arc::default(), definition, key };
 
+        let mut files = Vec::from_iter(
+            self.state
+                .files
+                .values()
+                .map(|it| (self.converted.get(&it.key).map_or(&it.key, |it| &it.1), it.clone())),
+        );
+        files.sort_by_key(|it| it.0);
+        let doubted_from = files.partition_point(|it| leading_version(it.0) <= last_lost);
+        let files = Vec::from_iter(files.into_iter().map(|it| it.1));
+        let found = superseded(&searcher, &files, may_be_dropped.then_some(doubted_from)).await?;
+        let Some(kept) = found else {
+            let drop_key = Alteration::default().set_option("primary_key", None);
+            self.state.definition = Some(Arc::new(searcher.definition.altered(&drop_key)?));
+            self.report.has_lost_its_key = true;
+            return Ok(Kept::new());
+        };
+        for file in files {
+            let Some(is_kept) = kept.get(file.path()) else { continue };
+            let rows = is_kept.iter().filter(|&&it| !it).count() as u64;
+            self.report.superseded_rows += rows;
+            self.report.rows -= rows;
+            let file = LostFile::of(&file, Some(&searcher.definition));
+            self.report.set_aside.push(SetAside { file, overlap: Overlap::Some });
+        }
+        Ok(kept)
+    }
+
+    /// Replaces each file that has a key of a later file with a copy that lacks those rows.
+    pub(super) async fn drop_superseded_rows(&mut self, version: Version) -> Result<()> {
+        let kept = self.find_superseded_rows().await?;
+        let Some(keyed) = self.state.definition.clone() else { return Ok(()) };
+        let Ledger { bucket, table, .. } = &self.log.ledger;
         let origin = Origin { node: NodeId::random(bucket.env()), base_version: version };
-        let mut files = Vec::from_iter(self.state.files.values().cloned());
-        files.sort_by_cached_key(|it| {
-            self.converted.get(&it.key).map_or(&it.key, |it| &it.1).clone()
-        });
-        for (path, is_kept) in superseded(&searcher, &files).await? {
+        for (path, is_kept) in kept {
             let file = self.state.files.remove(path.as_str()).expect("it is one of the state's");
-            let kept_rows = is_kept.iter().filter(|&&it| it).count() as u64;
-            self.report.superseded_rows += file.rows - kept_rows;
-            self.report.rows -= file.rows - kept_rows;
-            if kept_rows > 0 {
+            if is_kept.contains(&true) {
                 let contents = Contents::fetch(bucket, file.clone()).await?;
                 let contents =
                     contents.ok_or_else(|| Error::damaged(&file.key, "it is missing"))?;
-                let definition = searcher.definition.clone();
+                let definition = keyed.clone();
                 let copy = bucket
                     .env()
                     .compute(move || contents.copy_keeping(&definition, is_kept))
                     .await?;
                 let (mut add, _) = copy.upload(bucket, table, origin).await?;
-                add.tags.extend(file.tags_for_copy(&searcher.definition));
+                add.tags.extend(file.tags_for_copy(&keyed));
                 self.state.apply(Change::AddFile(add))?;
             }
         }
@@ -60,11 +92,13 @@ impl Plan {
     }
 }
 
-/// By path, the `files` that have a key of a later one, and which of their rows have none.
+/// If the key is in doubt, `doubted_from` is the first of `files` that was added after all the lost versions. The
+/// result is then `None` if two rows have one key that no lost `DELETE` can have come between.
 async fn superseded(
     searcher: &Searcher,
     files: &[Arc<DataFile>],
-) -> Result<BTreeMap<String, Vec<bool>>> {
+    doubted_from: Option<usize>,
+) -> Result<Option<Kept>> {
     let (key, stored) = (&searcher.key, searcher.definition.stored_schema());
     // A point is also known by its nanoseconds. A row that has none is no point, and may have twins.
     let nanos = (!key.is_primary).then(|| NANOS_COLUMN.to_owned());
@@ -72,25 +106,34 @@ async fn superseded(
     let columns = stored.fields().iter().filter(|it| whole.columns().any(|name| name == it.name()));
     let schema = Arc::new(Schema::new(Vec::from_iter(columns.cloned())));
     let mut kept = BTreeMap::new();
-    for later in 1..files.len() {
+    for later in usize::from(doubted_from.is_none())..files.len() {
+        let searched = &files[..later + usize::from(doubted_from.is_some())];
+        let peers = doubted_from.map_or(&[][..], |first| &files[first.min(later)..=later]);
         let mut chunks = searcher.chunks(&files[later..=later], &schema, CHUNK_BYTES);
         while let Some(rows) = chunks.next().await? {
             let (sought, keys) = (Arc::new(Sought::new(key.hashes(&rows))), whole.values(&rows)?);
-            let hits = searcher.find(&files[..later], &sought, &schema).await?;
+            let hits = searcher.find(searched, &sought, &schema).await?;
             let has_key =
                 |&row: &usize| rows.column_by_name(NANOS_COLUMN).is_none_or(|it| it.is_valid(row));
             let keys: foldhash::HashSet<_> =
                 (0..rows.num_rows()).filter(has_key).map(|row| keys.row(row)).collect();
+            let mut among_peers = 0;
             for hits in hits {
+                let is_peer = peers.iter().any(|it| it.key == hits.file.key);
                 for (found, position) in whole.values(&hits.rows)?.iter().zip(hits.positions) {
-                    if keys.contains(&found) {
+                    if is_peer {
+                        among_peers += usize::from(keys.contains(&found));
+                    } else if keys.contains(&found) {
                         let all = || vec![true; hits.file.rows as usize];
                         kept.entry(hits.file.path().to_owned()).or_insert_with(all)[position] =
                             false;
                     }
                 }
             }
+            if among_peers > keys.len() {
+                return Ok(None);
+            }
         }
     }
-    Ok(kept)
+    Ok(Some(kept))
 }

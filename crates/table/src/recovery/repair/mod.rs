@@ -81,7 +81,11 @@ impl Repair {
         let check = Check::make(bucket, name, Depth::Contents).await?;
         // The plan reads again whatever the check has not found sound.
         let inspector = Inspector::new(bucket.reading_twice(), options, &check);
-        let plan = Plan::make(&inspector, check).await?;
+        let mut plan = Plan::make(&inspector, check).await?;
+        // This fails if it needs a file that has yet to be put back, and the outcome then has the count.
+        if !plan.report.lost_versions.is_empty() {
+            plan.find_superseded_rows().await.ok();
+        }
         Ok(Repair { inspector, plan })
     }
 

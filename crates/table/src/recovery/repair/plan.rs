@@ -121,6 +121,7 @@ impl Plan {
         plan.plan_files(inspector, &mut replay).await?;
         plan.plan_vouched_files(&mut replay).await?;
         replay.doubts_figures |= replay.may_have_expired(replay.state.files.keys());
+        plan.loss.undefined_since = replay.gap.as_ref().map(|gap| gap.since);
         plan.infer_columns(inspector, &mut replay).await?;
         plan.plan_conversions(inspector, &mut replay).await?;
         let keeps_lost_rows = inspector.options.adopts_files
@@ -223,7 +224,6 @@ impl Plan {
             adopted: adopted.map(|it| path_hash(TableName::file_path(&it.key))).collect(),
             has_adopted: !self.report.adopted.is_empty(),
             columns: replay.columns.for_the_record(),
-            undefined_since: replay.gap.as_ref().map(|gap| gap.since),
             let_go: replay.let_go.iter().map(|path| path_hash(path)).collect(),
             unnamed_up_to: replay
                 .last_costly_loss()

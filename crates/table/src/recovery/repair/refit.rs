@@ -54,7 +54,7 @@ impl Plan {
         let (Some(gap), Some(mut table)) = (&replay.gap, replay.state.definition.clone()) else {
             return Ok(());
         };
-        let mut schemas = Vec::new();
+        let (since, mut schemas) = (gap.since, Vec::new());
         let live = gap.added.iter().rev().filter_map(|path| replay.state.files.get(path));
         for file in live.take(NEWEST_FILES) {
             schemas.extend(inspector.bytes(&Needed::rows(file)).await?.and_then(visible_schema));
@@ -77,7 +77,7 @@ impl Plan {
                 add_columns(&mut table, more);
             }
         }
-        replay.define(Some(table), false);
+        replay.define(Some(Arc::new(table.unsure_of_later_columns(since)?)), false);
         Ok(())
     }
 

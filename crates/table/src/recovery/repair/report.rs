@@ -29,8 +29,10 @@ pub struct Report {
     pub finishes: Option<Version>,
     /// The rows in the table afterwards.
     pub rows: u64,
-    /// The rows that were left out because a later row has their primary key. A plan does not count them yet.
+    /// The rows that were left out because a later row has their primary key. Their files are set aside.
     pub superseded_rows: u64,
+    /// Whether its rows show that a lost version had dropped the primary key.
+    pub has_lost_its_key: bool,
     /// The versions whose changes are not known.
     pub lost_versions: Vec<Versions>,
     /// Whether the list of files was lost with them, and was made from the files in the bucket.
@@ -179,6 +181,7 @@ impl Report {
             finishes: None,
             rows: 0,
             superseded_rows: 0,
+            has_lost_its_key: false,
             lost_versions: Vec::new(),
             is_rebuilt_from_files: false,
             has_lost_options: false,
