@@ -302,7 +302,8 @@ impl Committer<'_> {
     async fn draft(&mut self) -> Result<Option<(Entry, Vec<RecordBatch>, Vec<QueuedRequest>)>> {
         let Context { ledger, lease, common, .. } = self.context;
         // An expired node has been fenced here already, unless the heartbeats that named this table are lost.
-        let is_expired = |node| common.tables().is_ok_and(|it| it.member().knows_expired(node));
+        let is_expired =
+            |node| common.tables.upgrade().is_some_and(|it| it.member().knows_expired(node));
         for found in self.waiting.iter_mut().filter(|found| is_expired(found.node)) {
             found.commit_request = Arc::new(super::commit_request::CommitRequest::Fence);
         }

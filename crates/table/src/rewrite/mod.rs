@@ -29,7 +29,7 @@ pub use self::delete::Condition;
 pub(crate) use self::delete::{Deletion, rewriting_bytes};
 pub use self::retention::Ageing;
 pub(crate) use self::tally::Tally;
-pub(crate) use self::turns::{Party, claim_of, keep_claiming};
+pub(crate) use self::turns::{Party, claim_of, hold_floor};
 pub(crate) use self::upload::Upload;
 use crate::commit::Writer;
 use crate::commit::commit_request::{Operation, Reason, Request};

@@ -207,7 +207,8 @@ impl Planner<'_> {
     async fn without_expired(&mut self, rows: RecordBatch) -> Result<RecordBatch> {
         let Searcher { ledger, common, definition, key } = self.searcher.clone();
         if self.expired.is_none() {
-            self.expired = Some(common.tables()?.expired_keys(&ledger.table, &definition).await?);
+            let tables = common.tables.upgrade().ok_or(Error::Unconfirmed)?;
+            self.expired = Some(tables.expired_keys(&ledger.table, &definition).await?);
         }
         let Some(Some(expired)) = &self.expired else { return Ok(rows) };
         let novelties = expired.novelties(&rows).await?;

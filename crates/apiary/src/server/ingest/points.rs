@@ -302,7 +302,7 @@ impl Ingest {
                 if rest.count() == points.count() {
                     return Err(TableError::Conflicted(table.clone()).into());
                 } else if rest.count() > 0 {
-                    Box::pin(self.commit_allowed(table, &rest, request)).await?;
+                    Box::pin(self.commit_allowed(table, (&rest, sent), request)).await?;
                 }
                 request.rejected.lock().merge(rejected);
                 return Ok(());

@@ -43,12 +43,12 @@ use apiary_swarm::Holding;
 use self::files::Inspector;
 use self::plan::Plan;
 pub use self::report::{LostFile, LostKeys, Overlap, Report, SetAside, Source, Versions};
-use crate::commit::HOLDING_KIND;
+use crate::commit::{HOLDING_KIND, HeadHint};
 use crate::ledger::Ledger;
 use crate::ledger::rebase::version_beyond;
 use crate::recovery::backup::{Archive, Manifest};
 use crate::recovery::check::{Check, Depth};
-use crate::rewrite::{Party, keep_claiming};
+use crate::rewrite::hold_floor;
 use crate::{Error, Result, Summariser, TableName};
 
 /// What a repair may draw on besides the bucket, and how far it may go.
@@ -76,8 +76,7 @@ pub struct Repair {
 impl Repair {
     /// Checks the table and works out what to do about it. It writes nothing but a hint to the collector.
     pub async fn plan(bucket: &Bucket, name: &TableName, options: Options) -> Result<Repair> {
-        let _holding =
-            bucket.spawn(hold_floor_once_it_moves(Ledger::new(bucket.clone(), name.clone())));
+        let _holding = bucket.spawn(hold_floor_if_slow(Ledger::new(bucket.clone(), name.clone())));
         let check = Check::make(bucket, name, Depth::Contents).await?;
         // The plan reads again whatever the check has not found sound.
         let inspector = Inspector::new(bucket.reading_twice(), options, &check);
@@ -144,15 +143,15 @@ impl Repair {
 }
 
 /// A plan must begin again whenever the floor passes it, which on a slow link may be every time.
-async fn hold_floor_once_it_moves(ledger: Ledger) {
-    const LOOK_EVERY: Duration = Duration::from_secs(10);
-    let mut first = None;
-    loop {
-        ledger.bucket.env().sleep(LOOK_EVERY).await;
-        if ledger.read_floor().await.is_ok_and(|floor| floor > *first.get_or_insert(floor)) {
-            return keep_claiming(&ledger, Party::Repair, || false).await;
-        }
-    }
+async fn hold_floor_if_slow(ledger: Ledger) {
+    const LOOK_AFTER: Duration = Duration::from_secs(2);
+    let env = ledger.bucket.env();
+    env.sleep(LOOK_AFTER).await;
+    let table = HeadHint::read_hint(&ledger).await.ok().flatten().and_then(|it| it.definition);
+    // Where nobody writes, the floor soon stands still.
+    let Some(table) = table else { return };
+    env.sleep((table.options.history / 2).saturating_sub(LOOK_AFTER)).await;
+    hold_floor(&ledger).await
 }
 
 fn overtaken(table: &TableName) -> Error {
