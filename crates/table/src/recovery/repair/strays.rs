@@ -28,6 +28,7 @@ use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::ledger::State;
 use crate::name::leading_version;
+use crate::recovery::bulk::map_within_memory;
 use crate::recovery::check::log::Log;
 use crate::recovery::check::replay::{Named, Replay};
 use crate::recovery::columns::{Columns, begin_alike, visible_schema};
@@ -138,8 +139,8 @@ pub(super) async fn judge(
     let samples = lines.len().max(1) * if key.is_empty() { 1 } else { 2 };
     let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / samples);
     let (mut strays, mut sought) = (Vec::new(), Search { key, ..Search::default() });
-    for &line in lines {
-        let Some(object) = bucket.get(&line.key).await? else { continue };
+    let sample = async |&line: &&Listed| {
+        let Some(object) = bucket.get(&line.key).await? else { return Ok(None) };
         let (table, line, definition) =
             (state.table.clone(), line.clone(), state.definition.clone());
         let read = move || {
@@ -157,11 +158,15 @@ pub(super) async fn judge(
                 hashes.sort_unstable();
                 hashes.dedup();
                 hashes.truncate(sample_rows);
+                hashes.shrink_to_fit();
             }
             let description = LostFile::of(&file, definition.as_deref());
             (Stray { file: Some(file), description, overlap: Overlap::None, mark }, hashes)
         };
-        let (stray, sample) = bucket.env().compute(read).await;
+        Ok(Some(bucket.env().compute(read).await))
+    };
+    let samples = map_within_memory(lines, |line| line.size_bytes, sample).await?;
+    for (stray, sample) in samples.into_iter().flatten() {
         sought.rows.add(sample.rows);
         sought.keys.add(sample.keys);
         strays.push(stray);
