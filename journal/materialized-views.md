@@ -57,4 +57,4 @@ We came back to that, and measured the lists that a cure needs. These are bytes 
 | The table takes every row, and each query of the view leaves out those with expired keys. | Summaries cannot do that. One late row keeps its whole file live among expired times, so each query would read such files raw, with their keys. |
 
 Only the sizes were measured; none of these was built. With times that jitter, even keys alone for ten years take three times the room of the farm's six months.
-A longer `retention` costs no more than the exact cure for narrow rows, and also takes corrections. So the issue stays.
+A longer `retention` costs no more than the exact cure for narrow rows, and also takes corrections. So the issue stayed, until [the third was built](bugs/R29-a-materialized-view-misses-an-expiry.md#a-reading-that-is-sent-again).

@@ -26,3 +26,16 @@ A lost expiry could be redone exactly if its first step named its files. It matt
 **Test.** `crates/query/tests/engine/repairs.rs` builds histories of every kind of change, loses each object, repairs, brings it back and repairs again.
 
 **Cost.** A `RESTORE`'s version is 70 bytes longer for each file that it keeps. A repair converts a file each time that it reads it, which is at least three times, and the table is out of use for two of them.
+
+## Later finds
+
+The first two were known issues, and an independent test of the operator's tools found the others. The seeded test now also empties, cuts, flips and garbles each object.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A second repair brought back a row that had been sent again and changed. | Only the history showed the change. | While a loss is on record, whoever gives up history first notes hashes of the rows that it removed (`repair/removed.rs`). Past 200,000 the report says that it cannot know. | `rows_that_were_sent_again_and_changed_before_the_history_do_not_come_back` |
+| A view was missing after a second repair. | No loss was recorded for a name without a definition. | It is, and a returning definition takes the place of its stand-in. | `a_definition_comes_back_with_its_version_unless_it_has_been_replaced_since` |
+| A lost `DROP PRIMARY KEY` cost a sound row. | The key was trusted across the loss. | Two later rows with one key show that it was dropped. Otherwise a lost `DELETE` looks the same, so the earlier row's file is set aside, and the plan says so. | `no_row_vanishes_with_the_version_that_dropped_the_primary_key` |
+| A renamed column was NULL in an original that stood in for its copy. | Files after a lost version were taken to have the next known columns, even those of the rename. | They are not. | `an_original_is_converted_though_a_version_before_it_is_lost_too` |
+
+Until a loss is made good or its note is full, the collector reads each version that it trims, and the files from which those removed rows.

@@ -1,6 +1,6 @@
 # R29: a materialized view loses or doubles expired rows
 
-**Status:** partly fixed: a keyed row that is sent again after it has expired still counts twice
+**Status:** fixed
 
 Independent tests of histories and of the operator's tools found the first three. The last two were in the manual.
 
@@ -15,7 +15,18 @@ Independent tests of histories and of the operator's tools found the first three
 
 Making a view costs one more commit. A dropped view can now be restored only after its table.
 
-## Left open
+## A reading that is sent again
 
-A key is forgotten with its row. No cure was built this time: [the earlier study](../materialized-views.md#remembering-expired-rows) stands, and an exact one needs a new kind of object with every expired key.
-Refusing all writes into expired time would also refuse honest late rows, which the manual promises to count. Test: `a_key_that_is_sent_again_after_it_has_expired_counts_once`.
+A key was forgotten with its row, and refusing all writes into expired time would lose late readings. Each expiry now adds the keys, with a 32-bit hash of the values, to a hidden table (`materialized/expired_keys.rs`).
+A repeat is left out, a correction is refused, and a new reading is taken. The tests are `materialized_views::expired_keys` and `lines_that_come_again_after_they_have_expired_count_once`.
+
+Two other places were considered. Files without rows in the table's own ledger would need a rule in every reader and rewrite. Rows among the figures would need a filter in every query of the view.
+
+**Cost.** The room that [the earlier study](../materialized-views.md#remembering-expired-rows) measured, and summaries and copies besides. An expiry reads its files whole, and makes one more commit.
+A write at a time at which rows have expired reads the ledgers of the views and the keys; with a key that has no time, every write does. None of this was timed. One correction in four billion passes for a repeat.
+
+## A table that has forgotten its view
+
+An independent test of the operator's tools found two ways. A dropped table was restored to before its view, or an older copy stood in for it in a backup. Its rows then expired unnumbered, and the view answered without them.
+A table that is restored after a drop now always numbers its expiries, a restore tells a stand-in of its views, and a view that its table does not list refuses to be read. Columns that are added to a stand-in, or after a lost definition, are marked, so that no view takes one for a lost column.
+Tests: `a_restored_view_refuses_if_its_table_has_gone_back_to_before_it` and `views_stay_right_beside_an_older_copy_that_stands_in_for_their_table`.

@@ -131,7 +131,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 
 | | |
 | --- | --- |
-| [A check or a repair never ends beside steady writers on a slow link](new-a-check-follows-the-writers-for-ever.md) | **partly fixed: a repair of a lost file still does not end if a few round trips outlast the history** |
+| [A check or a repair never ends beside steady writers on a slow link](new-a-check-follows-the-writers-for-ever.md) | fixed |
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
 | [A dead node is listed as alive for over two minutes](new-a-dead-node-is-listed-for-over-two-minutes.md) | fixed |
 | [Writers that are stopped together do not leave in time](new-writers-that-stop-together-do-not-leave.md) | fixed |
@@ -302,13 +302,13 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R26: `DISTINCT ON` invents rows from ties, and a `WITH` query gives two results](R26-ties-and-with-queries.md) | fixed |
 | [R27: a repair doubles or loses rows beside a change of columns, a RESTORE or an expiry](R27-repair-knows-every-kind-of-version.md) | fixed |
 | [R28: after the upgrade a column reads as the clock, and lines double or go to other columns](R28-the-upgrade-changes-meanings.md) | fixed |
-| [R29: a materialized view loses or doubles expired rows](R29-a-materialized-view-misses-an-expiry.md) | **partly fixed: a keyed row that is sent again after it has expired still counts twice** |
+| [R29: a materialized view loses or doubles expired rows](R29-a-materialized-view-misses-an-expiry.md) | fixed |
 | [R30: sums of durations wrap at a day, and other rare wrong answers](R30-rare-wrong-answers.md) | fixed |
 | [R31: alerts stay silent, or post from a trial restore](R31-alerts.md) | fixed |
 | [R31: the upgrade leaves a false lost shed](R31-the-upgrade-leaves-a-lost-shed.md) | fixed |
 | [R32: one damaged table fails every table's backup](R32-one-damaged-table-fails-the-backup.md) | fixed |
-| [R32: rows expire early after a restore; late mounts; other Delta readers](R32-rows-expire-early-after-a-restore.md) | **partly fixed: both early expiries are, but not the late mount, NaN in older files, or a stream's missed rows** |
-| [R33: a damaged, forgetful or split store gives stale answers, or lets work happen twice](R33-a-store-that-forgets.md) | **open** |
+| [R32: rows expire early after a restore; late mounts; other Delta readers](R32-rows-expire-early-after-a-restore.md) | **partly fixed: the late mount and a stream's missed rows have no cure** |
+| [R33: a damaged, forgetful or split store gives stale answers, or lets work happen twice](R33-a-store-that-forgets.md) | **partly fixed** |
 | [R34: lines for many wide tables took a small node past its memory, and might never finish](R34-wide-tables-pass-a-small-nodes-memory.md) | fixed |
 | [R35: each query of `pg_catalog` leaks 5 MiB](R35-catalog-queries-leak.md) | fixed |
 | [R36: a line named like a view got its batch 503 for ever](R36-a-line-named-like-a-view.md) | fixed |
@@ -332,7 +332,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A line that its token may not apply still adds its columns](new-a-forbidden-line-adds-its-columns.md) | **open** |
 | [A repair leaves two rows for one point of line protocol](new-a-repair-doubles-points.md) | fixed |
 | [A repair ignores a backup that has every row](new-a-repair-ignores-the-newest-backup.md) | fixed |
-| [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | **open** |
+| [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | fixed, for files that this release writes |
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
 | [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | fixed |
@@ -345,7 +345,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [New: replacing an alert loses a notice, and a line blocks an alert's name](new-replacing-an-alert-loses-a-notice.md) | fixed |
 | [After a primary key is dropped, other nodes still merge a batch's rows by it](new-rows-are-merged-by-a-dropped-key.md) | fixed |
 | [Four small faults of statements that define tables](new-small-faults-of-definitions.md) | fixed |
-| [Steady updates keep untouched rows from expiring](new-steady-updates-hold-up-expiry.md) | **open** |
+| [Steady updates keep untouched rows from expiring](new-steady-updates-hold-up-expiry.md) | fixed |
 | [Telegraf's output for InfluxDB 1 dropped a batch of over 128 measurements](new-telegraf-drops-a-batch-of-many-measurements.md) | fixed up to 1,024 measurements |
 | [Telegraf's Postgres output drops its readings while the store is away](new-telegraf-drops-readings-in-an-outage.md) | fixed |
 | [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed |

@@ -1,6 +1,6 @@
 # Steady updates keep untouched rows from expiring
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the core.
 
@@ -8,4 +8,8 @@
 
 **Likely cause,** by reading. A file has no age until its first compaction, which dates it by its version. An `UPDATE` that copies it before then gives all its rows a later date, and steady ones keep that compaction from landing.
 
-No fix has been tried, and it has no test. No row is lost.
+**Fix.** In a table with a retention, such a copy keeps its original's time of upload, so its merge falls due. An `UPDATE` waits while upkeep has the right of way, which an expiry now claims too once it has lost twice.
+
+**Test.** `rows_expire_though_their_file_is_rewritten_all_the_time`, on the simulated store. It was not run without the fix, and the first case was not run again on real nodes.
+
+**Cost.** One more GET before an `UPDATE` of such a table, and a wait while upkeep has its turn.
