@@ -67,6 +67,10 @@ class Step(NamedTuple):
             return Row(a or old.a, b or old.b, old.n, old.trail)
         return old if self.verb == "ignore" and row is not None else Row(a, b)
 
+    def would_fill(self, row: Row) -> bool:
+        """The row lacks one of its values, and has no other in place of any."""
+        return {getattr(row, name) for name in self.fields} - {self.stamp} == {None}
+
 
 def steps_of(op: Op) -> list[Step]:
     return [Step(*step) for step in op.steps]

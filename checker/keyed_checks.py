@@ -2,18 +2,22 @@
 
 from __future__ import annotations
 
+import itertools
 from collections import Counter
 from collections.abc import Iterator
 from weakref import WeakKeyDictionary
 
 from . import keyed
-from .keyed import Row
+from .keyed import Row, Step
 from .keyed_history import UNCOMMITTED, KeyedHistory, Write
 from .model import Model
 from .record import Attempt, Op, Record
 
 _SERIALIZATION_FAILURE, _DIVISION_BY_ZERO = "40001", "22012"
 _ESSENTIAL = ["keyed rows", "points", "rows replaced", "counters raised", "keyed answers"]
+# How far back a node looks for a point's deletion, within the table's history (docs/line-protocol.md).
+_VERSIONS_SEARCHED, _DELETIONS_SEARCHED = 512, 8
+_STORE_TICK = 3.0  # By this much a node may be out about the age of a version.
 _HISTORIES: WeakKeyDictionary[Model, dict[str, KeyedHistory]] = WeakKeyDictionary()
 
 
@@ -88,12 +92,46 @@ def _counts(history: KeyedHistory, write: Write) -> range | None:
 
 
 def resent_lines_put_back_deleted_points(record: Record, model: Model) -> Iterator[str]:
-    """Whenever lines are acknowledged, each of their points is there in some version while the request lasts."""
+    """Whenever lines are acknowledged, each of their points is there in some version while the request lasts.
+
+    Nor does it lack one of their fields, if it agrees with the line and has not had that field since it was deleted.
+    """
+    kept_for = min((trial.facts.get("history", 0) for trial in record.trials_of(keyed.TRIAL)), default=0)
     for table, history, write in _writes(record, model):
         for ack in write.acks if write.is_lines else []:
             first, last = history.known_before(ack.sent), history.over_by(ack)
             if missing := [key for key in write.keys if not any(history.rows.between(first, last, key))]:
                 yield f"{table} lacks the points {missing} from v{first} to v{last}, though {ack} is of {write}"
+            elif halves := [
+                key
+                for step in write.steps
+                for key in step.keys
+                if _is_left_in_part(history, step, key, (first, last), ack.done - kept_for)
+            ]:
+                yield f"{table} has only part of the points {halves} from v{first} to v{last}, though {ack} is of {write}"
+
+
+def _is_left_in_part(history: KeyedHistory, line: Step, key: int, during: tuple[int, int], kept_since: float) -> bool:
+    rows, (first, last) = history.rows, during
+    since_there = itertools.dropwhile(lambda row: row is None, rows.between(first, last, key))
+    if not all(row and line.would_fill(row) for row in since_there):
+        return False
+    deleted, made = rows.last_made(last, key)
+    life = rows.between(made, last, key)
+    if all(any(getattr(row, name) for row in life) for name in line.fields):
+        return False  # Its NULL is a correction.
+    later = [rows.versions[number] for number in range(deleted + 1, last + 1)]
+    is_forgotten = (
+        len(later) >= _VERSIONS_SEARCHED
+        or sum(version.operation == "DELETE" for version in later) >= _DELETIONS_SEARCHED
+        or later[0].committed < kept_since + _STORE_TICK
+    )
+    return not (deleted and is_forgotten) and not any(
+        step.verb in ("replace", "insert", "ignore", "upsert") and key in step.keys  # These say what is NULL.
+        for other in history.writes
+        if other.versions and other.versions.start <= last and made < other.versions.stop
+        for step in other.steps
+    )
 
 
 def uncommitted_writes_never_appear(record: Record, model: Model) -> Iterator[str]:

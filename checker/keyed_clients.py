@@ -35,7 +35,7 @@ _ENDINGS = {
 
 class KeyedClients:
     def __init__(self, stage: Stage) -> None:
-        self._stage, self._trial = stage, stage.trial(keyed.TRIAL, "three tables")
+        self._stage, self._trial = stage, stage.trial(keyed.TRIAL, "three tables", history=stage.settings.history)
         self._tables = [stage.settings.table + name for name in (keyed.READINGS, keyed.COUNTERS, keyed.POINTS)]
         self._readings, self._counters, self._points = self._tables
         self._stamps = itertools.count(1)

@@ -90,6 +90,14 @@ class Rows:
         start, end = (bisect.bisect_right(history, v, key=lambda entry: entry[0]) for v in (first, last))
         return [history[start - 1][1] if start else None, *(row for _, row in history[start:end])]
 
+    def last_made(self, version: int, key: int) -> tuple[int, int]:
+        """Of the key's latest life by then: the version that ended the one before, or 0, and the one that began it."""
+        ended = began = 0
+        for (before, old), (number, _) in itertools.pairwise([(0, None), *self._history[key]]):
+            if old is None and number <= version:
+                ended, began = before, number
+        return ended, began
+
     def all_at(self, version: int, span: list[int] | None) -> dict[int, Row]:
         keys = range(span[0], span[1] + 1) if span else self._history
         return {key: row for key in keys if (row := self.at(version, key))}
@@ -209,31 +217,38 @@ class KeyedHistory:
         while more := self._covering(version, effects) - effects:
             effects |= more
         for write in writes:
-            if write.is_lines and len(write.attempts) > 1 and not write.is_void:
-                is_open = any(self.known_before(a.sent) < version <= self.over_by(a) for a in write.attempts)
-                if is_open and any(self._has_been_deleted(write, key, version) for key in write.keys):
-                    effects.add(Effect(write, restores=True))
+            is_resent = write.is_lines and not write.is_void and self._resent_after(write, version) is not None
+            if is_resent and any(self._has_been_deleted(write, key, version) for key in write.keys):
+                effects.add(Effect(write, restores=True))
         return effects
 
+    def _resent_after(self, write: Write, version: int) -> int | None:
+        """The oldest version that an attempt can have read, if the lines have come twice and one is open."""
+        sent = [(start, attempt) for attempt in write.attempts if (start := self.known_before(attempt.sent)) < version]
+        starts = [start for start, attempt in sent if version <= self.over_by(attempt)]
+        return min(starts) if starts and len(sent) > 1 else None
+
     def _has_been_deleted(self, write: Write, key: int, version: int) -> bool:
-        """Its point is missing before the version, or has been since the lines were first applied."""
-        applied = min(write.may_have_made or write.versions or [version])
-        return None in self.rows.between(min(applied, version - 1), version - 1, key)
+        """Its point is missing before the version, or has been since the lines can first have been applied."""
+        applied = min(write.may_have_made, default=write.after)
+        rows = self.rows.between(min(applied, version - 1), version - 1, key)
+        since_there = rows if write.may_have_made else itertools.dropwhile(lambda row: row is None, rows)
+        return rows[-1] is None or None in since_there
 
     def _put_back(self, write: Write, key: int, version: int, row: Row | None) -> set[Row | None]:
-        """What lines that come again may make of a point. They fill the NULLs of one that others have put back in part."""
+        """What lines that come again may make of a point, having compared themselves with any recent row of it.
+
+        A missing point comes back whole, unless they saw it. One that others have put back in part gets the fields
+        of all those lines that agreed with it. That may be left to a later version.
+        """
         steps = [step for step in write.steps if key in step.keys]
+        met = self.rows.between(self._resent_after(write, version) or 0, version - 1, key)
         if row is None:
-            whole: Row | None = None
-            for step in steps:
-                whole = step.applied_to(whole)
-            starts = [self.known_before(a.sent) for a in write.attempts if version <= self.over_by(a)]
-            is_deleted_meanwhile = any(self.rows.between(min([*starts, version - 1]), version - 1, key))
-            return {whole, None} if is_deleted_meanwhile else {whole}
-        rows: set[Row | None] = {row}
-        for step in steps if self._has_been_deleted(write, key, version) else ():
-            rows |= {step.applied_to(each) for each in rows}
-        return {each for each in rows if each and all(old in (None, new) for old, new in zip(row, each))}
+            return {_merged(None, steps), None} if any(met) else {_merged(None, steps)}
+        if not self._has_been_deleted(write, key, version):
+            return {row}
+        filled = {_merged(row, [step for step in steps if step.would_fill(seen or Row())]) for seen in {None, row, *met}}
+        return {row} | {each for each in filled if each and all(old in (None, new) for old, new in zip(row, each))}
 
     def _covering(self, version: int, effects: set[Effect]) -> set[Effect]:
         """Writes that may have followed those effects, and set a value back to what it was before the version."""
@@ -297,6 +312,12 @@ class KeyedHistory:
                     rows |= after[key]
                 after[key] = frozenset(rows)
         return after
+
+
+def _merged(row: Row | None, steps: list[Step]) -> Row | None:
+    for step in steps:
+        row = step.applied_to(row)
+    return row
 
 
 def _may_reach(key: int, rows: frozenset[Row | None], wanted: Row | None, effects: set[Effect]) -> bool:

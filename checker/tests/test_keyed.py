@@ -28,6 +28,8 @@ FIRST = Row(1, 1)
 class Case(unittest.TestCase):
     """Version N is committed at second 10 N. Version 1 has the keys 1 and 2, and the rows of each are spelt out."""
 
+    history = 1_000
+
     def setUp(self):
         self.ops, self.held = [], {}
         self.versions = [Version(TABLE, 0)]
@@ -69,7 +71,7 @@ class Case(unittest.TestCase):
         return self.ops[-1].attempts[0]
 
     def fails(self, *names):
-        record = Record(versions=self.versions, trials=[Trial(keyed.TRIAL, "", ops=self.ops)])
+        record = Record(versions=self.versions, trials=[Trial(keyed.TRIAL, "", {"history": self.history}, self.ops)])
         model = Model(record)
         checks = set(keyed_checks.CHECKS) - {keyed_checks.the_keyed_writes_prove_something}
         self.assertEqual({check.__name__ for check in checks if list(check(record, model))}, set(names))
@@ -269,6 +271,160 @@ class Lines(Case):
             self.passes()
             self.commit({2: Row(3, 1)})
         self.fails(ONCE)
+
+
+class PutBackInPart(Case):
+    """Two requests gave point 3 a field each. It was deleted, and the first has come again and put back its own."""
+
+    def setUp(self):
+        super().setUp()
+        self.one = self.write("lines", Step("merge", [3], 2, "a"))
+        self.commit({3: Row(2)})
+        self.other = self.write("lines", Step("merge", [3], 3, "b"))
+        self.commit({3: Row(2, 3)})
+        self.delete(3)
+        self.resend(self.one)
+        self.commit({3: Row(2)})
+
+    def delete(self, key):
+        self.write("delete", Step("delete", [key], 90 + len(self.ops)), attempts=[self.told(1)])
+        self.commit({key: None}, operation="DELETE")
+
+    def resend(self, op):
+        op.attempts.append(self.answered())
+
+    def replace(self, key, stamp):
+        self.write("rows", Step("replace", [key], stamp, "a"), attempts=[self.told(1)])
+        self.commit({key: Row(stamp)})
+
+    def test_the_second_fills_its_field(self):
+        self.resend(self.other)
+        self.commit({3: Row(2, 3)})
+        self.passes()
+
+    def test_the_second_is_acknowledged_and_fills_nothing(self):
+        self.resend(self.other)
+        self.fails(PUT_BACK)
+
+    def test_a_deletion_that_is_beyond_the_history_need_not_be_found(self):
+        self.resend(self.other)
+        self.history = 10
+        self.passes()
+
+    def test_only_the_last_eight_deletions_need_be_found(self):
+        for key in range(10, 18):
+            self.resend(self.other)
+            self.fails(PUT_BACK)
+            self.other.attempts.pop()
+            self.replace(key, key)
+            self.delete(key)
+        self.resend(self.other)
+        self.passes()
+
+    def test_a_field_is_filled_though_its_lines_have_not_come_again(self):
+        self.commit({3: Row(2, 3)})
+        self.fails(WHOLE)
+
+    def test_a_first_attempt_puts_nothing_back_before_the_second_is_sent(self):
+        self.other.attempts[0].done = 61
+        self.commit({3: Row(2, 3)})
+        self.read()
+        self.resend(self.other)
+        self.fails(ONCE)
+
+    def test_the_second_takes_away_the_field_of_the_first(self):
+        self.resend(self.other)
+        self.commit({3: Row(None, 3)})
+        self.fails(WHOLE)
+
+    def test_the_second_undoes_a_value_that_came_after_the_deletion(self):
+        self.write("lines", Step("merge", [3], 4, "b"))
+        self.commit({3: Row(2, 4)})
+        self.resend(self.other)
+        self.passes()
+        self.commit({3: Row(2, 3)})
+        self.fails(WHOLE)
+
+    def test_a_whole_row_that_came_after_the_deletion_may_keep_its_null(self):
+        self.replace(3, 4)
+        self.resend(self.other)
+        self.passes()
+
+    def test_a_null_is_filled_in_a_point_that_was_never_deleted(self):
+        lines = self.write("lines", Step("merge", [4], 4, "b"))
+        self.commit({4: Row(None, 4)})
+        self.replace(4, 5)
+        self.resend(lines)
+        self.passes()
+        self.commit({4: Row(5, 4)})
+        self.fails(WHOLE)
+
+    def test_a_point_that_had_yet_to_be_made_does_not_count_as_deleted(self):
+        sent = self.answered()
+        self.replace(5, 5)
+        self.write("rows", Step("replace", [4], 4, "b"), attempts=[self.told(1)])
+        self.commit({4: Row(None, 4)})
+        self.write("rows", Step("replace", [4], 6, "a"), attempts=[self.told(1)])
+        sent.done = self.answered().done
+        lines = self.write("lines", Step("merge", [4], 7, "b"), attempts=[sent])
+        self.commit({4: Row(6)})
+        self.read()
+        self.resend(lines)
+        self.passes()
+        self.commit({4: Row(6, 7)})
+        self.fails(WHOLE)
+
+    def test_of_two_lines_that_fill_one_field_the_later_wins(self):
+        self.other.steps.append(Step("merge", [3], 4, "b"))
+        self.versions[3].rows[1] = ([3, *Row(2, 4)], 1)
+        self.versions[4].rows[0] = ([3, *Row(2, 4)], -1)
+        self.resend(self.other)
+        self.commit({3: Row(2, 4)})
+        self.passes()
+        self.versions[-1].rows[1] = ([3, *Row(2, 3)], 1)
+        self.fails(WHOLE)
+
+    @unittest.expectedFailure  # Nodes do this, as docs/known-issues.md says, and so the checker excuses it.
+    def test_a_null_that_corrects_a_point_which_was_put_back_is_filled_again(self):
+        self.resend(self.other)
+        self.commit({3: Row(2, 3)})
+        self.replace(3, 4)
+        self.resend(self.other)
+        self.commit({3: Row(4, 3)})
+        self.fails(WHOLE)
+
+
+class PutBackBesideADeletion(Case):
+    """The points 3 and 4 came together, and 3 has been deleted."""
+
+    def setUp(self):
+        super().setUp()
+        self.lines = self.write("lines", Step("merge", [3, 4], 2, "a"), Step("merge", [3], 3, "b"))
+        self.commit({3: Row(2, 3), 4: Row(2)})
+        self.write("delete", Step("delete", [3], 4), attempts=[self.told(1)])
+        self.commit({3: None})
+
+    def resend_and_delete(self, sent):
+        self.lines.attempts.append(Attempt(0, sent, 51, 200))
+        self.write("delete", Step("delete", [4], 5), attempts=[self.told(1)])
+        self.commit({4: None})
+
+    def test_a_point_that_is_deleted_while_they_are_on_their_way_may_stay_so_or_not(self):
+        self.resend_and_delete(sent=35)
+        self.commit({3: Row(2, 3)})
+        self.passes()
+        self.versions[-1].rows.append(([4, *Row(2)], 1))
+        self.passes()
+
+    def test_one_that_was_deleted_before_they_were_sent_stays_so(self):
+        self.resend_and_delete(sent=45)
+        self.commit({3: Row(2, 3)})
+        self.fails(WHOLE, PUT_BACK)
+
+    def test_a_missing_point_comes_back_with_the_field_of_only_one_line(self):
+        self.lines.attempts.append(self.answered())
+        self.commit({3: Row(2)})
+        self.fails(WHOLE, PUT_BACK)
 
 
 class Counters(Case):
