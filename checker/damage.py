@@ -21,6 +21,17 @@ def keys(prefix: Path) -> list[str]:
     return sorted(os.path.relpath(f"{folder}/{name}", prefix) for folder, _, names in os.walk(prefix) for name in names)
 
 
+def recomputable_keys(prefix: Path) -> list[str]:
+    """It stays out of what the jobs' tasks write, which may be millions of objects."""
+    found = []
+    for folder, folders, names in os.walk(prefix):
+        place = os.path.relpath(folder, prefix)
+        if place.startswith("jobs/"):
+            folders[:] = set(folders) - {"tasks", "out", "progress"}
+        found += filter(is_recomputable, (f"{place}/{name}" for name in names))
+    return sorted(found)
+
+
 def flip_bit(path: Path, offset: int, bit: int) -> None:
     """The object keeps its Last-Modified, as it would if a disk had done this."""
     was = path.stat()

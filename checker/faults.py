@@ -117,7 +117,7 @@ class Nemesis:
                     break
                 while alone and not all(fault.done() for fault in started[-len(self._deck()) :]):
                     time.sleep(0.2)
-                started.append(pool.submit(self._inject, kind, Random(self._random.random())))
+                started.append(pool.submit(self._try, kind, Random(self._random.random())))
                 time.sleep(self._random.uniform(0.5, 1.5) * _GAP)
             time.sleep(self.time_left())  # There may be no kind to deal.
         for fault in started + extras:
@@ -215,6 +215,10 @@ class Nemesis:
     def _repeat(self, kind: str, random: Random) -> None:
         while (rest := random.uniform(0.5, 1.5) * _EXTRA_GAP) < self._end - self._lab.now():
             time.sleep(rest)
+            self._try(kind, random)
+
+    def _try(self, kind: str, random: Random) -> None:
+        with self._lab.mishaps.noted(f"the fault {kind}"):
             self._inject(kind, random)
 
     def _inject(self, kind: str, random: Random) -> None:
@@ -224,10 +228,13 @@ class Nemesis:
                 return
             self.note_crashes(nodes)
             start = self._lab.now()
-            details = act(random, nodes) or {}
-            if whom != "found":  # Those record themselves, through `holding`.
-                indexes = [node.index for node in nodes]
-                self.faults.append(Fault(kind, start, self._lab.now(), indexes, whom == "store", details))
+            details = {}
+            try:
+                details = act(random, nodes) or {}
+            finally:
+                if whom != "found":  # Those record themselves, through `holding`.
+                    indexes = [node.index for node in nodes]
+                    self.faults.append(Fault(kind, start, self._lab.now(), indexes, whom == "store", details))
 
     @contextmanager
     def _claim(self, whom: str, random: Random) -> Iterator[list[Node]]:
@@ -334,8 +341,8 @@ class Nemesis:
 
     def _damage_hints(self, random: Random, _: list[Node]) -> None:
         """Half of all that the swarm can do without, under its feet."""
-        for key in damage.keys(self._lab.prefix):
-            if damage.is_recomputable(key) and random.random() < 0.5:
+        for key in damage.recomputable_keys(self._lab.prefix):
+            if random.random() < 0.5:
                 with suppress(FileNotFoundError):
                     random.choice(list(damage.HARMS.values()))(self._lab.prefix / key, random)
                     self.damaged.append(key)
@@ -397,11 +404,14 @@ class Nemesis:
                 moment = datetime.now(timezone.utc) + timedelta(seconds=random.choice(self._clock_jumps))
                 self._lab.order("set_clock", node=node.index, time=moment.isoformat())
 
-    def _profile(self, random: Random, _: list[Node], name: str) -> None:
+    def _profile(self, random: Random, _: list[Node], name: str) -> dict[str, Any]:
         with self._profile_lock:
+            ordered = self._lab.now()
             self._lab.set_profile(name)
+            details = {"began_after": self._lab.now() - ordered}
             time.sleep(random.uniform(15, 25) if name == "hostile" else random.uniform(5, 10))
             self._lab.set_profile(self._links)
+        return details
 
     def _throttle(self, random: Random, _: list[Node]) -> None:
         self._lab.order("throttle", requests_per_second=random.choice([2, 10]) * len(self._lab.nodes))

@@ -27,6 +27,7 @@ _NODE_FLAGS = ["--threads", "2", "--cache-size", "64MiB"]
 _SPREADS = ["always", "auto", "never"]
 _WRONG_CLOCKS = {1: "1970-01-02T00:00:00Z", 5: "2036-01-01T00:00:00Z"}
 _LAUNCHER = '#!/bin/sh\nexec "$CHECKER_PROGRAM" "$@"\n'  # Each node has a link of its own to the build that it runs.
+_LISTING_PATIENCE = 1_200.0  # An hour on 100 nodes may leave millions of objects.
 _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -34,11 +35,11 @@ class LabError(Exception):
     """The rig would not carry out an order."""
 
 
-def order(control: str, do: str, **details: Any) -> Any:
+def order(control: str, do: str, patience: float = 300.0, **details: Any) -> Any:
     body = json.dumps({"do": do, **details}).encode()
     request = urllib.request.Request(control, body, {"Content-Type": "application/json"})
     try:
-        with _DIRECT.open(request, timeout=300) as reply:
+        with _DIRECT.open(request, timeout=patience) as reply:
             return json.load(reply)
     except urllib.error.HTTPError as error:
         raise LabError(f"{do} {details}: {error.read().decode()}") from None
@@ -105,7 +106,7 @@ class Lab(Swarm):
         kills = self._store_kills
         self._store_is_up.wait()
         try:
-            self.order("profile", name=name)
+            self.order("profile", _LISTING_PATIENCE, name=name)
         except LabError:
             if kills == self._store_kills:
                 raise
@@ -123,8 +124,8 @@ class Lab(Swarm):
         finally:
             self._store_is_up.set()
 
-    def order(self, do: str, **details: Any) -> Any:
-        return order(self.control, do, **details)
+    def order(self, do: str, patience: float = 300.0, **details: Any) -> Any:
+        return order(self.control, do, patience, **details)
 
     @contextmanager
     def injected(self, action: str, match: str = "", **more: Any) -> Iterator[str]:

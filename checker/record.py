@@ -199,6 +199,7 @@ class Record:
     receipts: list[Version] = field(default_factory=list)  # Of a scene's own tables, whose files are not followed.
     requests: list[Request] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
+    mishaps: list[str] = field(default_factory=list)  # Failures of the checker itself.
     trials: list[Trial] = field(default_factory=list)
     scene: str = ""  # Empty for a run of random faults.
     census: list[dict[str, Any]] = field(default_factory=list)  # The ops of those clients, in a full run.
@@ -235,6 +236,7 @@ class Record:
             versions=[Version(**line) for line in _read(folder / "versions.jsonl.gz")],
             receipts=[Version(**line) for line in _read(folder / "receipts.jsonl.gz")],
             requests=[Request(**line) for line in _read(folder / "requests.jsonl.gz")],
+            mishaps=list(_read(folder / "mishaps.jsonl.gz")),
             crashes=list(_read(folder / "crashes.jsonl.gz")),
         )
 

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import gc
 import statistics
+import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from . import (
@@ -22,6 +23,7 @@ from . import (
 )
 from .census import rules as census_rules
 from .client import TIMEOUT
+from .mishaps import Mishaps
 from .model import Model
 from .record import ON_A_DIRECTORY, Record
 from .settings import LONG_RUN
@@ -171,6 +173,26 @@ def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
             yield f"{key} was won, and cannot be reached from version 0"
 
 
+def the_checker_itself_works(record: Record, _: Model) -> Iterator[str]:
+    """If it did not, the other verdicts are of what the run did before and despite that."""
+    yield from record.mishaps
+
+
+def _verdict(check: Callable[[Record, Model], Iterator[str]], record: Record, model: Model) -> list[str]:
+    """Prints it at once. A check that breaks down has failed, and the others are still made."""
+    violations, began = Mishaps(), time.monotonic()
+    with violations.noted(check.__name__):
+        violations.extend(check(record, model))
+    _show(check.__name__, violations, time.monotonic() - began)
+    return violations
+
+
+def _show(name: str, violations: list[str], seconds: float = 0) -> None:
+    took = f", judged in {seconds:.0f} s" if seconds >= 10 else ""
+    lines = [f"FAIL {name} ({len(violations)}){took}" if violations else f"ok   {name}{took}"]
+    print(*lines, *(f"       {violation[:700]}" for violation in violations[:3]), sep="\n", flush=True)
+
+
 def _slowest_store(record: Record) -> float:
     """The store's own median time for a request, in its worst ten seconds. The proxy's delays are not in it."""
     times = defaultdict(list)
@@ -185,6 +207,7 @@ GUEST_CHECKS = [
     *keyed_checks.CHECKS,
     materialized.expired_rows_count_once,
     the_run_proves_something,
+    the_checker_itself_works,
 ]
 LAB_CHECKS = [
     *GUEST_CHECKS,
@@ -197,11 +220,7 @@ SCENE_CHECKS = scene_checks.CHECKS | damage_checks.CHECKS  # By the sort of tria
 CHECKS = [*LAB_CHECKS, *roster_checks.FULL_RUN_CHECKS, *SCENE_CHECKS]
 
 
-def judge(folder: Path) -> bool:
-    """Prints the verdicts, writes every violation to violations.txt, and says whether all passed."""
-    gc.disable()  # A record is millions of objects with no cycles, which it would only walk again and again.
-    record = Record.load(folder)
-    model = Model(record)
+def _describe(record: Record, model: Model) -> None:
     kinds = Counter(fault.kind for fault in record.faults)
     statuses = Counter(attempt.status or "no answer" for op in record.ops for attempt in op.attempts)
     print(f"{len(record.faults)} faults:", ", ".join(f"{kind} {n}" for kind, n in sorted(kinds.items())))
@@ -214,20 +233,31 @@ def judge(folder: Path) -> bool:
     answers = [answer for op in record.ops if op.kind == "query" for answer in op.successes]
     slowest = max((answer.done - answer.sent for answer in answers), default=0)
     print(f"slowest attempt that was answered: {slowest:.1f} s (a client moves on after {TIMEOUT:.0f} s of silence)")
+    if (listing := max((fault.details.get("began_after", 0) for fault in record.faults), default=0)) >= 10:
+        print(f"the lab took up to {listing:.0f} s to list the store for stale listings")
     if record.in_lab:
         print(f"the store itself took a median of {_slowest_store(record):.2f} s in its worst ten seconds")
     else:
         print("a guest knows neither the faults nor the store's requests: waits, leases and fences are not judged")
+
+
+def judge(folder: Path) -> bool:
+    """Prints the verdicts, writes every violation to violations.txt, and says whether all passed."""
+    gc.disable()  # A record is millions of objects with no cycles, which it would only walk again and again.
+    record = Record.load(folder)
+    model = Model(record)
+    with (mishaps := Mishaps()).noted("the figures"):
+        _describe(record, model)
+    record.mishaps += mishaps
     checks = list(LAB_CHECKS if record.in_lab else GUEST_CHECKS)
     checks += [check for check, sort in SCENE_CHECKS.items() if record.trials_of(sort)]
     checks += roster_checks.FULL_RUN_CHECKS if record.census else []
     verdicts = census_rules.report(record) if record.census else {}
-    verdicts |= {check.__name__: list(check(record, model)) for check in checks}
+    for name, violations in verdicts.items():
+        _show(name, violations)
+    verdicts |= {check.__name__: _verdict(check, record, model) for check in checks}
     with (folder / "violations.txt").open("w") as file:
         for name, violations in verdicts.items():
-            print(f"FAIL {name} ({len(violations)})" if violations else f"ok   {name}")
-            for violation in violations[:3]:
-                print(f"       {violation[:700]}")
             file.writelines(f"{name}: {violation}\n" for violation in violations)
     failed = sum(map(bool, verdicts.values()))
     print(f"the record and the logs are in {folder}")

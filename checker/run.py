@@ -46,7 +46,7 @@ def run_in_lab(programs: Programs, folder: Path, settings: Settings, drive: Driv
         lab = Lab(programs, Path(scratch), folder / "lab.log", settings.seed)
         stage, nemesis = Stage(lab, settings), Nemesis(lab, settings)
         try:
-            with _observed(stage, lab.control, folder):
+            with _observed(stage, lab.control, folder), lab.mishaps.noted("the run"):
                 drive(stage, lab, nemesis)
         finally:
             _finish(stage, folder)
@@ -60,7 +60,7 @@ def run_as_guest(swarm: Swarm, folder: Path, settings: Settings) -> None:
     """Load on nodes that somebody else runs and harms. Those that serve at the end are audited."""
     stage = Stage(swarm, settings)
     try:
-        with _observed(stage, None, folder):
+        with _observed(stage, None, folder), swarm.mishaps.noted("the run"):
             workload = load(stage, meanwhile=lambda: time.sleep(settings.duration))
             with ThreadPoolExecutor(64) as pool:
                 serves = pool.map(stage.client("health").serves, swarm.nodes)
@@ -92,9 +92,9 @@ def random_faults(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
             nemesis.run()
 
     workload = _load_across_formats(stage, lab, nemesis, faults) if lab.programs.format_1 else load(stage, faults)
-    with limited(stage):
+    with lab.mishaps.noted("the last analyses"), limited(stage):
         workload.finish_analyses()
-    with limited(stage):
+    with lab.mishaps.noted("the endless queries"), limited(stage):
         workload.cancel_endless_queries(lab.nodes[:3])
     audit(stage, lab, nemesis, workload, census)
     if settings.duration >= LONG_RUN and not settings.directory:
@@ -168,12 +168,15 @@ def _load_across_formats(stage: Stage, lab: Lab, nemesis: Nemesis, meanwhile: Ca
 @contextmanager
 def at_work(stage: Stage, clients: list[Future[None]]) -> Iterator[None]:
     """Afterwards the clients finish what they have begun."""
-    yield
-    stage.stop.set()
-    with limited(stage):
-        wait(clients)
-    for client in clients:
-        client.result()
+    try:
+        yield
+    finally:
+        stage.stop.set()
+        with limited(stage):
+            wait(clients)
+        for client in clients:
+            with stage.swarm.mishaps.noted("a client"):
+                client.result()
 
 
 def _finish(stage: Stage, folder: Path) -> None:
@@ -182,6 +185,7 @@ def _finish(stage: Stage, folder: Path) -> None:
     save(folder, "ops", stage.ops)
     save(folder, "trials", stage.trials)
     save(folder, "census", stage.census)
+    save(folder, "mishaps", stage.swarm.mishaps)
 
 
 @contextmanager
@@ -211,7 +215,7 @@ def _observed(stage: Stage, control: str | None, folder: Path) -> Iterator[None]
         stop.set()
         process.join()
     if process.exitcode:
-        raise RuntimeError("the observer of the bucket failed")
+        stage.swarm.mishaps.append("the observer of the bucket failed")
 
 
 def _read_as_delta(stage: Stage) -> None:

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from queue import SimpleQueue
 
+from .mishaps import Mishaps
+
 
 @dataclass(frozen=True)
 class Node:
@@ -25,6 +27,7 @@ class Swarm:
         self.token = token  # Of scope `admin`.
         self.harmed: set[int] = set()  # Nodes that a fault is known to hold just now.
         self.restarted: SimpleQueue[Node] = SimpleQueue()  # Their memory is empty, and their disk may not be.
+        self.mishaps = Mishaps()
         self.began_at = time.time()
         self._began = time.monotonic()
 
