@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -13,12 +14,13 @@ import pyarrow.parquet
 
 from .record import KEYED_TABLES, Op
 
-TRIAL = "keyed writes"
+TRIAL, MIXTURES = "keyed writes", "mixtures"
 READINGS, COUNTERS, POINTS = (KEYED_TABLES + name for name in ("readings", "counters", "points"))
 COLUMNS = "ts TIMESTAMP NOT NULL, field INT, sensor VARCHAR, k BIGINT, a BIGINT, b BIGINT, n BIGINT, trail VARCHAR"
 PRIMARY_KEY = "PRIMARY KEY (sensor, ts)"  # The table of points has none: its lines are known by their tags and time.
 SELECTED = ["k", "a", "b", "n", "trail"]
-BY_DELTA = "delta-rs"
+BY_DELTA, THROUGH_VIEW, RESTORE = "delta-rs", "through a view", "restore"
+SPARE = re.compile(r"[xy](\d+)")  # A column that is given no value but its number.
 _START = datetime(2026, 1, 1, tzinfo=UTC)
 _SENSORS = 4
 
@@ -118,10 +120,20 @@ def statement(table: str, step: Step) -> str:
     return f"INSERT INTO {table} (ts, sensor, k, {', '.join(values)}) VALUES {rows}{on_conflict.get(step.verb, '')}"
 
 
+def changing_columns(schema: str) -> dict[str, str]:
+    """Those of a Delta schema that some client may change, with their types."""
+    columns = {column["name"]: column["type"] for column in json.loads(schema)["fields"]}
+    return {name: kind for name, kind in columns.items() if name in ("n", "path") or SPARE.fullmatch(name)}
+
+
 def read_file(table: str, path: Path) -> list[list[Any]]:
-    """The `SELECTED` columns of a data file. Raises ValueError if a row's key is not the one that its `k` stands for."""
+    """The `SELECTED` columns of a data file. Raises ValueError for a value that is not where it belongs."""
     with pyarrow.parquet.ParquetFile(path) as file:
-        data = file.read(["sensor", "ts", *SELECTED], use_threads=False)
+        spares = list(filter(SPARE.fullmatch, file.schema_arrow.names))
+        data = file.read(["sensor", "ts", *SELECTED, *spares], use_threads=False)
+    for name in spares:
+        if strays := set(data[name].unique().to_pylist()) - {None, int(name[1:])}:
+            raise ValueError(f"the column {name} has the values {strays}")
     rows = list(map(list, zip(*(data[name].to_pylist() for name in SELECTED))))
     for row, sensor, micros in zip(rows, data["sensor"].to_pylist(), data["ts"].cast(pa.int64()).to_pylist()):
         if row[0] is None or (sensor, datetime.fromtimestamp(micros / 1e6, UTC)) != place(table, row[0])[:2]:

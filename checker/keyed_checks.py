@@ -25,10 +25,10 @@ def _ops(record: Record) -> list[Op]:
     return [op for trial in record.trials_of(keyed.TRIAL) for op in trial.ops]
 
 
-def _histories(record: Record, model: Model) -> dict[str, KeyedHistory]:
+def histories(record: Record, model: Model) -> dict[str, KeyedHistory]:
     """By table. They are worked out once for each model."""
     if model not in _HISTORIES:
-        ops = _ops(record)
+        ops = [op for trial in record.trials_of(keyed.TRIAL, keyed.MIXTURES) for op in trial.ops]
         _HISTORIES[model] = {
             table: KeyedHistory([v for v in record.versions if v.table == table], [o for o in ops if o.table == table])
             for table in sorted({op.table for op in ops})
@@ -37,13 +37,13 @@ def _histories(record: Record, model: Model) -> dict[str, KeyedHistory]:
 
 
 def _writes(record: Record, model: Model) -> Iterator[tuple[str, KeyedHistory, Write]]:
-    for table, history in _histories(record, model).items():
+    for table, history in histories(record, model).items():
         yield from ((table, history, write) for write in history.writes)
 
 
 def no_version_has_a_key_twice(record: Record, model: Model) -> Iterator[str]:
     """Not in its files, and not in what Apiary or delta-rs read of it."""
-    for table, history in _histories(record, model).items():
+    for table, history in histories(record, model).items():
         for version, key, rows in history.rows.duplicates:
             yield f"{table} v{version} has the key {key} as {rows}"
         for op in history.reads:
@@ -54,7 +54,7 @@ def no_version_has_a_key_twice(record: Record, model: Model) -> Iterator[str]:
 
 def versions_are_made_of_whole_writes(record: Record, model: Model) -> Iterator[str]:
     """So the later write wins, lines merge their fields, and merges, old writes and half transactions change nothing."""
-    for table, history in _histories(record, model).items():
+    for table, history in histories(record, model).items():
         rows = history.rows
         for version, keys in history.unexplained:
             changes = {key: (rows.at(version - 1, key), rows.at(version, key)) for key in sorted(keys)[:6]}
@@ -123,7 +123,7 @@ def _is_left_in_part(history: KeyedHistory, line: Step, key: int, during: tuple[
     later = [rows.versions[number] for number in range(deleted + 1, last + 1)]
     is_forgotten = (
         len(later) >= _VERSIONS_SEARCHED
-        or sum(version.operation == "DELETE" for version in later) >= _DELETIONS_SEARCHED
+        or sum(version.operation in ("DELETE", "RESTORE") for version in later) >= _DELETIONS_SEARCHED
         or later[0].committed < kept_since + _STORE_TICK
     )
     return not (deleted and is_forgotten) and not any(
@@ -136,7 +136,7 @@ def _is_left_in_part(history: KeyedHistory, line: Step, key: int, during: tuple[
 
 def uncommitted_writes_never_appear(record: Record, model: Model) -> Iterator[str]:
     """Those that were refused, rolled back, undone to a savepoint, or left open when the client hung up."""
-    for table, history in _histories(record, model).items():
+    for table, history in histories(record, model).items():
         for version, keys in history.rows.changed.items():
             for stamp in history.new_stamps(version, keys):
                 if all(write.is_void for write in history.by_stamp[stamp]):
@@ -145,7 +145,7 @@ def uncommitted_writes_never_appear(record: Record, model: Model) -> Iterator[st
 
 def keyed_answers_are_one_version(record: Record, model: Model) -> Iterator[str]:
     """And Apiary's are of a version no older than any that a client knew of."""
-    for history in _histories(record, model).values():
+    for history in histories(record, model).values():
         for op in history.reads:
             for answer in op.successes:
                 if answer.version not in history.rows.versions or answer.version is None:
@@ -161,7 +161,7 @@ def keyed_answers_are_one_version(record: Record, model: Model) -> Iterator[str]
 
 
 def keyed_errors_are_as_documented(record: Record, model: Model) -> Iterator[str]:
-    """A key is called a duplicate only if it is one, and 40001 comes only if another writer changed the same rows."""
+    """A key is called a duplicate only if it is one, and 40001 comes only if another writer changed the same rows, or columns."""
     parts: dict[str | None, list[tuple[KeyedHistory, Write]]] = {}  # A transaction has one for each table.
     for _, history, write in _writes(record, model):
         parts.setdefault((write.op.key or "").removesuffix(" undone"), []).append((history, write))
@@ -170,12 +170,19 @@ def keyed_errors_are_as_documented(record: Record, model: Model) -> Iterator[str
         for history, write in parts[(op.key or "").removesuffix(" undone")]:
             yield from (history.rows.between(write.after, history.over_by(attempt), key) for key in write.keys)
 
+    def meets_new_columns(op: Op, attempt: Attempt) -> bool:
+        return any(
+            history.known_before(attempt.sent) < version <= history.over_by(attempt)
+            for history, _ in parts[(op.key or "").removesuffix(" undone")]
+            for version in history.rows.redefined
+        )
+
     def is_invited(op: Op, attempt: Attempt) -> bool:
         code = (attempt.error or {}).get("code")
         if op.how == "insert" and (attempt.status, code) == (409, "conflict"):
             return any(map(any, rows_met(op, attempt)))
         if code == _SERIALIZATION_FAILURE:
-            return any(len(rows) > 1 for rows in rows_met(op, attempt))
+            return any(len(rows) > 1 for rows in rows_met(op, attempt)) or meets_new_columns(op, attempt)
         return code == _DIVISION_BY_ZERO and "1 / 0" in (op.sql or "")
 
     for op in _ops(record):
@@ -210,16 +217,16 @@ def appends_share_no_version_with_rewrites(record: Record, model: Model) -> Iter
 
 
 def figures(record: Record, model: Model) -> dict[str, int]:
-    histories = _histories(record, model).values()
-    writes = [write for history in histories for write in history.writes]
+    tables = histories(record, model).values()
+    writes = [write for history in tables for write in history.writes]
     acknowledged = Counter(write.op.how for write in writes if write.acks)
-    answers = Counter(op.how for history in histories for op in history.reads if op.ack)
-    versions = [version for history in histories for version in history.rows.versions.values()]
+    answers = Counter(op.how for history in tables for op in history.reads if op.ack)
+    versions = [version for history in tables for version in history.rows.versions.values()]
     return {
         "keyed rows": acknowledged["rows"],
         "points": acknowledged["lines"],
         "points overtaken": acknowledged["overtaken lines"],
-        "points put back": sum(len(history.restored) for history in histories),
+        "points put back": sum(len(history.restored) for history in tables),
         "keyed inserts": acknowledged["insert"] + acknowledged["ignore"],
         "keyed deletes": acknowledged["delete"],
         "counters raised": acknowledged["upsert"] + acknowledged["update"],

@@ -38,6 +38,7 @@ class KeyedClients:
         self._stage, self._trial = stage, stage.trial(keyed.TRIAL, "three tables", history=stage.settings.history)
         self._tables = [stage.settings.table + name for name in (keyed.READINGS, keyed.COUNTERS, keyed.POINTS)]
         self._readings, self._counters, self._points = self._tables
+        self._columns = keyed.COLUMNS
         self._stamps = itertools.count(1)
         self._sent: deque[tuple[Op, Call]] = deque(maxlen=40)
 
@@ -45,7 +46,7 @@ class KeyedClients:
         """A short run may be unlucky with its transactions, so one ends in each way before the faults begin."""
         client = self._stage.client("prepare keys", self._trial)
         for table in self._tables:
-            columns = keyed.COLUMNS if table == self._points else f"{keyed.COLUMNS}, {keyed.PRIMARY_KEY}"
+            columns = self._columns if table == self._points else f"{self._columns}, {keyed.PRIMARY_KEY}"
             create = self._stage.create(table, columns)
             insist(client, create, Call.sql(create))
         for ending in _ENDINGS if self._stage.has_postgres else []:
@@ -180,17 +181,23 @@ class KeyedClients:
             messages = ["; ".join(messages)]
         for op in ops:
             op.sql = "; ".join(messages)
+        self._conclude(client, ops, messages, is_resent=has_id and ending == "commit")
+
+    def _conclude(self, client: Client, ops: list[Op], messages: list[str], is_resent: bool) -> None:
         attempt = self._converse(client, ops, messages, self._first_node(client))
-        while has_id and ending == "commit" and not self._stage.give_up.is_set():
-            if attempt.decided and random.random() < 0.6:  # Otherwise the answer is "lost", or it is run again.
+        while is_resent and not self._stage.give_up.is_set():
+            if attempt.decided and client.random.random() < 0.6:  # Otherwise the answer is "lost", or it is run again.
                 break
             time.sleep(0.2)
             attempt = self._converse(client, ops, messages, client.well_node(but=attempt.node))
 
+    def _own_row(self) -> Step:
+        stamp = next(self._stamps)
+        return Step("insert", [2 * (_PRIVATE + stamp)], stamp, "a")
+
     def _transaction_steps(self, client: Client, table: str) -> list[Step]:
         """Each adds a row of its own, and may raise that with the others, so that it must see its own write."""
-        stamp = next(self._stamps)
-        own = Step("insert", [2 * (_PRIVATE + stamp)], stamp, "a")
+        own = self._own_row()
         if client.random.random() < 0.2:
             return [own]
         update = self._step(client, "update", 3)
@@ -204,12 +211,14 @@ class KeyedClients:
         client.random.shuffle(steps)
         return steps
 
-    def _converse(self, client: Client, ops: list[Op], messages: list[str], node: Node) -> Attempt:
+    def _converse(
+        self, client: Client, ops: list[Op], messages: list[str], node: Node, timeout: float = TIMEOUT
+    ) -> Attempt:
         """The outcome is noted as the HTTP status that promises the same."""
         swarm = self._stage.swarm
         attempt = Attempt(node.index, swarm.now(), 0.0)
         try:
-            attempt.error = postgres.converse(node.postgres, swarm.token or "", messages, TIMEOUT)
+            attempt.error = postgres.converse(node.postgres, swarm.token or "", messages, timeout)
         except OSError as error:
             attempt.error = {"transport": repr(error)}
         else:

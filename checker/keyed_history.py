@@ -78,6 +78,8 @@ class Rows:
                 self._history[key].append((version.number, rows[-1] if rows else None))
                 if len(rows) > 1:
                     self.duplicates.append((version.number, key, rows))
+        self._columns = [(0, {})] + [(v.number, v.columns) for v in versions if v.columns is not None]
+        self.redefined = {new[0] for old, new in itertools.pairwise(self._columns) if new[0] and new[1] != old[1]}
         # An object's date is never later than its commit, but dates need not rise with the versions.
         self._dates = list(itertools.accumulate((version.committed for version in reversed(versions)), min))[::-1]
 
@@ -89,6 +91,9 @@ class Rows:
         history = self._history.get(key, [])
         start, end = (bisect.bisect_right(history, v, key=lambda entry: entry[0]) for v in (first, last))
         return [history[start - 1][1] if start else None, *(row for _, row in history[start:end])]
+
+    def columns_at(self, version: int) -> dict[str, str]:
+        return self._columns[bisect.bisect_right(self._columns, max(version, 0), key=lambda entry: entry[0]) - 1][1]
 
     def last_made(self, version: int, key: int) -> tuple[int, int]:
         """Of the key's latest life by then: the version that ended the one before, or 0, and the one that began it."""
@@ -113,6 +118,8 @@ class KeyedHistory:
     def __init__(self, versions: list[Version], ops: list[Op]) -> None:
         self.rows = Rows(versions)
         self.reads = [op for op in ops if op.kind == "query"]
+        self.changes = [op for op in ops if op.kind == "alter"]
+        self.restores = {op.ack.version or 0: op for op in self.changes if op.how == keyed.RESTORE and op.ack}
         answers = [ack for op in ops if op.how != keyed.BY_DELTA for ack in op.successes]
         told = sorted((ack.done, ack.version) for ack in answers if ack.version is not None)
         self._known = list(itertools.accumulate(told, lambda a, b: (b[0], max(a[1], b[1]))))
@@ -131,7 +138,7 @@ class KeyedHistory:
         self.unexplained: list[tuple[int, set[int]]] = []  # (version, keys)
         self.restored: set[int] = set()  # Versions in which only lines that were sent again can have put points back.
         for version, keys in self.rows.changed.items():
-            if keys:
+            if keys and version not in self.restores:
                 self._explain(version)
 
     def known_before(self, time: float) -> int:

@@ -78,6 +78,8 @@ class Ledger:
                 change.subtract(self._live.get(add["path"], {}))
                 self._live[add["path"]] = self._tally(add["path"], version)
                 change.update(self._live[add["path"]])
+            elif "metaData" in action and KEYED_TABLES in version.table:
+                version.columns = keyed.changing_columns(action["metaData"]["schemaString"])
         if KEYED_TABLES in version.table:
             version.rows = [(list(row), copies) for row, copies in change.items() if copies]
         else:

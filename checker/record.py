@@ -146,6 +146,7 @@ class Version:
     compacts: bool = False  # Its `operation` may be that of a write which shares the version.
     rewrites: bool = False  # It removes a file.
     rows: list[tuple[list[Any], int]] = field(default_factory=list)  # Of a keyed table: (row, copies gained or lost)
+    columns: dict[str, str] | None = None  # Of a keyed table, if it defines it: those that may change, with their types.
     committed: float = 0.0  # Its Last-Modified, in seconds since the run began.
 
     @property

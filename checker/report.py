@@ -16,6 +16,7 @@ from . import (
     damage_checks,
     keyed_checks,
     materialized,
+    mixture_checks,
     probes,
     roster_checks,
     scene_checks,
@@ -92,6 +93,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "statements sent twice": len(record.trials_of("story")),
         **keyed_checks.figures(record, model),
         **materialized.figures(record),
+        **mixture_checks.figures(record, model),
         "deletes": acknowledged["delete"],
         "drops": acknowledged["drop"],
         "refusals": sum(op.refused for op in record.ops),
@@ -216,7 +218,7 @@ LAB_CHECKS = [
     *roster_checks.CHECKS,
     damage_checks.the_bucket_ends_sound,
 ]
-SCENE_CHECKS = scene_checks.CHECKS | damage_checks.CHECKS  # By the sort of trial that each judges.
+SCENE_CHECKS = scene_checks.CHECKS | damage_checks.CHECKS | mixture_checks.CHECKS  # By the sort of trial they judge.
 CHECKS = [*LAB_CHECKS, *roster_checks.FULL_RUN_CHECKS, *SCENE_CHECKS]
 
 

@@ -3,7 +3,7 @@
 from functools import partial
 
 from ..run import Drive
-from . import analyses, backups, buckets, damaged, deaths, frozen, gateways, health, keys, repairs, tags, upgrade
+from . import analyses, backups, buckets, damaged, deaths, frozen, gateways, health, keys, mixtures, repairs, tags, upgrade
 
 SCENES: dict[str, Drive] = {  # The longest come first.
     "damage": damaged.play,
@@ -16,6 +16,7 @@ SCENES: dict[str, Drive] = {  # The longest come first.
     "backup": backups.play,
     "upgrade": upgrade.play,
     "analyses": analyses.play,
+    "mixtures": mixtures.play,
     "gateways": gateways.play,
     "health": health.play,
     "three-claimants": partial(deaths.kill_claimants, deaths=3),
