@@ -78,7 +78,8 @@ class Rows:
                 self._history[key].append((version.number, rows[-1] if rows else None))
                 if len(rows) > 1:
                     self.duplicates.append((version.number, key, rows))
-        self._columns = [(0, {})] + [(v.number, v.columns) for v in versions if v.columns is not None]
+        self._columns: list[tuple[int, dict[str, str]]] = [(0, {})]
+        self._columns += [(version.number, version.columns) for version in versions if version.columns is not None]
         self.redefined = {new[0] for old, new in itertools.pairwise(self._columns) if new[0] and new[1] != old[1]}
         # An object's date is never later than its commit, but dates need not rise with the versions.
         self._dates = list(itertools.accumulate((version.committed for version in reversed(versions)), min))[::-1]
@@ -255,7 +256,7 @@ class KeyedHistory:
         if not self._has_been_deleted(write, key, version):
             return {row}
         filled = {_merged(row, [step for step in steps if step.would_fill(seen or Row())]) for seen in {None, row, *met}}
-        return {row} | {each for each in filled if each and all(old in (None, new) for old, new in zip(row, each))}
+        return {each for each in filled | {row} if each and all(old in (None, new) for old, new in zip(row, each))}
 
     def _covering(self, version: int, effects: set[Effect]) -> set[Effect]:
         """Writes that may have followed those effects, and set a value back to what it was before the version."""
