@@ -230,7 +230,7 @@ def a_script_is_cut_into_statements_where_the_node_would(s, t):
     """P104, P54. A semicolon in a text, a name or a comment ends nothing. Each statement does in a script what it does over HTTP, or the script fails and changes nothing."""
     wrong = []
     for k, sql in enumerate(["DELETE FROM @ -- not all; only one\nWHERE x = 1", "DELETE FROM @ /* a; b */ WHERE x = 1", "DELETE FROM @ /* a /* b */ ; */ WHERE x = 1", "DELETE FROM @ -- it's\rWHERE x = 1",
-                             "DELETE FROM @ WHERE x > 0 -- a\r; b\n AND x < 2", "INSERT INTO @ VALUES (3, $$a; DELETE FROM @; b$$)", "INSERT INTO @ VALUES (3, $q$a$$; DELETE FROM @; $q$)",
+                             "DELETE FROM @ WHERE x > 0 -- a; b\r AND x < 2 -- c; d\n", "INSERT INTO @ VALUES (3, $$a; DELETE FROM @; b$$)", "INSERT INTO @ VALUES (3, $q$a$$; DELETE FROM @; $q$)",
                              "INSERT INTO @ VALUES (3, E'a\\'); DELETE FROM @; --')", "INSERT INTO @ VALUES (3, 'a\\')", "INSERT INTO @ VALUES (3, 'a\r\n\n  b;\n\\q\n-- c\n')", "INSERT INTO @ VALUES (3, 'it''s; \t ')",
                              'INSERT INTO @ SELECT 3 AS "a;\'", \'b;"\'', "INSERT INTO @ SELECT 3 AS `a;'`, 'b;'", "INSERT INTO @ SELECT 3 AS a$b$, ';$b$'", "DELETE FROM @\n\nWHERE x = 1"]):
         for name in (f"a{k}", f"b{k}"):
