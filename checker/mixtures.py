@@ -17,11 +17,12 @@ from .keyed_clients import KeyedClients
 from .record import Op, Trial
 from .stage import Role, Stage, insist
 
-_FIRST_SPARES = 6  # They come before the other columns, which therefore move whenever one is dropped.
+# They come before the other columns, which therefore move whenever one is dropped.
+_FIRST_SPARES = [f"x{1_000_000 + n}" for n in range(6)]
 _PLAIN = "SELECT ts, sensor, k, a, b, n, trail FROM {}"
 # By the end of their names. The first has a `path` of its own, and its table gets and loses one.
 _VIEWS = {
-    "_starred": "VIEW {0}_starred AS SELECT *, trail AS path FROM {0}",
+    "_starred": f"VIEW {{0}}_starred AS SELECT * EXCLUDE ({', '.join(_FIRST_SPARES)}), trail AS path FROM {{0}}",
     "_plain": "VIEW {0}_plain AS " + _PLAIN.format("{0}"),
     "_figures": "MATERIALIZED VIEW {0}_figures AS "
     "SELECT k, max(a) AS a, max(b) AS b, min(k) AS least, max(trail) AS trail, count(*) AS size FROM {0} GROUP BY k",
@@ -38,7 +39,7 @@ class Mixtures(KeyedClients):
     def __init__(self, stage: Stage) -> None:
         super().__init__(stage)
         self._changes = stage.trial(MIXTURES, "three tables", history=stage.settings.history)
-        self._columns = ", ".join([*(f"x{next(self._stamps)} INT" for _ in range(_FIRST_SPARES)), keyed.COLUMNS])
+        self._columns = ", ".join([*(f"{name} INT" for name in _FIRST_SPARES), keyed.COLUMNS])
         self._transactions: deque[Transaction] = deque(maxlen=20)
 
     def prepare(self) -> None:
@@ -85,7 +86,7 @@ class Mixtures(KeyedClients):
             "DROP COLUMN path" if "path" in names else "ADD COLUMN path VARCHAR",
             f"ALTER COLUMN n TYPE {random.choice(['BIGINT', 'DOUBLE'])}",
         ]
-        for spare in random.sample(spares, min(len(spares), 1 + len(spares) // _FIRST_SPARES)):
+        for spare in random.sample(spares, min(len(spares), 1 + len(spares) // len(_FIRST_SPARES))):
             other_name = {"x": "y", "y": "x"}[spare[0]] + spare[1:]
             changes += [f"DROP COLUMN {spare}"] * 2 + [f"RENAME COLUMN {spare} TO {other_name}"]
         sql = f"ALTER TABLE {random.choice(['', 'IF EXISTS '])}{table} {random.choice(changes)}"
