@@ -82,7 +82,7 @@ def restores_bring_back_one_version(record: Record, model: Model) -> Iterator[st
 
 def changes_are_refused_only_with_cause(record: Record, model: Model) -> Iterator[str]:
     """A column is missing or taken, or a version is beyond the history. All attempts under one id have one outcome."""
-    outcomes: dict[str | None, set[tuple[int | None, int | None]]] = defaultdict(set)
+    outcomes: dict[str | None, set[str]] = defaultdict(set)
 
     def has_cause(op: Op, attempt: Attempt) -> bool:
         history = histories(record, model)[op.table]
@@ -100,7 +100,7 @@ def changes_are_refused_only_with_cause(record: Record, model: Model) -> Iterato
             is_sound = attempt.status in (None, 200) or (attempt.status in (429, 503) and attempt.retry_after is not None)
             if "malformed" in (attempt.error or {}) or not (is_sound or has_cause(op, attempt)):
                 yield f"{attempt.status} {attempt.error} at {attempt.done:.2f}s: {op}"
-        outcomes[op.key] |= {(attempt.status, attempt.version) for attempt in op.attempts if attempt.decided}
+        outcomes[op.key] |= {f"v{it.version}" if it.status == 200 else "refused" for it in op.attempts if it.decided}
         if not op.attempts[-1].decided:
             yield f"never got an outcome: {op}"
     yield from (f"the id {key} had the outcomes {each}" for key, each in outcomes.items() if len(each) > 1)
