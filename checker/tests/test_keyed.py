@@ -311,6 +311,12 @@ class PutBackInPart(Case):
         self.history = 10
         self.passes()
 
+    @unittest.expectedFailure  # Nodes find a deletion only by its version's name, and so the checker excuses this.
+    def test_a_deletion_is_missed_because_it_shared_its_version_with_an_update(self):
+        self.versions[4].operation = "UPDATE"
+        self.resend(self.other)
+        self.fails(PUT_BACK)
+
     def test_only_the_last_eight_deletions_need_be_found(self):
         for key in range(10, 18):
             self.resend(self.other)
