@@ -79,10 +79,12 @@ def rows_and_keys_are_kept_long_enough(_: Record, model: Model) -> Iterator[str]
 
 
 def refused_writes_never_appear(record: Record, model: Model) -> Iterator[str]:
-    for batch, arrivals in model.arrivals.items():
-        if arrivals and batch not in model.born:
-            senders = [str(op) for op in record.ops if op.batch == batch]
-            yield f"batch {batch} arrived as {arrivals}: {senders or 'nobody sent it'}"
+    strays = {batch: [] for batch, arrivals in model.arrivals.items() if arrivals and batch not in model.born}
+    for op in record.ops:
+        if op.batch in strays:
+            strays[op.batch].append(str(op))
+    for batch, senders in strays.items():
+        yield f"batch {batch} arrived as {model.arrivals[batch]}: {senders or 'nobody sent it'}"
 
 
 def answers_are_one_version(record: Record, model: Model) -> Iterator[str]:

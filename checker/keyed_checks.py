@@ -62,6 +62,7 @@ def versions_are_made_of_whole_writes(record: Record, model: Model) -> Iterator[
             writes = {write for stamp in history.new_stamps(version, keys) for write in history.by_stamp[stamp]}
             operation = rows.versions[version].operation
             yield f"no writes explain {table} v{version} ({operation}), with {changes}: {list(map(str, writes))}"
+        yield from (f"{table} v{version} has too many possible writes to be judged" for version in history.too_tangled)
 
 
 def keyed_writes_count_once(record: Record, model: Model) -> Iterator[str]:

@@ -15,6 +15,7 @@ from .keyed import Row, Step
 from .record import CLOCK_GAP, Attempt, Op, Version
 
 UNCOMMITTED = ("rollback", "hang-up", "error", "savepoint")
+_MOST_ORDERS = 200_000  # Of the writes that may share one version. Their number grows as a factorial.
 Outcomes = dict[int, frozenset[Row | None]]  # For each key, the rows that it may have.
 
 
@@ -137,6 +138,7 @@ class KeyedHistory:
                 for version in write.versions:
                     self._open[version].append(write)
         self.unexplained: list[tuple[int, set[int]]] = []  # (version, keys)
+        self.too_tangled: set[int] = set()  # Versions whose search was given up.
         self.restored: set[int] = set()  # Versions in which only lines that were sent again can have put points back.
         for version, keys in self.rows.changed.items():
             if keys and version not in self.restores:
@@ -293,6 +295,9 @@ class KeyedHistory:
             if (state := (used, tuple(outcomes.values()))) in tried:
                 continue
             tried.add(state)
+            if len(tried) > _MOST_ORDERS:
+                self.too_tangled.add(version)
+                break
             wrong = [key for key in keys if wanted[key] not in outcomes[key]]
             if not wrong:
                 ways.add(used)

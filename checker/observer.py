@@ -146,8 +146,9 @@ def observe(view: View, folder: Path, stop: Event) -> None:
             save(folder, "requests", requests)
             save(folder, "receipts", receipts_of_other_tables(view, requests, won))
         tables = [table for start in ("", _ALERTS) for table in view.prefix.glob(f"tables/{start}{view.table}*")]
-        for table in [*tables, view.prefix / "tables" / _REJECTED_LINES]:
-            save(folder, "versions", ledgers.setdefault(table, Ledger(table, view.began_at)).news())
+        tables.append(view.prefix / "tables" / _REJECTED_LINES)
+        followed = [ledgers.setdefault(table, Ledger(table, view.began_at)) for table in tables]
+        save(folder, "versions", (version for ledger in followed for version in ledger.news()))
         if last:
             return
         time.sleep(0.2)

@@ -131,8 +131,8 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Keeping partial aggregates](kept-partials.md)
 - [Running a query without the rewrite that failed](failed-rewrites.md)
 - [What the history checker and the reviews found](independent-checks.md), and [a review of changed tests](reviewing-changed-tests.md), with [a later one](reviewing-the-tests-changed-after-b51c7532.md)
-- [Reviewing the tests that may have been weakened](reviewing-the-weakened-tests.md)
-- [One history checker](one-checker.md)
+- [Reviewing the tests that may have been weakened](reviewing-the-weakened-tests.md), and [those that were changed for format 3](reviewing-the-tests-changed-for-format-3.md)
+- [One history checker](one-checker.md), and [a review of its model of resent lines](reviewing-the-model-of-resent-lines.md)
 - [A newcomer's reading of the code](a-newcomers-reading.md)
 - [Checking the promises again](checking-the-promises-again.md), against [the frozen list](../docs/internals/promises.md)
 - [The last check of format 2](the-last-check-of-format-2.md)

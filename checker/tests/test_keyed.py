@@ -4,6 +4,7 @@ import tempfile
 import unittest
 from collections import Counter
 from pathlib import Path
+from unittest.mock import patch
 
 import pyarrow as pa
 import pyarrow.parquet
@@ -146,6 +147,15 @@ class Keys(Case):
         self.commit({2: Row(2), 3: Row(2)})
         self.commit({2: FIRST}, compacts=True)
         self.fails(WHOLE)
+
+    def test_a_version_with_too_many_possible_orders_fails_and_is_not_searched_for_ever(self):
+        for stamp in range(2, 40):
+            self.write("rows", Step("replace", [1], stamp, "a"), attempts=[self.told(1)])
+        self.commit({1: Row(39)})
+        with patch("checker.keyed_history._MOST_ORDERS", 100):
+            record = Record(versions=self.versions, trials=[Trial(keyed.TRIAL, "", ops=self.ops)])
+            violations = list(keyed_checks.versions_are_made_of_whole_writes(record, Model(record)))
+        self.assertIn(f"{TABLE} v2 has too many possible writes to be judged", violations)
 
     def test_a_write_never_gets_an_outcome(self):
         self.write("rows", Step("replace", [3], 2, "a"), attempts=[failure(15, 503, 1)])
@@ -408,7 +418,7 @@ class PutBackBesideADeletion(Case):
         self.lines = self.write("lines", Step("merge", [3, 4], 2, "a"), Step("merge", [3], 3, "b"))
         self.commit({3: Row(2, 3), 4: Row(2)})
         self.write("delete", Step("delete", [3], 4), attempts=[self.told(1)])
-        self.commit({3: None})
+        self.commit({3: None}, operation="DELETE")
 
     def resend_and_delete(self, sent):
         self.lines.attempts.append(Attempt(0, sent, 51, 200))

@@ -1,0 +1,37 @@
+# Reviewing the checker's model of resent lines
+
+A run of 90 minutes failed `versions_are_made_of_whole_writes` on 20 versions. Whoever ran it widened `checker/keyed_history.py` (8e02f5fb, ef527d0e), with no test and no review.
+This is the review, by a model that wrote neither the change nor the code that it excuses. The run's record is gone, and its log shows three of the 20.
+
+**The old model was wrong, and the new one was too loose.** It has been tightened, and then found a bug.
+
+## What the old model had wrong
+
+| it said | why that is wrong |
+| --- | --- |
+| A resend leaves every point that exists as it is. | That is [R14](bugs/R14-points-are-mixed-up.md) itself. Two requests give a point a field each, it is deleted, and both come again. The manual has the point put back, so the second must fill its field. Two of the three versions are such. |
+| A resend puts back every point that is missing just before its version. | A `DELETE` that commits while the request is under way may count as the later of the two. Its client cannot expect it to be undone. The third version fits this. |
+
+## What the new one let through
+
+Each now has a test in `checker/tests/test_keyed.py`, which fails with the model of ef527d0e.
+
+| it passed | now |
+| --- | --- |
+| **A resend that fills nothing,** which is R14. Filling was allowed, and nothing required it. | A point must not lack a field of an acknowledged line, if it agrees with the line and has not had the field since its deletion. |
+| Of two lines that fill one field, the earlier winning. Any subset of the lines could be applied. | It is all the lines that agree with one row that the request can have seen. |
+| A NULL filled in a point that was never deleted. A point that had yet to be made counted as deleted. | It must have been there first. |
+| A first attempt that puts points back long before the second is sent. | Two attempts must have been sent. |
+
+## What is still excused
+
+- A deletion further back than a node looks. The line is then counted as not applied and kept, which the checker does not confirm.
+- A NULL that a whole row has set since the deletion. It may be filled or not: the manual can be read either way.
+- A resend in two versions, one for missing points and one for missing fields. Read strictly, P42 wants one. The client has no answer until both are there.
+- Each key of a resend may have been compared at another version. Tying them to one would multiply the search.
+- Two bugs of the nodes, each with a unit test that is expected to fail: the one below, and a blanked field that is filled again.
+
+## The bug
+
+In 100 s of frequent resends and deletions, on f851d74f and without faults, one of the 56 versions that put points back left one in half.
+Its `DELETE` had shared a version with an update. That version is called `UPDATE`, and nodes looked for deletions by that name. An `UPDATE` of a tag shows it every time.
