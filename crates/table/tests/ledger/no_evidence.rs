@@ -45,24 +45,27 @@ async fn a_drop_that_did_nothing_is_not_run_again_though_its_id_is_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn an_expired_node_is_shut_out_of_a_table_that_only_its_lost_heartbeats_named() {
-    expire_while_it_writes_to("lanes/").await;
+    expire_while_it_writes_to("lanes/", false).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a known issue")]
 async fn so_is_one_whose_version_was_on_its_way_to_the_store() {
-    expire_while_it_writes_to("tables/readings/_delta_log/").await;
+    expire_while_it_writes_to("tables/readings/_delta_log/", true).await;
 }
 
-async fn expire_while_it_writes_to(prefix: &'static str) {
+async fn expire_while_it_writes_to(prefix: &'static str, commits_by_itself: bool) {
     let (store, nodes) = farm(0, Profile::near(), 2).await;
     let (zombie, id) = (&nodes[1], nodes[1].id());
     zombie.link.stall_before(move |verb, key| verb == Verb::Put && key.starts_with(prefix));
     let wake_when_expired = async {
-        // So that the zombie must commit its own request.
-        nodes[0].link.pause();
+        if commits_by_itself {
+            nodes[0].link.pause();
+        }
         zombie.link.stalled().await;
-        nodes[0].link.resume();
+        if commits_by_itself {
+            nodes[0].link.resume();
+        }
         let mut beats = store.contents(&format!("nodes/{id}/"));
         beats.retain(|_, bytes| bytes.windows(8).any(|it| it == b"readings"));
         beats.keys().for_each(|key| store.damage(key, None));
