@@ -22,5 +22,5 @@ A repair reads in the same way, and until it has raised the floor it does not ta
 
 Another ran simulated repairs beside a writer and a `history` of 5 s, on a sound table, one with a flipped bit and one with a lost file. With round trips of 0.15 to 0.5 s, those whose results it read lost and doubled nothing else.
 A lost file took up to 335 s. At 0.8 s that repair had not ended after 20 minutes: it was overtaken every 23 s, so the error that asks for a longer history would take about 40 minutes to come.
-A repair that has taken half the history now asks the collector, by a hint, to leave the floor where it is. That alone was not enough: it also read each file that no version names in a round trip of its own, and now reads them side by side.
+A repair that has taken half the history now asks the collector, by a hint, to leave the floor where it is. That alone was not enough: it also read each file that no version names, and copied each that it set aside, in round trips of its own. It now does both side by side.
 The test is `a_repair_of_a_lost_file_ends_though_a_few_round_trips_outlast_the_history`. The collector makes one more GET before it raises a floor, and a dry run may write that hint.

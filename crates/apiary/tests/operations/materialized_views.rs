@@ -78,17 +78,20 @@ async fn lines_that_come_again_after_they_have_expired_count_once() -> Result<()
     let send = async |lines: &'static str| {
         let reply = client.request(reqwest::Method::POST, "/write?precision=s");
         let reply = reply.body(lines).send().await?.error_for_status()?;
-        anyhow::Ok(reply.headers().get("apiary-rejected-lines").cloned())
+        anyhow::Ok(reply.headers()["apiary-rejected-lines"].clone())
     };
     send("rain,gauge=a mm=1 10\nrain,gauge=a mm=2 30\nrain,gauge=a mm=4 50").await?;
     ask(&client, "CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(mm) FROM rain").await?;
     ask(&client, "ALTER TABLE rain SET (retention = '1 second')").await?;
     until_answer(&client, "SELECT count(*) FROM rain", "0").await?;
 
-    assert_eq!(send("rain,gauge=a mm=1 10\nrain,gauge=a mm=2 30\nrain,gauge=a mm=4 50").await?, None);
-    assert_eq!(send("rain,gauge=a mm=1 10\nrain,gauge=a mm=8 20").await?, None);
+    assert_eq!(
+        send("rain,gauge=a mm=1 10\nrain,gauge=a mm=2 30\nrain,gauge=a mm=4 50").await?,
+        None
+    );
+    assert_eq!(send("rain,gauge=a mm=1 10\nrain,gauge=a mm=8 20").await?, "0");
     let bad = send("rain,gauge=a mm=2 30\nrain,gauge=a mm=99 50\nrain,gauge=b mm=16 50").await?;
-    assert_eq!(bad, Some(1.into()));
+    assert_eq!(bad, "1");
     let kept = "SELECT line FROM apiary_rejected_lines WHERE reason LIKE '%has expired%'";
     ensure!(ask(&client, kept).await?.contains("mm=99"));
     assert_eq!(ask(&client, "FROM total").await?, "5,31.0");

@@ -1,5 +1,7 @@
 //! The writes that carry out a plan. Each can be repeated.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use apiary_bucket::checksum;
 use apiary_swarm::NodeId;
 
@@ -11,7 +13,7 @@ use crate::idempotency::loads;
 use crate::idempotency::runs::Run;
 use crate::ledger::{Change, Ledger};
 use crate::name::Origin;
-use crate::recovery::bulk::unless_damaged;
+use crate::recovery::bulk::{map_within_memory, unless_damaged};
 use crate::recovery::check::log::Log;
 use crate::{Error, KeySizes, Result, Version};
 
@@ -94,11 +96,15 @@ impl Plan {
         let Report { set_aside, lost_files, put_back, .. } = &self.report;
         let damaged = self.findings.damage.keys().filter(|key| !put_back.contains_key(*key));
         let files = set_aside.iter().map(|it| &it.file).chain(lost_files).map(|it| &it.key);
-        for key in files.chain(damaged) {
+        let sizes = BTreeMap::from_iter(self.log.files.iter().map(|it| (&it.key, it.size_bytes)));
+        let size = |key: &&String| sizes.get(key).copied().unwrap_or(0);
+        let copy = async |key: &String| {
             if let Some(object) = bucket.get(key).await? {
                 bucket.put(&table.evidence_key(version, key), object.bytes).await?;
             }
-        }
+            Ok(())
+        };
+        map_within_memory(BTreeSet::from_iter(files.chain(damaged)), size, copy).await?;
         let report = serde_json::to_vec_pretty(&self.report).map_err(Error::internal)?;
         Ok(bucket.put(&table.evidence_key(version, "report.json"), report.into()).await?)
     }
