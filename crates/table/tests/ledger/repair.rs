@@ -769,3 +769,33 @@ async fn a_file_is_not_summarised_anew_for_each_of_its_lost_summaries() -> Resul
     assert_eq!(summariser.0.load(Relaxed), 4, "each file once for the plan, and once to mend it");
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_file_is_adopted_though_nothing_shows_its_version() -> Result<()> {
+    for (kept_versions, is_merged) in [(0, false), (0, true), (2, false), (2, true)] {
+        let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+        for batch in 0..4 {
+            nodes[0].write(batch).await?;
+        }
+        if is_merged {
+            nodes[0].merge_files().await?;
+            let (oldest, _) = store.contents("tables/readings/data/").pop_first().unwrap();
+            if kept_versions == 0 {
+                store.damage(&oldest, None);
+            }
+        }
+        nodes[0].member.leave().await;
+        let mut lost = store.contents("tables/readings/_delta_log/");
+        lost = lost.split_off(&version_key(kept_versions));
+        lost.keys().chain(store.contents("hints/").keys()).for_each(|key| store.damage(key, None));
+        let report = repair(&store, Options { adopts_files: true, ..Options::default() }).await?;
+        assert_eq!(Node::start(&store).read().await?, batches(0..4), "{report:#?}");
+
+        for (key, bytes) in lost {
+            store.connect().0.put(&key, bytes).await?;
+        }
+        let report = repair_with(&store.connect().0, Options::default()).await?;
+        assert_eq!(Node::start(&store).read().await?, batches(0..4), "{report:#?}");
+    }
+    Ok(())
+}

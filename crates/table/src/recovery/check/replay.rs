@@ -217,6 +217,12 @@ impl Replay {
         self.last_loss().filter(|&it| it >= self.whole_since)
     }
 
+    /// The last version that may have added a file which no readable one names. If the ledger ends in a loss, that
+    /// is the next: a file shows only the versions before its own.
+    pub(crate) fn last_unknown_adder(&self) -> Option<Version> {
+        self.last_costly_loss().map(|it| if it.next() == self.state.next { it.next() } else { it })
+    }
+
     async fn start_at_floor(&mut self, log: &Log) -> Result<()> {
         match futures::try_join!(log.checkpoint(log.floor), log.read(log.floor, 1))? {
             (Ok(state), entry) => {

@@ -52,7 +52,7 @@ pub(super) struct Stray {
 
 /// The strays of the table, in the order in which they are to be judged.
 pub(super) fn candidates<'a>(log: &'a Log, replay: &Replay) -> Vec<&'a Listed> {
-    let (table, last_lost) = (&log.ledger.table, replay.last_costly_loss());
+    let (table, last_lost) = (&log.ledger.table, replay.last_unknown_adder());
     let is_stray = |line: &&Listed| {
         let Some(path) = TableName::file_path_of(&line.key) else { return false };
         line.key == table.file_key(&path)
@@ -83,7 +83,7 @@ pub(super) fn may_have_been_appended(stray: &DataFile, replay: &Replay) -> bool 
     let is_its_original = |file: &Arc<DataFile>| {
         file.rows == stray.rows && schema.is_some_and(|it| lacks_only_last_columns(stray, file, it))
     };
-    replay.last_costly_loss().is_some_and(|last| base_version <= last)
+    replay.last_unknown_adder().is_some_and(|last| base_version <= last)
         && !replay.named.values().any(has_its_bytes)
         && !replay.state.files.values().any(is_its_original)
 }
