@@ -11,9 +11,11 @@
 | An expired node commits to a table that only its lost heartbeats named. | Nothing at the time of the fence, if its own version is still on its way. Each fence would have to commit a version in every table. | `so_is_one_whose_version_was_on_its_way_to_the_store` |
 | A running node answers from before five lost versions, while listings and the hint are behind. | The versions beyond them, for more requests in every query. No number of those covers every hole. | `a_long_hole_is_found_though_listings_and_the_head_hint_are_both_behind` |
 
-Two cases had evidence, and are fixed.
+Three cases had evidence, and are fixed.
 
 - A committer that knows a node to have expired takes its commit request for a fence. That costs no request. Test: `an_expired_node_is_shut_out_of_a_table_that_only_its_lost_heartbeats_named`.
+- After `apiary resume`, evidence of two winners was dismissed by its date, so none counted once the store's clock had gone back. A resume that lies in the store's future now dismisses nothing, and an unrepaired fork then stops writing again.
+  Test: `two_winners_are_reported_after_a_resume_though_the_stores_clock_has_gone_back`.
 - A search for keys reads a large file of the first release whole, since only its whole checksum is known. Test: `the_search_for_keys_names_such_a_file_too`.
 
 These were not reproduced: [two winners behind separate gateways](K12-a-store-that-is-atomic-only-within-a-gateway.md), a node of format 1 that wakes across the upgrade, [a gateway's `Date`](B27-a-gateways-date-sets-the-clock.md),

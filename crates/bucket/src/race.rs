@@ -34,6 +34,8 @@ const SLOWEST_PACE: Duration = Duration::from_secs(1);
 /// The winner's first delay is half the longest head start, and each later one is this much of the last.
 const DELAY_DECAY: f64 = 0.7;
 const SHORTEST_DELAY: Duration = Duration::from_micros(500);
+/// Two processes know the store's time to within about this.
+const CLOCKS_AGREE_WITHIN_MS: i64 = 4_000;
 
 /// Two writers were both told that they had won one slot.
 #[derive(Debug, Clone)]
@@ -42,6 +44,15 @@ pub struct TwoWinners {
     pub evidence: String,
     /// About when, by the store's clock.
     pub at_ms: i64,
+}
+
+impl TwoWinners {
+    /// Whether this was dealt with before writing was resumed at `resumed_at_ms`. If the clock of `bucket`'s store
+    /// has gone back since, dates no longer tell old evidence from new.
+    pub fn is_from_before(&self, resumed_at_ms: i64, bucket: &Bucket) -> bool {
+        let now_ms = bucket.store_time().timestamp_millis();
+        (self.at_ms..=now_ms + CLOCKS_AGREE_WITHIN_MS).contains(&resumed_at_ms)
+    }
 }
 
 /// What this process knows against its store.
@@ -58,7 +69,7 @@ pub(crate) struct Evidence {
 impl Bucket {
     /// Reports `found`, unless it has been [dismissed](Bucket::dismiss_two_winners_until).
     pub fn report_two_winners(&self, found: TwoWinners) {
-        if found.at_ms > self.evidence().dismissed_until_ms.load(Ordering::Relaxed) {
+        if !found.is_from_before(self.evidence().dismissed_until_ms.load(Ordering::Relaxed), self) {
             self.evidence().reported.change(|first| *first = first.take().or(Some(found)));
         }
     }
@@ -66,7 +77,7 @@ impl Bucket {
     /// Ignores later reports of what happened up to `at_ms`. A forked ledger shows its fork to every new
     /// reader, long after the store has been mended.
     pub fn dismiss_two_winners_until(&self, at_ms: i64) {
-        self.evidence().dismissed_until_ms.fetch_max(at_ms, Ordering::Relaxed);
+        self.evidence().dismissed_until_ms.store(at_ms, Ordering::Relaxed);
     }
 
     /// Waits for the first such report.

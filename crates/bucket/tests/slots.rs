@@ -250,3 +250,21 @@ async fn a_garbled_reply_is_read_again_and_loses_no_slot() -> Result<()> {
     assert_eq!(bucket.claim("binary", "ours".into()).await?, Claim::Won);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_winners_are_reported_after_a_resume_though_the_stores_clock_has_gone_back() {
+    for is_turned_back in [false, true] {
+        let store = SimStore::new(0, Profile::near());
+        let resumed_at_ms = store.connect().0.witness_time("now").await.unwrap().timestamp_millis();
+        if is_turned_back {
+            store.turn_back(Duration::from_secs(3_600));
+        }
+        let (bucket, _) = store.connect();
+        bucket.witness_time("now").await.unwrap();
+        bucket.dismiss_two_winners_until(resumed_at_ms);
+        let (evidence, at_ms) = ("both won".to_owned(), resumed_at_ms - 3_600_000);
+        bucket.report_two_winners(apiary_bucket::TwoWinners { evidence, at_ms });
+        let report = tokio::time::timeout(Duration::from_secs(1), bucket.until_two_winners());
+        assert_eq!(report.await.is_ok(), is_turned_back);
+    }
+}

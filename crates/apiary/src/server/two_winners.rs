@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use apiary_bucket::TwoWinners;
+use apiary_bucket::{Bucket, TwoWinners};
 use futures::FutureExt;
 
 use super::Node;
@@ -28,7 +28,7 @@ pub(super) async fn watch(node: &Node) {
     if settings.known().settings.two_winners.is_none()
         && let Some(found) = bucket.until_two_winners().now_or_never()
     {
-        record(settings, &found).await;
+        record(settings, &found, bucket).await;
     }
     while settings.known().settings.two_winners.is_some() {
         node.env().sleep(RETRY).await;
@@ -36,9 +36,10 @@ pub(super) async fn watch(node: &Node) {
 }
 
 /// Two nodes may both win the entry, and then either's evidence will do.
-async fn record(chain: &SettingsChain, found: &TwoWinners) {
+async fn record(chain: &SettingsChain, found: &TwoWinners, bucket: &Bucket) {
     let add = |settings: &mut Settings| {
-        if settings.two_winners.is_some() || settings.resumed_at_ms >= Some(found.at_ms) {
+        let is_old = settings.resumed_at_ms.is_some_and(|it| found.is_from_before(it, bucket));
+        if settings.two_winners.is_some() || is_old {
             return Err(());
         }
         settings.two_winners = Some(found.evidence.clone());

@@ -5,8 +5,8 @@
 //! table a batch at a time. Either way nothing is visible until the commit, so a bad last row
 //! refuses the whole. A body that fills a file by itself is [sorted on its way](Load).
 
-mod files;
 mod expired;
+mod files;
 mod opener;
 mod parted;
 mod points;
