@@ -27,4 +27,6 @@ A view that is already stored lists the columns that its text could name. One th
 
 A definition is larger by the names of its tables' columns. `date_trunc('day', at)` in a new view no longer follows the reader, as it would in Postgres.
 An old view does not list the columns that it reaches only through an inner `*`, or by position. So a table records how many columns it had before its first change under this release, and the names of those that it drops (`first_columns.rs`).
-That does not outlast `CREATE OR REPLACE TABLE`, after which such a view takes those columns as it finds them.
+A table that replaces another keeps that record, and the column names, of the first of its predecessors (`an_older_view_keeps_its_columns_when_its_table_is_replaced`).
+Nothing of a definition outlasts `DROP TABLE` and its history, so in a table that is then made again such a view takes those columns as it finds them (`an_older_view_keeps_its_columns_when_its_table_is_dropped_and_made_again`, expected to fail).
+Having `apiary upgrade` bind each older view anew would cure that, and has not been tried.

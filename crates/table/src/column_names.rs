@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::definition::Branches;
+use crate::definition::{Branches, FirstColumns};
 use crate::{Definition, View};
 
 /// The columns that a table or a view had when a view of it was made.
@@ -44,19 +44,41 @@ impl ColumnNames {
     }
 
     /// The numbers of the columns of `table` that mean what they did then.
-    pub(crate) fn kept_by(&self, table: &Definition) -> BTreeSet<u32> {
-        let (is_same_table, branches) = (self.origin == table.origin(), table.branches());
-        let is_kept =
-            |number: &u32| is_same_table && branches.of(*number) == self.branches.of(*number);
-        names_by_number(table).into_keys().filter(is_kept).collect()
+    pub(crate) fn kept_by(&self, table: &ColumnNames) -> BTreeSet<u32> {
+        let is_kept = |number: &u32| {
+            self.origin == table.origin && table.branches.of(*number) == self.branches.of(*number)
+        };
+        table.by_number.keys().copied().filter(is_kept).collect()
     }
 }
 
 impl View {
     /// The columns of `table`, which is called `name`, as this sees them. `None` if that is just as they are.
     pub fn columns_of(&self, name: &str, table: &Definition) -> Option<Vec<BoundColumn>> {
-        let (bound, present) = (self.column_names.get(name)?, names_by_number(table));
-        let mut kept = bound.kept_by(table);
+        let (bound, present) = (self.column_names.get(name)?, ColumnNames::of(table));
+        let columns = if self.time_zone.is_some() {
+            self.find(bound, &present, None)
+        } else if let Some((replaced, first)) = table.first_predecessor()
+            && bound.origin != present.origin
+        {
+            let names = self.find(bound, &replaced, Some(first)).into_iter().map(|it| it.then);
+            let whole = ColumnNames { by_number: (0..).zip(names).collect(), ..bound.clone() };
+            self.find(&whole, &present, None)
+        } else {
+            self.find(bound, &present, Some(table.first_columns()))
+        };
+        let as_they_are = present.by_number.values().map(|it| (it, Some(it)));
+        columns.iter().map(|it| (&it.then, it.now.as_ref())).ne(as_they_are).then_some(columns)
+    }
+
+    /// Where the `bound` columns are among those of a `table`. If they are only some, its `first` ones supply the rest.
+    fn find(
+        &self,
+        bound: &ColumnNames,
+        table: &ColumnNames,
+        first: Option<FirstColumns>,
+    ) -> Vec<BoundColumn> {
+        let (mut kept, present) = (bound.kept_by(table), &table.by_number);
         kept.retain(|number| bound.by_number.contains_key(number));
         let others = present.iter().filter(|(number, _)| !kept.contains(number));
         let mut others = BTreeMap::from_iter(others.map(|(&number, name)| (name, number)));
@@ -68,11 +90,10 @@ impl View {
                 then.clone(),
             )
         }));
-        if self.time_zone.is_none() {
+        if let Some(first) = first {
             // It lists only the columns that it may name, and a `*` may stand for any of the others.
-            let (last_kept, is_same_table) = (kept.last().copied(), bound.origin == table.origin());
+            let (last_kept, is_same_table) = (kept.last().copied(), bound.origin == table.origin);
             if is_same_table {
-                let first = table.first_columns();
                 for (number, name) in first.dropped {
                     if !bound.by_number.contains_key(&number) && !self.may_name(&name) {
                         columns.push((number, others.remove(&name), name));
@@ -93,9 +114,7 @@ impl View {
             then,
             now: now.map(|it| present[&it].clone()),
         };
-        let columns = Vec::from_iter(columns.into_iter().map(column));
-        let as_they_are = present.values().map(|it| (it, Some(it)));
-        columns.iter().map(|it| (&it.then, it.now.as_ref())).ne(as_they_are).then_some(columns)
+        columns.into_iter().map(column).collect()
     }
 
     /// Whether a column with this `name` could be meant by anything in the query but a `*`.

@@ -18,6 +18,7 @@ use uuid::Uuid;
 
 pub use self::column_changes::ColumnChange;
 pub(crate) use self::column_changes::Conversion;
+pub(crate) use self::first_columns::FirstColumns;
 pub(crate) use self::lineage::Branches;
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;

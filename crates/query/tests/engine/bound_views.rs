@@ -97,6 +97,29 @@ async fn a_view_that_was_stored_with_only_the_columns_that_it_names_keeps_those(
 }
 
 #[tokio::test]
+async fn an_older_view_keeps_its_columns_when_its_table_is_replaced() {
+    let node = farm_with_older_views().await;
+    node.must("ALTER TABLE south ADD later INT").await;
+    for columns in ["percent, id, celsius", "7 AS extra, celsius, percent, id"] {
+        node.must(&format!("CREATE OR REPLACE TABLE south AS SELECT {columns} FROM south")).await;
+        assert_eq!(node.must("FROM v5").await, ["1 20 80", "2 21 81", "2 21 81"]);
+        assert_eq!(node.must("FROM v6").await, ["21", "21"]);
+        assert_eq!(node.must("FROM v7").await, ["1"]);
+    }
+    node.must("CREATE OR REPLACE TABLE south (id INT, percent INT)").await;
+    node.refuses("FROM v6", "\"celsius\" of south, which no longer exists").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn an_older_view_keeps_its_columns_when_its_table_is_dropped_and_made_again() {
+    let node = farm_with_older_views().await;
+    node.must("DROP TABLE south").await;
+    node.must("CREATE TABLE south AS SELECT 22 AS celsius, 82 AS percent, 3 AS id").await;
+    assert_eq!(node.must("FROM v6").await, ["22"], "a known issue");
+}
+
+#[tokio::test]
 async fn an_older_view_keeps_a_column_that_it_knows_only_by_position() {
     let node = farm_with_older_views().await;
     node.must("ALTER TABLE south DROP celsius").await;

@@ -1,17 +1,21 @@
 //! The columns that a table had before the first change to them that is on record.
 //!
 //! A view of format 2 may list only the columns that it names. It was made before any such record, and so it is
-//! bound to these for those that it reaches by a `*` or by position.
+//! bound to these for those that it reaches by a `*` or by position. A table that replaces another keeps the record
+//! of the first of its predecessors.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::Definition;
+use crate::ColumnNames;
 use crate::delta::actions::Metadata;
 
 /// Holds [`FirstColumns`] as JSON.
 const FIRST_COLUMNS: &str = "apiary-first-columns";
+/// Holds what [`Definition::first_predecessor`] returns, as JSON.
+const FIRST_PREDECESSOR: &str = "apiary-first-predecessor";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FirstColumns {
@@ -31,7 +35,21 @@ impl Definition {
         })
     }
 
-    /// Records them in the table's `next` metadata, in which it has more columns, or has `dropped` one.
+    /// The last and the first columns of the earliest table that this is on record to have replaced.
+    pub(crate) fn first_predecessor(&self) -> Option<(ColumnNames, FirstColumns)> {
+        serde_json::from_str(self.metadata.configuration.get(FIRST_PREDECESSOR)?).ok()
+    }
+
+    /// This table, which replaces the `old` one.
+    pub(crate) fn succeeding(mut self, old: &Definition) -> Definition {
+        let first = old.first_predecessor();
+        let first = first.unwrap_or_else(|| (ColumnNames::of(old), old.first_columns()));
+        let json = serde_json::to_string(&first).expect("it is plain data");
+        self.metadata.configuration.insert(FIRST_PREDECESSOR.to_owned(), json);
+        self
+    }
+
+    /// Records the first columns in the table's `next` metadata, in which it has more columns, or has `dropped` one.
     pub(super) fn record_first_columns(&self, next: &mut Metadata, dropped: Option<&String>) {
         let mut first = self.first_columns();
         let gone = self

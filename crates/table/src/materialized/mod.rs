@@ -29,7 +29,9 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use self::expired_keys::Remembered;
-use crate::{Alteration, Definition, Error, Result, Snapshot, TableName, Tables, View};
+use crate::{
+    Alteration, ColumnNames, Definition, Error, Result, Snapshot, TableName, Tables, View,
+};
 
 /// The last column of the figures, which has the number of the expiry that added each row.
 pub const EXPIRY_COLUMN: &str = "expiry";
@@ -237,7 +239,8 @@ impl Snapshot {
     fn has_its_columns_in(&self, table: &Definition) -> bool {
         let types = BTreeMap::from_iter(declared_types(table).map(|it| (it.0, it.2)));
         let bound = self.definition().view().into_iter().flat_map(|it| it.column_names.values());
-        let kept = BTreeSet::from_iter(bound.flat_map(|it| it.kept_by(table)));
+        let present = ColumnNames::of(table);
+        let kept = BTreeSet::from_iter(bound.flat_map(|it| it.kept_by(&present)));
         let mut read = self.definition().materialized().into_iter().flat_map(|it| &it.column_types);
         read.all(|(number, declared)| kept.contains(number) && types.get(number) == Some(declared))
     }

@@ -90,11 +90,12 @@ impl Transaction {
         check_none_breaks(&views, name, None)
     }
 
-    async fn replaced_by(&self, name: &TableName, definition: Definition) -> Result<Held> {
+    async fn replaced_by(&self, name: &TableName, mut definition: Definition) -> Result<Held> {
         let mut held = self.held_or_latest(name).await?;
         if let Some(old) = &held.definition {
             old.require(definition.kind(), name)?;
             self.check_may_drop(name, old).await?;
+            definition = definition.succeeding(old);
         }
         self.0.tables.enter(name, Duration::ZERO).await?;
         held.redefine(Some(Arc::new(definition)));
