@@ -335,6 +335,8 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | fixed, for files that this release writes |
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
+| [A backup has half of a COMMIT of several tables](new-a-backup-has-half-of-a-commit.md) | **fixed, but for commits since the copy that stands in for a damaged table** |
+| [`--adopt-files` leaves out the newest file](new-the-newest-file-is-not-adopted.md) | fixed |
 | [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | fixed |
 | [New: a request's files were not counted as memory](new-a-requests-files-are-not-counted.md) | fixed |
 | [New: a backup of a damaged bucket deletes the good one](new-backup-of-a-damaged-bucket.md) | fixed |

@@ -83,6 +83,19 @@ pub struct Measurements {
     record: Record,
 }
 
+impl Measurements {
+    /// All time since 1970 is one gap.
+    pub const NONE: Measurements = Measurements {
+        since_ms: 0,
+        record: Record {
+            spans: Vec::new(),
+            corrections: Vec::new(),
+            latest: None,
+            is_vouched_for: false,
+        },
+    };
+}
+
 /// What a node has made of the hint and of its own spans, as of when it last read the hint.
 #[derive(Debug, Default)]
 pub(crate) struct Pooled {

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::backup::{Archive, Backup, BackupNumber, Options};
 use apiary_table::{Append, Error, Result, TableName};
+use futures::FutureExt;
+use tokio::time::sleep;
 
 use crate::backup::{restore, take};
 use crate::collection::batches;
-use crate::farm::{Node, rows, schema};
+use crate::farm::{Node, rows, schema, seconds};
 use crate::joint_commits::{DECIDED, STEPS, adding, commit_and_pause};
 use crate::repair::flip;
 
@@ -101,6 +104,68 @@ async fn a_backup_has_a_commit_of_two_tables_in_both_or_neither() -> Result<()> 
     Ok(())
 }
 
+/// As behind two gateways, one of which has a wrong clock.
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_whole_commits_though_the_stores_dates_are_out_of_order() -> Result<()> {
+    for seed in 0..40 {
+        let (store, node, archive) = two_tables(seed).await?;
+        let commit = async {
+            for batch in 1..10_000 {
+                adding(&node, None, &["a", "z"], batch).await?.commit().await?;
+                node.tables.collect(&TableName::parse("a")?).await?;
+            }
+            Result::Ok(())
+        };
+        let misdate = async {
+            loop {
+                store.misdate_writes(-i64::from(store.env().random_u64().is_multiple_of(3)));
+                sleep(Duration::from_millis(7)).await;
+            }
+        };
+        let backup = tokio::select! {
+            biased;
+            outcome = commit => panic!("the backup never ends: {outcome:?}"),
+            () = misdate => unreachable!("it has no end"),
+            backup = sleep(seconds(3)).then(|()| nightly(&archive, &store)) => backup?,
+        };
+        let tables = restored(&archive, &backup).await?;
+        assert_eq!(tables[0], tables[1], "seed {seed}: the backup has half of a commit");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_stands_in_keeps_a_commit_that_its_lead_has_since_forgotten() -> Result<()> {
+    let (store, node, archive) = two_tables(0).await?;
+    let transaction = adding(&node, None, &["a", "z"], 1).await?;
+    let commit = commit_and_pause(&node, &transaction, DECIDED).await;
+    nightly(&archive, &store).await?;
+    node.link.resume();
+    commit.await.unwrap().ok();
+    sleep(seconds(60)).await;
+    Node::start(&store).tables.collect(&TableName::parse("a")?).await?;
+    lose(&store, &["tables/z/_delta_log", "hints/z/"]);
+    for _night in 0..2 {
+        let backup = nightly(&archive, &store).await?;
+        assert_eq!(backup.damaged_tables, 1);
+        assert_eq!(restored(&archive, &backup).await?, [batches(0..2), batches(0..2)]);
+    }
+    Ok(())
+}
+
+/// See `journal/bugs/new-a-backup-has-half-of-a-commit.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a known issue")]
+async fn a_commit_since_the_copy_that_stands_in_is_in_both_tables_or_neither() {
+    let (store, node, archive) = two_tables(0).await.unwrap();
+    nightly(&archive, &store).await.unwrap();
+    adding(&node, None, &["a", "z"], 1).await.unwrap().commit().await.unwrap();
+    node.link.cut();
+    lose(&store, &["tables/z/"]);
+    let tables = restored(&archive, &nightly(&archive, &store).await.unwrap()).await.unwrap();
+    assert_eq!(tables[0], tables[1], "a known issue");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_damaged_table_keeps_its_last_copy_while_the_others_are_backed_up() -> Result<()> {
     let harms: [fn(&SimStore); 3] = [
@@ -134,7 +199,7 @@ async fn a_damaged_table_keeps_its_last_copy_while_the_others_are_backed_up() ->
 async fn a_backup_has_the_tables_that_the_catalog_has_lost() -> Result<()> {
     for has_earlier_backup in [true, false] {
         let (store, node, archive) = two_tables(0).await?;
-        tokio::time::sleep(crate::farm::seconds(3)).await;
+        sleep(seconds(3)).await;
         node.link.cut();
         if has_earlier_backup {
             nightly(&archive, &store).await?;

@@ -374,3 +374,33 @@ async fn commits_that_only_append_share_their_requests() -> Result<()> {
     assert_eq!(rows_in_ledger(&store, "z").await?, 20_100);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_lead_holds_up_only_what_its_decision_bears_on() -> Result<()> {
+    for steps in [DECIDED - 1, DECIDED] {
+        let store = SimStore::new(0, Profile::near());
+        let node = Node::with_heartbeat(&store, Some(seconds(300)));
+        for table in ["a", "z"] {
+            create(&node, table).await?;
+            write(&node, table, 0).await?;
+        }
+        let _commit =
+            commit_and_pause(&node, &adding(&node, None, &["a", "z"], 1).await?, steps).await;
+        let (last, _) = store.contents("tables/a/_delta_log/0").pop_last().unwrap();
+        store.damage(&last, Some("garbage".into()));
+
+        let (other, z) = (Node::start(&store), name("z"));
+        write(&other, "z", 2).await?;
+        let began = store.env().now();
+        let rows = other.read_snapshot(&other.tables.snapshot(&z).await?).await?;
+        assert_eq!(Vec::from_iter(rows.into_keys()), [0, 2]);
+        other.tables.collect(&z).await?;
+        assert!(set_history(&other, "z", "2 days").await.is_err_and(|it| it.is_damage()));
+        assert!(store.env().since(began) < seconds(10), "{:?}", store.env().since(began));
+
+        Repair::plan(other.bucket(), &name("a"), Default::default()).await?.apply().await?;
+        set_history(&other, "z", "2 days").await?;
+        assert_eq!(both(&other).await?.map(|it| it.contains_key(&1)), [false, false]);
+    }
+    Ok(())
+}

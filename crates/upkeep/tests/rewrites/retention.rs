@@ -313,6 +313,15 @@ async fn rows_outlast_dates_that_leap_to_before_the_time_stated_at_their_commit(
 
 #[tokio::test(start_paused = true)]
 async fn a_leap_of_the_clock_before_a_backup_adds_no_age_after_its_restore() -> Result<()> {
+    restore_after_a_leap(true).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_if_the_backup_is_of_format_2_which_kept_no_measurements() -> Result<()> {
+    restore_after_a_leap(false).await
+}
+
+async fn restore_after_a_leap(has_measurements: bool) -> Result<()> {
     const DAY: u64 = 24 * 3_600;
     let (store, mut nodes) = farm(0, Profile::near(), 1, &[("retention", "30 days")]).await;
     nodes[0].begin_upkeep();
@@ -324,21 +333,34 @@ async fn a_leap_of_the_clock_before_a_backup_adds_no_age_after_its_restore() -> 
     sleep(seconds(60)).await;
     let (bucket, connect) = (nodes[0].member.bucket(), |store: &SimStore| store.connect().0);
     bucket.record_measured_time().await?;
+    if !has_measurements {
+        ["hints/_swarm/measured", "measured/since"].iter().for_each(|it| store.damage(it, None));
+    }
     let archive = apiary_table::backup::Archive::new(connect(&SimStore::new(1, Profile::near())));
     let taken = archive.take(bucket, Default::default(), Default::default(), &|_| ()).await?;
+
+    let mut backup = serde_json::to_value(&taken.backup).unwrap();
+    backup["bucket_id"] = "which every bucket of format 2 has".into();
+    let manifest = archive.manifest(&serde_json::from_value(backup).unwrap()).await?;
 
     let store = SimStore::new(2, Profile::near());
     store.leap(seconds(121 * DAY));
     let bucket = connect(&store);
-    archive.restore(&taken.manifest, &bucket, seconds(0), false, &|_| ()).await?;
-    bucket.begin_measuring_at(taken.backup.began_at, taken.manifest.measured).await?;
+    archive.restore(&manifest, &bucket, seconds(0), false, &|_| ()).await?;
+    bucket.begin_measuring_at(taken.backup.began_at, manifest.measured).await?;
     let node = Node::start(&store);
     for rows_left in [10, 0] {
         for _ in 0..3 {
             node.tables.expire(&node.snapshot().await).await?;
         }
         assert_eq!(node.status().await.rows, rows_left);
-        store.pass(seconds(11 * DAY));
+        if !has_measurements && rows_left > 0 {
+            node.member.bucket().record_measured_time().await?;
+            bucket.confirm_gap(bucket.gaps().await?.remove(0)).await?;
+            sleep(seconds(60)).await;
+        } else {
+            store.pass(seconds(11 * DAY));
+        }
     }
     Ok(())
 }

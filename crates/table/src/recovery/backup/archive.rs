@@ -24,7 +24,9 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
+use crate::commit::joint::{Fate, JointId};
 use crate::ledger::{Stamp, State};
+use crate::recovery::bulk::unless_damaged;
 use crate::{Error, Result, TableName, Version};
 
 const BACKUPS: &str = "backups";
@@ -116,6 +118,9 @@ pub struct DamagedTable {
     pub why: String,
     /// When the backup began whose copy stands in for it, if any does.
     pub copied_at: Option<DateTime<Utc>>,
+    /// The joint commits that are prepared in that copy, and had committed by then. Their leads may have forgotten them.
+    #[serde(default)]
+    pub(super) committed: BTreeSet<JointId>,
 }
 
 /// One table of a backup.
@@ -216,8 +221,12 @@ impl Archive {
         let name = backup.manifest.name(MANIFESTS);
         let bytes = self.fetch(&name, backup.manifest).await?;
         let json = zstd::Decoder::with_buffer(&bytes[..]).map_err(Error::internal)?;
-        serde_json::from_reader(std::io::BufReader::new(json))
-            .map_err(|error| Error::damaged(backup.manifest.key(&name), error))
+        let mut manifest: Manifest = serde_json::from_reader(std::io::BufReader::new(json))
+            .map_err(|error| Error::damaged(backup.manifest.key(&name), error))?;
+        // Format 2, the first with ids, measured time but kept none of it in backups. Its dates may hide a leap.
+        manifest.measured =
+            manifest.measured.or(backup.bucket_id.as_ref().map(|_| Measurements::NONE));
+        Ok(manifest)
     }
 
     /// The state that `manifest` has of `table`.
@@ -231,6 +240,21 @@ impl Archive {
         let (table, version) = (table.clone(), summary.version);
         let decode = move || State::from_checkpoint(table, version, bytes);
         Ok(Some(Arc::new(self.bucket.env().compute(decode).await?)))
+    }
+
+    /// Those of the parts of `copy`, a table of `manifest`, whose leads had committed.
+    pub(super) async fn committed_parts(
+        &self,
+        manifest: &Manifest,
+        copy: &State,
+    ) -> Result<BTreeSet<JointId>> {
+        let earlier = manifest.damaged_tables.get(&copy.table);
+        let mut committed = earlier.map(|it| it.committed.clone()).unwrap_or_default();
+        for (&id, part) in copy.parts.iter().filter(|(_, it)| it.joint.lead != copy.table) {
+            let lead = unless_damaged(self.state(manifest, &part.joint.lead).await)?.flatten();
+            committed.extend(lead.filter(|it| it.fate_of(id) == Fate::Committed).map(|_| id));
+        }
+        Ok(committed)
     }
 
     /// The copy that `manifest` has of the object at `key` in the bucket.

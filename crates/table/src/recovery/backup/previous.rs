@@ -3,7 +3,7 @@
 //! A ledger only grows. So the previous backup shows a loss of which the bucket itself may have no trace, and it
 //! stands in for a table that is damaged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
@@ -85,6 +85,10 @@ impl Previous {
         let earlier = self.manifest.damaged_tables.get(name);
         let copied_at = earlier.map_or(Some(self.began_at), |it| it.copied_at);
         let copied_at = copied_at.filter(|_| copy.is_some());
-        Ok((copy, DamagedTable { why: damage.to_string(), copied_at }))
+        let committed = match &copy {
+            Some(copy) => archive.committed_parts(&self.manifest, &copy.state).await?,
+            None => BTreeSet::new(),
+        };
+        Ok((copy, DamagedTable { why: damage.to_string(), copied_at, committed }))
     }
 }

@@ -8,7 +8,6 @@ use apiary_swarm::NodeId;
 use super::archive::Stored;
 use super::{Archive, Manifest, Progress};
 use crate::catalog::Catalog;
-use crate::commit::joint::Fate;
 use crate::ledger::{Ledger, Stamp, State, rebase};
 use crate::materialized::Step;
 use crate::recovery::bulk::{map_within_memory, unless_damaged};
@@ -98,12 +97,10 @@ impl Archive {
         bucket: &Bucket,
     ) -> Result<State> {
         let mut state = copy.clone();
-        for (&id, part) in copy.parts.iter().filter(|(_, it)| it.joint.lead != copy.table) {
-            let lead = unless_damaged(self.state(manifest, &part.joint.lead).await)?.flatten();
-            if lead.is_some_and(|lead| lead.fate_of(id) == Fate::Committed) {
-                let stamp = Stamp { committer: NodeId::random(bucket.env()), at_ms: part.at_ms };
-                state = state.with_part_applied(id, stamp)?;
-            }
+        let committed = self.committed_parts(manifest, copy).await?;
+        for (&id, part) in copy.parts.iter().filter(|(id, _)| committed.contains(id)) {
+            let stamp = Stamp { committer: NodeId::random(bucket.env()), at_ms: part.at_ms };
+            state = state.with_part_applied(id, stamp)?;
         }
         state.parts.clear();
         Ok(state)
