@@ -87,7 +87,7 @@ async fn lines_that_come_again_after_they_have_expired_count_once() -> Result<()
 
     assert_eq!(
         send("rain,gauge=a mm=1 10\nrain,gauge=a mm=2 30\nrain,gauge=a mm=4 50").await?,
-        None
+        "0"
     );
     assert_eq!(send("rain,gauge=a mm=1 10\nrain,gauge=a mm=8 20").await?, "0");
     let bad = send("rain,gauge=a mm=2 30\nrain,gauge=a mm=99 50\nrain,gauge=b mm=16 50").await?;

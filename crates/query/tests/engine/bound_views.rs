@@ -106,7 +106,7 @@ async fn an_older_view_keeps_its_columns_when_its_table_is_replaced() {
         assert_eq!(node.must("FROM v6").await, ["21", "21"]);
         assert_eq!(node.must("FROM v7").await, ["1"]);
     }
-    node.must("CREATE OR REPLACE TABLE south (id INT, percent INT)").await;
+    node.must("CREATE OR REPLACE TABLE south AS SELECT id, percent FROM south").await;
     node.refuses("FROM v6", "\"celsius\" of south, which no longer exists").await;
 }
 

@@ -339,9 +339,10 @@ async fn restore_after_a_leap(has_measurements: bool) -> Result<()> {
     let archive = apiary_table::backup::Archive::new(connect(&SimStore::new(1, Profile::near())));
     let taken = archive.take(bucket, Default::default(), Default::default(), &|_| ()).await?;
 
-    let mut backup = serde_json::to_value(&taken.backup).unwrap();
+    let mut backup = serde_json::to_value(&taken.backup).expect("it is plain data");
     backup["bucket_id"] = "which every bucket of format 2 has".into();
-    let manifest = archive.manifest(&serde_json::from_value(backup).unwrap()).await?;
+    let manifest =
+        archive.manifest(&serde_json::from_value(backup).expect("it is a backup")).await?;
 
     let store = SimStore::new(2, Profile::near());
     store.leap(seconds(121 * DAY));
