@@ -61,3 +61,23 @@ The same again, on 674a16c and b7c7245. Only two fixes to the planning of SQL ca
 | the largest node's peak, in MiB | 299, 300, 305 | 279, 302, 281 |
 
 No request failed, and no answer was wrong. Writes take as long as before. The main job and a look-up take about 0.04 s longer, and the heavier scans about 0.1 s, for 11% more GETs. Nothing was tuned in response.
+
+## The fixes since b51c7532
+
+The same command with `--peer-duration 0s`, on b51c7532 and f851d74f, alternately, on a machine of 32 cores that did nothing else. f851d74f has format 3, load records and the fixes to repair.
+
+| seconds, in each of the three runs | b51c7532 | f851d74f |
+| --- | --- | --- |
+| write, median of 1,800 | 0.217, 0.221, 0.216 | 0.219, 0.219, 0.222 |
+| write, p99 | 0.322, 0.317, 0.321 | 0.325, 0.322, 0.322 |
+| hourly moisture by field, median | 0.26, 0.26, 0.25 | 0.27, 0.25, 0.25 |
+| look-up, median of 24 | 0.098, 0.104, 0.101 | 0.103, 0.100, 0.107 |
+| routine question, median | 0.163, 0.170, 0.162 | 0.167, 0.158, 0.166 |
+| scan, median | 0.25, 0.27, 0.24 | 0.23, 0.24, 0.22 |
+| scan, longest | 0.53, 0.57, 0.52 | **0.60, 0.60, 0.63** |
+| until the loaded table is tidy | 34, 37, 38 | 29, **55, 55** |
+| GETs in 45 s | 41,112, 40,531, 41,271 | 41,390, 41,083, 41,138 |
+| the largest node's peak, in MiB | 370, 362, 379 | 381, 381, 379 |
+
+No request failed, and no answer was wrong. Writes, look-ups and the main job take as long as before. The longest scan takes about 0.07 s more, and in two runs upkeep took 18 s more for the same processor time. Neither was traced.
+The run has no transaction, key, line protocol, materialized view or `apiary load`, which is where most of these fixes' cost lies.
