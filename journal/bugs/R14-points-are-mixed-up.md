@@ -1,6 +1,6 @@
 # R14: lines lost fields, or were taken for other points
 
-**Status:** partly fixed: rows from before format 2 still do not record their bucket
+**Status:** fixed, but for rows from before format 2, which have no cure
 
 **Found by** an independent test of clients.
 
@@ -10,13 +10,17 @@
 | After `CREATE OR REPLACE TABLE t AS SELECT ... FROM t`, one bucket overwrote another's reading. | The new table forgot which bucket NULL stands for. | It inherits the names of the columns that it keeps. | `a_table_that_is_replaced_by_its_own_rows_keeps_buckets_apart` |
 | The tags `\\nas` and `\nas` were one. | The parser followed InfluxDB 3, and the endpoints are those of 1 and 2. | It follows InfluxDB 1.8, to which each case of the test was sent. | `a_name_keeps_its_tabs_and_the_backslashes_that_escape_nothing` |
 
-Filling every NULL would have been one line, but a late retry would then undo `UPDATE ... SET mm = NULL`. The history is searched for 512 versions and eight deletions; past that, the line is [counted and kept](R15-lines-are-kept-nowhere.md).
-A point that is deleted, put back, given a NULL by `UPDATE` and then sent a third time within the day is filled again.
+Filling every NULL would have been one line, but a late retry would then undo `UPDATE ... SET mm = NULL`. At first any deletion of the point counted, so one that was deleted, put back and given a NULL was filled again.
+The history is now walked back through deletions and updates, and a NULL is filled only if the point is found absent before its field is found with a value (`a_resend_leaves_a_null_in_a_point_that_was_once_deleted`).
+The history checker found that a point can also go in a version that is called `UPDATE`, so the table is searched on both sides of each (`a_resend_fills_a_point_that_went_in_an_update_or_before_a_change_of_columns`). Versions that a `RESTORE` has undone do not count.
+Recording each putting back under a key would cost less, but misses a point that other lines put back. The walk ends after 512 versions or 64 deletions and updates; past that, the line is [counted and kept](R15-lines-are-kept-nowhere.md).
 
 The comparison with InfluxDB 3's parser now passes over texts with a tab, or with a backslash that the two read differently.
 
 **Review.** An independent test sent a line with `\\` to b51c7532 and again to this code, which stored it under both spellings. An exact repeat of such a line is now put back only after a deletion. That needs both programs, so it has no test here. In a batch that is cut otherwise it still counts twice.
 
-**Still open.** Format 1 stored no bucket, so [a line of one bucket can match another's older row](K7-names-that-influxdb-keeps-apart.md). Treating those rows as the first bucket's doubled resent lines. No new attempt was made.
+**No fix is possible** for [a line of one bucket that matches another's older row](K7-names-that-influxdb-keeps-apart.md). Format 1 dropped the bucket before it wrote anything, its keys included.
+So `air v=1 100` for `north`, and the same for `south`, leave the same bytes in the store. After the upgrade, `air v=3 100` for `south` must leave two rows in the first history and one in the second, and no node can tell which it is in.
+Always keeping both would double every correction and resend of an older point, in the far more common swarm whose buckets share no series. `a_line_leaves_a_reading_of_another_bucket_that_recorded_none` is expected to fail.
 
 **Cost.** A series with `\\` in a tag continues under its true spelling, beside its older rows. A repeat that meets a NULL reads up to 512 versions.

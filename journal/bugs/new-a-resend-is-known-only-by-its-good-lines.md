@@ -14,4 +14,5 @@
 
 **Cost.** One more look-up of a key for a body with bad lines. A line without a time that was bad at first is not added by a repeat under the same `Idempotency-Key`; it stays among the rejected lines.
 
-**Review.** An independent test found a new fault. A line that has become good is not applied by such a repeat if its point exists; it is counted and kept. We kept the fix, since the old fault was silent. Sifting the lines by the definition of the first version would tell, at a cost to every repeat. `a_resend_fills_a_field_whose_line_was_bad_at_first` is expected to fail.
+**Review.** An independent test found a new fault. A line that had become good was not applied by such a repeat if its point existed. A line that meets a NULL is now sifted by the definition of the first version, and fills it if it was bad then and the field has had no value since (`a_resend_fills_a_field_whose_line_was_bad_at_first`).
+It still replaces no value, since that may be a later correction or a later line of the same request; it is then counted and kept.

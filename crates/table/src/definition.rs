@@ -452,7 +452,7 @@ impl Definition {
     }
 
     /// The same table after `alteration`.
-    pub(crate) fn altered(&self, alteration: &Alteration) -> Result<Definition> {
+    pub fn altered(&self, alteration: &Alteration) -> Result<Definition> {
         match (self.view(), &alteration.alert_state) {
             _ if let Some(step) = &alteration.expiry => return step.apply_to(self),
             (None, None) => {}

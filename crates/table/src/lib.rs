@@ -76,7 +76,7 @@ pub use snapshot::{Fold, Snapshot, SnapshotChanges, StoredFold};
 pub use tables::Tables;
 pub use transaction::{Reply, Savepoint, Transaction};
 pub use upgrade::delete_obsolete_objects;
-pub use upsert::compare::{Likeness, PointId};
+pub use upsert::compare::{Likeness, PointId, Removal};
 pub use upsert::key::DEFAULT_TIME_COLUMN;
 pub use upsert::{OnMatch, Resolver};
 pub use view::{Alert, AlertState, AlertStatus, TableKind, View};

@@ -138,7 +138,39 @@ async fn lines_that_come_again_put_back_all_the_fields_of_a_deleted_point() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field is back")]
+async fn a_resend_fills_a_point_that_went_in_an_update_or_before_a_change_of_columns() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    for statements in [
+        &["UPDATE air SET g = 'other'"][..],
+        &["DELETE FROM air", "ALTER TABLE air RENAME COLUMN a TO c"],
+        &[],
+    ] {
+        for lines in ["air,g=x a=1 100", "air,g=x b=2 100"] {
+            assert_eq!(post(&client, "/api/v2/write", lines).await, (204, 0));
+        }
+        assert_eq!(ask("SELECT b FROM air WHERE g = 'x'").await, ["2.0"]);
+        for sql in statements {
+            ask(sql).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_resend_leaves_a_null_that_a_restore_has_brought_back() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    send(&client, "ns", "air a=1,b=2 100").await;
+    ask("UPDATE air SET b = NULL").await;
+    let version = client.table("air").await.unwrap().version;
+    ask("DELETE FROM air").await;
+    ask(&format!("RESTORE TABLE air TO VERSION {version}")).await;
+    assert_eq!(post(&client, "/api/v2/write", "air a=1,b=2 100").await, (204, 1));
+}
+
+#[tokio::test]
 async fn a_resend_leaves_a_null_in_a_point_that_was_once_deleted() {
     let rig = start(1, Profile::DIRECT).await;
     let client = rig.client();
@@ -149,10 +181,17 @@ async fn a_resend_leaves_a_null_in_a_point_that_was_once_deleted() {
     }
     send(&client, "s", "air a=1,b=2 100").await;
     assert_eq!(ask("SELECT count(b) FROM air").await, ["0"], "the field is back");
+
+    // Other lines put the point back, and one of its fields is still missing.
+    ask("DELETE FROM air").await;
+    send(&client, "s", "air b=2 100").await;
+    ask("UPDATE air SET b = NULL").await;
+    send(&client, "s", "air c=3 100").await;
+    send(&client, "s", "air a=1,b=2 100").await;
+    assert_eq!(ask("SELECT count(b) FROM air").await, ["0"], "the field is back");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the mended line was not applied")]
 async fn a_resend_fills_a_field_whose_line_was_bad_at_first() {
     let rig = start(1, Profile::DIRECT).await;
     let client = rig.client();
@@ -162,6 +201,28 @@ async fn a_resend_fills_a_field_whose_line_was_bad_at_first() {
     client.sql_patiently("ALTER TABLE air ALTER COLUMN b TYPE DOUBLE").await.unwrap();
     let reply = post(&client, "/api/v2/write", lines).await;
     assert_eq!(reply, (204, 0), "the mended line was not applied");
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    assert_eq!(ask("SELECT b FROM air WHERE a = 1").await, ["0.5"]);
+    ask("UPDATE air SET b = NULL").await;
+    assert_eq!(post(&client, "/api/v2/write", lines).await, (204, 1));
+    assert_eq!(ask("SELECT count(b) FROM air").await, ["0"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "another bucket's reading is gone")]
+async fn a_line_leaves_a_reading_of_another_bucket_that_recorded_none() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    // Format 1 stored just this of a line for the bucket `north`.
+    ask("CREATE TABLE air (time TIMESTAMP, v DOUBLE)").await;
+    ask("INSERT INTO air VALUES (to_timestamp(100), 1)").await;
+    for (bucket, line) in [("north", "air v=2 200"), ("south", "air v=3 100")] {
+        let path = format!("/api/v2/write?precision=s&bucket={bucket}");
+        assert_eq!(post(&client, &path, line).await, (204, 0));
+    }
+    let values = ask("SELECT v FROM air ORDER BY v").await;
+    assert_eq!(values, ["1.0", "2.0", "3.0"], "another bucket's reading is gone");
 }
 
 #[tokio::test]

@@ -51,7 +51,6 @@ async fn a_write_token_replaces_a_value_only_if_it_was_made_to() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a rejected line added a column")]
 async fn a_line_that_its_token_may_not_apply_adds_no_column() {
     let rig = start(1, Profile::DIRECT).await;
     let adder = holder(&rig, "shed", &["write"]).await;
@@ -61,4 +60,11 @@ async fn a_line_that_its_token_may_not_apply_adds_no_column() {
     let columns = "SELECT count(*) FROM information_schema.columns WHERE column_name = 'extra'";
     let found = reader.sql_patiently(columns).await.unwrap().lines();
     assert_eq!(found, ["0"], "a rejected line added a column");
+
+    // Nor does it settle the type of a column that a good line adds.
+    let lines = "soil v=2,extra=3,depth=1.5 100\nsoil,probe=a v=2,depth=2i 100";
+    assert_eq!(post(&adder, "/api/v2/write", lines).await.0, 204);
+    assert_eq!(reader.sql_patiently(columns).await.unwrap().lines(), ["0"]);
+    let rows = reader.sql_patiently("SELECT v, depth FROM soil WHERE probe = 'a'").await.unwrap();
+    assert_eq!(rows.lines(), ["2.0,2"]);
 }

@@ -66,7 +66,8 @@ impl Version {
         Version(self.0 + 1)
     }
 
-    pub(crate) fn previous(self) -> Option<Version> {
+    /// The one before, unless this is the first.
+    pub fn previous(self) -> Option<Version> {
         self.0.checked_sub(1).map(Version)
     }
 }

@@ -119,6 +119,11 @@ impl Definition {
         }
     }
 
+    /// Whether the keys of some rows that have expired from it are remembered.
+    pub fn has_expired_keys(&self) -> bool {
+        self.remembered().is_some()
+    }
+
     /// Whether a row may have expired at one of these `times` of `key`.
     pub(crate) fn has_expired_at(&self, key: &RowKey, times: &Times) -> bool {
         self.remembered().is_some_and(|it| it.times.meets(times, self.unit_of(key)))

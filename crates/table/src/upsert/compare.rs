@@ -12,14 +12,22 @@ use super::OnMatch;
 use super::key::{KeyHash, RowKey};
 use super::merge::{Meeting, collapse, identified};
 use super::search::{Searcher, Sought};
-use crate::{
-    AsOf, Definition, Error, NANOS_COLUMN, Pin, Result, Snapshot, Tables, Version, history,
-};
+use crate::{Commit, Definition, Error, NANOS_COLUMN, Result, Snapshot, Tables, Version, history};
 
-/// The history is searched for deletions this far back, since each version costs a request.
+/// The history is searched this far back, since each version costs a request.
 const MOST_VERSIONS_SEARCHED: u64 = 512;
-const MOST_DELETIONS: usize = 8;
 const DELETING_OPERATIONS: [&str; 3] = ["DELETE", "RESTORE", "CREATE TABLE"];
+/// These can delete a point too: with its tag or its time, or beside a `DELETE` that shares the version.
+const UPDATING_OPERATIONS: [&str; 2] = ["UPDATE", "ALTER TABLE"];
+
+/// A version that may have deleted a point.
+#[derive(Debug, Clone, Copy)]
+pub struct Removal {
+    /// The version.
+    pub version: Version,
+    /// Whether it may also have set a field to NULL.
+    pub is_update: bool,
+}
 
 /// Tells one point of a table from the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -32,8 +40,8 @@ pub struct Likeness {
     pub point: PointId,
     /// The columns in which the point has another value than the line.
     pub differing: Vec<usize>,
-    /// Whether the point has NULL for one of the line's fields.
-    pub lacks_field: bool,
+    /// The columns in which the point has NULL, and the line has not.
+    pub lacking: Vec<usize>,
     /// Whether it came as a point, and not by SQL or in format 1.
     pub is_point: bool,
 }
@@ -65,29 +73,23 @@ impl Tables {
         env.compute(compare).await
     }
 
-    /// The table just after each of its latest deletions that are newer than `since`.
-    pub async fn after_deletions(
-        &self,
-        snapshot: &Snapshot,
-        since: Version,
-    ) -> Result<Vec<(Snapshot, Pin)>> {
+    /// The versions after `since` that may have taken a point or a value from the table, from the newest back.
+    /// Those that a `RESTORE` has undone are left out.
+    pub async fn removals(&self, snapshot: &Snapshot, since: Version) -> Result<Vec<Removal>> {
         let (name, newest) = (snapshot.name(), snapshot.version());
         let since = since.max(Version(newest.0.saturating_sub(MOST_VERSIONS_SEARCHED)));
         let (mut pages, mut found) =
             (pin!(history(self.member().bucket(), name, newest)), Vec::new());
         while let Some(page) = pages.try_next().await? {
-            for commit in page {
-                if commit.version <= since || found.len() == MOST_DELETIONS {
+            for Commit { version, operation, files_removed, .. } in page {
+                if version <= since {
                     return Ok(found);
                 }
-                if DELETING_OPERATIONS.contains(&commit.operation.as_str()) {
-                    match self.snapshot_as_of(name, AsOf::Version(commit.version)).await {
-                        Ok(it) if it.0.definition().id == snapshot.definition().id => {
-                            found.push(it)
-                        }
-                        Ok(_) | Err(Error::NoSuchVersion { .. }) => return Ok(found),
-                        Err(error) => return Err(error),
-                    }
+                let is_update = UPDATING_OPERATIONS.contains(&&*operation) && files_removed > 0;
+                if (is_update || DELETING_OPERATIONS.contains(&&*operation))
+                    && !snapshot.definition().has_undone(version)
+                {
+                    found.push(Removal { version, is_update });
                 }
             }
         }
@@ -125,10 +127,10 @@ fn likenesses(
     let mut likenesses = vec![None; lines.num_rows()];
     for (point, line) in ids(lines) {
         let rows = &matches[places[&point]];
-        let (mut differing, mut lacks_field) = (Vec::new(), false);
+        let (mut differing, mut lacking) = (Vec::new(), Vec::new());
         for (column, compare) in comparators.iter().filter(|it| lines.column(it.0).is_valid(line)) {
             if rows.iter().all(|&row| stored.column(*column).is_null(row)) {
-                lacks_field = true;
+                lacking.push(*column);
             } else if rows.iter().all(|&row| compare(line, row).is_ne()) {
                 differing.push(*column);
             }
@@ -136,7 +138,7 @@ fn likenesses(
         let nanos = stored.column_by_name(NANOS_COLUMN);
         let is_point = nanos.is_some_and(|it| rows.iter().any(|&row| it.is_valid(row)));
         likenesses[line] =
-            (!rows.is_empty()).then_some(Likeness { point, differing, lacks_field, is_point });
+            (!rows.is_empty()).then_some(Likeness { point, differing, lacking, is_point });
     }
     Ok(likenesses)
 }

@@ -1,6 +1,8 @@
 //! Lines for points that have expired, and that a materialized view still counts.
 
-use apiary_table::{Novelty, TableName};
+use std::sync::Arc;
+
+use apiary_table::{Definition, Novelty, TableName};
 
 use super::{Error, Ingest};
 use crate::formats::decode::Source;
@@ -12,18 +14,22 @@ impl Ingest {
     /// Those of `points` that have not expired, and those that would change one that has. The rest are repeats.
     pub(super) async fn split_by_expiry(
         &self,
-        table: &TableName,
         points: &Points,
+        name: &TableName,
+        table: &Arc<Definition>,
     ) -> Result<(Points, Rejected), Error> {
-        let (now, mut novelties) = (self.tables.snapshot_for_definition(table).await?, Vec::new());
-        let (source, definition) = (Source::Points(points.clone()), now.definition().clone());
+        if !table.has_expired_keys() {
+            return Ok((points.clone(), Rejected::default()));
+        }
+        let (source, definition) = (Source::Points(points.clone()), table.clone());
+        let mut novelties = Vec::new();
         let limits = self.limits_for(&source);
         let mut decoder = self.run(move || source.decoder(&definition, limits)).await?;
         loop {
             let next;
             (next, decoder) = self.run(move || (decoder.next(), decoder)).await;
             let Some(lines) = next.transpose()? else { break };
-            novelties.extend(self.tables.novelties(table, now.definition(), &lines).await?);
+            novelties.extend(self.tables.novelties(name, table, &lines).await?);
         }
         let those = |novelty| points.filter(|line| novelties[line] == novelty);
         Ok((those(Novelty::New), those(Novelty::Correction).reject(REASON)))

@@ -34,7 +34,7 @@ impl Ingest {
             let was_taken =
                 moved.iter().enumerate().all(|(at, to)| !has(*to) && !moved[..at].contains(to));
             let is_alike = likeness
-                .is_some_and(|it| !it.is_point && !it.lacks_field && it.differing.is_empty());
+                .is_some_and(|it| !it.is_point && it.lacking.is_empty() && it.differing.is_empty());
             is_stored.push(!moved.is_empty() && was_taken && is_alike);
         };
         self.compare_as(points, (&now, now.definition()), |lines| shared(lines, &parted), note)

@@ -153,7 +153,7 @@ impl Ingest {
         request: &Request<'_>,
         is_first: bool,
     ) -> Result<Vec<Measurement>, Error> {
-        let plans = stream::iter(measurements).map(|it| self.plan(it, is_first));
+        let plans = stream::iter(measurements).map(|it| self.plan(it, request.scope, is_first));
         let (mut plans, mut planned) = (plans.buffered(TABLES_AT_ONCE), Vec::new());
         while let Some(mut plan) = plans.try_next().await? {
             let bad = planned.iter().chain([&plan]).map(|it: &Plan| &it.rejected);
@@ -180,7 +180,12 @@ impl Ingest {
 
     /// Most bodies fit the table as this node last saw it. So on the first try that is assumed, which costs
     /// no reading of the ledger and has the lines decoded only once.
-    async fn plan(&self, mut measurement: Measurement, is_first: bool) -> Result<Plan, Error> {
+    async fn plan(
+        &self,
+        mut measurement: Measurement,
+        scope: Scope,
+        is_first: bool,
+    ) -> Result<Plan, Error> {
         let _turn = self.open_for(&measurement).await?;
         let points = measurement.points.clone();
         let most_bytes = most_decoded_bytes(points.bytes());
@@ -204,9 +209,45 @@ impl Ingest {
         if let Some(snapshot) = &snapshot {
             measurement.table = snapshot.name().clone();
         }
-        let plan = self.run(move || Plan::new(measurement, snapshot)).await?;
-        decode::check_total(plan.decoded_bytes, most_bytes)?;
-        Ok(plan)
+        let (mut points, mut refused) = (points, Rejected::default());
+        let mut rounds = 0..MOST_ROUNDS;
+        loop {
+            let (all, left, table) = (measurement.clone(), points.clone(), snapshot.clone());
+            let mut plan = self.run(move || Plan::new(all, &left, table)).await?;
+            decode::check_total(plan.decoded_bytes, most_bytes)?;
+            // A line that the commit would turn down must add no column either.
+            if let (Change::Alter(_, alteration), Some(good), Some(now)) =
+                (&plan.change, &plan.good, &snapshot)
+                && let Ok(table) = now.definition().altered(alteration)
+                && rounds.next().is_some()
+                && let (allowed, rejected) = self.allowed(good, (now, &table.into()), scope).await?
+                && allowed.count() < good.count()
+            {
+                refused.merge(rejected);
+                points = points.filter(|at| {
+                    allowed.has_line_of(&points, at) || !good.has_line_of(&points, at)
+                });
+                continue;
+            }
+            plan.rejected.merge(refused);
+            return Ok(plan);
+        }
+    }
+
+    /// Those of `points` that are still to be committed if `now` became `table`, and those that would be refused.
+    async fn allowed(
+        &self,
+        points: &Points,
+        (now, table): (&Snapshot, &Arc<Definition>),
+        scope: Scope,
+    ) -> Result<(Points, Rejected), Error> {
+        let (points, mut rejected) = self.split_by_expiry(points, now.name(), table).await?;
+        if scope >= Scope::Replace {
+            return Ok((points, rejected));
+        }
+        let (adding, replacing) = self.split_by_replacing(&points, (now, table)).await?;
+        rejected.merge(replacing.reject(MAY_NOT_REPLACE));
+        Ok((adding, rejected))
     }
 
     /// The table of that very name, or else the one that `CREATE TABLE` made of it: SQL folds a name
@@ -298,7 +339,9 @@ impl Ingest {
         let refusal = match self.commit(table, (points, sent), request).await {
             Err(Error::Table(refusal @ TableError::WouldReplace(_))) => refusal,
             Err(Error::Table(TableError::Expired(_))) => {
-                let (rest, rejected) = self.split_by_expiry(table, points).await?;
+                let now = self.tables.snapshot_for_definition(table).await?;
+                let (rest, rejected) =
+                    self.split_by_expiry(points, table, now.definition()).await?;
                 if rest.count() == points.count() {
                     return Err(TableError::Conflicted(table.clone()).into());
                 } else if rest.count() > 0 {
@@ -309,7 +352,8 @@ impl Ingest {
             }
             outcome => return outcome,
         };
-        let (adding, replacing) = self.split_by_replacing(table, points).await?;
+        let now = self.tables.snapshot_for_definition(table).await?;
+        let (adding, replacing) = self.split_by_replacing(points, (&now, now.definition())).await?;
         if replacing.count() == 0 {
             return Err(TableError::InvalidRows(refusal.to_string()).into());
         }
@@ -426,12 +470,17 @@ fn may_have_format_1_keys(table: &Definition, now_ms: i64) -> bool {
 }
 
 impl Plan {
-    fn new(measurement: Measurement, table: Option<Snapshot>) -> Result<Plan, TableError> {
+    /// For those `points` of `measurement` that have not been turned down yet.
+    fn new(
+        measurement: Measurement,
+        points: &Points,
+        table: Option<Snapshot>,
+    ) -> Result<Plan, TableError> {
         let definition = table.as_ref().map(|it| &**it.definition());
         let (good, rejected) =
             match definition.map(|it| it.require(TableKind::Table, &measurement.table)) {
-                Some(Err(refusal)) => (None, measurement.points.reject(&refusal.to_string())),
-                _ => lines::sift(&measurement.points, definition),
+                Some(Err(refusal)) => (None, points.reject(&refusal.to_string())),
+                _ => lines::sift(points, definition),
             };
         let mut plan = Plan {
             measurement,

@@ -3,22 +3,29 @@
 //! They may be a late retry, which must undo no correction, or be meant anew. So they put back what has been
 //! deleted and change no value, and those that then differ from their points are kept among the rejected lines.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use apiary_table::{Append, Definition, Likeness, OnMatch, PointId, Snapshot, TableName, Version};
+use apiary_table::{
+    Append, AsOf, Definition, Error as TableError, Likeness, OnMatch, Pin, PointId, Snapshot,
+    TableName, Version,
+};
 use arrow::array::{Array, RecordBatch};
 use parking_lot::Mutex;
 
 use super::{Error, Ingest};
 use crate::formats::decode::Source;
-use crate::formats::decode::lines::{Points, Rejected};
+use crate::formats::decode::lines::{self, Points, Rejected};
 use crate::server::memory::Reservation;
+
+type Result<T> = std::result::Result<T, Error>;
 
 const REASON: &str = "these lines have been sent before, and this one's point has been changed since; \
     to change it back, send it with a new Idempotency-Key";
 /// Past so many points that differ, a line counts as differing even if a later one replaces its values.
 const MOST_FOLLOWED_POINTS: usize = 20_000;
+/// Past so many deletions and updates, a NULL counts as a correction. Each takes a search of the table.
+const MOST_REMOVALS_SEARCHED: usize = 64;
 
 /// How a line stands to its point.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,58 +46,146 @@ impl Ingest {
         table: &TableName,
         (points, first): (&Points, Version),
         reservation: &Mutex<Reservation>,
-    ) -> Result<Rejected, Error> {
+    ) -> Result<Rejected> {
         let mut now = self.tables.snapshot_for_definition(table).await?;
         let mut standings = self.standings(points, &now, now.definition()).await?;
-        let mut was_deleted = Vec::from_iter(standings.iter().map(|it| *it == Standing::Absent));
+        let mut is_missing = Vec::from_iter(standings.iter().map(|it| *it == Standing::Absent));
         // Such a point may only seem absent, having been stored under another spelling.
         let doubtful = (0..points.count())
-            .filter(|&line| was_deleted[line] && points.has_doubtful_escape(line));
+            .filter(|&line| is_missing[line] && points.has_doubtful_escape(line));
         let doubtful = Vec::from_iter(doubtful);
         let mut is_left_out = vec![false; points.count()];
-        if !doubtful.is_empty() && self.tables.after_deletions(&now, first).await?.is_empty() {
+        if !doubtful.is_empty()
+            && self.tables.removals(&now, first).await?.iter().all(|it| it.is_update)
+        {
             for line in doubtful {
-                (was_deleted[line], is_left_out[line]) = (false, true);
+                (is_missing[line], is_left_out[line]) = (false, true);
             }
         }
-        if was_deleted.contains(&true) {
-            let absent = points.filter(|line| was_deleted[line]);
+        if is_missing.contains(&true) {
+            let absent = points.filter(|line| is_missing[line]);
             self.append_points(table, absent, OnMatch::KeepPoints, reservation).await?;
             now = self.tables.snapshot_for_definition(table).await?;
             standings = self.standings(points, &now, now.definition()).await?;
         }
-        // A NULL is a correction, unless the point has been deleted, and other lines have put back only theirs.
-        if standings.contains(&Standing::Lacking) {
-            for (then, _pin) in self.tables.after_deletions(&now, first).await? {
-                let earlier = self.standings(points, &then, now.definition()).await?;
-                for (was_deleted, standing) in was_deleted.iter_mut().zip(earlier) {
-                    *was_deleted |= standing == Standing::Absent;
-                }
-            }
-            let rest =
-                points.filter(|line| standings[line] == Standing::Lacking && was_deleted[line]);
-            self.append_points(table, rest, OnMatch::MergeFields, reservation).await?;
+        let is_lacking = |line: &usize| standings[*line] == Standing::Lacking;
+        let in_doubt = (0..points.count()).filter(|line| is_lacking(line) && !is_missing[*line]);
+        for line in self.never_blanked(points, in_doubt.collect(), &now, first).await? {
+            is_missing[line] = true;
         }
+        let rest = points.filter(|line| is_lacking(&line) && is_missing[line]);
+        self.append_points(table, rest, OnMatch::MergeFields, reservation).await?;
         let unapplied = points.filter(|line| match standings[line] {
             Standing::Absent => is_left_out[line],
             Standing::Stored => false,
-            Standing::Lacking => !was_deleted[line],
+            Standing::Lacking => !is_missing[line],
             Standing::Differing => true,
         });
         Ok(unapplied.reject(REASON))
     }
 
-    /// Those of `points` that would change no stored value, and the others.
+    /// Those of the `lines` among `points` whose NULLs in `now` are no correction. The fields must have had no value
+    /// since the point was last deleted, or else since the version `first`, if the line was bad then.
+    async fn never_blanked(
+        &self,
+        points: &Points,
+        lines: Vec<usize>,
+        now: &Snapshot,
+        first: Version,
+    ) -> Result<Vec<usize>> {
+        if lines.is_empty() {
+            return Ok(lines);
+        }
+        let was_bad = self.were_bad(points, now, first).await?;
+        let removals = self.tables.removals(now, first).await?;
+        let is_all = removals.len() <= MOST_REMOVALS_SEARCHED;
+        let telling = removals
+            .iter()
+            .take(MOST_REMOVALS_SEARCHED)
+            .flat_map(|it| [Some(it.version), it.version.previous().filter(|_| it.is_update)]);
+        let mut telling = Vec::from_iter(telling.flatten());
+        telling.dedup();
+
+        let (mut columns, mut never_blanked) = (now.definition().clone(), Vec::new());
+        let mut open = self.lacked(points, &lines, (now, &columns)).await?;
+        for version in telling {
+            if open.is_empty() {
+                break;
+            }
+            let Some((then, _pin)) = self.as_of(now, version).await? else {
+                return Ok(never_blanked);
+            };
+            let has_other_columns = then.definition().id != columns.id;
+            if has_other_columns {
+                columns = then.definition().clone();
+                let fits = self.fit(points, &columns).await;
+                never_blanked.extend(open.keys().filter(|&&line| !fits[line] && was_bad[line]));
+                open.retain(|&line, _| fits[line]);
+            }
+            let lines = Vec::from_iter(open.keys().copied());
+            for (line, lacked) in self.lacked(points, &lines, (&then, &columns)).await? {
+                match lacked {
+                    Some(_) if has_other_columns => drop(open.insert(line, lacked)),
+                    Some(lacked) if open[&line].iter().flatten().all(|it| lacked.contains(it)) => {}
+                    _ => {
+                        never_blanked.extend(lacked.is_none().then_some(line));
+                        open.remove(&line);
+                    }
+                }
+            }
+        }
+        never_blanked.extend(open.into_keys().filter(|&line| is_all && was_bad[line]));
+        Ok(never_blanked)
+    }
+
+    /// For each of the `lines` among `points`, the columns of `table` that its point lacks, if `snapshot` has it.
+    async fn lacked(
+        &self,
+        points: &Points,
+        lines: &[usize],
+        (snapshot, table): (&Snapshot, &Arc<Definition>),
+    ) -> Result<BTreeMap<usize, Option<Vec<usize>>>> {
+        let (points, mut lacked) =
+            (points.filter(|it| lines.binary_search(&it).is_ok()), Vec::new());
+        let note = |_: &RecordBatch, _, it: Option<Likeness>| lacked.push(it.map(|it| it.lacking));
+        self.compare(&points, snapshot, table, note).await?;
+        Ok(lines.iter().copied().zip(lacked).collect())
+    }
+
+    /// Whether each of `points` did not fit the table of `now` in the version `first`.
+    async fn were_bad(&self, points: &Points, now: &Snapshot, first: Version) -> Result<Vec<bool>> {
+        let then = self.as_of(now, first).await?.map(|it| it.0.definition().clone());
+        Ok(match then.filter(|it| it != now.definition()) {
+            Some(then) => self.fit(points, &then).await.into_iter().map(|fits| !fits).collect(),
+            None => vec![false; points.count()],
+        })
+    }
+
+    /// Whether `table` could take each of `points` as it is.
+    async fn fit(&self, points: &Points, table: &Arc<Definition>) -> Vec<bool> {
+        let (points, table) = (points.clone(), table.clone());
+        self.run(move || lines::fitting(&points, &table)).await
+    }
+
+    /// The table of `now` at an earlier `version`, if that is still there.
+    async fn as_of(&self, now: &Snapshot, version: Version) -> Result<Option<(Snapshot, Pin)>> {
+        match self.tables.snapshot_as_of(now.name(), AsOf::Version(version)).await {
+            Err(TableError::NoSuchVersion { .. } | TableError::NotFound(_)) => Ok(None),
+            then => Ok(Some(then?)),
+        }
+    }
+
+    /// Those of `points` that would change no value of `now`, and the others. They have the columns of `table`.
     pub(super) async fn split_by_replacing(
         &self,
-        table: &TableName,
         points: &Points,
-    ) -> Result<(Points, Points), Error> {
-        let (now, mut replaces) = (self.tables.snapshot_for_definition(table).await?, Vec::new());
+        (now, table): (&Snapshot, &Arc<Definition>),
+    ) -> Result<(Points, Points)> {
+        let mut replaces = Vec::new();
         let note = |_: &RecordBatch, _, likeness: Option<Likeness>| {
             replaces.push(likeness.is_some_and(|it| !it.differing.is_empty()));
         };
-        self.compare(points, &now, now.definition(), note).await?;
+        self.compare(points, now, table, note).await?;
         Ok((points.filter(|line| !replaces[line]), points.filter(|line| replaces[line])))
     }
 
@@ -100,7 +195,7 @@ impl Ingest {
         points: Points,
         rule: OnMatch,
         reservation: &Mutex<Reservation>,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         if points.count() > 0 {
             let source = Source::Points(points);
             let prepare = |append: &mut Append| {
@@ -119,7 +214,7 @@ impl Ingest {
         points: &Points,
         snapshot: &Snapshot,
         table: &Arc<Definition>,
-    ) -> Result<Vec<Standing>, Error> {
+    ) -> Result<Vec<Standing>> {
         let mut tally = Tally::default();
         self.compare(points, snapshot, table, |lines, row, it| tally.add(lines, row, it)).await?;
         Ok(tally.finish())
@@ -132,7 +227,7 @@ impl Ingest {
         snapshot: &Snapshot,
         table: &Arc<Definition>,
         note: impl FnMut(&RecordBatch, usize, Option<Likeness>),
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         self.compare_as(points, (snapshot, table), RecordBatch::clone, note).await
     }
 
@@ -143,7 +238,7 @@ impl Ingest {
         (snapshot, table): (&Snapshot, &Arc<Definition>),
         sought: impl Fn(&RecordBatch) -> RecordBatch,
         mut note: impl FnMut(&RecordBatch, usize, Option<Likeness>),
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let _pin = self.tables.pin(snapshot);
         let (source, definition) = (Source::Points(points.clone()), table.clone());
         let limits = self.limits_for(&source);
@@ -167,9 +262,10 @@ struct Tally {
 
 impl Tally {
     fn add(&mut self, lines: &RecordBatch, row: usize, likeness: Option<Likeness>) {
-        let Some(Likeness { point, differing, lacks_field, .. }) = likeness else {
+        let Some(Likeness { point, differing, lacking, .. }) = likeness else {
             return self.standings.push(Standing::Absent);
         };
+        let lacks_field = !lacking.is_empty();
         let mut differences = self.differences.remove(&point).unwrap_or_default();
         differences.retain(|&(column, _)| lines.column(column).is_null(row));
         let standing = if differing.is_empty() {

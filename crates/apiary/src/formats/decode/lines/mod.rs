@@ -26,7 +26,7 @@ pub(super) use self::decode::Lines;
 pub use self::layout::Layout;
 pub use self::names::REJECTED_TABLE;
 pub use self::rejected::Rejected;
-pub use self::sift::sift;
+pub use self::sift::{fitting, sift};
 pub use self::survey::{Measurement, survey, survey_bytes};
 use self::syntax::Line;
 use super::Flaw;
@@ -132,6 +132,11 @@ impl Points {
     pub fn has_doubtful_escape(&self, at: usize) -> bool {
         let text = &self.body[self.spans[at].start as usize..self.spans[at].end as usize];
         text.windows(2).any(|pair| matches!(pair, [b'\\', b'\\' | b'"' | b'=']))
+    }
+
+    /// Whether they include the one at this place among `others` of their body.
+    pub fn has_line_of(&self, others: &Points, at: usize) -> bool {
+        self.spans.binary_search_by_key(&others.spans[at].start, |span| span.start).is_ok()
     }
 
     /// Those at the places that are `wanted`.

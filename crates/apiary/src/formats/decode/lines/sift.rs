@@ -8,7 +8,7 @@ use apiary_table::Definition;
 use arrow::datatypes::DataType;
 
 use super::decode::{loses_digits, text_for};
-use super::layout::Places;
+use super::layout::{Places, Savepoint};
 use super::syntax::{Line, Value};
 use super::{Envelope, Layout, Points, Rejected, read};
 use crate::formats::decode::column::{self, Column, unfit};
@@ -31,8 +31,7 @@ pub fn sift(points: &Points, table: Option<&Definition>) -> (Option<(Points, Lay
                 untimed += usize::from(line.timestamp.is_none());
             }
             Err(flaw) => {
-                sieve.layout.roll_back(savepoint);
-                sieve.columns.truncate(sieve.layout.columns().len());
+                sieve.roll_back(savepoint);
                 rejected.add(span.clone(), || flaw);
             }
         }
@@ -40,6 +39,20 @@ pub fn sift(points: &Points, table: Option<&Definition>) -> (Option<(Points, Lay
     let spans = if rejected.count() == 0 { points.spans.clone() } else { Arc::new(good) };
     let good = Points { spans, untimed, ..points.clone() };
     ((good.count() > 0).then_some((good, sieve.layout)), rejected)
+}
+
+/// Whether each of `points` is good for `table`, and needs no change of it.
+pub fn fitting(points: &Points, table: &Definition) -> Vec<bool> {
+    let Ok(layout) = Layout::of(Some(table)) else { return vec![false; points.count()] };
+    let (mut sieve, mut line) = (Sieve::new(layout), Line::default());
+    let fits = |span| {
+        read(&points.body, span, &mut line);
+        let savepoint = sieve.layout.savepoint();
+        let fits = sieve.admit(&line, &points.envelope).is_ok() && sieve.layout.needs_no_change();
+        sieve.roll_back(savepoint);
+        fits
+    };
+    points.spans.iter().map(fits).collect()
 }
 
 struct Sieve {
@@ -69,6 +82,11 @@ impl Sieve {
         let required = (0..layout.columns().len()).filter(is_required).collect();
         let (places, columns) = Default::default();
         Sieve { layout, places, columns, required, line: 0, tried_bytes: 0 }
+    }
+
+    fn roll_back(&mut self, savepoint: Savepoint) {
+        self.layout.roll_back(savepoint);
+        self.columns.truncate(self.layout.columns().len());
     }
 
     /// Judges a line as the decoder would.
