@@ -24,9 +24,14 @@ Later an independent test of resends killed a first attempt in its `COMMIT`, let
 An attempt whose replies differ now stores its own, and its commit records which (`idempotency/transcripts.rs`). Reading that code showed the reverse too: an attempt that another overtook was confirmed in counts that never came true. It now gets 40003.
 A `RETURNING` that can no longer be described takes its columns from the transcript, and rows that are too many to keep no longer push out the counts. `interrupted.rs` in `query/tests/engine` has the tests.
 
-**Limits.** Beyond 256 KiB, a `RETURNING` is run again, and gives other rows or 40003 (`a_resend_is_told_returned_rows_of_any_size` is expected to fail). A backup holds a day's transcripts in memory, so keeping more needs a place for them that it copies one by one.
-Beyond 2 MiB of other replies a count is 0, and a program that branches on it can get 55000. So can one that went on without a statement that met an outage, or without a `COPY` whose data could not be decoded. b51c7532 kept no transcript.
-A driver that has a statement described before it binds its values, as asyncpg does, still fails there if a column has been renamed.
+**Replies of any size.** A `RETURNING` beyond 256 KiB was run again and gave other rows, and counts beyond 2 MiB were 0. Each 256 KiB of replies is now a page in an object of its own (`transaction/pages.rs`), which the transcript names.
+A page is stored before the next write runs, since a batch that fails is sent again row by row. Raising the limits would have been simpler, but a backup holds a day's slots in memory. It takes the newest 32 MiB of pages, and a resend whose page is missing is told that it has been committed.
+Tests: `a_resend_is_told_returned_rows_of_any_size`, which was expected to fail, and `a_resend_finds_each_reply_in_its_page_or_is_told_that_it_is_lost`. It costs one request for each page.
+
+**Drivers that ask for types.** asyncpg has a statement described before it binds it, and got 42703 there after a rename. A description that is refused is now tried on the tables as the committed attempt left them.
+Using those first would also keep the types of a widened column. But the driver keeps the description for later writes, and would send 0 for 0.25. Test: `test_a_driver_that_asks_for_types_is_told_those_of_the_first_attempt`.
+
+**Limits.** A program can get 55000 if it went on without a statement that met an outage, or without a `COPY` whose data could not be decoded. b51c7532 kept no transcript, and a transaction that is given its id after its writes keeps no pages.
 
 **Test.** `resending.py` in `tests/clients`; `a_batch_is_known_again_though_it_would_break_a_key_that_was_added_since` in `tests/writes`.
 

@@ -13,4 +13,6 @@ A real lock across nodes would cure only the race, and not a `COMMIT` that fails
 
 **Test.** `test_what_telegraf_has_made_under_its_lock_is_there_whatever_becomes_of_its_transaction`.
 
+The script with two real Telegrafs was run again: both kept all 16 readings, and the loser logged one 42P07.
+
 **Cost.** One more commit for each such statement, which a `ROLLBACK` does not undo.

@@ -46,9 +46,13 @@ pub(crate) fn parse_lease(key: &str) -> Option<(NodeId, Slot)> {
     Some((node, Slot::of_key(&lease(node), key)?))
 }
 
-/// Whether `key` is the slot of a statement's id.
+/// What the key of a page of a transaction's replies has after that of a slot.
+pub const REPLIES_ENDING: &str = ".replies";
+
+/// Whether `key` is the slot of a statement's id, or a page of replies.
 pub fn is_statement_key(key: &str) -> bool {
-    name_in(STATEMENTS, key).is_some_and(|name| is_hex(name, 32))
+    let slot = key.strip_suffix(REPLIES_ENDING).unwrap_or(key);
+    name_in(STATEMENTS, slot).is_some_and(|name| is_hex(name, 32))
 }
 
 /// A notice is all in its key, so that one listing reads a thousand.

@@ -209,9 +209,19 @@ pub struct Alteration {
     #[serde(default)]
     pub(crate) primary_key: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    key_name: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     alert_state: Option<Box<AlertState>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     expiry: Option<Box<Step>>,
+}
+
+/// A primary key that is to be added to a table.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(missing_docs)]
+pub struct NewKey {
+    pub name: String,
+    pub columns: Vec<String>,
 }
 
 impl Alteration {
@@ -262,8 +272,8 @@ impl Alteration {
         self
     }
 
-    pub(crate) fn add_primary_key(self, columns: &[String]) -> Alteration {
-        Alteration { primary_key: Some(columns.to_vec()), ..self }
+    pub(crate) fn add_primary_key(self, NewKey { name, columns }: NewKey) -> Alteration {
+        Alteration { primary_key: Some(columns), key_name: Some(name), ..self }
     }
 
     /// Records which columns lines use. The change fails if other lines have got there first.
@@ -522,6 +532,8 @@ impl Definition {
                 return Err(Error::InvalidDefinition("the table already has a primary key".into()));
             }
             metadata.configuration.remove(KEY_NAME);
+            let name = alteration.key_name.clone().map(|name| (KEY_NAME.to_owned(), name));
+            metadata.configuration.extend(name);
             metadata.configuration.insert(format!("{PROPERTY_PREFIX}{PRIMARY_KEY}"), key.join(","));
         }
         for (name, value) in &alteration.options {
@@ -678,7 +690,9 @@ pub fn check_columns(schema: &Schema) -> Result<()> {
             return invalid(format!("the column name {name:?} is reserved"));
         }
         if !seen.insert(name.to_lowercase()) {
-            return invalid(format!("there would be two columns named {name:?}"));
+            let is_twice = schema.fields().iter().filter(|it| it.name() == name).count() > 1;
+            let how = if is_twice { "" } else { ", apart from case" };
+            return invalid(format!("there would be two columns named {name:?}{how}"));
         }
     }
     Ok(())

@@ -208,6 +208,13 @@ impl Snapshot {
             && self.state.files.ptr_eq(&other.state.files)
     }
 
+    /// Whether the two have one table and version, but other files. That comes of a commit of several tables
+    /// that was decided between the times that they are of.
+    pub fn is_variant_of(&self, other: &Snapshot) -> bool {
+        (self.name(), self.version) == (other.name(), other.version)
+            && self.state.files.totals() != other.state.files.totals()
+    }
+
     /// How this differs from `base`, which may be any snapshot of its table, or from nothing.
     pub fn changes_since(&self, base: Option<&Snapshot>) -> SnapshotChanges {
         let is_defined_alike = base.is_some_and(|it| Arc::ptr_eq(&it.definition, &self.definition));

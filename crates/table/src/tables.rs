@@ -323,6 +323,10 @@ impl Tables {
             let state =
                 if version == newest { Some(head) } else { ledger.state_at(version).await? };
             if let Some(state) = state {
+                let state = match wanted {
+                    AsOf::Time(time) => Box::pin(self.with_parts_decided_by(time, state)).await?,
+                    AsOf::Version(_) => state,
+                };
                 return Ok((Snapshot::new(state)?, pin));
             }
         }

@@ -169,5 +169,6 @@ class Transaction:
                 held.added[row_id if is_unchanged else new_id()] = row
 
     def outcome(self):
-        """All tables as its COMMIT would leave them."""
-        return {name: self.sees(name) for name in self.committed}
+        """All tables as its COMMIT would leave them. One in which it has changed nothing may have been replaced."""
+        changed = {name for name, held in self.held.items() if held.columns or held.removed or held.added}
+        return {name: self.sees(name) if name in changed else deepcopy(it) for name, it in self.committed.items()}

@@ -1,9 +1,12 @@
 """Transactions that are sent again under their ids, after they have been committed."""
 
+import asyncio
+
+import asyncpg
 from psycopg import errors
 
 from cluster import sql
-from postgres import connect
+from postgres import address, connect
 from transactions import Case, values
 
 
@@ -47,6 +50,34 @@ class Resending(Case):
                 self.assertEqual(db.execute("INSERT INTO r VALUES (1, %s) RETURNING moistrue", [5]).fetchall(), [(5,)])
             sql(f"ALTER TABLE r {change}")
         self.assertEqual(values("r"), [1])
+
+    def test_a_driver_that_asks_for_types_is_told_those_of_the_first_attempt(self):
+        async def send():
+            db = await asyncpg.connect(address())
+            await db.execute("SET apiary.query_id = 'alone'")
+            await db.execute("INSERT INTO described (x, moistrue) VALUES ($1, $2)", 1, 5)
+            async with db.transaction():
+                await db.execute("SET LOCAL apiary.query_id = 'together'")
+                await db.execute("INSERT INTO beside VALUES ($1)", 1)
+                told = await db.fetchval("INSERT INTO described (x, moistrue) VALUES ($1, $2) RETURNING moistrue", 2, 6)
+            await db.close()
+            return told
+
+        sql("CREATE TABLE beside (x INT)")
+        sql("CREATE TABLE described (x INT, moistrue INT)")
+        for change in ["RENAME COLUMN moistrue TO moisture", "DROP COLUMN moisture", "ADD COLUMN more INT"]:
+            self.assertEqual(asyncio.run(send()), 6)
+            sql(f"ALTER TABLE described {change}")
+        self.assertEqual((values("described"), values("beside")), ([1, 2], [1]))
+
+    def test_returning_all_has_the_columns_that_the_first_attempt_found(self):
+        sql("CREATE TABLE grows (x INT)")
+        for column in "ab":
+            with begin(0, "all columns") as db:
+                db.execute("INSERT INTO grows (x) VALUES (1)")
+                sql(f"ALTER TABLE grows ADD COLUMN {column} INT")
+                self.assertEqual(db.execute("UPDATE grows SET x = 2 RETURNING *").fetchall(), [(2, None)])
+        self.assertEqual(values("grows"), [2])
 
     def test_a_copy_is_known_again_though_the_columns_have_changed(self):
         sql("CREATE TABLE c (x INT, moistrue INT)")

@@ -169,7 +169,7 @@ class Agents(unittest.TestCase):
         uplinks = first_rows("uplinks", 'time, "deviceInfo_deviceName", "object_BatV", "object_water_SOIL"')
         self.assertEqual(uplinks, [("2026-07-01T12:00:00.500Z", "Gewächshaus 7", 3.3, "23.10")])
 
-    def test_telegrafs_postgres_output_makes_a_table_and_adds_a_column(self) -> None:
+    def send_by_telegraf(self, *flushes: str, options: str = "", is_clean: bool = True) -> None:
         lines, config = Path(CLUSTER["dir"]) / "lines", Path(CLUSTER["dir"]) / "telegraf.conf"
         config.write_text(f"""
             agent = {{ omit_hostname = true }}
@@ -178,11 +178,53 @@ class Agents(unittest.TestCase):
             data_format = "influx"
             [[outputs.postgresql]]
             connection = "{address()}"
+            {options}
         """)
-        for line in ("soil,probe=a moisture=0.25 1782907200000000000", "soil,probe=b moisture=0.5,ok=true 1782907200000000000"):
-            lines.write_text(line + "\n")
+        for flush in flushes:
+            lines.write_text("".join(f"{line} 1782907200000000000\n" for line in flush.splitlines()))
             done = subprocess.run([os.environ["TELEGRAF"], "--once", "--config", config], capture_output=True, text=True, check=False)
-            self.assertNotIn(" E! ", done.stderr)
+            self.assertEqual(" E! " not in done.stderr, is_clean, done.stderr)
+
+    def test_telegraf_keeps_readings_whose_names_no_table_can_have(self) -> None:
+        flushes = r"bed.temp,my\ probe=a air\ temp=1,air_temp=2", "bed.temp,my\\ probe=b air\\ temp=3,t(max)=4\nbed_temp v=5"
+        self.send_by_telegraf(*flushes)
+        [(table,)] = sql("SELECT table_name FROM information_schema.tables WHERE table_name ~ '^bed_temp_[0-9a-f]{6}$'")
+        self.assertEqual([set(row[1:]) - {None} for row in sql(f"SELECT * FROM {table} ORDER BY 2")], [{"a", 1, 2}, {"b", 3, 4}])
+        self.assertEqual(sql("SELECT v FROM bed_temp"), [(5,)])
+        self.send_by_telegraf(r"°C,my\ room=hall v=6", options="tags_as_foreign_keys = true")
+
+    def test_fields_that_differ_only_in_case_do_not_hold_up_telegrafs_others(self) -> None:
+        self.send_by_telegraf("grid mW=1")
+        self.send_by_telegraf("grid mW=2,MW=3", is_clean=False)
+        self.assertEqual(sql('SELECT sum("mW") FROM grid'), [(3,)])
+
+    @unittest.expectedFailure
+    def test_telegraf_keeps_fields_that_differ_only_in_case(self) -> None:
+        self.send_by_telegraf("mains mW=1,MW=2")
+
+    def test_telegraf_keeps_its_tags_in_a_table_of_their_own(self) -> None:
+        flushes = "leaf,tree=a wet=1\nbark,tree=a dry=5", "leaf,tree=a wet=2\nleaf,tree=b,side=n wet=3"
+        self.send_by_telegraf(*flushes, options="tags_as_foreign_keys = true")
+        joined = sql("SELECT tree, side, wet FROM leaf JOIN leaf_tag USING (tag_id) ORDER BY wet")
+        self.assertEqual(joined, [("a", None, 1), ("a", None, 2), ("b", "n", 3)])
+        self.assertEqual(sql("SELECT count(*) FROM information_schema.tables WHERE table_name LIKE '%tag_temp'"), [(0,)])
+
+    def test_the_tags_that_telegraf_has_stored_are_there_whatever_becomes_of_its_transaction(self) -> None:
+        for name, application, kept in ("roots", "telegraf", 1), ("twigs", "another", 0):
+            sql(f"CREATE TABLE {name} (tag_id BIGINT PRIMARY KEY)")
+            with connect(autocommit=False) as db:
+                db.execute(f"SET application_name = {application}")
+                db.execute(f"INSERT INTO {name} VALUES (100)")
+                with db.transaction():
+                    db.execute(f'CREATE TEMP TABLE "staged" (LIKE "public"."{name}") ON COMMIT DROP')
+                    db.execute("INSERT INTO staged VALUES (1)")
+                    db.execute(f"INSERT INTO {name} SELECT * FROM staged ON CONFLICT (tag_id) DO NOTHING")
+                self.assertEqual(db.execute(f"SELECT sum(tag_id) FROM {name}").fetchone(), (101,))
+                db.rollback()
+            self.assertEqual(sql(f"SELECT count(*) FROM {name}"), [(kept,)])
+
+    def test_telegrafs_postgres_output_makes_a_table_and_adds_a_column(self) -> None:
+        self.send_by_telegraf("soil,probe=a moisture=0.25", "soil,probe=b moisture=0.5,ok=true")
         rows = [("2026-07-01T12:00:00Z", "a", 0.25, None), ("2026-07-01T12:00:00Z", "b", 0.5, True)]
         self.assertEqual(sql("SELECT time, probe, moisture, ok FROM soil ORDER BY probe"), rows)
 

@@ -149,6 +149,15 @@ impl Catalog {
             };
             read.await.map_err(|error| placed(error, *at))?;
         }
+        // A plan tells one state of a table from another by its version.
+        let past = || needs.past.keys().filter_map(|name| Some(&named.get(name)?.0));
+        if let Some(table) = past().find(|it| past().any(|other| it.is_variant_of(other))) {
+            return Err(Error::unsupported(format!(
+                "a commit of several tables changed {} within version {}; read it on each side of that in a statement of its own",
+                table.name(),
+                table.version()
+            )));
+        }
         let doubts = doubts.cloned().unwrap_or_default();
         Ok(Catalog {
             tables: tables.clone(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use apiary_exec::error::{Error, Result};
-use apiary_table::{Alteration, ColumnChange, Definition, TableName};
+use apiary_table::{Alteration, ColumnChange, Definition, NewKey, TableName};
 use arrow::datatypes::DataType;
 use datafusion::execution::SessionState;
 use datafusion::sql::planner::IdentNormalizer;
@@ -24,8 +24,8 @@ pub struct AlterTable {
     /// Each with whether it is to be left out if the table has a column of its name.
     columns: Vec<(Columns, bool)>,
     options: BTreeMap<String, String>,
-    /// The columns of a primary key to add. There is then no other change.
-    pub new_key: Option<Vec<String>>,
+    /// If there is a primary key to add, there is no other change.
+    pub new_key: Option<NewKey>,
     /// Present if the primary key is to be dropped, and true for `IF EXISTS`.
     drops_key: Option<bool>,
 }
@@ -91,7 +91,7 @@ impl AlterTable {
                     if operations.len() > 1 {
                         return Err(Error::unsupported("ADD PRIMARY KEY must be the only change"));
                     }
-                    new_key = Some(primary_key::columns_of(key)?);
+                    new_key = Some(primary_key::read(key, &alter.name)?);
                 }
                 AlterTableOperation::DropPrimaryKey { drop_behavior: _ } => drops_key = Some(false),
                 AlterTableOperation::DropConstraint { if_exists, name, drop_behavior: _ }

@@ -1,7 +1,7 @@
 //! `PRIMARY KEY`, as `CREATE TABLE` and `ALTER TABLE` declare it.
 
 use apiary_exec::error::{Error, Result};
-use apiary_table::{KEY_NAME, TableName};
+use apiary_table::{KEY_NAME, NewKey, TableName};
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, Expr, IndexColumn, PrimaryKeyConstraint, TableConstraint,
@@ -36,11 +36,8 @@ pub(super) fn take_from(create: &mut ast::CreateTable) -> Result<Vec<(String, St
     match &keys[..] {
         [] => Ok(Vec::new()),
         [key] => {
-            let name = match &key.name {
-                Some(name) => IdentNormalizer::default().normalize(name.clone()),
-                None => usual_name(&Mention::of(&create.name)?.name),
-            };
-            Ok(vec![(OPTION.to_owned(), columns_of(key)?.join(",")), (KEY_NAME.to_owned(), name)])
+            let NewKey { name, columns } = read(key, &create.name)?;
+            Ok(vec![(OPTION.to_owned(), columns.join(",")), (KEY_NAME.to_owned(), name)])
         }
         _ => Err(Error::invalid("a table can have only one primary key")),
     }
@@ -51,8 +48,16 @@ pub fn usual_name(table: &TableName) -> String {
     format!("{table}_pkey")
 }
 
+pub(super) fn read(key: &PrimaryKeyConstraint, table: &ast::ObjectName) -> Result<NewKey> {
+    let name = match &key.name {
+        Some(name) => IdentNormalizer::default().normalize(name.clone()),
+        None => usual_name(&Mention::of(table)?.name),
+    };
+    Ok(NewKey { name, columns: columns_of(key)? })
+}
+
 /// The names of the columns of `key`.
-pub(super) fn columns_of(key: &PrimaryKeyConstraint) -> Result<Vec<String>> {
+fn columns_of(key: &PrimaryKeyConstraint) -> Result<Vec<String>> {
     let refusal = || Error::unsupported("PRIMARY KEY takes a list of columns, and no options");
     let PrimaryKeyConstraint {
         name: _,

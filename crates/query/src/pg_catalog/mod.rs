@@ -25,7 +25,7 @@ use apiary_exec::wire::{Columns, Held};
 use apiary_planner::catalog::{Catalog, Doubts, ReadSnapshot};
 use apiary_planner::optimizer::Planning;
 use apiary_planner::sql::{self, Source, Statement, Write};
-use apiary_table::{Tables, Transaction};
+use apiary_table::{AttemptError, Tables, Transaction};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use chrono::{DateTime, Utc};
 use datafusion::common::TableReference;
@@ -58,13 +58,15 @@ pub struct Inspection {
 pub struct TablesSeen(parking_lot::Mutex<ReadSnapshot>);
 
 /// Answers one connection.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Inspector {
     engine: Engine,
     tables: Tables,
     user: User,
     /// The connection's.
     pub time_zone: TimeZone,
+    /// The id that its writes have.
+    pub query_id: Option<String>,
     transaction: Option<Transaction>,
     start_time: Option<DateTime<Utc>>,
 }
@@ -77,6 +79,7 @@ impl Inspector {
             tables,
             user: User::default(),
             time_zone: TimeZone::default(),
+            query_id: None,
             transaction: None,
             start_time: None,
         }
@@ -182,7 +185,28 @@ impl Inspector {
         client
     }
 
+    /// A write that has been committed under its id need no longer fit its table, and must still get its reply.
     async fn describe(
+        &self,
+        sql: &str,
+        about: Option<Inspection>,
+        aspect: Aspect,
+        seen: &TablesSeen,
+    ) -> Result<SchemaRef> {
+        let described = self.describe_now(sql, about.clone(), aspect, seen).await;
+        if let (Err(error), Some(id), None) = (&described, &self.query_id, &about)
+            && error.is_refusal()
+            && let transaction @ Some(_) = Box::pin(self.tables.as_committed_under(id)).await?
+        {
+            let then = Inspector { transaction, ..self.clone() };
+            let before =
+                Box::pin(then.describe_now(sql, None, aspect, &TablesSeen::default())).await;
+            return if before.as_ref().is_err_and(Error::is_refusal) { described } else { before };
+        }
+        described
+    }
+
+    async fn describe_now(
         &self,
         sql: &str,
         about: Option<Inspection>,

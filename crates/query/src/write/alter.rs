@@ -29,11 +29,11 @@ impl Engine {
             }
             None => self.tables.snapshot(&alter.table).await?,
         };
-        let outcome = if let Some(columns) = &alter.new_key {
+        let outcome = if let Some(new_key) = &alter.new_key {
             drop(permit);
             match transaction {
-                Some(held) => held.add_primary_key(&alter.table, columns).await.map(|()| None),
-                None => self.tables.add_primary_key(&snapshot, columns, key).await.map(Some),
+                Some(held) => held.add_primary_key(&alter.table, new_key).await.map(|()| None),
+                None => self.tables.add_primary_key(&snapshot, new_key, key).await.map(Some),
             }
         } else {
             let definition = Json(Arc::clone(snapshot.definition()));

@@ -15,15 +15,14 @@ impl Engine {
     /// The columns that the `RETURNING` of `request` had for a committed attempt at its transaction.
     pub async fn columns_returned_before(request: &Request) -> Result<Option<SchemaRef>> {
         let Some(transaction) = &request.transaction else { return Ok(None) };
-        transaction.ask_again();
         match transaction.foresee(&request.identity()).await? {
             Some(reply @ Reply::Rows(..)) => Ok(outcome_of(reply)?.returned.map(|it| it.schema())),
             _ => Ok(None),
         }
     }
 
-    /// Adds a `COPY`, for which `text` stands, to `transaction`. `insert` holds its rows and counts them.
-    pub async fn hold_copy(
+    /// Adds a write that needs no plan, for which `text` stands, to `transaction`. `insert` holds it and counts its rows.
+    pub async fn hold_unplanned(
         transaction: &Transaction,
         table: &TableName,
         text: &str,

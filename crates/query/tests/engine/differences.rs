@@ -215,13 +215,17 @@ async fn a_column_of_floats_keeps_its_digits_as_a_bare_numeric() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
 async fn a_key_that_was_added_later_answers_only_to_its_name() {
-    let node = Node::start(&store());
-    node.run(&["CREATE TABLE t (k INT)", "ALTER TABLE t ADD PRIMARY KEY (k)"]).await;
-    let outcome =
-        node.ask("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT other DO NOTHING").await;
-    assert!(outcome.is_err(), "a known issue");
+    for (key, names) in [("", &["t_pkey"][..]), ("CONSTRAINT own", &["own", "t_pkey"])] {
+        let node = Node::start(&store());
+        node.run(&["CREATE TABLE t (k INT)", &format!("ALTER TABLE t ADD {key} PRIMARY KEY (k)")])
+            .await;
+        for name in ["own", "t_pkey", "other"] {
+            let sql =
+                format!("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT {name} DO NOTHING");
+            assert_eq!(node.ask(&sql).await.is_ok(), names.contains(&name), "{key}: {name}");
+        }
+    }
 }
 
 #[tokio::test]

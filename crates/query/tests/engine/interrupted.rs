@@ -141,18 +141,26 @@ async fn an_outage_that_the_first_attempt_got_over_does_not_fail_the_second() {
 }
 
 #[tokio::test]
-async fn each_attempt_has_its_scratch_table_and_more_returned_rows_than_are_kept() {
-    let node = Node::with_two_tables(&store()).await;
-    for _attempt in 0..3 {
-        let fill = ["CREATE TABLE s (x BIGINT)", "INSERT INTO s SELECT value FROM range(40000)"];
-        let transaction = node.attempt(&fill).await.unwrap();
-        let ask = async |sql| node.ask_in(&transaction, sql).await.unwrap();
-        assert_eq!(ask("SELECT count(*) FROM s").await, ["40000"]);
-        assert_eq!(ask("INSERT INTO a SELECT x FROM s RETURNING x").await.len(), 40_000);
-        ask("DROP TABLE s").await;
-        transaction.commit().await.unwrap();
+async fn each_attempt_has_its_scratch_table_and_its_returned_rows() {
+    let fill = ["CREATE TABLE s (x BIGINT)", "INSERT INTO s SELECT value FROM range(40000)"];
+    let copy = "INSERT INTO a SELECT x FROM s RETURNING x";
+    let end = ["INSERT INTO b SELECT max(x) FROM s", "DROP TABLE s"];
+    for requests in [0, 1, DECIDED] {
+        let (first, node) = two_nodes().await;
+        let _commit = first.send_up_to(&[&fill[..], &[copy], &end].concat(), requests).await;
+        for _attempt in 0..2 {
+            let transaction = node.attempt(&fill).await.unwrap();
+            let ask = async |sql| node.ask_in(&transaction, sql).await.unwrap();
+            assert_eq!(ask("SELECT count(*) FROM s").await, ["40000"]);
+            assert_eq!(ask(copy).await.len(), 40_000);
+            for sql in end {
+                ask(sql).await;
+            }
+            transaction.commit().await.unwrap();
+        }
+        assert_eq!(node.ask("SELECT count(*) FROM a").await.unwrap(), ["40000"]);
+        assert_eq!(node.ask("SELECT x FROM b").await.unwrap(), ["39999"]);
     }
-    assert_eq!(node.ask("SELECT count(*) FROM a").await.unwrap(), ["40000"]);
 }
 
 #[tokio::test]
@@ -204,7 +212,7 @@ async fn an_overtaken_attempt_is_not_confirmed_in_rows_that_it_never_took() {
 }
 
 #[tokio::test]
-async fn counts_are_kept_beside_more_returned_rows_than_are() {
+async fn counts_are_kept_beside_many_returned_rows() {
     let node = Node::with_two_tables(&store()).await;
     for _ in 0..2 {
         let fill = "INSERT INTO a SELECT value FROM range(40000) RETURNING x";
@@ -215,7 +223,6 @@ async fn counts_are_kept_beside_more_returned_rows_than_are() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the resend is told other rows")]
 async fn a_resend_is_told_returned_rows_of_any_size() {
     let node = Node::with_two_tables(&store()).await;
     node.run(&["INSERT INTO b SELECT value FROM range(40000)"]).await;
@@ -225,6 +232,31 @@ async fn a_resend_is_told_returned_rows_of_any_size() {
         assert_eq!(rows.len(), 40_000, "the resend is told other rows");
         attempt.commit().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_resend_finds_each_reply_in_its_page_or_is_told_that_it_is_lost() {
+    let store = store();
+    let node = Node::with_two_tables(&store).await;
+    node.run(&["INSERT INTO b SELECT value FROM range(90000)"]).await;
+    let take = |below| format!("DELETE FROM b WHERE x < {below} RETURNING x");
+    let mut told = Vec::new();
+    for _ in 0..2 {
+        let (attempt, mut replies) = (node.attempt(&[]).await.unwrap(), Vec::new());
+        for below in [3, 40_000, 40_001, 80_000, 80_000, 80_002] {
+            let savepoint = attempt.savepoint();
+            replies.push(node.ask_in(&attempt, &take(90_000)).await.unwrap());
+            attempt.roll_back_to(savepoint);
+            replies.push(node.ask_in(&attempt, &take(below)).await.unwrap());
+        }
+        attempt.commit().await.unwrap();
+        told.push(replies);
+    }
+    assert!(told[0] == told[1], "the resend is told other rows");
+    let pages = store.contents("statements/").into_keys().filter(|it| it.ends_with(".replies"));
+    pages.for_each(|key| store.damage(&key, None));
+    let error = node.attempt(&[&take(90_000)]).await.unwrap_err();
+    assert!(error.to_string().contains("has been committed"), "{error}");
 }
 
 #[tokio::test]

@@ -305,7 +305,13 @@ async fn a_key_that_is_added_meanwhile_is_kept_by_the_commit() {
         node.run(&["CREATE TABLE t (id INT)", "INSERT INTO t VALUES (1), (2)"]).await;
         let (transaction, keying) = (node.tables.transaction(), node.tables.transaction());
         node.ask_in(&transaction, sql).await.unwrap();
-        keying.add_primary_key(&t(), &["id".into()]).await.unwrap();
+        keying
+            .add_primary_key(
+                &t(),
+                &apiary_table::NewKey { name: "t_pkey".into(), columns: vec!["id".into()] },
+            )
+            .await
+            .unwrap();
         keying.commit().await.unwrap();
         assert!(matches!(transaction.commit().await, Err(TableError::DuplicateKey(_))), "{sql}");
     }

@@ -113,7 +113,7 @@ impl IdempotencyKey {
     }
 }
 
-fn digest<const BYTES: usize>(parts: &[&[u8]]) -> [u8; BYTES] {
+pub(crate) fn digest<const BYTES: usize>(parts: &[&[u8]]) -> [u8; BYTES] {
     let mut hasher = blake3::Hasher::new();
     for part in parts {
         hasher.update(part);

@@ -139,7 +139,7 @@ pub(crate) fn table_in_slot(slot: &str, bytes: &[u8]) -> Option<(TableName, Uuid
     Some((name?, table.filter(|id| !id.is_nil())?, version?))
 }
 
-pub(super) fn slot_of(name: KeyName) -> String {
+pub(crate) fn slot_of(name: KeyName) -> String {
     format!("{STATEMENTS}/{}", hex::encode(name))
 }
 

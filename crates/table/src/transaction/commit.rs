@@ -52,6 +52,8 @@ impl Intent<'_> {
 impl Transaction {
     /// Applies all its writes or none, at most once under its id. Those to each table become visible in one version.
     pub async fn commit(&self) -> Result<()> {
+        self.drop_temporary_tables();
+        self.make_room_for_replies().await?;
         let (id, mut written) = (self.id(), self.savepoint().tables);
         let has_several = written.len() > 1;
         // Every attempt under an id must have the same lead, whatever it finds to do there. Going by name also
@@ -128,9 +130,9 @@ impl Transaction {
         let held = self.written_to(name)?;
         if held.comes_to_nothing() {
             return Ok(None);
-        } else if let Some(columns) = &held.new_key {
-            let version =
-                self.0.tables.offer_primary_key(&held.without_rows()?, columns, intent).await?;
+        } else if let Some((key, examined)) = &held.new_key {
+            let table = held.without_rows()?;
+            let version = self.0.tables.offer_primary_key(&table, (key, examined), intent).await?;
             return Ok(Some(Ack { version, rows: 0 }));
         } else if let Intent::Apply(key) = intent
             && key.is_none_or(|key| key.transcript.is_none())

@@ -9,12 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_swarm::NodeId;
+use chrono::{DateTime, Utc};
 use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, stream};
 
 use crate::commit::commit_request::{Operation, Request};
 use crate::commit::joint::{Fate, Joint, JointId, Part};
-use crate::ledger::{Care, State};
+use crate::ledger::{Care, Stamp, State};
+use crate::recovery::bulk::unless_damaged;
 use crate::table::Table;
 use crate::{Error, Result, TableName, Tables};
 
@@ -113,6 +115,36 @@ impl Tables {
         }
         let waited = self.member().bucket().env().timeout(LONGEST_DETOUR, join_all(waits)).await;
         waited.is_none_or(|it| it.contains(&true))
+    }
+
+    /// `state`, which its table had at `time`, with the parts that their leads had committed by then. So at any
+    /// time a joint commit is in all of its tables or in none. It keeps its version's number.
+    pub(crate) async fn with_parts_decided_by(
+        &self,
+        time: DateTime<Utc>,
+        state: Arc<State>,
+    ) -> Result<Arc<State>> {
+        let mut decided = state.clone();
+        for (&id, part) in state.parts.iter().filter(|it| it.1.joint.lead != state.table) {
+            let lead = &self.table(&part.joint.lead).ledger;
+            let then = async {
+                let newest = lead.partial_latest(Care::Thorough).await?.next.previous();
+                match lead.version_as_of(time, newest.unwrap_or_default()).await? {
+                    Some(version) => lead.state_at(version).await,
+                    None => Ok(None),
+                }
+            };
+            if unless_damaged(then.await)?
+                .flatten()
+                .is_some_and(|it| it.fate_of(id) == Fate::Committed)
+            {
+                let stamp = Stamp { committer: part.joint.node, at_ms: part.at_ms };
+                let mut applied = decided.with_part_applied(id, stamp)?;
+                applied.next = state.next;
+                decided = Arc::new(applied);
+            }
+        }
+        Ok(decided)
     }
 
     /// Applies every part in the tables `names` whose lead had committed before the call.

@@ -7,13 +7,16 @@ use arrow::datatypes::FieldRef;
 use imbl::{OrdMap, Vector};
 use uuid::Uuid;
 
+use super::keys::Searched;
 use super::redo::RedoLog;
 use crate::commit::commit_request::batch_bytes;
 use crate::data_file::{COPY_OF, Replacing, conform};
 use crate::delta::actions::Add;
-use crate::ledger::{Change, State};
+use crate::ledger::{Change, Files, State};
 use crate::recovery::repair::given_up::path_hash;
-use crate::{Alteration, DataFile, Definition, Error, Result, Snapshot, TableName, Version};
+use crate::{
+    Alteration, DataFile, Definition, Error, NewKey, Result, Snapshot, TableName, Version,
+};
 
 /// Its lists share structure, so that a savepoint costs little.
 #[derive(Debug, Clone)]
@@ -32,6 +35,8 @@ pub(super) struct Held {
     pub(super) definition: Option<Arc<Definition>>,
     /// Whether it was created with `IF NOT EXISTS`.
     pub(super) may_adopt: bool,
+    /// Whether it is to be dropped at the commit.
+    pub(super) is_temporary: bool,
     /// Whether it was created with `OR REPLACE`.
     pub(super) replaces_any: bool,
     /// If it was made from the rows of the table that it replaces, a version that had just those rows.
@@ -39,14 +44,16 @@ pub(super) struct Held {
     pub(super) alterations: Vec<Alteration>,
     /// Whether the columns that it adds may no longer be put after those that others add.
     pub(super) has_fixed_order: bool,
-    /// The columns of a primary key that is to be added to the committed table.
-    pub(super) new_key: Option<Vec<String>>,
+    /// A primary key that is to be added to the committed table, and files in which it is unique.
+    pub(super) new_key: Option<(NewKey, Files)>,
     /// Whether some rows were inserted with `ON CONFLICT`.
     pub(super) has_upserts: bool,
     pub(super) redo_log: Option<RedoLog>,
     /// Committed files with which the inserted rows are known to share no primary key. `None` if somebody
     /// has added the key since, so that even those rows may share one.
-    pub(super) checked_files: Option<crate::ledger::Files>,
+    pub(super) checked_files: Option<Files>,
+    /// What the last try at the commit found, so that the next is quick.
+    pub(super) searched: Option<Arc<Searched>>,
     /// The committed files from which rows have been deleted, by path.
     pub(super) replaced: OrdMap<String, Replaced>,
     /// Files that have only rows that the transaction has inserted.
@@ -75,6 +82,7 @@ impl Held {
             first_unseen: state.next,
             definition: state.definition.clone(),
             may_adopt: false,
+            is_temporary: false,
             replaces_any: false,
             rows_read_at: None,
             alterations: Vec::new(),
@@ -83,6 +91,7 @@ impl Held {
             has_upserts: false,
             redo_log: None,
             checked_files: Some(state.files.clone()),
+            searched: None,
             replaced: OrdMap::new(),
             added: Vector::new(),
             inline: None,

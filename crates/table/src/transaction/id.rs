@@ -15,10 +15,10 @@ use chrono::{DateTime, Utc};
 
 use super::held::Held;
 use super::transcript::{Place, Reply, Transcript};
-use super::{Transaction, completion};
+use super::{Savepoint, Transaction, completion, pages};
 use crate::idempotency::Key;
 use crate::ledger::Outcome;
-use crate::{Error, IdempotencyKey, Result, Snapshot, Standing, TableName};
+use crate::{Error, IdempotencyKey, Result, Snapshot, Standing, TableName, Tables};
 
 /// A transaction's id, and what it knows of the attempts that have been made under it.
 #[derive(Debug, Default)]
@@ -41,6 +41,7 @@ pub(super) struct Attempts {
 struct Earlier {
     key: Key,
     transcript: Transcript,
+    pages: pages::Reader,
 }
 
 impl Transaction {
@@ -80,10 +81,14 @@ impl Transaction {
     /// The reply to a write to `table`, if an earlier attempt has settled it, so that it must not be run.
     /// It has several `texts` if its client sent it as that many `INSERT`s of one row.
     pub async fn recall(&self, table: &TableName, texts: &[&str]) -> Result<Option<Reply>> {
+        // This comes before the write, so that its failure leaves nothing held.
+        self.make_room_for_replies().await?;
         let Some(earlier) = self.earlier().await? else { return Ok(None) };
-        let (mut all, mut joint) = (self.savepoint().text, Reply::Count(0));
-        for text in texts {
-            joint = match (joint, earlier.transcript.reply(&place(all.as_deref(), text))) {
+        let Savepoint { text: mut all, statements, .. } = self.savepoint();
+        let mut joint = Reply::Count(0);
+        for (held, text) in (statements..).zip(texts) {
+            joint = match (joint, self.reply_of(&earlier, held, place(all.as_deref(), text)).await?)
+            {
                 (_, failure @ Reply::Failure(..)) => return Ok(Some(failure)),
                 (Reply::Count(before), Reply::Count(count)) => Reply::Count(before + count),
                 (_, reply) => reply,
@@ -95,8 +100,26 @@ impl Transaction {
 
     /// The reply that a committed attempt got to the write `text`, if that is the next. It needs no plan.
     pub async fn foresee(&self, text: &str) -> Result<Option<Reply>> {
-        let place = place(self.savepoint().text.as_deref(), text);
-        Ok(self.earlier().await?.map(|it| it.transcript.reply(&place)))
+        let Some(earlier) = self.earlier().await? else { return Ok(None) };
+        let held = self.savepoint();
+        self.reply_of(&earlier, held.statements, place(held.text.as_deref(), text)).await.map(Some)
+    }
+
+    async fn reply_of(&self, earlier: &Earlier, held: u64, place: Place) -> Result<Reply> {
+        let bucket = self.0.tables.member().bucket();
+        Box::pin(earlier.pages.reply(bucket, &earlier.transcript, (held, place))).await
+    }
+
+    /// Stores its latest replies if they fill a page. Without an id nobody is likely to ask for them.
+    pub(super) async fn make_room_for_replies(&self) -> Result<()> {
+        let Some(replies) = self.0.attempts.lock().ours.full_page() else { return Ok(()) };
+        if self.id().is_none() {
+            self.0.attempts.lock().ours.shorten();
+        } else {
+            let key = Box::pin(pages::store(self.0.tables.member().bucket(), replies)).await?;
+            self.0.attempts.lock().ours.turn_page(key);
+        }
+        Ok(())
     }
 
     /// Records the `reply` to a write to `table`. Unless it has failed, the table
@@ -114,7 +137,8 @@ impl Transaction {
         };
         let (held, attempts) = (&mut *self.0.held.lock(), &mut *self.0.attempts.lock());
         for text in texts {
-            attempts.ours.note_reply(place(held.text.as_deref(), text), reply.clone());
+            let place = place(held.text.as_deref(), text);
+            attempts.ours.note_reply(held.statements, place, reply.clone());
             if !has_failed {
                 held.text = Some(joined(held.text.as_deref(), text));
                 held.statements += 1;
@@ -224,7 +248,8 @@ impl Transaction {
             let transcript = transcript.unwrap_or_else(|| Transcript::unknown(first.clone()));
             self.0.attempts.lock().is_of_format_2 = !transcript.is_atomic;
             let committed = Box::pin(self.committed_attempt(&first, key, transcript)).await?;
-            earlier = committed.map(|transcript| Arc::new(Earlier { key, transcript }));
+            earlier = committed
+                .map(|transcript| Arc::new(Earlier { key, transcript, pages: Default::default() }));
         }
         let is_first_write = self.savepoint().statements == 0;
         let attempts = &mut *self.0.attempts.lock();
@@ -285,6 +310,23 @@ impl Transaction {
         let is_committed = Box::pin(self.0.tables.standing(&id)).await? == Some(Standing::Done);
         self.0.attempts.lock().committed.insert(table.clone(), is_committed);
         Ok(is_committed)
+    }
+}
+
+impl Tables {
+    /// A transaction that sees the columns which the tables had once the write with this `id` was committed, if it
+    /// has been. It is only for describing statements.
+    pub async fn as_committed_under(&self, id: &str) -> Result<Option<Transaction>> {
+        let Some((lead, key, transcript)) = self.first_attempt(id).await? else { return Ok(None) };
+        let then = self.transaction();
+        for name in [lead].into_iter().chain(transcript.into_iter().flat_map(|it| it.others)) {
+            if let Some(ack) = self.table(&name).ack_of(key).await?
+                && let Some(state) = self.table(&name).ledger.state_at(ack.version).await?
+            {
+                then.keep(Held::of(&state))?;
+            }
+        }
+        Ok(Some(then).filter(|it| !it.written().is_empty()))
     }
 }
 

@@ -8,29 +8,42 @@
 use std::sync::Arc;
 
 use arrow::compute::concat_batches;
+use imbl::Vector;
 
 use super::Transaction;
 use super::held::Held;
 use crate::data_file::conform;
-use crate::ledger::State;
+use crate::delta::actions::Add;
+use crate::ledger::{Files, State};
 use crate::upsert::check::KeyCheck;
 use crate::upsert::key::RowKey;
 use crate::upsert::merge::collapse;
 use crate::upsert::plan::Plan;
+use crate::upsert::ranges::KeyRanges;
 use crate::upsert::search::Searcher;
 use crate::upsert::write::{Proposed, Write};
-use crate::{Alteration, DataFile, Error, OnMatch, Result, TableName};
+use crate::{Alteration, DataFile, Error, NewKey, OnMatch, Result, TableName};
+
+/// The new rows of a transaction, which are in the `added` files, share no `key` with each other or with the rest of `files`.
+#[derive(Debug)]
+pub(super) struct Searched {
+    key: RowKey,
+    added: Vector<Add>,
+    files: Files,
+    ranges: KeyRanges,
+}
 
 impl Transaction {
     /// Holds the addition of a primary key. Unless the transaction has created the table, that must be
     /// its only change to it.
-    pub async fn add_primary_key(&self, name: &TableName, columns: &[String]) -> Result<()> {
+    pub async fn add_primary_key(&self, name: &TableName, new_key: &NewKey) -> Result<()> {
         let view = self.view(name).await?;
         let mut held = self.held_for(&view);
         if held.new_key.is_some() {
             return Err(Error::InvalidDefinition("the table already has a primary key".into()));
         }
-        let keyed = view.definition().altered(&Alteration::default().add_primary_key(columns))?;
+        let keyed =
+            view.definition().altered(&Alteration::default().add_primary_key(new_key.clone()))?;
         let (keyed, files) = (Arc::new(keyed), Vec::from_iter(view.files().cloned()));
         let key = keyed.row_key().ok_or_else(|| Error::internal("a primary key has no columns"))?;
         let searcher = Searcher::new(&self.0.tables.table(name), keyed.clone(), key);
@@ -38,7 +51,7 @@ impl Transaction {
         searcher.check_unique(&files, &files).await?;
         match held.is_anew() {
             true => held.definition = Some(keyed),
-            false => held.new_key = Some(columns.to_vec()),
+            false => held.new_key = Some((new_key.clone(), view.state().files.clone())),
         }
         self.keep_write(held)
     }
@@ -86,26 +99,22 @@ impl Transaction {
         let Some(searcher) = searcher else { return Ok(held) };
         let view = held.applied_to(latest)?;
         let file = |path: &str| view.file(&held.name.file_key(path)).cloned();
-        let mut ours = Vec::from_iter(held.added.iter().filter_map(|it| file(&it.path)));
+        let ours = Vec::from_iter(held.added.iter().filter_map(|it| file(&it.path)));
         let is_new = |path: &&str| checked.as_ref().is_none_or(|it| !it.contains_key(path));
         let as_seen = |path: &str| match held.replaced.get(path) {
             Some(replaced) => file(&replaced.copy.as_ref()?.path),
             None => file(path),
         };
         let mut theirs = Vec::from_iter(latest.files.keys().filter(is_new).filter_map(as_seen));
-        // Keys are unique on each side, so the smaller is looked for in the other, as far as their times meet.
-        if checked.is_some() {
-            keep_near(&searcher, &mut theirs, &ours);
-            keep_near(&searcher, &mut ours, &theirs);
-            let rows = |files: &[Arc<DataFile>]| files.iter().map(|it| it.rows).sum::<u64>();
-            if rows(&theirs) < rows(&ours) {
-                std::mem::swap(&mut ours, &mut theirs);
-            }
-        }
-        theirs.extend(ours.iter().cloned());
-        match searcher.check_unique(&ours, &theirs).await {
+        let outcome = if checked.is_some() {
+            check_apart(&searcher, ours, theirs).await
+        } else {
+            theirs.extend(ours.iter().cloned());
+            searcher.check_unique(&ours, &theirs).await.map(drop)
+        };
+        match outcome {
             Err(Error::DuplicateKey(_)) => Err(Error::RowsChanged(held.name)),
-            outcome => outcome.map(|_| held),
+            outcome => outcome.map(|()| held),
         }
     }
 
@@ -127,7 +136,7 @@ impl Transaction {
             if !held.only_inserts() || held.has_new_keys() {
                 held = self.upload_rows(held).await?;
             }
-            match self.check_keys(&held, latest).await {
+            match self.check_keys(&mut held, latest).await {
                 Err(Error::RowsChanged(_)) if may_redo => held = self.redo(&held, latest).await?,
                 check => return Ok((held, check?)),
             }
@@ -138,7 +147,7 @@ impl Transaction {
 
     /// Fails unless the new rows of `held`, which must all be in files, have keys of their own in `latest`.
     /// Returns what the ledger must check of later files.
-    async fn check_keys(&self, held: &Held, latest: &State) -> Result<Option<KeyCheck>> {
+    async fn check_keys(&self, held: &mut Held, latest: &State) -> Result<Option<KeyCheck>> {
         let keyed = latest.definition.clone().and_then(|table| Some((table.row_key()?, table)));
         // Nobody else can write to a table that the transaction has created.
         let Some((key, table)) = keyed.filter(|_| held.has_new_keys() && !held.is_anew()) else {
@@ -148,8 +157,21 @@ impl Transaction {
         let file = |path: &str| view.file(&held.name.file_key(path)).cloned();
         let new = Vec::from_iter(held.added.iter().filter_map(|it| file(&it.path)));
         let searcher = Searcher::new(&self.0.tables.table(&held.name), table.clone(), key.clone());
-        let all = Vec::from_iter(view.files().cloned());
-        let ranges = searcher.check_unique(&new, &all).await.map_err(|error| held.blame(error))?;
+        let mut all = Vec::from_iter(view.files().cloned());
+        // A joint commit is dropped if it holds others up for long, and would be each time if it began afresh.
+        let ranges =
+            match held.searched.clone().filter(|it| it.key == key && it.added == held.added) {
+                Some(searched) => {
+                    all.retain(|file| !searched.files.contains_key(file.path()));
+                    check_apart(&searcher, new.clone(), all).await.map(|()| searched.ranges.clone())
+                }
+                None => searcher.check_unique(&new, &all).await,
+            };
+        let ranges = ranges.map_err(|error| held.blame(error))?;
+        let (added, files) = (held.added.clone(), view.state().files.clone());
+        held.searched =
+            Some(Arc::new(Searched { key: key.clone(), added, files, ranges: ranges.clone() }));
+        self.keep(held.clone())?;
         let check = KeyCheck::new(key, ranges).after_examining(latest.files.values(), &table);
         if table.has_expired_at(&check.key, &check.times)
             && let Some(expired) = Box::pin(self.0.tables.expired_keys(&held.name, &table)).await?
@@ -158,6 +180,23 @@ impl Transaction {
         }
         Ok(Some(KeyCheck { last_expiry: table.expiries().map(|_| table.last_expiry()), ..check }))
     }
+}
+
+/// Fails if the two sides share a key. Keys are unique on each, so the smaller is looked for in the other, as far as
+/// their times meet.
+async fn check_apart(
+    searcher: &Searcher,
+    mut ours: Vec<Arc<DataFile>>,
+    mut theirs: Vec<Arc<DataFile>>,
+) -> Result<()> {
+    keep_near(searcher, &mut theirs, &ours);
+    keep_near(searcher, &mut ours, &theirs);
+    let rows = |files: &[Arc<DataFile>]| files.iter().map(|it| it.rows).sum::<u64>();
+    if rows(&theirs) < rows(&ours) {
+        std::mem::swap(&mut ours, &mut theirs);
+    }
+    theirs.extend(ours.iter().cloned());
+    searcher.check_unique(&ours, &theirs).await.map(drop)
 }
 
 /// Leaves those of `files` whose times overlap those of one of `others`.

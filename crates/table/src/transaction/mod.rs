@@ -26,6 +26,7 @@ mod held;
 mod id;
 mod joint;
 mod keys;
+mod pages;
 mod redo;
 mod relocate;
 mod replace;
@@ -210,6 +211,21 @@ impl Transaction {
     ) -> Result<()> {
         let definition = Definition::new(schema, options, self.0.tables.member().bucket().env())?;
         self.define(name, definition, if_absent).await
+    }
+
+    /// Holds the creation of a table with the columns of `like`, which nobody else ever sees.
+    pub async fn create_temporary(&self, name: &TableName, like: &TableName) -> Result<()> {
+        self.follow_columns().await?;
+        let view = self.view_of_columns(like).await?;
+        view.definition().require(TableKind::Table, like)?;
+        self.create(name, &view.definition().schema, &BTreeMap::new(), false).await?;
+        self.keep(Held { is_temporary: true, ..Arc::unwrap_or_clone(self.written_to(name)?) })
+    }
+
+    fn drop_temporary_tables(&self) {
+        for held in self.0.held.lock().tables.iter_mut().filter(|held| held.is_temporary) {
+            Arc::make_mut(held).redefine(None);
+        }
     }
 
     async fn define(

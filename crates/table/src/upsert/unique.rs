@@ -16,11 +16,13 @@ use super::merge::collapse;
 use super::ranges::KeyRanges;
 use super::search::{Searcher, Sought};
 use crate::commit::commit_request::Operation;
-use crate::ledger::Outcome;
+use crate::ledger::{Files, Outcome};
 use crate::rewrite::Party;
 use crate::table::Table;
 use crate::transaction::Intent;
-use crate::{Alteration, DataFile, Error, IdempotencyKey, Result, Snapshot, Tables, Version};
+use crate::{
+    Alteration, DataFile, Error, IdempotencyKey, NewKey, Result, Snapshot, Tables, Version,
+};
 
 /// Keys are looked for this part of a writer's memory at a time.
 const CHUNKS_PER_WRITER: usize = 8;
@@ -68,25 +70,26 @@ impl Tables {
     pub async fn add_primary_key(
         &self,
         snapshot: &Snapshot,
-        columns: &[String],
+        new_key: &NewKey,
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
-        self.offer_primary_key(snapshot, columns, Intent::Apply(key)).await
+        self.offer_primary_key(snapshot, (new_key, &Files::default()), Intent::Apply(key)).await
     }
 
+    /// No two rows of the `examined` files have one key.
     pub(crate) async fn offer_primary_key(
         &self,
         snapshot: &Snapshot,
-        columns: &[String],
+        (new_key, examined): (&NewKey, &Files),
         intent: Intent<'_>,
     ) -> Result<Version> {
         let table = self.table(snapshot.name());
         let mut conversion = Conversion {
             table: &table,
             first: snapshot,
-            alteration: Alteration::default().add_primary_key(columns),
+            alteration: Alteration::default().add_primary_key(new_key.clone()),
             intent,
-            examined: BTreeSet::new(),
+            examined: examined.keys().map(ToString::to_string).collect(),
         };
         if let Some(version) = conversion.round().await? {
             return Ok(version);

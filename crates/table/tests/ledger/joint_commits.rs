@@ -8,7 +8,7 @@ use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::check::{self, Depth};
 use apiary_table::repair::Repair;
 use apiary_table::{
-    Alteration, Error, IdempotencyKey, IfAbsent, Result, Statement, TableName, Transaction,
+    Alteration, AsOf, Error, IdempotencyKey, IfAbsent, Result, Statement, TableName, Transaction,
 };
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::future::{join_all, try_join_all};
@@ -260,6 +260,83 @@ async fn a_stream_of_commits_does_not_keep_an_alteration_out() -> Result<()> {
         outcome = try_join_all((0..5).map(keep_writing)) => outcome.map(drop),
         outcome = alter => outcome,
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_whose_search_for_keys_outlasts_its_rivals_patience_gets_through() -> Result<()> {
+    let (store, node, _) = two_tables(0).await?;
+    let keyed = BTreeMap::from([("primary_key".to_owned(), "batch".to_owned())]);
+    node.tables.create(&name("k"), &schema(), &keyed, None).await?;
+    let transaction = adding(&node, None, &["a"], 1).await?;
+    insert(&transaction, "k", rows(1).slice(0, 1)).await?;
+    let slow_reads = async {
+        loop {
+            let waiting = Arc::new(Notify::new());
+            let wait = waiting.clone();
+            node.link.hold_back(move |verb, key| {
+                (verb == Verb::Get && key.starts_with("tables/k/data/"))
+                    .then(|| wait.notify_one())
+                    .is_some()
+            });
+            waiting.notified().await;
+            sleep(seconds(10)).await;
+            node.link.heal();
+            sleep(seconds(1) / 1000).await;
+        }
+    };
+    let rival = async {
+        let rival = Node::start(&store);
+        loop {
+            set_history(&rival, "a", "2 days").await?;
+        }
+    };
+    let began = store.env().now();
+    tokio::select! {
+        biased;
+        outcome = slow_reads => outcome,
+        outcome = rival => outcome,
+        outcome = transaction.commit() => outcome,
+    }?;
+    assert!(store.env().since(began) > seconds(15));
+    assert_eq!([rows_in_ledger(&store, "a").await?, rows_in_ledger(&store, "k").await?], [200, 1]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_any_time_a_commit_is_in_both_tables_or_in_neither() -> Result<()> {
+    let (store, node, _) = two_tables(0).await?;
+    let (other, mut times) = (Node::start(&store), Vec::new());
+    let mut note_the_time = async || {
+        sleep(seconds(2)).await;
+        times.push(other.bucket().store_time());
+        sleep(seconds(2)).await;
+    };
+    // The second is decided later than the first, and finished sooner.
+    let first = commit_and_pause(&node, &adding(&node, None, &["a", "z"], 1).await?, DECIDED).await;
+    note_the_time().await;
+    let second = other.tables.transaction();
+    for table in ["a", "z"] {
+        let mut append =
+            second.append(&other.tables.snapshot_for_upkeep(&name(table)).await?).await?;
+        append.push(rows(2)).await?;
+        second.insert(&other.tables.snapshot_for_upkeep(&name(table)).await?, append).await?;
+    }
+    second.commit().await?;
+    note_the_time().await;
+    node.link.resume();
+    first.await.unwrap()?;
+    for (last, time) in [1, 2].into_iter().zip(&times) {
+        for table in ["a", "z"] {
+            let (then, _pin) = other.tables.snapshot_as_of(&name(table), AsOf::Time(*time)).await?;
+            assert_eq!(other.read_snapshot(&then).await?, batches(0..=last), "{table}");
+        }
+    }
+    for table in ["a", "z"] {
+        other.tables.restore(&name(table), AsOf::Time(times[0]), None).await?;
+        rows_in_ledger(&store, table).await?;
+    }
+    assert_eq!(both(&other).await?, up_to(1));
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

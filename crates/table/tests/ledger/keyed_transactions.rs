@@ -95,6 +95,8 @@ async fn upserts_are_applied_in_order_to_what_another_writer_has_committed() -> 
         insert(&transaction, OnMatch::Fail, &[row("u", 1, 1)]).await?;
         insert(&transaction, OnMatch::Ignore, &[row("y", 1, 7), row("z", 1, 7)]).await?;
         nodes[1].put(&[row("y", 1, 100)]).await?;
+        // This meets both rows of `y`, so all is applied again here, and once more at the commit.
+        insert(&transaction, sum(), &[row("y", 1, 0)]).await?;
         insert(&transaction, OnMatch::Ignore, &[row("z", 1, 9)]).await?;
         nodes[1].put(&[row("w", 1, 200)]).await?;
         transaction.commit().await?;

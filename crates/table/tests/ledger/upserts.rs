@@ -142,9 +142,11 @@ impl Node {
     }
 
     pub(crate) async fn add_key(&self) -> Result<apiary_table::Version> {
-        self.tables
-            .add_primary_key(&self.snapshot().await?, &["sensor".into(), "ts".into()], None)
-            .await
+        let key = apiary_table::NewKey {
+            name: "key".into(),
+            columns: vec!["sensor".into(), "ts".into()],
+        };
+        self.tables.add_primary_key(&self.snapshot().await?, &key, None).await
     }
 
     pub(crate) async fn add_tags(&self, tags: &[&str]) -> Result<()> {
@@ -574,13 +576,12 @@ async fn a_stream_that_skips_rewrites_gets_the_new_rows_of_an_upsert() {
 #[tokio::test(start_paused = true)]
 async fn a_primary_key_sees_the_lines_that_came_without_timestamps() -> Result<()> {
     let (_, nodes) = farm(Profile::near(), 1, PLAIN).await;
-    let (node, tables) = (&nodes[0], &nodes[0].tables);
+    let node = &nodes[0];
     node.add_tags(&["sensor"]).await?;
     // So many go to a file of their own.
     let rows = grid(0..5_000, 0..1, 1);
     node.send(OnMatch::MergeFields, batch(&rows, Some(&vec![None; rows.len()])), None).await?;
-    let key = ["sensor".to_owned(), "ts".to_owned()];
-    tables.add_primary_key(&tables.snapshot(&readings()).await?, &key, None).await?;
+    node.add_key().await?;
     let again = node.send(OnMatch::Fail, batch(&[row(7, 0, 2)], None), None).await;
     assert!(matches!(again, Err(Error::DuplicateKey(_))), "{again:?}");
     Ok(())

@@ -67,7 +67,7 @@ impl State {
 
 /// The engine has one kind for all that is the statement's fault. Only its words tell more, and if
 /// those change, the state is merely less exact.
-const BY_WORDS: [(&str, State); 15] = [
+const BY_WORDS: [(&str, State); 16] = [
     // These come first, since they quote users' values.
     ("duplicate key value violates", State::UNIQUE_VIOLATION),
     ("cannot affect a row a second time", State::CARDINALITY_VIOLATION),
@@ -76,6 +76,8 @@ const BY_WORDS: [(&str, State); 15] = [
     ("ON CONFLICT needs", State::INVALID_COLUMN_REFERENCE),
     ("syntax error", State::SYNTAX_ERROR),
     ("No field named", State::UNDEFINED_COLUMN),
+    // They are two in Postgres, and Telegraf would send its batch for ever if they were called one.
+    (", apart from case", State::FEATURE_NOT_SUPPORTED),
     ("two columns named", State::DUPLICATE_COLUMN),
     ("Invalid function", State::UNDEFINED_FUNCTION),
     ("cannot be called with", State::UNDEFINED_FUNCTION),

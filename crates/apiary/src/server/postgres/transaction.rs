@@ -38,6 +38,8 @@ pub(super) struct Transaction {
     block: Option<Block>,
     /// From its first write on.
     writes: Option<Writes>,
+    /// What `writes` were, while they are those of a [detour](Transaction::begin_detour).
+    set_aside: Option<Option<Writes>>,
 }
 
 #[derive(Default)]
@@ -138,6 +140,24 @@ impl Transaction {
     pub(super) fn lets_out(&self, tag: &str) -> bool {
         self.block.as_ref().is_some_and(|block| block.has_lock_of_telegraf)
             && matches!(tag, "CREATE TABLE" | "ALTER TABLE")
+    }
+
+    /// Makes the writes from here to the end of the savepoint a transaction of their own. Telegraf remembers the
+    /// tags that it has stored within one, and would not send them again if the `COMMIT` failed.
+    pub(super) fn begin_detour(&mut self) {
+        if self.set_aside.is_none() && self.block.as_ref().is_some_and(|it| it.savepoints.len() > 0)
+        {
+            self.set_aside = Some(self.writes.take());
+        }
+    }
+
+    /// Ends a detour at `step`, and returns its writes if they are to be committed.
+    pub(super) fn end_detour(&mut self, step: &Step) -> Option<Writes> {
+        let earlier = self.set_aside.take()?;
+        let mut writes = std::mem::replace(&mut self.writes, earlier)?;
+        writes.loss = Some("ROLLBACK TO SAVEPOINT");
+        let is_undone = matches!(step, Step::Rollback | Step::RollbackTo(_));
+        (!is_undone && self.check_not_failed().is_ok()).then_some(writes)
     }
 
     pub(super) fn held(&self) -> Option<&apiary_table::Transaction> {

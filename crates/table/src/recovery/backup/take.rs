@@ -14,7 +14,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Object};
-use apiary_swarm::{STATEMENTS, is_statement_key};
+use apiary_swarm::{REPLIES_ENDING, STATEMENTS, is_statement_key};
 use bytes::Bytes;
 use chrono::TimeDelta;
 use uuid::Uuid;
@@ -30,6 +30,8 @@ use crate::recovery::needed::Needed;
 use crate::{Error, LOADS, Result, TableName, Version};
 
 const MOST_PASSES: usize = 100;
+/// A manifest is held in memory, so it has only the newest pages of transactions' replies, up to this.
+const MOST_REPLIES_BYTES: u64 = 32 << 20;
 /// How far the date of an object may lag behind our estimate of the store's time.
 pub(super) const DATES_WITHIN: TimeDelta = TimeDelta::seconds(4);
 
@@ -207,7 +209,14 @@ async fn statements(
         Ok(object.map(|it| (key, String::from_utf8_lossy(&it.bytes).into_owned())))
     };
     let noted = notes::noted_keys(bucket).await?.into_iter();
-    let listed = bucket.list(STATEMENTS).await?.into_iter().filter(|it| is_statement_key(&it.key));
+    let (mut listed, mut replies_bytes) = (bucket.list(STATEMENTS).await?, 0);
+    listed.sort_by_key(|it| std::cmp::Reverse(it.last_modified));
+    let listed = listed.into_iter().filter(|it| is_statement_key(&it.key)).filter(move |it| {
+        !it.key.ends_with(REPLIES_ENDING) || {
+            replies_bytes += it.size_bytes;
+            replies_bytes <= MOST_REPLIES_BYTES
+        }
+    });
     // One that was written since the previous backup may be for a new use of an id that had expired.
     let known_before = previous.began_at - DATES_WITHIN;
     let listed = listed.map(|line| (line.key, line.last_modified < known_before));

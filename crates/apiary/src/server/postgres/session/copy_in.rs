@@ -110,7 +110,7 @@ impl Session {
             held.insert(&view, append).await
         };
         let text = format!("COPY {} {hash}", target.table);
-        let rows = Engine::hold_copy(&held, &target.table, &text, Box::pin(insert)).await?;
+        let rows = Engine::hold_unplanned(&held, &target.table, &text, Box::pin(insert)).await?;
         self.transaction.account()?;
         // A client shows the count as soon as it has it, so a lone `COPY` is committed first.
         if self.is_last {

@@ -100,7 +100,10 @@ impl Session {
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.statement_name.unwrap_or_default();
-        let (values, formats) = (bind.parameters, Formats(bind.parameter_format_codes));
+        let (mut values, formats) = (bind.parameters, Formats(bind.parameter_format_codes));
+        if self.is_telegraf() {
+            self.prepared(&name)?.statement.ask_for_plain_name(&mut values);
+        }
         let types = &self.prepared(&name)?.types;
         if values.len() != types.len() {
             let message = format!("expected {} parameters, not {}", types.len(), values.len());

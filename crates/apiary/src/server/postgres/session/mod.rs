@@ -35,7 +35,7 @@ use super::backlog::Backlog;
 use super::cancel::Seat;
 use super::error::{Error, Result, State};
 use super::settings::{Settings, Term};
-use super::statement::Statement;
+use super::statement::{Statement, telegraf};
 use super::transaction::Transaction;
 use super::unsettled::Unsettled;
 use super::wire::{self, Inbox, Outbox};
@@ -341,9 +341,18 @@ impl Session {
         self.commit().await
     }
 
+    fn is_telegraf(&self) -> bool {
+        self.login.settings.get("application_name").is_ok_and(|it| it.1 == telegraf::APPLICATION)
+    }
+
     /// At least one statement, which may be empty.
     async fn split(&mut self, sql: String) -> Result<Vec<Statement>> {
-        let statements = self.compute(bytes_to_split(&sql), move || Statement::split(&sql)).await?;
+        let (bytes, is_telegraf) = (bytes_to_split(&sql), self.is_telegraf());
+        let split = move || match is_telegraf {
+            true => Statement::split(&telegraf::with_plain_names(&sql)?),
+            false => Statement::split(&sql),
+        };
+        let statements = self.compute(bytes, split).await?;
         Ok(if statements.is_empty() { vec![Statement::empty()] } else { statements })
     }
 

@@ -169,6 +169,7 @@ impl Session {
     pub(super) fn inspector(&mut self) -> &mut Inspector {
         self.inspector
             .look_within(self.transaction.held().cloned(), self.start_time.get().copied());
+        self.inspector.query_id = self.login.settings.query_id().map(str::to_owned);
         self.inspector.time_zone = self.login.settings.time_zone();
         &mut self.inspector
     }
@@ -204,7 +205,8 @@ impl Session {
             };
         }
         if let Some((_, schema @ None)) = &mut portal.returning {
-            let columns = Box::pin(self.returned_columns(&portal.sql)).await?;
+            let columns =
+                Box::pin(self.returned_columns(&portal.sql, portal.names.has_wildcard())).await?;
             *schema = Some(portal.names.apply(columns));
         }
         let schema = match (&portal.cursor, &portal.returning) {
@@ -233,8 +235,9 @@ impl Session {
                 .shape()
                 .is_as(&Columns::new(&described, formats)?.shape())
             {
-                let why = "the write has run, but its rows cannot be returned, since the table has changed";
-                return Err(Error::new(State::STATEMENT_COMPLETION_UNKNOWN, why));
+                let why = "the rows of the write cannot be returned, since the table has changed";
+                // One that has been committed is reported as such.
+                return Err(Error::new(State::SERIALIZATION_FAILURE, why));
             }
             let rows: Vec<_> = answer.stream.try_collect().await?;
             let is_kept = rows.iter().map(RecordBatch::num_rows).sum::<usize>() >= most_rows
@@ -288,7 +291,13 @@ impl Session {
                     _ => tag,
                 }
             }
+            Command::CreateTemporary { table, like } => {
+                Box::pin(self.create_temporary(&table, &like)).await.map(|()| "CREATE TABLE")?
+            }
             Command::Transaction(step) => {
+                if let Some(writes) = self.transaction.end_detour(&step) {
+                    Box::pin(self.commit_writes(writes, None)).await?;
+                }
                 // A block may be given its id after its last write.
                 let id = self.login.settings.query_id().filter(|_| self.transaction.is_open());
                 let (id, tag) = (id.map(str::to_owned), self.transaction.take(step)?);

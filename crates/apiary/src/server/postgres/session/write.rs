@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_query::{Answer, Engine, Request, Scope};
+use apiary_table::TableName;
 use arrow::array::AsArray;
 use arrow::datatypes::{SchemaRef, UInt64Type};
 use futures::TryStreamExt;
@@ -66,19 +67,50 @@ impl Session {
         Ok(())
     }
 
-    /// The columns of the `RETURNING` of `sql`. If it has been committed under its id, it need no longer fit its table.
-    pub(super) async fn returned_columns(&mut self, sql: &str) -> Result<SchemaRef> {
-        let scope = self.admit().await?;
+    /// The columns of the `RETURNING` of `sql`. If it has been committed under its id, they are those that it had then.
+    pub(super) async fn returned_columns(
+        &mut self,
+        sql: &str,
+        has_wildcard: bool,
+    ) -> Result<SchemaRef> {
+        if let Some(before) = self.columns_returned_before(sql).await? {
+            return Ok(before);
+        }
+        if let Some(held) = self.transaction.held().filter(|_| has_wildcard) {
+            held.follow_columns().await?;
+        }
         match self.inspector().columns(sql.to_owned(), None, &Default::default()).await {
-            Err(error)
-                if self.login.settings.query_id().is_some() && self.transaction.is_open() =>
-            {
-                self.held_writes()?;
-                let before = Engine::columns_returned_before(&self.request(sql, scope)).await?;
-                Ok(before.ok_or(error)?)
+            Err(error) => {
+                self.transaction.held().inspect(|held| held.ask_again());
+                Ok(self.columns_returned_before(sql).await?.ok_or(error)?)
             }
             columns => Ok(columns?),
         }
+    }
+
+    async fn columns_returned_before(&mut self, sql: &str) -> Result<Option<SchemaRef>> {
+        let scope = self.admit().await?;
+        if self.login.settings.query_id().is_none() || !self.transaction.is_open() {
+            return Ok(None);
+        }
+        self.held_writes()?;
+        Ok(Engine::columns_returned_before(&self.request(sql, scope)).await?)
+    }
+
+    /// It leaves nothing behind, so a token that may only add can use one to stage its rows.
+    pub(super) async fn create_temporary(
+        &mut self,
+        table: &TableName,
+        like: &TableName,
+    ) -> Result<()> {
+        self.admit_write().await?.require(Scope::Write)?;
+        if self.is_telegraf() {
+            self.transaction.begin_detour();
+        }
+        let (held, text) = (self.held_writes()?, format!("TEMPORARY {table} LIKE {like}"));
+        let create = async { held.create_temporary(table, like).await.map(|()| 0) };
+        Engine::hold_unplanned(&held, table, &text, create).await?;
+        self.transaction.account()
     }
 
     /// Commits the held writes, unless a block is open. However that ends, they are no longer held.
@@ -88,7 +120,15 @@ impl Session {
 
     /// As [`Session::commit`], with the `id` for writes that were made under none.
     pub(super) async fn commit_under(&mut self, id: Option<String>) -> Result<()> {
-        let Some(mut writes) = self.transaction.take_finished() else { return Ok(()) };
+        let Some(writes) = self.transaction.take_finished() else { return Ok(()) };
+        self.commit_writes(writes, id).await
+    }
+
+    pub(super) async fn commit_writes(
+        &mut self,
+        mut writes: Writes,
+        id: Option<String>,
+    ) -> Result<()> {
         writes.loss = Some("the COMMIT failed");
         self.admit().await?;
         self.settle().await?;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use apiary_query::{header_of_create_as, verb_of_write};
-use apiary_table::TableKind;
+use apiary_table::{TableKind, TableName};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::Target;
+use super::{Target, copy};
 use crate::formats::decode::CopyOptions;
 use crate::server::postgres::error::{Error, Result, State};
 use crate::server::postgres::settings::Term;
@@ -26,6 +26,11 @@ pub(in crate::server::postgres) enum Command {
     Write {
         tag: &'static str,
         is_counted: bool,
+    },
+    /// Makes a table for the rest of the transaction, with the columns of another.
+    CreateTemporary {
+        table: TableName,
+        like: TableName,
     },
     CopyIn(Arc<Target>, CopyOptions),
     /// Sends the rows of a query.
@@ -64,6 +69,13 @@ impl Command {
         let write = |tag, is_counted| Ok((Command::Write { tag, is_counted }, 0));
         if let Some(command) = ignored(&words).or_else(|| set_config(tokens, &words)) {
             return Ok((command, tokens.len()));
+        }
+        if let ["create", "temp" | "temporary", "table", name, "(", "like", rest @ ..] = &words[..]
+            && let Some(like @ [_, ..]) = rest.strip_suffix(&[")", "on", "commit", "drop"])
+            && let (like, []) = copy::table(like)?
+        {
+            let table = TableName::parse(name)?;
+            return Ok((Command::CreateTemporary { table, like }, tokens.len()));
         }
         match verb_of_write(tokens) {
             Some("insert") => return write("INSERT 0", true),

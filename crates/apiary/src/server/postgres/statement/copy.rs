@@ -74,7 +74,8 @@ fn malformed() -> Error {
     Error::new(State::SYNTAX_ERROR, format!("syntax error: expected {forms}"))
 }
 
-fn target<'a>(words: &'a [&'a str]) -> Result<(Target, &'a [&'a str])> {
+/// The table that `words` begin with, and the words after it.
+pub(super) fn table<'a>(words: &'a [&'a str]) -> Result<(TableName, &'a [&'a str])> {
     let words = words.strip_prefix(&[DATABASE, "."]).unwrap_or(words);
     let (name, rest) = match words {
         [SCHEMA, ".", name, rest @ ..] => (name, rest),
@@ -84,7 +85,12 @@ fn target<'a>(words: &'a [&'a str]) -> Result<(Target, &'a [&'a str])> {
         }
         _ => words.split_first().ok_or_else(malformed)?,
     };
-    let mut target = Target { table: TableName::parse(name)?, columns: Vec::new() };
+    Ok((TableName::parse(name)?, rest))
+}
+
+fn target<'a>(words: &'a [&'a str]) -> Result<(Target, &'a [&'a str])> {
+    let (table, rest) = table(words)?;
+    let mut target = Target { table, columns: Vec::new() };
     let ["(", rest @ ..] = rest else { return Ok((target, rest)) };
     let end = rest.iter().position(|word| *word == ")").ok_or_else(malformed)?;
     for column in rest[..end].split(|word| *word == ",") {

@@ -7,6 +7,7 @@ mod command;
 mod copy;
 mod lists;
 mod names;
+pub(super) mod telegraf;
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;

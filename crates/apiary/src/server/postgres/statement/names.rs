@@ -61,6 +61,10 @@ impl Names {
         Some(Names::of(&[&[&Token::make_keyword("SELECT")], items].concat()))
     }
 
+    pub(in crate::server::postgres) fn has_wildcard(&self) -> bool {
+        self.0.contains(&Item::Wildcard)
+    }
+
     pub(super) fn size_bytes(&self) -> usize {
         let texts = self.0.iter().map(|item| match item {
             Item::Wildcard => 0,
@@ -74,7 +78,7 @@ impl Names {
     /// `schema` with those names. Items are counted from each end as far as a `*`.
     pub(in crate::server::postgres) fn apply(&self, schema: SchemaRef) -> SchemaRef {
         let mut fields = schema.fields().to_vec();
-        if fields.len() != self.0.len() && !self.0.contains(&Item::Wildcard) {
+        if fields.len() != self.0.len() && !self.has_wildcard() {
             return schema;
         }
         let is_column = |(item, _): &(&Item, usize)| **item != Item::Wildcard;

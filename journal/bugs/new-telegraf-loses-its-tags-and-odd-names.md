@@ -1,0 +1,18 @@
+# Telegraf's Postgres output lost its tags, and readings with a dot or a space in a name
+
+**Status:** fixed, but for fields that differ only in case
+
+**Found by** an independent test of clients, and shown with a real Telegraf. Postgres keeps all of these.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| With `tags_as_foreign_keys`, the readings were stored and the table of tags stayed empty. | Telegraf stages tags in a temporary table, which was refused. It logs that and goes on. | That one form is a table of the transaction, which is dropped before the commit. | `test_telegraf_keeps_its_tags_in_a_table_of_their_own` |
+| By reading, a failed `COMMIT` would then lose tags until a restart. | It remembers them when its savepoint is released. | On its connections, that savepoint is a transaction of its own. | `test_the_tags_that_telegraf_has_stored_are_there_whatever_becomes_of_its_transaction` |
+| The measurement `soil.temp` was dropped, and so was a table with the field `air temp`. | A table's name is part of keys in the bucket, and Delta readers refuse such columns. | On its connections they get plain names that end in a hash. | `test_telegraf_keeps_readings_whose_names_no_table_can_have` |
+| The fields `mW` and `MW` held up all of its measurements. | They were refused with 42701, which it tries again for ever. | They get 0A000, so it leaves out the later field, or a new table that has both. | `test_fields_that_differ_only_in_case_do_not_hold_up_telegrafs_others` |
+
+The names that lines get would be nicer, but `soil.temp` and `soil_temp` would share a table with no column to tell them apart.
+
+**Still open.** Which of `mW` and `MW` needs another name depends on the table, and names are replaced before any table is read. `test_telegraf_keeps_fields_that_differ_only_in_case` is expected to fail.
+
+**Cost.** One more commit for a flush with new tags. Telegraf never finds a column under the name that it asked for, so at each flush it tries to add those that were renamed.
