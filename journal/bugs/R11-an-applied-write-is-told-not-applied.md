@@ -1,6 +1,6 @@
 # R11: a write that was applied is told "not applied" when it is sent again
 
-**Status:** partly fixed: every case that was found, but with the limits below
+**Status:** fixed, within the limits below
 
 **How it showed.** Independent tests of writes, clients and histories sent committed writes again under their ids, and got:
 

@@ -282,10 +282,10 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R8: `SET apiary.query_id; INSERT; RESET` drops the id, so a resend doubles the rows](R08-reset-takes-the-id-away.md) | fixed |
 | [R9: a `COMMIT` of several tables can stay half applied](R09-a-commit-of-several-tables-stays-half-applied.md) | fixed |
 | [R10: a redone upsert loses its unchanged rows, and its count can be false](R10-a-redone-upsert-loses-rows.md) | fixed |
-| [R11: a write that was applied is told "not applied" when it is sent again](R11-an-applied-write-is-told-not-applied.md) | **partly fixed** |
+| [R11: a write that was applied is told "not applied" when it is sent again](R11-an-applied-write-is-told-not-applied.md) | fixed, within limits |
 | [R12: `DELETE ... RETURNING` commits, and then fails with a code that means "not applied"](R12-returning-fails-after-its-commit.md) | fixed |
 | [R13: a setting that is asked for on connecting is ignored](R13-settings-on-connecting.md) | fixed |
-| [R14: lines lost fields, or were taken for other points](R14-points-are-mixed-up.md) | **partly fixed: rows from before format 2 still do not record their bucket** |
+| [R14: lines lost fields, or were taken for other points](R14-points-are-mixed-up.md) | fixed, but for rows from before format 2, which have no cure |
 | [R15: lines got 204 and were kept nowhere](R15-lines-are-kept-nowhere.md) | fixed |
 | [R16: a batch doubles after `RESTORE` of a dropped table, and a paused write reports damage](R16-keys-after-a-restore-and-false-damage.md) | fixed |
 | [R17: rows of a CSV file are taken for a title or a header](R17-rows-taken-for-a-title.md) | fixed |
@@ -329,7 +329,11 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [`TIMESTAMP AS OF` takes the wrong version](new-a-time-names-the-wrong-version.md) | fixed |
 | [A transaction cannot write a column that was added after its first write](new-a-transaction-misses-a-new-column.md) | fixed |
 | [Of two Telegrafs that race to make a table, one drops its readings](new-two-telegrafs-race-to-make-a-table.md) | fixed |
-| [A line that its token may not apply still adds its columns](new-a-forbidden-line-adds-its-columns.md) | **open** |
+| [A line that its token may not apply added its columns](new-a-forbidden-line-adds-its-columns.md) | fixed |
+| [`RETURNING *` in a transaction got 40003 after a new column](new-returning-all-after-a-new-column.md) | fixed |
+| [A time splits a commit of several tables](new-a-time-splits-a-joint-commit.md) | fixed |
+| [A slow commit of several tables never gets through](new-a-slow-joint-commit-starves.md) | fixed |
+| [Telegraf's Postgres output lost its tags, and readings with odd names](new-telegraf-loses-its-tags-and-odd-names.md) | **fixed, but for fields that differ only in case** |
 | [A repair leaves two rows for one point of line protocol](new-a-repair-doubles-points.md) | fixed |
 | [A repair ignores a backup that has every row](new-a-repair-ignores-the-newest-backup.md) | fixed |
 | [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | fixed, for files that this release writes |
