@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
 use chrono::Utc;
-use futures::TryStreamExt;
+use futures::future::ok;
+use futures::{StreamExt, TryStreamExt};
 use hyper::body::Body as _;
 use hyper::header::{CONNECTION, CONTENT_LENGTH, ETAG, TRANSFER_ENCODING};
 use hyper::{HeaderMap, Method, Request, Response};
@@ -51,6 +53,7 @@ pub(super) struct Upstream {
     relay: Relay,
     connections: Semaphore,
     catalogue: RwLock<Catalogue>,
+    has_listed_all: AtomicBool,
     started: Instant,
 }
 
@@ -61,6 +64,7 @@ impl Upstream {
             target,
             connections: Semaphore::new(STORE_CONNECTIONS),
             catalogue: RwLock::default(),
+            has_listed_all: AtomicBool::default(),
             started: Instant::now(),
         }
     }
@@ -69,12 +73,20 @@ impl Upstream {
         self.started.elapsed()
     }
 
-    /// Enters the objects that were written without the proxy, for stale listings to show.
+    /// Enters the objects that were written without the proxy, for stale listings to show. Jobs are listed only the
+    /// first time: a long run has millions of their objects, and only nodes write them.
     pub(super) async fn adopt_existing_objects(&self) -> Result<()> {
-        let mut objects = self.target.store.list(None);
+        let Target { store, prefix, .. } = &self.target;
+        let mut objects = store.list(None);
+        if self.has_listed_all.load(Relaxed) {
+            let (jobs, past_jobs) = (format!("{prefix}/jobs/"), format!("{prefix}/jobs0").into());
+            let before = objects.try_take_while(move |it| ok(it.location.as_ref() < jobs.as_str()));
+            objects = before.chain(store.list_with_offset(None, &past_jobs)).boxed();
+        }
         while let Some(object) = objects.try_next().await? {
             self.catalogue.write().adopt(object.location.to_string(), listed(object));
         }
+        self.has_listed_all.store(true, Relaxed);
         Ok(())
     }
 
