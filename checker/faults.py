@@ -58,13 +58,14 @@ class Nemesis:
         self._copies = _COPIES if settings.full else {}
         self._stalls = [PAUSE] if settings.full else [10, 10, PAUSE]  # The census judges only the long ones.
         self._clock_jumps = _CLOCK_JUMPS + (_MORE_CLOCK_JUMPS if settings.full else [])
+        restart = self._restart_with_any_disks if settings.full else self._kill
         # kind: (whom it strikes, what it does)
         self._kinds: dict[str, tuple[str, Action]] = {
             "pause": ("worker", self._pause),
             "kill": ("any", self._kill),
             "kill-carrier": ("carrier", self._kill),
             "kill-worker": ("worker", self._kill),
-            "terminate": ("any", partial(self._kill, signal="terminate")),
+            "terminate": ("any", partial(restart, signal="terminate")),
             "zombie-carrier": ("carrier", partial(self._zombie, key=self._versions)),
             "late-writes": ("worker", partial(self._hold_writes, stage="before_store")),
             "lost-replies": ("carrier", partial(self._hold_writes, stage="after_store")),
@@ -72,7 +73,7 @@ class Nemesis:
             "cut-replies": ("worker", partial(self._cut, way="replies")),
             "cut-both": ("carrier", partial(self._cut, way="both")),
             "site-cut": ("site", partial(self._cut, way="both")),
-            "site-killed": ("site", self._restart_with_any_disks if settings.full else self._kill),
+            "site-killed": ("site", restart),
             "disk-stalled": ("worker", self._stall_disk),
             "disk-unwritable": ("any", self._block_disk),
             "disk-corrupt": ("any", self._corrupt_disk),
@@ -302,6 +303,8 @@ class Nemesis:
         self._each(signal, nodes)
         time.sleep(random.uniform(1, 8))
         if meanwhile:
+            if signal != "kill":
+                self._each("kill", nodes)  # One that is still leaving would go on using its disk.
             for node in nodes:
                 meanwhile(self._lab.disk(node))
         self._each("restart", nodes)
@@ -376,7 +379,7 @@ class Nemesis:
         """Only a node whose memory is empty reads its disk, while the tables are small."""
         self._kill(random, nodes, meanwhile=lambda disk: disks.corrupt(disk, random))
 
-    def _restart_with_any_disks(self, random: Random, nodes: list[Node]) -> dict[str, Any]:
+    def _restart_with_any_disks(self, random: Random, nodes: list[Node], signal: str = "kill") -> dict[str, Any]:
         """Each node's disk has a fate of its own."""
         fates = {self._lab.disk(node): random.choice(["same", "old", "old", "empty", "corrupt"]) for node in nodes}
         old = {disk: disks.snapshot(disk) for disk, fate in fates.items() if fate == "old"}
@@ -391,7 +394,7 @@ class Nemesis:
                     disks.nick(disk, random)
 
         time.sleep(random.uniform(3, 8))
-        self._kill(random, nodes, meanwhile=harm)
+        self._kill(random, nodes, signal, meanwhile=harm)
         return {"disks": list(fates.values())}
 
     def _restart_and_stall_disk(self, random: Random, nodes: list[Node]) -> None:

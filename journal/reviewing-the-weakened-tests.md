@@ -7,7 +7,7 @@ The Python ran on a release build from before this round's fixes, on 32 cores at
 | --- | --- | --- | --- |
 | C2 | a lost last version | restored since | none needed |
 | C2 | a `DROP` in a backup of format 1 | weaker without cause | done |
-| C3 | the first scan of tiles | weaker than its cause requires | **not yet done** |
+| C3 | the first scan of tiles | weaker than its cause requires | done |
 | C4 | heavy queries | three was wrong, and twelve is too loose | done |
 | C5 | the census's lines | the old form was wrong | none needed |
 | C6 | idle tables | the old form was wrong | none needed |
@@ -15,7 +15,7 @@ The Python ran on a release build from before this round's fixes, on 32 cores at
 | C10 | resent points | the old form was wrong, but one new check was often empty | done |
 | C11 | a new sort after a death | 15 s was wrong, and 21 s is too loose | done |
 | C15 | repeated faults | restored since | none needed |
-| C15 | the disk after SIGTERM; a stalled disk | both weaker without cause | **not yet done** |
+| C15 | the disk after SIGTERM; a stalled disk | both weaker without cause | done |
 | c6610565 | a paused write | the exception is sound, but too wide | narrowed |
 
 ## C2: two expected failures (380994e5)
@@ -33,21 +33,8 @@ It also loses the data files and every hint, so it would not notice a partial fi
 Today's test is stricter in two ways: it withholds data files as well as copies, and it scans before the roster knows of the killed site.
 Allowing a read has a cause, since a stand-by may take over the task of a sleeping or dead node. But nothing now limits reads: the test passes if every task asks the store and then uses its card.
 
-**Not yet done.** In `crates/apiary/tests/swarm/tiles.rs`, rename `_withheld` to `withheld`, and put the old check back before `Ok(())`, where no task goes to a dead node:
-
-```rust
-for trap in withheld {
-    trap.release().await;
-}
-let is_noticed = async || {
-    let members = asked.client().members().await?;
-    Ok(members.iter().filter(|member| member.state == "alive").count() == 2)
-};
-eventually("the loss is in the roster", PROMISE, is_noticed).await?;
-let mut fetched = rig.proxy().watch(Match::any().verb(Verb::Get).key("*.series"));
-ensure!(scan("t WHERE x + sensor >= -1").await? == expected);
-ensure!(fetched.drain().is_empty(), "a scan has read a copy from the store");
-```
+**Done.** The old check is back at the end: once the roster knows of the loss, a scan may read no copy from the store.
+The wait for the roster is P39's 120 s. The old 60 s ran out on a busy machine, since a node that dies idle has 50 s of its lease left.
 
 That leaves needless reads in the very first scan unchecked.
 
@@ -98,22 +85,12 @@ But 21 s adds the sort's 6 s to the lease, and 0947695e measured 15 to 16 s for 
 
 **After SIGTERM** a node once came back with the same, an old, an empty or a corrupt disk. Now it always has its own, and no reason is recorded.
 
-**Not yet done.** In `checker/faults.py`:
-
-1. Give `_restart_with_any_disks` a parameter `signal: str = "kill"`, and pass that to `_kill`.
-2. In a full run, deal `terminate` as `partial(self._restart_with_any_disks, signal="terminate")`.
-3. In `_kill`, if the signal was another, kill the nodes before `meanwhile` harms their disks.
-4. Have `test_a_site_of_a_full_run_comes_back_with_any_disks` strike `terminate` too.
-
-This was tried. The unit test failed without the edit and passed with it. But `--full --nodes 5 --duration 60s --seed 5301 --faults terminate` passed 37 checks and failed `query_took_over_60s`:
-a shuffle took 61 s and a tight join 116 s. No check of rows or answers failed. The edit is left out because that run did not pass.
-The same command without the edit passed all 38, at a like load of about 40. That is one run of each, and the late queries have not been traced: **the weaker fault may be hiding a real bug.**
+**Done.** In a full run it comes back with any of the four, and the unit test strikes `terminate` too. The first run with that had two late queries, which were [a real bug](bugs/new-a-statement-that-must-run-alone-blocks-its-node.md).
 
 **A stalled disk** once blocked every call. `cage.c` blocks only `read`, `pread64`, `write` and `writev`, so a node that waits in `open`, `stat`, `fsync`, `rename` or `unlink` passes every random run.
 The one scenario that still stalls every call does so only while a node starts.
 
-**Not yet done**, since it needs the lab to be built. In `crates/lab/src/rig/cage.c`, wrap `pwrite64`, `fsync`, `fdatasync` and `ftruncate64` with `wait_for_disk`.
-Add a `wait_for_path` that waits likewise if its path begins with `disk`, and wrap `open64`, `openat64`, `stat64`, `statx`, `opendir`, `mkdir`, `rename`, `unlink` and `unlinkat` with it.
+**Done.** It now blocks `pwrite64`, `fsync`, `fdatasync`, `ftruncate64`, `open64`, `openat64`, `stat64`, `statx`, `opendir`, `mkdir`, `rename`, `unlink` and `unlinkat` too.
 
 ## c6610565: a paused write must succeed
 

@@ -58,7 +58,7 @@ class Dealing(unittest.TestCase):
             minutes = {round((time - datetime.now(UTC)).total_seconds() / 60) for time in times}
             self.assertEqual(minutes & {-14, 14}, expected)
 
-    def test_a_site_of_a_full_run_comes_back_with_any_disks(self) -> None:
+    def test_a_site_or_a_terminated_node_of_a_full_run_comes_back_with_any_disks(self) -> None:
         def write(text: bytes) -> None:
             for node in self.lab.nodes:
                 self.lab.disk(node).mkdir(parents=True, exist_ok=True)
@@ -70,13 +70,14 @@ class Dealing(unittest.TestCase):
 
         self.sleep.side_effect = lambda _: write(b"later")
         for full, expected in (True, {"same", "old", "empty", "corrupt"}), (False, {"same"}):
-            nemesis, first, second = self.nemesis(full), set(), set()
-            for _ in range(40):
-                write(b"before")
-                nemesis.strike("site-killed")
-                for seen, index in zip((first, second), nemesis.faults[-1].nodes, strict=True):
-                    seen.add(fate(self.lab.nodes[index]))
-            self.assertEqual((first, second), (expected, expected))
+            for kind, victims in ("site-killed", 2), ("terminate", 1):
+                nemesis, fates = self.nemesis(full), [set() for _ in range(victims)]
+                for _ in range(40):
+                    write(b"before")
+                    nemesis.strike(kind)
+                    for seen, index in zip(fates, nemesis.faults[-1].nodes, strict=True):
+                        seen.add(fate(self.lab.nodes[index]))
+                self.assertEqual(fates, [expected] * victims, kind)
 
     def test_a_full_run_deals_some_kinds_more_than_once_in_a_round(self) -> None:
         kinds = ["pause", "aim-commit", "selective"]

@@ -28,5 +28,5 @@ pub mod rig;
 pub mod writes;
 
 pub use client::{Ack, Answer, Batch, Client, ClientError, TableStatus};
-pub use proxy::{Counts, Cut, Exchange, Match, Outage, Profile, Proxy, Scope, Stage, Verb};
+pub use proxy::{Counts, Cut, Exchange, Match, Outage, Profile, Proxy, Scope, Stage, Trap, Verb};
 pub use rig::{NodeConfig, Rig, RigConfig};

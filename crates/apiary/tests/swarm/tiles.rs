@@ -13,6 +13,8 @@ use crate::farm::{PROMISE, eventually, with_upkeep};
 const ROWS: u64 = 600_000;
 /// Nodes look at a table that is new to them after half a minute, then after one more, and so on.
 const STOCKED_WITHIN: Duration = Duration::from_secs(300);
+/// What P39 promises of a node that dies idle.
+const LISTED_WITHIN: Duration = Duration::from_secs(120);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_first_scan_needs_no_rows_from_the_store_even_if_a_whole_site_has_gone() -> Result<()> {
@@ -41,7 +43,7 @@ async fn the_first_scan_needs_no_rows_from_the_store_even_if_a_whole_site_has_go
     // A node may take over the task of one that is asleep, and ask the store. It must not need an answer.
     let withhold =
         |key| rig.proxy().trap(Match::any().verb(Verb::Get).key(key), Stage::BeforeStore);
-    let _withheld = ["*.series", "tables/t/*.parquet"].map(withhold);
+    let withheld = ["*.series", "tables/t/*.parquet"].map(withhold);
     let asked = rig.node(0);
     let scan = async |source| {
         let answer = timeout(PROMISE, asked.client().sql(&totals(source))).await;
@@ -53,5 +55,18 @@ async fn the_first_scan_needs_no_rows_from_the_store_even_if_a_whole_site_has_go
     rig.nodes().iter().filter(|node| node.site() != asked.site()).for_each(|node| node.kill());
     ensure!(scan("t WHERE x + sensor >= 0").await? == expected);
     ensure!(metric(&asked, "disk_hits_total").await? > 0);
+
+    // No task goes to a dead node now, so none is taken over, and nothing may be read in vain.
+    for trap in withheld {
+        trap.release().await;
+    }
+    let is_noticed = async || {
+        let members = asked.client().members().await?;
+        Ok(members.iter().filter(|member| member.state == "alive").count() == 2)
+    };
+    eventually("the loss is in the roster", LISTED_WITHIN, is_noticed).await?;
+    let mut fetched = rig.proxy().watch(Match::any().verb(Verb::Get).key("*.series"));
+    ensure!(scan("t WHERE x + sensor >= -1").await? == expected);
+    ensure!(fetched.drain().is_empty(), "a scan has read a copy from the store");
     Ok(())
 }

@@ -2,15 +2,19 @@
 // The rig and the node share the file that APIARY_LAB_CAGE names.
 
 #define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <stdarg.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <time.h>
@@ -39,11 +43,15 @@ static int is_on_disk(int file) {
     return readlink(link, path, sizeof path - 1) >= 0 && !strncmp(path, disk, strlen(disk));
 }
 
-static void wait_for_disk(int file) {
-    if (!cage || !cage->disk_is_stalled || !is_on_disk(file)) return;
+// Waits while the disk is stalled, if `path` is on it. Any but an absolute path is judged by `file`.
+static void wait_for_path(int file, const char *path) {
+    if (!cage || !cage->disk_is_stalled) return;
+    if (path && *path == '/' ? strncmp(path, disk, strlen(disk)) : !is_on_disk(file)) return;
     cage->stalled_calls++;
     while (cage->disk_is_stalled) usleep(10000);
 }
+
+static void wait_for_disk(int file) { wait_for_path(file, NULL); }
 
 // Returns `bytes` once a slow disk would have moved them. It serves one call at a time.
 static ssize_t at_disk_speed(int file, ssize_t bytes) {
@@ -78,6 +86,48 @@ ssize_t write(int file, const void *bytes, size_t count) {
 ssize_t writev(int file, const struct iovec *parts, int count) {
     wait_for_disk(file);
     return at_disk_speed(file, syscall(SYS_writev, file, parts, count));
+}
+
+// Defines a function that waits for `path` at `file`, and then calls the C library's of that name.
+#define STALLS(type, name, file, path, parameters, arguments)              \
+    type name parameters {                                                 \
+        wait_for_path(file, path);                                         \
+        return ((type(*) parameters)dlsym(RTLD_NEXT, #name))arguments;     \
+    }
+
+STALLS(ssize_t, pwrite64, file, NULL, (int file, const void *bytes, size_t count, off64_t at), (file, bytes, count, at))
+STALLS(int, fsync, file, NULL, (int file), (file))
+STALLS(int, fdatasync, file, NULL, (int file), (file))
+STALLS(int, ftruncate64, file, NULL, (int file, off64_t length), (file, length))
+STALLS(int, stat64, AT_FDCWD, path, (const char *path, struct stat64 *found), (path, found))
+STALLS(int, statx, file, path, (int file, const char *path, int flags, unsigned mask, struct statx *found),
+       (file, path, flags, mask, found))
+STALLS(DIR *, opendir, AT_FDCWD, path, (const char *path), (path))
+STALLS(int, mkdir, AT_FDCWD, path, (const char *path, mode_t mode), (path, mode))
+STALLS(int, rename, AT_FDCWD, from, (const char *from, const char *to), (from, to))
+STALLS(int, unlink, AT_FDCWD, path, (const char *path), (path))
+STALLS(int, unlinkat, file, path, (int file, const char *path, int flags), (file, path, flags))
+
+static int open_at(int folder, const char *path, int flags, va_list rest) {
+    int creates = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE;
+    wait_for_path(folder, path);
+    return syscall(SYS_openat, folder, path, flags | O_LARGEFILE, creates ? va_arg(rest, mode_t) : 0);
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int file = open_at(AT_FDCWD, path, flags, rest);
+    va_end(rest);
+    return file;
+}
+
+int openat64(int folder, const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int file = open_at(folder, path, flags, rest);
+    va_end(rest);
+    return file;
 }
 
 int connect(int socket, __CONST_SOCKADDR_ARG to, socklen_t length) {

@@ -30,10 +30,12 @@ pub struct Cage {
 
 impl Cage {
     pub(super) fn new(node_dir: &Path, store_endpoint: &str) -> Result<Cage> {
-        let library = xtask::install("cage", SOURCE, |dir| {
+        let library = xtask::install("node-cage", SOURCE, |dir| {
             fs::write(dir.join("cage.c"), SOURCE)?;
-            let flags = ["-O2", "-shared", "-fPIC", "-o", "cage.so", "cage.c"];
-            xtask::run(Command::new("cc").args(flags).current_dir(dir))
+            let flags = ["-O2", "-shared", "-fPIC", "-o", "cage.so", "cage.c", "-ldl"];
+            // The standard library calls `statx` with a null path, to see whether it is there.
+            let mut compiler = Command::new("cc");
+            xtask::run(compiler.arg("-fno-delete-null-pointer-checks").args(flags).current_dir(dir))
         })?;
         let node_dir = fs::canonicalize(node_dir)?;
         let shared = (File::options().read(true).write(true).create(true).truncate(true))
@@ -50,12 +52,12 @@ impl Cage {
         command.env("APIARY_LAB_DISK", self.node_dir.join("cache"));
     }
 
-    /// Makes every read and write of a file in the node's cache directory hang, or go on.
+    /// Makes every call on a file in the node's cache directory hang, or go on.
     pub fn stall_disk(&self, stalled: bool) -> Result<()> {
         self.set(Field::DiskIsStalled, stalled.into())
     }
 
-    /// Has those reads and writes share so many bytes a second. Zero lifts the limit.
+    /// Has the reads and writes there share so many bytes a second. Zero lifts the limit.
     pub fn slow_disk(&self, bytes_per_s: u64) -> Result<()> {
         self.set(Field::DiskBytesPerS, bytes_per_s)
     }
@@ -65,7 +67,7 @@ impl Cage {
         self.get(Field::DiskBytes)
     }
 
-    /// How many reads and writes have met a stalled disk.
+    /// How many calls have met a stalled disk.
     pub fn stalled_calls(&self) -> Result<u64> {
         self.get(Field::StalledCalls)
     }
