@@ -1,6 +1,6 @@
 # R41: poison that spreads, dead nodes that stay listed, and a thread that is kept
 
-**Status:** partly fixed: a node that joins a job no longer reads its files
+**Status:** partly fixed: a cancelled statement can keep its thread, and a dead node outlasts two waves of dead watchers
 
 **Found by** the history checker, and by reading the journal.
 
@@ -14,14 +14,31 @@
 
 **Cost.** A query with an id is planned up to one round trip later. It already waited for that look before it ran.
 
-**Still open.** A query that has no job kills each node that its client sends it to. Counting that would take a write before every look-up.
-A file that crashes its decoder ends only the query worker, so this needs one that takes the machine down. Test: `the_file_of_a_query_that_is_not_spread_kills_only_three_nodes`.
+**No fix is possible for a query that has no job,** if its file takes down whole machines. After three deaths the fourth node sees the same whether they came of the file or by chance, and P12 has it run an innocent query.
+For a task, quarantine settles that, by running it where it can kill only a process. Such a query runs there from the first, in the query worker. So a file that crashes its reader kills no node at all, and one that wrecks machines passes three with a job too.
+A count could stop it at sixteen, as for a task. That would take a write before every look-up, and the client, which chooses each next node, can count as well.
 
-## A dead node stays listed
+`the_file_of_a_query_that_is_not_spread_kills_only_three_nodes` stays as the expected failure. `a_query_that_is_not_spread_outlives_three_deaths_by_chance` runs the same steps and asks the opposite.
+`a_file_that_kills_the_process_that_reads_it_kills_no_node_outside_a_job` shows the rest.
 
-This is open, and no fix was built. If its three watchers die 39 s after it, they are late at 81 s. The next node must then see 40 s of silence for itself, and a grace, since it believes no date.
-A fourth watcher only moves the case. Each heartbeat could carry its node's counts of its neighbours' silence, but that changes the format of leases, and how soon a node is fenced, for the sake of a status.
-No write or task waits for an idle node's lease. Test: `a_dead_node_is_listed_as_such_within_two_minutes_though_all_its_watchers_die_first`.
+## Sixteen deaths by chance
+
+The same argument holds for a task. Whatever the limit is, so many deaths by chance look like a task that wrecks machines, and without a limit that task takes the whole swarm.
+`a_query_survives_any_number_of_deaths_by_chance` and `a_task_that_no_quarantine_holds_kills_sixteen` differ only in what the seventeenth node would meet, so one of them must fail.
+
+## A dead node stayed listed
+
+**Cause.** If its three watchers die 39 s after it, they are late at 81 s. The next node then counted a whole lease time for itself, since it believed no date.
+
+**Fix.** A watcher that finds a node late already counts the heartbeat's age, and then gives it one grace. The age is the least of three: by the heartbeat's own date, by the store's date for it, and the time for which the watcher's clock has kept pace with the store's.
+So neither a leap nor a heartbeat that was held up adds to it. No format has changed, and fencing a live node would still cost only its id.
+
+**Tests.** `a_dead_node_is_listed_as_such_within_two_minutes_though_all_its_watchers_die_first` was an expected failure. `a_leap_of_the_stores_clock_does_not_make_a_new_watcher_fence_an_idle_node` is new.
+
+**Cost.** One GET when a watcher comes to a late node. After an outage such a node has its grace of 10 s and eight round trips, and not a whole lease time.
+
+**Still open.** If the watchers' watchers die 39 s later again, nobody looks until 120 s. Only a node that reads every lease could rule that out, at a cost that grows with the square of the swarm.
+Test: `a_dead_node_is_listed_as_such_within_two_minutes_though_their_watchers_die_too`.
 
 ## A cancelled statement keeps its thread
 

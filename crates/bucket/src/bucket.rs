@@ -291,6 +291,12 @@ impl Bucket {
         self.shared.clock.now()
     }
 
+    /// How much of the time since the store's clock showed `date` this process has seen go by on its own clock.
+    /// A leap of the store's clock adds nothing to it.
+    pub fn age_borne_out(&self, date: DateTime<Utc>) -> Duration {
+        self.shared.clock.age_borne_out(date)
+    }
+
     /// The first moment `after` this one at which the store's clock shows a multiple of `period`. Nodes that
     /// have made some dozens of requests agree on these moments to within about a round trip.
     pub fn next_tick(&self, period: Duration, after: Moment) -> Moment {

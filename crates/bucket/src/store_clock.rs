@@ -34,6 +34,8 @@ pub(crate) enum SecondClock {
 #[derive(Debug)]
 struct State {
     anchor: (Moment, DateTime<Utc>),
+    /// When the time was last moved.
+    moved_at: Moment,
     /// The reply that puts the time latest. Dates have whole seconds, so this is the one nearest the truth.
     latest_stated: (Moment, DateTime<Utc>),
     /// Since when the store's clock has kept pace with ours, unless it has yet to be heard.
@@ -63,6 +65,7 @@ impl StoreClock {
         let anchor = (env.now(), first_guess);
         let state = State {
             anchor,
+            moved_at: anchor.0,
             latest_stated: anchor,
             in_step_since: None,
             earlier_spans: Vec::new(),
@@ -78,6 +81,13 @@ impl StoreClock {
 
     pub(crate) fn now(&self) -> DateTime<Utc> {
         self.state.lock().time_at(self.env.now())
+    }
+
+    /// See [`Bucket::age_borne_out`](crate::Bucket::age_borne_out).
+    pub(crate) fn age_borne_out(&self, date: DateTime<Utc>) -> Duration {
+        let (state, now) = (self.state.lock(), self.env.now());
+        let age = (state.time_at(now) - date - TOLERANCE * 2).to_std().unwrap_or_default();
+        age.min(now - state.moved_at)
     }
 
     /// See [`Bucket::next_tick`](crate::Bucket::next_tick).
@@ -98,6 +108,7 @@ impl StoreClock {
         let (latest, span) = (state.time_at(now), state.span_at(now));
         if stated < latest - (now - sent) - TOLERANCE || stated > latest + TOLERANCE {
             (state.anchor, state.latest_stated) = ((now, stated), (now, stated));
+            state.moved_at = now;
         }
         // Our own clock may be fast by this part.
         const DRIFT: u32 = 10_000;
@@ -150,6 +161,7 @@ impl StoreClock {
         let mut state = self.state.lock();
         state.anchor.1 += duration;
         state.skipped += duration;
+        state.moved_at = self.env.now();
     }
 }
 

@@ -7,6 +7,9 @@
 //! it, since frequent ones would otherwise keep a dead node from ever being fenced. Fencing a live
 //! node by mistake costs it its id and some work, but never causes a wrong answer.
 //!
+//! A watcher that comes to a node which is late already may count the silence before it came, as far as
+//! its own clock bears the heartbeat's dates out. The node still gets a whole grace.
+//!
 //! A node of an older format is fenced whether or not it is silent. It is only given the time to hear
 //! that the format has been raised, and to exit.
 //!
@@ -286,6 +289,11 @@ impl Fencer {
             true => self.bucket.round_trip().min(LONGEST_ALLOWED_TRIP),
             false => Duration::ZERO,
         };
+        if is_count_shared && is_behind {
+            let left =
+                last.lease_time(&self.bucket).saturating_sub(self.age(node, next, last).await);
+            deadline = deadline.min(env.now() + left.max(last.grace(&self.bucket)));
+        }
         let mut silence = Silence::new(&self.bucket, node, next);
         let usual_sleep = match is_count_shared && !last.holdings.is_empty() {
             true => LONGEST_SLEEP_IF_BUSY,
@@ -358,6 +366,16 @@ impl Fencer {
                 }
             }
             looked_at = env.now();
+        }
+    }
+
+    /// For how long the `last` beat, which is in the slot before `next`, has surely been in the bucket. A beat
+    /// that was held up on its way is younger than it says, so the store's own date for it must agree.
+    async fn age(&self, node: NodeId, next: Slot, last: &Beat) -> Duration {
+        let key = lease::chain(&self.bucket, node).key(Slot(next.0.saturating_sub(1)));
+        match self.bucket.env().timeout(self.request_limit(), self.bucket.get(&key)).await {
+            Some(Ok(Some(beat))) => self.bucket.age_borne_out(last.at.max(beat.last_modified)),
+            _ => Duration::ZERO,
         }
     }
 

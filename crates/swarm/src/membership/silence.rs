@@ -1,6 +1,6 @@
 //! Passing the count of a node's silence from one watcher to the next.
 //!
-//! A watcher that has just started cannot believe the date of a heartbeat, and must count a whole lease time on
+//! A node that has just started cannot bear out the date of a heartbeat, and must count a whole lease time on
 //! its own clock. If watchers restart more often than that, a dead node is never fenced. So the watchers of a late node
 //! leave a hint of how much of its lease time is left. That is a length of time which somebody has yet to
 //! count, and not a date, so a hint that is stale or lost only delays the fence.

@@ -91,21 +91,50 @@ async fn a_dead_node_is_listed_as_such_within_two_minutes_though_its_watchers_di
     is_listed_as_dead_within_two_minutes(Profile::near(), true).await;
 }
 
-/// They die just before it is late, so nobody looks at it until they are late themselves.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "P39: a dead node is listed as alive after 120 s")]
-async fn a_dead_node_is_listed_as_such_within_two_minutes_though_all_its_watchers_die_first() {
+/// A node's watchers die just before it is late, so nobody looks at it until they are late themselves. And so
+/// on, for so many `waves` of three.
+async fn is_listed_as_dead_though_watchers_die_in(waves: usize) {
     let mut swarm = Swarm::start(20, Profile::near(), None).await;
     sleep(seconds(200)).await;
     let mut ring: Vec<_> = swarm.members.drain(..).zip(swarm.links.drain(..)).collect();
     ring.sort_by_key(|(member, _)| member.lease().node());
     beat_and_die(&ring[10]).await;
-    sleep(seconds(39)).await;
-    join_all(ring[7..10].iter().map(beat_and_die)).await;
-    sleep(seconds(81)).await;
+    for watchers in ring[..10].rchunks(3).take(waves) {
+        sleep(seconds(39)).await;
+        join_all(watchers.iter().map(beat_and_die)).await;
+    }
+    sleep(seconds(120) - seconds(39) * waves as u32).await;
     let roster = ring[0].0.fresh_roster().await.unwrap();
     let dead = roster.node(ring[10].0.lease().node()).unwrap();
     assert!(dead.state == NodeState::Expired, "P39: a dead node is listed as alive after 120 s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_node_is_listed_as_such_within_two_minutes_though_all_its_watchers_die_first() {
+    is_listed_as_dead_though_watchers_die_in(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "P39: a dead node is listed as alive after 120 s")]
+async fn a_dead_node_is_listed_as_such_within_two_minutes_though_their_watchers_die_too() {
+    is_listed_as_dead_though_watchers_die_in(2).await;
+}
+
+/// The watchers of a live node die as the store's clock leaps, so those who take their place find an old date.
+#[tokio::test(start_paused = true)]
+async fn a_leap_of_the_stores_clock_does_not_make_a_new_watcher_fence_an_idle_node() {
+    for leap_after in (0..60).step_by(5) {
+        let swarm = Swarm::start(8, Profile::near(), None).await;
+        sleep(seconds(200)).await;
+        let mut ring = Vec::from_iter(swarm.members.iter().zip(&swarm.links));
+        ring.sort_by_key(|(member, _)| member.lease().node());
+        let idle = ring[5].0.lease().node();
+        ring[2..5].iter().for_each(|(_, link)| link.cut());
+        sleep(seconds(leap_after)).await;
+        swarm.store.leap(seconds(50));
+        sleep(seconds(120)).await;
+        assert_eq!(ring[5].0.lease().node(), idle, "it was fenced after a leap at {leap_after} s");
+    }
 }
 
 /// The state of the first node after two minutes, in which all others are killed and replaced every 30 s.
