@@ -1,6 +1,6 @@
 # R40: one failure was paid for in every stage of a query
 
-**Status:** partly fixed: a swarm that is behind still answers late, and a query that is not spread begins again on each node
+**Status:** partly fixed: a swarm that is behind still answers late
 
 **Found by** the history checker, and by a review that read the timers.
 
@@ -49,9 +49,21 @@ Neither run is clean, and at such different loads they do not show what the fixe
 `writers_do_not_keep_unseating_committers_that_are_slow_to_start` has 360 simulated writers on `rural` lose their committer. If each new one needs 4 s to read the write queues, the longest write takes 10 s, and with 12 s it takes 22 s.
 So nothing was changed. Real writers have not been run again.
 
+## A query that is not spread
+
+It had no slot for its answer, so a client that gave each node 20 s never got one that takes longer. It now uses the hints of a long write. Its first node goes on without the client, and leaves the answer in the bucket.
+
+The next node does not simply wait for that, as it does for a write. The first may have a stalled disk under a live heartbeat, and waiting would turn a query of a second into a late one.
+So the next waits 2 s, and then races it. Only the first goes on without a client, so the work is at most doubled.
+
+An id of such a query used to give a fresh answer each time. It still does once it has been answered, since the node that answers says so in `awaited`.
+
+**Tests.** `a_query_that_stays_on_one_node_is_joined` was an expected failure. It now waits for the first node to finish before it asks the second, which would otherwise race it on a busy machine.
+`a_long_answer_of_such_a_query_comes_to_the_node_at_which_its_client_waits` and `such_a_query_does_not_wait_for_a_first_node_that_is_stuck` are new.
+
+**Cost.** One more GET for an HTTP query that has an id, beside the two that it made already. One that lasts makes a PUT every 2 s, and goes on for 30 s after a hang-up.
+
 ## Still open
 
 **A backlog.** A burst of jobs is taken on whole. Refusing part of it would not help the client that tries again, whose wait is the swarm's work, and other tests require that 64 jobs be taken at once.
 Nothing was built. Test: `a_backlog_on_starved_nodes_is_worked_off_within_a_minute_of_a_death`.
-
-**A query that is not spread** has no slot for its answer, and its id promises a fresh one. Giving it a slot would cost every look-up a write. Test: `a_query_that_stays_on_one_node_is_joined`.

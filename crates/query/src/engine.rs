@@ -28,7 +28,7 @@ use futures::future::{OptionFuture, Shared};
 use futures::{FutureExt, StreamExt};
 
 use crate::distributed::swarm::{
-    JobWatch, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
+    JobWatch, LongQuery, Quarantine, ShortAnswer, Spreading, Swarm, outlasted_if_gone,
 };
 use crate::packer::{self, Packer};
 use crate::plan::{Anticipate, DiscardSummary, Planned};
@@ -140,8 +140,8 @@ impl Engine {
         self.execute_for(request, false).await
     }
 
-    /// The same for a client that may hang up and ask another node. If this is dropped, a long write that has an id
-    /// goes on, and is committed if that id is sent again.
+    /// The same for a client that may hang up and ask another node. If this is dropped, a long statement that has an id
+    /// goes on, and is committed or answered if that id is sent again.
     pub async fn execute_joinably(&self, request: Request) -> Result<Answer> {
         self.execute_for(request, true).await
     }
@@ -162,16 +162,27 @@ impl Engine {
         }
         let (env, account) = (self.bucket.env(), request.account.clone());
         let (started, id) = (env.now(), request.query_id.clone());
-        let write = self.swarm.as_ref().and_then(|swarm| swarm.long_write(&request));
+        let has_peers = || self.swarm.as_ref().is_some_and(|swarm| !swarm.is_alone());
+        account.note_can_go_elsewhere(may_move_on && has_peers());
+        let write = self.swarm.as_ref().and_then(|swarm| swarm.long_statement(&request));
         let answer = match self.swarm.as_ref().zip(id.clone().zip(write)) {
             Some((swarm, (id, write))) => {
                 let (engine, its_rewrites, seen) =
                     (self.clone(), rewrites.clone(), rewrites.clone());
                 let _attending = write.attend(move || seen.is_long_write());
-                let attempts = async move { engine.execute_with(request, its_rewrites).await };
-                swarm.see_through(id, rewrites, may_move_on.then_some(write), attempts).await
+                let query = LongQuery::of(swarm, &request).filter(|_| may_move_on);
+                let its_query = query.clone();
+                let attempts = async move {
+                    let (rewrites, query) = (its_rewrites, its_query.as_deref());
+                    let attempts = Box::pin(engine.execute_with(request, rewrites.clone(), query));
+                    match query {
+                        Some(query) => query.race(&rewrites, attempts).await,
+                        None => attempts.await,
+                    }
+                };
+                swarm.see_through(id, rewrites, may_move_on.then_some(write), query, attempts).await
             }
-            None => self.execute_with(request, rewrites).await,
+            None => self.execute_with(request, rewrites, None).await,
         };
         let took = env.since(started);
         if took > SLOW {
@@ -184,13 +195,14 @@ impl Engine {
         &self,
         mut request: Request,
         rewrites: Rewrites,
+        long: Option<&LongQuery>,
     ) -> Result<Answer> {
         let client =
             Client::with_rewrites(self.worker.clone(), request.account.clone(), rewrites.clone());
         let mut attempt = Attempt::FIRST;
         attempt.reads_summaries = !request.without_summaries;
         loop {
-            let run = |permit| self.attempt(&request, &rewrites, attempt.is_first, permit);
+            let run = |permit| self.attempt(&request, &rewrites, attempt.is_first, long, permit);
             let error = match client.serve(attempt.class, &request.sql, run).await {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
                 Err(error) => rewrites.blame_partials(error),
@@ -254,6 +266,7 @@ impl Engine {
         request: &Request,
         rewrites: &Rewrites,
         is_first: bool,
+        long: Option<&LongQuery>,
         permit: Permit,
     ) -> Result<Answer> {
         permit.client().set_now(request.now());
@@ -281,15 +294,23 @@ impl Engine {
                 // `Err` is not a failure here. It carries the answer that is already recorded for
                 // this query id, and makes `try_join!` drop the planning.
                 let unless_answered = async {
-                    let (earlier, checked) = tokio::join!(self.earlier(request, rewrites), checked);
+                    let long = long.filter(|it| !it.has_begun());
+                    let unspread = OptionFuture::from(long.map(LongQuery::look));
+                    let (earlier, checked, unspread) =
+                        tokio::join!(self.earlier(request, rewrites), checked, unspread);
                     match checked.transpose().map_err(Error::from).and(earlier) {
                         Ok(Some(first)) if rewrites.abandoned_jobs() == 0 => {
                             match ShortAnswer::of(&first).await {
-                                Ok(Some(answer)) => Err(answer.give(first)),
+                                Ok(Some(answer)) => Err(answer.give(first).left_future()),
                                 other => Ok(other.map(|_| Some(first))),
                             }
                         }
                         Ok(None) => {
+                            if let Some(long) = long
+                                && let Some(left) = long.before_beginning(unspread.flatten()).await
+                            {
+                                return Err(futures::future::ok(left).right_future());
+                            }
                             has_no_job.send(()).ok();
                             Ok(Ok(None))
                         }
@@ -616,7 +637,7 @@ mod tests {
     ) -> crate::Result<usize> {
         let rewrites = Rewrites::with_planted_bug(broken);
         let request = Request { sql: sql.into(), query_id: Some(sql.into()), ..Request::default() };
-        let batches = engine.execute_with(request, rewrites).await?.stream;
+        let batches = engine.execute_with(request, rewrites, None).await?.stream;
         batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows())).await
     }
 

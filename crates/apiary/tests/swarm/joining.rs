@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use apiary_lab::{Match, NodeConfig, Profile, Rig, Stage, Verb};
+use apiary_lab::{Match, NodeConfig, Profile, Rig, Stage, Trap, Verb};
+use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 use crate::farm::node_config;
@@ -75,55 +76,125 @@ async fn a_node_that_joins_a_job_opens_no_file_to_plan_its_query() -> Result<()>
     Ok(())
 }
 
-/// There never is a job that could count the deaths.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "P68: a fourth node has read the file")]
-async fn the_file_of_a_query_that_is_not_spread_kills_only_three_nodes() {
-    let count_deaths = async {
-        let rig = rig(5, NodeConfig::default().args(["--no-upkeep"])).await?;
-        rig.node(4)
-            .client()
-            .sql_patiently("CREATE TABLE t AS SELECT value AS x FROM range(9)")
-            .await?;
-        for node in 0..4 {
-            let mut read = rig.proxy().trap(reads_of_data(node), Stage::BeforeStore);
-            let client = rig.node(node).client().timeout(PATIENCE);
-            tokio::select! {
-                _ = client.sql_with_id(SUM, "q") => return Ok(node),
-                _ = read.caught() => rig.node(node).kill(),
-            }
+/// Sends a query that is not spread to one node after another, and kills the first three as they read its file.
+/// Returns whether the fourth reads it too, and what that node answers.
+async fn after_three_readers_have_died() -> Result<(bool, Vec<String>)> {
+    let rig = rig(5, NodeConfig::default().args(["--no-upkeep"])).await?;
+    rig.node(4).client().sql_patiently("CREATE TABLE t AS SELECT value AS x FROM range(9)").await?;
+    for node in 0..3 {
+        let mut read = rig.proxy().trap(reads_of_data(node), Stage::BeforeStore);
+        let client = rig.node(node).client().timeout(PATIENCE);
+        tokio::select! {
+            answer = client.sql_with_id(SUM, "q") => bail!("it was not held: {answer:?}"),
+            _ = read.caught() => rig.node(node).kill(),
         }
-        anyhow::Ok(4)
-    };
-    assert!(
-        count_deaths.await.expect("the tables are made") < 4,
-        "P68: a fourth node has read the file"
-    );
+    }
+    let mut reads = rig.proxy().watch(reads_of_data(3));
+    let answer = rig.node(3).client().timeout(PATIENCE).sql_with_id(SUM, "q").await;
+    Ok((!reads.drain().is_empty(), answer.map(|it| it.lines()).unwrap_or_default()))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "R40: a query that is not spread was begun again")]
-async fn a_query_that_stays_on_one_node_is_joined() {
-    let begins_again = async {
-        let rig = nodes_with_a_table(1).await?;
-        let loner = NodeConfig::default().args(["--spread", "never", "--no-upkeep"]);
-        let first = rig.add_node(loner.clone()).await?.client().timeout(PATIENCE);
-        let second = rig.add_node(loner).await?.client().timeout(PATIENCE);
-        let mut read = rig.proxy().trap(reads_of_data(1), Stage::BeforeStore);
-        tokio::select! {
-            answer = first.sql_with_id(SUM, "q") => bail!("it was not held: {answer:?}"),
-            () = async { read.caught().await; sleep(Duration::from_secs(5)).await } => {}
+async fn a_query_that_is_not_spread_outlives_three_deaths_by_chance() -> Result<()> {
+    ensure!(after_three_readers_have_died().await?.1 == ["45"]);
+    Ok(())
+}
+
+/// The fourth node sees just what it sees in the test above, so only one of the two can pass.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "P68: a fourth node has read the file")]
+async fn the_file_of_a_query_that_is_not_spread_kills_only_three_nodes() {
+    let (has_read, _) = after_three_readers_have_died().await.expect("three nodes are killed");
+    assert!(!has_read, "P68: a fourth node has read the file");
+}
+
+/// Such a query runs in the query worker from the first, which is as much as quarantine does for a task.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_that_kills_the_process_that_reads_it_kills_no_node_outside_a_job() -> Result<()> {
+    let rig = rig(2, NodeConfig::default().args(["--no-upkeep"])).await?;
+    rig.node(1).client().sql_patiently("CREATE TABLE t AS SELECT value AS x FROM range(9)").await?;
+    let (node, mut deaths) = (rig.node(0), 0);
+    let (pid, client) = (node.pid(), node.client().timeout(PATIENCE));
+    let mut reads = rig.proxy().trap(reads_of_data(0), Stage::BeforeStore);
+    let poison = async {
+        loop {
+            reads.caught().await;
+            deaths += usize::from(node.signal_query_worker(Signal::KILL));
         }
-        sleep(Duration::from_secs(2)).await;
-        drop(read);
-        let mut reads = rig.proxy().watch(reads_of_data(2));
-        ensure!(second.sql_with_id(SUM, "q").await?.lines() == ["20100"]);
-        Ok(!reads.drain().is_empty())
     };
-    assert!(
-        !begins_again.await.expect("it is answered"),
-        "R40: a query that is not spread was begun again"
-    );
+    let outcome = tokio::select! {
+        outcome = client.sql_with_id(SUM, "q") => outcome,
+        () = poison => unreachable!(),
+    };
+    ensure!(outcome.is_err_and(|error| error.status() == Some(429)));
+    ensure!(deaths > 0 && node.pid() == pid);
+    ensure!(client.sql_patiently("SELECT 1").await?.lines() == ["1"]);
+    Ok(())
+}
+
+/// Nodes 1 and 2 spread nothing. Node 1 is sent `sql`, and its client hangs up after some seconds. Its read of the
+/// table is held until the trap is dropped.
+async fn hang_up_on_a_loner(sql: &str) -> Result<(Rig, Trap)> {
+    let rig = nodes_with_a_table(1).await?;
+    let loner = NodeConfig::default().args(["--spread", "never", "--no-upkeep"]);
+    let first = rig.add_node(loner.clone()).await?.client().timeout(PATIENCE);
+    rig.add_node(loner).await?;
+    let mut read = rig.proxy().trap(reads_of_data(1), Stage::BeforeStore);
+    tokio::select! {
+        answer = first.sql_with_id(sql, "q") => bail!("it was not held: {answer:?}"),
+        () = async { read.caught().await; sleep(Duration::from_secs(5)).await } => {}
+    }
+    sleep(Duration::from_secs(2)).await;
+    Ok((rig, read))
+}
+
+/// The id is free again once it has been answered, so this gives the sum with one more row.
+async fn ask_afresh(rig: &Rig) -> Result<()> {
+    rig.node(0).client().sql_patiently("INSERT INTO t VALUES (0, 0)").await?;
+    for node in [2, 1] {
+        let again = rig.node(node).client().timeout(PATIENCE).sql_with_id(SUM, "q").await?;
+        ensure!(again.lines() == ["20101"], "it was given an old answer a second time");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_that_stays_on_one_node_is_joined() -> Result<()> {
+    let (rig, read) = hang_up_on_a_loner(SUM).await?;
+    let mut answered = rig.proxy().watch(Match::any().node(1).verb(Verb::Put).key("jobs/*/out/*"));
+    drop(read);
+    timeout(PATIENCE / 4, answered.next_success()).await.context("it was lost with its client")?;
+    let mut reads = rig.proxy().watch(reads_of_data(2));
+    let second = rig.node(2).client().timeout(PATIENCE);
+    ensure!(second.sql_with_id(SUM, "q").await?.lines() == ["20100"]);
+    ensure!(reads.drain().is_empty(), "R40: a query that is not spread was begun again");
+    ask_afresh(&rig).await
+}
+
+/// The second node never gets its own rows.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_answer_of_such_a_query_comes_to_the_node_at_which_its_client_waits() -> Result<()> {
+    let sql = "SELECT x * 1000 + value FROM t, range(1000) ORDER BY 1";
+    let (rig, read) = hang_up_on_a_loner(sql).await?;
+    let _never = rig.proxy().trap(reads_of_data(2), Stage::BeforeStore);
+    let second = rig.node(2).client().timeout(PATIENCE);
+    let release = async move {
+        sleep(Duration::from_secs(5)).await;
+        drop(read);
+    };
+    let lines = tokio::join!(second.sql_with_id(sql, "q"), release).0?.lines();
+    ensure!(lines.into_iter().eq((0..200_000).map(|number| number.to_string())));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn such_a_query_does_not_wait_for_a_first_node_that_is_stuck() -> Result<()> {
+    let (rig, read) = hang_up_on_a_loner(SUM).await?;
+    let second = rig.node(2).client().timeout(Duration::from_secs(10));
+    ensure!(second.sql_with_id(SUM, "q").await?.lines() == ["20100"]);
+    drop(read);
+    sleep(Duration::from_secs(3)).await;
+    ask_afresh(&rig).await
 }
 
 /// Sends `write` to node 0, and hangs up once that has been at it for some seconds. It can then go on.

@@ -39,6 +39,7 @@ struct Entries {
     /// The parts of its [`Fitting`], which the allocator reads without a lock. No rows means no limit.
     fitting_rows: AtomicUsize,
     needs_one_thread: AtomicBool,
+    can_go_elsewhere: AtomicBool,
     traffic: Traffic,
     state: Mutex<State>,
 }
@@ -127,6 +128,15 @@ impl Account {
 
     pub fn user(&self) -> &User {
         &self.0.user
+    }
+
+    /// Whether its client, if it is refused here, can ask another node.
+    pub fn can_go_elsewhere(&self) -> bool {
+        self.0.can_go_elsewhere.load(Relaxed)
+    }
+
+    pub fn note_can_go_elsewhere(&self, it_can: bool) {
+        self.0.can_go_elsewhere.store(it_can, Relaxed);
     }
 
     /// When it was first worked for.

@@ -9,6 +9,9 @@
 //! alone may have them all, and gives grants back when they are [owed](Admission::places_owed) to another.
 //! Each queue is bounded in length and in time; past either, the answer is "overloaded", and it goes to
 //! whoever has the most waiting.
+//!
+//! A waiter is [stuck](Line::is_stuck) if it cannot start until some long work ends. It then holds up nobody
+//! behind it, and is refused early if its client can ask another node.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,6 +21,7 @@ use apiary_bucket::{Env, Moment};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::Account;
 use crate::error::{Error, ErrorKind, Result};
 
 /// Light statements spend most of their time waiting for the store, so there are many places.
@@ -32,8 +36,16 @@ const SLOW_READER_PLACES: usize = 2;
 /// Running work may take free places ahead of those who queue, until one of them has waited this long.
 const OVERTAKEN_FOR: Duration = Duration::from_secs(3);
 
-/// A client that has waited this long is better off asking another node.
+/// The longest wait for a place.
 pub const MAX_WAIT: Duration = Duration::from_secs(60);
+/// The same for a client that can ask another node, which then has the rest of the minute.
+const MAX_WAIT_WITH_A_CHOICE: Duration = Duration::from_secs(30);
+/// And if that client is stuck. It is long enough for the places that it is owed to be given back.
+const MAX_WAIT_IF_STUCK: Duration = Duration::from_secs(5);
+
+/// Work that has held its places for this long is not expected to end soon.
+const LONG_HELD: Duration = Duration::from_secs(15);
+const LOOK_FOR_STUCK_EVERY: Duration = Duration::from_secs(1);
 
 /// How much memory a piece of work is sure of when it starts.
 #[derive(
@@ -95,6 +107,8 @@ struct Line {
     users: BTreeMap<User, Standing>,
     /// Rises with every arrival and every turn.
     tick: u64,
+    /// Since when the owner of each ticket has held places, and how many it has.
+    holders: BTreeMap<u64, (Moment, usize)>,
 }
 
 #[derive(Debug)]
@@ -126,6 +140,8 @@ pub struct Place {
     places: usize,
     called: oneshot::Receiver<()>,
     was_called: bool,
+    /// Whether its client can ask another node.
+    has_a_choice: bool,
 }
 
 impl Admission {
@@ -171,17 +187,17 @@ impl Admission {
 
     /// Waits for a grant of so many `places` of memory.
     pub(super) async fn grant(&self, places: usize, user: &User) -> Result<Place> {
-        self.grant_since(self.memory.env.now(), places, user).await
+        self.memory.join(user, places).wait().await
     }
 
-    /// The same for a query whose wait is counted from an earlier moment.
+    /// The same for a query that has sent no rows, and whose wait is counted from an earlier moment.
     pub(super) async fn grant_since(
         &self,
         since: Moment,
         places: usize,
-        user: &User,
+        account: &Account,
     ) -> Result<Place> {
-        let mut place = self.memory.join(user, places);
+        let mut place = self.memory.join_for(account, places);
         place.since = since;
         place.wait().await
     }
@@ -209,14 +225,16 @@ impl Admission {
     pub(super) fn empty_grant(&self, user: &User) -> Place {
         let (admission_class, user, called) =
             (Arc::clone(&self.memory), user.clone(), oneshot::channel().1);
+        let ticket = self.memory.line.lock().next_tick();
         Place {
             since: admission_class.env.now(),
             admission_class,
             user,
-            ticket: 0,
+            ticket,
             places: 0,
             called,
             was_called: true,
+            has_a_choice: false,
         }
     }
 
@@ -242,8 +260,8 @@ impl SwarmAdmissionClass {
     }
 
     /// Waits for leave to hand a query to the swarm, which lasts until the result is dropped.
-    pub async fn enter(&self, account: &super::Account) -> Result<Place> {
-        super::queueing(account, self.0.join(account.user(), 1).wait()).await
+    pub async fn enter(&self, account: &Account) -> Result<Place> {
+        super::queueing(account, self.0.join_for(account, 1).wait()).await
     }
 
     pub fn queued(&self) -> usize {
@@ -261,16 +279,34 @@ impl Place {
         if self.was_called {
             return Ok(());
         }
-        let patience = MAX_WAIT.saturating_sub(self.admission_class.env.since(self.since));
-        let why = match self.admission_class.env.timeout(patience, &mut self.called).await {
-            Some(Ok(())) => {
-                self.was_called = true;
-                return Ok(());
+        let env = self.admission_class.env.clone();
+        let limit = if self.has_a_choice { MAX_WAIT_WITH_A_CHOICE } else { MAX_WAIT };
+        let why = loop {
+            let left = limit.saturating_sub(env.since(self.since));
+            match env.timeout(left.min(LOOK_FOR_STUCK_EVERY), &mut self.called).await {
+                Some(Ok(())) => {
+                    self.was_called = true;
+                    return Ok(());
+                }
+                Some(Err(_)) => break "its queue of queries is full",
+                None if left <= LOOK_FOR_STUCK_EVERY => break "the query's turn did not come",
+                None if self.has_long_been_stuck() && self.has_a_choice => {
+                    break "long statements have what the query needs; ask another node";
+                }
+                None => {}
             }
-            Some(Err(_)) => "its queue of queries is full",
-            None => "the query's turn did not come",
         };
         Err(Error::new(ErrorKind::Overloaded, format!("the node is busy: {why}")))
+    }
+
+    /// Also calls those who can go first, since time alone can make a waiter stuck.
+    fn has_long_been_stuck(&self) -> bool {
+        let (class, mut line) = (&*self.admission_class, self.admission_class.line.lock());
+        line.call_those_who_fit(class);
+        let mut waiting = line.users.get(&self.user).into_iter().flat_map(|it| &it.waiting);
+        waiting.find(|waiter| waiter.ticket == self.ticket).is_some_and(|waiter| {
+            class.env.since(waiter.since) >= MAX_WAIT_IF_STUCK && line.is_stuck(waiter, class)
+        })
     }
 
     /// Says whether its owner is running elsewhere while this waits, and so is not to be counted as queued.
@@ -293,16 +329,17 @@ impl Place {
         let Some(more) = places.checked_sub(self.places).filter(|more| *more > 0) else {
             return true;
         };
-        let mut line = self.admission_class.line.lock();
-        let is_overdue =
-            |waiter: &Waiter| self.admission_class.env.since(waiter.since) > OVERTAKEN_FOR;
-        let mut firsts = line.users.values().filter_map(|standing| standing.waiting.front());
-        if more.saturating_add(line.held() + spare) > self.admission_class.places
-            || self.places == 0 && firsts.any(is_overdue)
+        let (class, mut line) = (&*self.admission_class, self.admission_class.line.lock());
+        let keeps_it_out = |waiter: &Waiter| {
+            class.env.since(waiter.since) > OVERTAKEN_FOR && !line.is_stuck(waiter, class)
+        };
+        if more.saturating_add(line.held() + spare) > class.places
+            || self.places == 0 && line.users.values().flat_map(|it| &it.waiting).any(keeps_it_out)
         {
             return false;
         }
         line.standing(&self.user).held += more;
+        line.holders.entry(self.ticket).or_insert((class.env.now(), 0)).1 = places;
         self.places = places;
         true
     }
@@ -314,11 +351,16 @@ impl AdmissionClass {
         line.users.values().flat_map(|it| &it.waiting).filter(|it| !it.is_running).count()
     }
 
+    fn join_for(self: &Arc<Self>, account: &Account, places: usize) -> Place {
+        let mut place = self.join(account.user(), places);
+        place.has_a_choice = account.can_go_elsewhere();
+        place
+    }
+
     fn join(self: &Arc<Self>, user: &User, places: usize) -> Place {
         let (call, called) = oneshot::channel();
         let mut line = self.line.lock();
-        line.tick += 1;
-        let ticket = line.tick;
+        let ticket = line.next_tick();
         line.standing(user).waiting.push_back(Waiter {
             since: self.env.now(),
             ticket,
@@ -326,7 +368,7 @@ impl AdmissionClass {
             is_running: false,
             call,
         });
-        line.call_those_who_fit(self.places, self.order);
+        line.call_those_who_fit(self);
         if line.queued() > self.queue_length {
             let queues = line.users.values_mut().map(|standing| &mut standing.waiting);
             let longest =
@@ -341,6 +383,7 @@ impl AdmissionClass {
             places,
             called,
             was_called: false,
+            has_a_choice: false,
         }
     }
 }
@@ -353,6 +396,11 @@ impl Standing {
 }
 
 impl Line {
+    fn next_tick(&mut self) -> u64 {
+        self.tick += 1;
+        self.tick
+    }
+
     fn standing(&mut self, user: &User) -> &mut Standing {
         let newcomer = Standing { held: 0, last_turn: self.tick, waiting: VecDeque::new() };
         self.users.entry(user.clone()).or_insert(newcomer)
@@ -366,20 +414,41 @@ impl Line {
         self.users.values().map(|standing| standing.waiting.len()).sum()
     }
 
+    /// Whether `waiter` needs places that have long been held. Only those count that were held when it came, or
+    /// the work that overtakes it could keep it out for ever.
+    fn is_stuck(&self, waiter: &Waiter, class: &AdmissionClass) -> bool {
+        let is_long = |since: Moment| since <= waiter.since && class.env.since(since) >= LONG_HELD;
+        let long_held = self.holders.values().filter(|(since, _)| is_long(*since));
+        waiter.places + long_held.map(|(_, places)| places).sum::<usize>() > class.places
+    }
+
+    /// Whose turn it is, and where in their queue. Those who are stuck are passed over, but a user who holds
+    /// nothing is owed places by those who hold some, and is not passed by them.
+    fn next_in_turn(&self, class: &AdmissionClass) -> Option<(User, usize)> {
+        let mut users = Vec::from_iter(self.users.iter().filter(|(_, it)| !it.waiting.is_empty()));
+        users.sort_by_key(|(_, standing)| standing.turn());
+        let is_owed = users.first()?.1.held == 0;
+        let mut users = users.into_iter().take_while(|(_, it)| !is_owed || it.held == 0);
+        users.find_map(|(user, standing)| {
+            let can_start = |waiter: &Waiter| !self.is_stuck(waiter, class);
+            let index = match class.order {
+                Order::OldestFirst => standing.waiting.iter().position(can_start),
+                Order::NewestFirst => standing.waiting.iter().rposition(can_start),
+            };
+            Some((user.clone(), index?))
+        })
+    }
+
     /// Stops at the first who does not fit, or work that must run alone would never start.
-    fn call_those_who_fit(&mut self, places: usize, order: Order) {
-        let mut free = places - self.held();
-        while let Some(next) = (self.users.values_mut())
-            .filter(|standing| !standing.waiting.is_empty())
-            .min_by_key(|standing| standing.turn())
-            && let Some(waiter) = match order {
-                Order::OldestFirst => next.waiting.pop_front_if(|waiter| waiter.places <= free),
-                Order::NewestFirst => next.waiting.pop_back_if(|waiter| waiter.places <= free),
-            }
+    fn call_those_who_fit(&mut self, class: &AdmissionClass) {
+        while self.held() < class.places
+            && let Some((user, index)) = self.next_in_turn(class)
+            && self.users[&user].waiting[index].places + self.held() <= class.places
         {
-            self.tick += 1;
-            (next.held, next.last_turn) = (next.held + waiter.places, self.tick);
-            free -= waiter.places;
+            let (tick, next) = (self.next_tick(), self.standing(&user));
+            let waiter = next.waiting.remove(index).expect("it has just been found");
+            (next.held, next.last_turn) = (next.held + waiter.places, tick);
+            self.holders.insert(waiter.ticket, (class.env.now(), waiter.places));
             waiter.call.send(()).expect("a place leaves the queue before it is dropped");
         }
     }
@@ -397,7 +466,8 @@ impl Drop for Place {
         if standing.held == 0 && standing.waiting.is_empty() {
             line.users.remove(&self.user);
         }
-        line.call_those_who_fit(self.admission_class.places, self.admission_class.order);
+        line.holders.remove(&self.ticket);
+        line.call_those_who_fit(&self.admission_class);
     }
 }
 
@@ -452,6 +522,62 @@ mod tests {
         assert!(!third.try_widen(1, 0) && second.try_widen(3, 0));
         drop((first, second));
         assert!(alone.await.is_ok());
+    }
+
+    /// The first grant stands for a `DELETE` that takes minutes.
+    #[tokio::test(start_paused = true)]
+    async fn work_that_waits_to_run_alone_behind_long_work_holds_up_nobody() {
+        let (env, anyone) = (Env::simulated(1), User::default());
+        let admission = Admission::new(env.clone(), 4);
+        let long = admission.grant(1, &anyone).await.unwrap();
+        let began = env.now();
+        let alone = async { admission.grant(4, &anyone).await.map(|_| env.since(began)) };
+        let others = async {
+            let overtaker = admission.grant(1, &anyone).await.unwrap();
+            assert!(env.since(began) <= LONG_HELD, "it waited {:?}", env.since(began));
+            assert!(admission.empty_grant(&anyone).try_widen(1, 0));
+            // Those who have overtaken it do not make it stuck, so nobody else gets past.
+            drop(long);
+            assert!(env.timeout(LONG_HELD * 2, admission.grant(1, &anyone)).await.is_none());
+            drop(overtaker);
+        };
+        let (alone, ()) = tokio::join!(biased; alone, others);
+        assert!(alone.unwrap() <= LONG_HELD * 3);
+    }
+
+    /// Or the places that it had been made to give back would go straight to it again.
+    #[tokio::test(start_paused = true)]
+    async fn a_user_who_has_places_does_not_overtake_one_who_is_owed_them() {
+        let (env, greedy, modest) = (Env::simulated(1), User::named("g"), User::named("m"));
+        let admission = Admission::new(env.clone(), 4);
+        let _long = admission.grant(1, &greedy).await.unwrap();
+        env.sleep(LONG_HELD * 2).await;
+        let mut alone = admission.grant(4, &modest).boxed();
+        assert!((&mut alone).now_or_never().is_none());
+        assert!(env.timeout(LONG_HELD, admission.grant(1, &greedy)).await.is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_can_ask_another_node_is_refused_in_time_for_that() {
+        let (env, anyone, account) = (Env::simulated(1), User::default(), Account::default());
+        account.note_can_go_elsewhere(true);
+        let admission = Admission::new(env.clone(), 4);
+        let seconds_until_refused = async || {
+            let began = env.now();
+            let refusal = admission.grant_since(began, 4, &account).await.unwrap_err();
+            assert_eq!(refusal.kind(), ErrorKind::Overloaded);
+            env.since(began).as_secs()
+        };
+        let long = admission.grant(1, &anyone).await.unwrap();
+        assert_eq!([seconds_until_refused().await, seconds_until_refused().await], [15, 5]);
+        drop(long);
+
+        let short = async || {
+            let _place = admission.grant(4, &anyone).await;
+            env.sleep(Duration::from_secs(10)).await;
+        };
+        let ahead = join_all([(); 5].map(|()| short()));
+        assert_eq!(tokio::join!(biased; ahead, seconds_until_refused()).1, 30);
     }
 
     #[tokio::test(start_paused = true)]

@@ -141,7 +141,8 @@ impl Runner {
             if class == Class::Light {
                 return Ok((Some(admission.enter_light(user).await?), admission.empty_grant(user)));
             }
-            let grant = admission.grant_since(arrived, self.memory.grant_for(class), user).await?;
+            let places = self.memory.grant_for(class);
+            let grant = admission.grant_since(arrived, places, account).await?;
             if class == Class::Alone {
                 self.memory.heavy_work_gone().await;
             }
@@ -155,7 +156,7 @@ impl Runner {
 
     /// Waits for the grant of a query that runs for long. Its minute is counted from when it `arrived`.
     async fn admit_for_long(&self, arrived: Moment, account: &Account) -> Result<Permit> {
-        let grant = self.admission.grant_since(arrived, self.memory.long_grant(), account.user());
+        let grant = self.admission.grant_since(arrived, self.memory.long_grant(), account);
         Ok(self.permit(arrived, Class::Heavy, queueing(account, grant).await?, account, None))
     }
 

@@ -116,6 +116,7 @@ impl Client {
             statement: statement.id,
             user: self.account().user().clone(),
             fitting: self.account().fitting(),
+            can_go_elsewhere: self.account().can_go_elsewhere(),
             permit: permit.map(id_of).transpose()?,
             held: arguments.held.iter().map(id_of).collect::<Result<_>>()?,
             store_time: now.unwrap_or_else(|| worker.bucket.store_time()),

@@ -32,6 +32,7 @@ pub(super) struct CallHeader {
     pub(super) statement: Id,
     pub(super) user: User,
     pub(super) fitting: Fitting,
+    pub(super) can_go_elsewhere: bool,
     pub(super) permit: Option<Id>,
     pub(super) held: Vec<Id>,
     pub(super) store_time: DateTime<Utc>,

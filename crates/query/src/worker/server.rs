@@ -177,6 +177,7 @@ impl Server {
             statement,
             user,
             fitting,
+            can_go_elsewhere,
             permit,
             held,
             store_time,
@@ -189,6 +190,7 @@ impl Server {
         let statement = Arc::clone(objects.entry(statement).or_insert_with(open));
         let statement: Arc<Statement> = statement.downcast().expect("ids are used once");
         statement.account.note_fitting(fitting);
+        statement.account.note_can_go_elsewhere(can_go_elsewhere);
         let object = |id| Arc::clone(&objects[&id]);
         let arguments = Message { parts, held: held.into_iter().map(object).collect() };
         let (server, permit) = (Arc::clone(self), permit.map(object).map(Held::of));

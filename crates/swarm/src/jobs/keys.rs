@@ -20,8 +20,9 @@
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
 //! jobs/KEY/NONCE/out/answer.RANDOM/       the rows of a long answer, as one node made them
 //! jobs/KEY/note                           which node is doing some work alone; KEY is of the id only
-//! jobs/KEY/working                        for how long a node has been at a write; KEY is of its id and text
-//! jobs/KEY/awaited                        that a client still waits for such a write
+//! jobs/KEY/working                        for how long a node has been at a statement, or where its
+//!                                         answer is; KEY is of its id and text
+//! jobs/KEY/awaited                        that a client still waits for that, or has been answered
 //! ```
 //!
 //! A job is collected by deleting one folder. The nonce is drawn when it is submitted, so that a

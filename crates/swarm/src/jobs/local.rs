@@ -100,6 +100,13 @@ impl Drop for LocalJob {
 pub(super) struct LocalJobs(Mutex<VecDeque<Arc<Entry>>>);
 
 impl LocalJobs {
+    pub(super) fn succeed_latest(&self, id: &str) {
+        let latest = self.0.lock().iter().find(|entry| entry.note.id == id).cloned();
+        if let Some(entry) = latest {
+            entry.end(Outcome::Succeeded);
+        }
+    }
+
     pub(super) fn has_another(&self, id: &str, statement: &str) -> bool {
         let is_other =
             |note: &Note| note.statement.chars().ne(statement.chars().take(MOST_STATEMENT_CHARS));

@@ -25,7 +25,7 @@
 //! The [last step](last_step), which makes an answer of the results, is left to each node that waits for it.
 //!
 //! Work too small for all this stays where it arrived, and is only reported on ([`local`]). So does a
-//! [`long_write`], which its client can wait for at any node.
+//! [`long_statement`], which its client can wait for at any node.
 //!
 //! A job that is off the board is deleted in time ([`garbage`]), and its id can then be used again.
 
@@ -39,7 +39,7 @@ mod job;
 mod keys;
 mod last_step;
 mod local;
-mod long_write;
+mod long_statement;
 mod manifest;
 mod participant_set;
 mod parts;
@@ -82,7 +82,7 @@ pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
 pub use self::last_step::LastStep;
 pub use self::local::LocalJob;
-pub use self::long_write::{LongWrite, Working};
+pub use self::long_statement::{Earlier, LongStatement, Working};
 pub use self::parts::Part;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
 pub use self::reports::Activity;
@@ -393,6 +393,11 @@ impl Jobs {
     /// Lets any node follow and cancel work that this node does by itself.
     pub fn start_local(&self, id: &str, statement: &str) -> LocalJob {
         self.worker.start_local(id, statement)
+    }
+
+    /// Records that the client of this node's latest work with this id has had its answer from another node's.
+    pub fn note_answered_elsewhere(&self, id: &str) {
+        self.worker.local.succeed_latest(id);
     }
 
     /// Whether this node remembers doing other work than `statement` by itself under this id.

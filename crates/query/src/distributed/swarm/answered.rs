@@ -102,11 +102,8 @@ impl Swarm {
     }
 
     fn long_answer(&self, first: Handle) -> LongAnswer {
-        LongAnswer {
-            job: Arc::new(first),
-            bucket: self.member.bucket().giving_way(),
-            buffers: self.buffers.clone(),
-        }
+        let job = Arc::new(first);
+        LongAnswer { stored: self.stored_answers(Some(Arc::clone(&job))), job }
     }
 
     /// The answer that the id of `request` has had, if any.

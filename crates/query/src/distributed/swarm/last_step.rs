@@ -1,36 +1,38 @@
-//! What becomes of a job's last step when its client is given an error, and of that or a [long write](super::long_write)
-//! when its client hangs up.
+//! What becomes of a job's last step when its client is given an error, and of that, a [long write](super::long_write)
+//! or a [long query](super::long_query) when its client hangs up.
 
 use std::sync::Arc;
 
 use apiary_bucket::Watched;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_swarm::jobs::{Jobs, LongWrite, PROMISE};
+use apiary_swarm::jobs::{Jobs, LongStatement, PROMISE};
 use apiary_table::withholding;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 
-use super::{Swarm, long_write};
+use super::{LongQuery, Swarm, long_write};
 use crate::request::Answer;
 
-/// A node goes on with at most so many last steps whose clients have gone.
+/// A node goes on with at most so many queries whose clients have gone.
 pub(super) const MOST_UNATTENDED: usize = 4;
 
 impl Swarm {
     /// Waits for `attempts`, which are all that this node makes at the statement with this `id`. It goes on
-    /// without its client as a long write only if it has the hints of such a `write`.
+    /// without its client as a long write only if it has the hints of such a `write`, and likewise as a long `query`.
     pub(crate) async fn see_through(
         &self,
         id: String,
         rewrites: Rewrites,
-        write: Option<LongWrite>,
+        write: Option<LongStatement>,
+        query: Option<Arc<LongQuery>>,
         attempts: impl Future<Output = Result<Answer>> + Send + 'static,
     ) -> Result<Answer> {
         let attempts = noting_refusal(self.jobs.clone(), id, rewrites.clone(), attempts.boxed());
         let is_withheld = Arc::<Watched<bool>>::default();
         let attempts = withholding(Arc::clone(&is_withheld), attempts);
-        let mut waiting = Waiting { attempts: None, rewrites, write, is_withheld, swarm: self };
+        let mut waiting =
+            Waiting { attempts: None, rewrites, write, query, is_withheld, swarm: self };
         let outcome = waiting.attempts.insert(attempts.boxed()).await;
         waiting.attempts = None;
         outcome
@@ -74,7 +76,8 @@ async fn noting_refusal(
 struct Waiting<'a> {
     attempts: Option<BoxFuture<'static, Result<Answer>>>,
     rewrites: Rewrites,
-    write: Option<LongWrite>,
+    write: Option<LongStatement>,
+    query: Option<Arc<LongQuery>>,
     is_withheld: Arc<Watched<bool>>,
     swarm: &'a Swarm,
 }
@@ -86,7 +89,7 @@ impl Drop for Waiting<'_> {
         };
         let bucket = self.swarm.member.bucket();
         if let Some((write, since)) = self.write.take().zip(self.rewrites.rewriting_since())
-            && LongWrite::can_be_joined_at(bucket.env().since(since))
+            && LongStatement::can_be_joined_at(bucket.env().since(since))
         {
             bucket
                 .spawn(long_write::go_on(write, Arc::clone(&self.is_withheld), attempts))
@@ -103,6 +106,10 @@ impl Drop for Waiting<'_> {
             };
             let env = bucket.env().clone();
             bucket.spawn(async move { env.timeout(PROMISE, finish).await }).detach();
+        } else if let Some(query) = self.query.take().filter(|query| query.can_be_joined())
+            && let Ok(place) = Arc::clone(&self.swarm.unattended).try_acquire_owned()
+        {
+            bucket.spawn(query.go_on(attempts).map(|()| drop(place))).detach();
         }
     }
 }

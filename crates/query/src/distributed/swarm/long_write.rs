@@ -9,7 +9,7 @@ use apiary_bucket::Watched;
 use apiary_exec::error::{Error, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_planner::sql::Write;
-use apiary_swarm::jobs::{LongWrite, Working};
+use apiary_swarm::jobs::{LongStatement, Working};
 use apiary_table::Standing;
 use futures::future::BoxFuture;
 
@@ -18,8 +18,8 @@ use crate::request::{Answer, Request};
 use crate::worker::Permit;
 
 impl Swarm {
-    pub(crate) fn long_write(&self, request: &Request) -> Option<LongWrite> {
-        Some(self.jobs.long_write(request.query_id.as_ref()?, &request.identity()))
+    pub(crate) fn long_statement(&self, request: &Request) -> Option<LongStatement> {
+        Some(self.jobs.long_statement(request.query_id.as_ref()?, &request.identity()))
     }
 
     /// If `write` may be long, waits for any node that is at it already, and then says that this one is.
@@ -33,7 +33,7 @@ impl Swarm {
         use Write::{AlterTable, Delete, Restore, Update};
         let may_be_long =
             matches!(write, Delete { .. } | Update { .. } | Restore { .. } | AlterTable(_));
-        let Some(write) = may_be_long.then(|| self.long_write(request)).flatten() else {
+        let Some(write) = may_be_long.then(|| self.long_statement(request)).flatten() else {
             return Ok((permit, None));
         };
         // What an earlier attempt of this node has said may not have been taken back yet.
@@ -55,7 +55,7 @@ impl Swarm {
         request: &Request,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let Some((id, write)) = request.query_id.as_ref().zip(self.long_write(request)) else {
+        let Some((id, write)) = request.query_id.as_ref().zip(self.long_statement(request)) else {
             return work.await;
         };
         let is_decided = async {
@@ -74,7 +74,7 @@ impl Swarm {
 
 /// Goes on with the `attempts` at a `write` whose client has gone, for as long as it is wanted elsewhere.
 pub(super) async fn go_on(
-    write: LongWrite,
+    write: LongStatement,
     is_withheld: Arc<Watched<bool>>,
     attempts: BoxFuture<'static, Result<Answer>>,
 ) {

@@ -10,11 +10,13 @@ mod answered;
 mod job_watch;
 mod kept;
 mod last_step;
+mod long_query;
 mod long_write;
 mod prefetch;
 mod quarantine;
 mod staging;
 mod stock;
+mod stored_answer;
 mod tables;
 mod tasks;
 
@@ -36,6 +38,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::answered::ShortAnswer;
 pub(crate) use self::job_watch::JobWatch;
+pub(crate) use self::long_query::LongQuery;
 pub use self::quarantine::{Quarantine, run_quarantined};
 use self::staging::Candidate;
 pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};
@@ -78,7 +81,7 @@ pub(crate) struct Swarm {
     member: Member,
     pub(crate) jobs: Jobs,
     pub(crate) spreading: Spreading,
-    /// Places for the last steps that go on without their clients.
+    /// Places for the queries that go on without their clients.
     unattended: Arc<Semaphore>,
     _prefetching: Task<()>,
 }
@@ -163,6 +166,11 @@ impl Swarm {
     /// How many queries wait for leave to become jobs.
     pub(crate) fn queued(&self) -> usize {
         self.admission_class.queued()
+    }
+
+    /// Whether no other node is known.
+    pub(crate) fn is_alone(&self) -> bool {
+        self.member.roster().alive().nth(1).is_none()
     }
 
     /// The job that `request` became when it was first sent, if it became one.
@@ -290,7 +298,7 @@ impl Swarm {
         let homes_of = |worker_set: Vec<Node>| {
             Homes::new(&worker_set, &self.member.roster(), catalog.rows_of_largest())
         };
-        let is_alone = self.member.roster().alive().count() < 2;
+        let is_alone = self.is_alone();
         if !permit.call(IsWorthSpreading { candidate: candidate.clone(), is_alone }).await? {
             return Ok(None);
         }
