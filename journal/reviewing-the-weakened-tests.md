@@ -33,10 +33,9 @@ It also loses the data files and every hint, so it would not notice a partial fi
 Today's test is stricter in two ways: it withholds data files as well as copies, and it scans before the roster knows of the killed site.
 Allowing a read has a cause, since a stand-by may take over the task of a sleeping or dead node. But nothing now limits reads: the test passes if every task asks the store and then uses its card.
 
-**Done.** The old check is back at the end: once the roster knows of the loss, a scan may read no copy from the store.
+**Done.** Both old checks are back, for the first scan and for one after the roster knows of the loss. A plain ban on reads failed at once, since a sleeping node's task is taken over too.
+So the test reads the job's chains, and allows only as many readers as there were nodes that took another's task.
 The wait for the roster is P39's 120 s. The old 60 s ran out on a busy machine, since a node that dies idle has 50 s of its lease left.
-
-That leaves needless reads in the very first scan unchecked.
 
 ## C4: twelve heavy queries, and not three (184c55a7)
 
