@@ -315,9 +315,10 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R37: a `write` token, which "can destroy nothing", overwrote any keyed row or point](R37-a-write-token-overwrites.md) | fixed |
 | [R38: savepoints take a node past its memory, and unread answers give others 422](R38-what-a-connection-holds.md) | fixed |
 | [R39: one slow write held up those of other tables](R39-a-slow-write-holds-up-others.md) | fixed |
-| [R40: one failure was paid for in every stage of a query](R40-one-failure-is-paid-for-in-every-stage.md) | **partly fixed: a swarm that is behind still answers late, and a query that is not spread begins again on each node** |
+| [R40: one failure was paid for in every stage of a query](R40-one-failure-is-paid-for-in-every-stage.md) | **partly fixed: a swarm that is behind still answers late** |
 | [R40: the pacer took a slow store for a queue](R40-the-pacer-takes-a-slow-store-for-a-queue.md) | fixed |
-| [R41: poison that spreads, dead nodes that stay listed, and a thread that is kept](R41-poison-dead-nodes-and-kept-threads.md) | **partly fixed: a node that joins a job no longer reads its files** |
+| [R41: poison that spreads, dead nodes that stay listed, and a thread that is kept](R41-poison-dead-nodes-and-kept-threads.md) | **partly fixed: a cancelled statement can keep its thread, and a dead node outlasts two waves of dead watchers** |
+| [A statement that had to run alone blocked its node for a minute](new-a-statement-that-must-run-alone-blocks-its-node.md) | fixed |
 | [No node sweeps after the store's clock is put right](new-no-sweep-after-the-clock-is-put-right.md) | fixed |
 | [R42: nodes that pass their memory, and dropped tables that stay](R42-nodes-that-pass-their-memory.md) | **partly fixed: a dropped name still takes some memory and ten objects** |
 | [R43: a reader bars a write, a webhook's path shows, and tokens travel in the clear](R43-tokens-and-webhooks.md) | fixed |
