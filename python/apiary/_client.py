@@ -11,7 +11,6 @@ import time
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from datetime import datetime
 from functools import partial
 from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 from urllib.parse import quote
@@ -20,6 +19,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._errors import Unavailable
+from ._frames import for_polars, sql_types, to_arrow
 from ._node import LINK_ERRORS, Node, Reply, Unreached
 from ._progress import Listener, Progress, listening
 
@@ -34,19 +34,6 @@ PART_BYTES = 8 << 20
 LONGEST_PAUSE_SECONDS = 8.0
 # A statement that begins with WITH may be an INSERT or an UPDATE. To take a query for a write is safe.
 ONLY_READS = re.compile(r"(?is)[\s(]*(select|with(?!.*\b(insert|update)\b)|values|explain|show|describe)\b")
-
-SQL_TYPES = {
-    "BOOLEAN": [pa.bool_()],
-    "TINYINT": [pa.int8()],
-    "SMALLINT": [pa.int16(), pa.uint8()],
-    "INT": [pa.int32(), pa.uint16()],
-    "BIGINT": [pa.int64(), pa.uint32(), pa.uint64()],
-    "REAL": [pa.float16(), pa.float32()],
-    "DOUBLE": [pa.float64()],
-    "VARCHAR": [pa.large_string(), pa.null()],
-    "BYTEA": [pa.large_binary()],
-    "DATE": [pa.date32(), pa.date64()],
-}
 
 T = TypeVar("T")
 
@@ -73,7 +60,7 @@ class Answer:
     def to_polars(self) -> polars.DataFrame:
         import polars
 
-        return polars.DataFrame(self.table)
+        return polars.DataFrame(for_polars(self.table))
 
 
 @dataclass(frozen=True)
@@ -146,7 +133,7 @@ class Client:
 
         Its time column is the first that holds timestamps, or else dates. `series` names those that identify a sensor.
         """
-        types = {field.name: _sql_type(field) for field in _to_arrow(rows).schema}
+        types = sql_types(rows)
         columns = [f"{_quoted(name)} {kind}" for name, kind in types.items()]
         if primary_key:
             columns.append(f"PRIMARY KEY ({', '.join(map(_quoted, primary_key))})")
@@ -166,7 +153,7 @@ class Client:
         They go in parts of up to 8 MiB, each committed whole or not at all. If the call fails, earlier parts stay.
         Called again with the same rows and `key`, even by another program, it adds only what is missing.
         """
-        key, data = key or str(uuid.uuid4()), _to_arrow(rows)
+        key, data = key or str(uuid.uuid4()), to_arrow(rows)
         path = f"/v1/tables/{quote(table, safe='')}/rows"
         written = Written(rows=0, version=0)
         with listening(progress) as listener:
@@ -255,51 +242,6 @@ def _follow(path: str, listener: Listener, node: Node) -> None:
     states = [task["state"] for stage in _state(node, path).get("stages", []) for task in stage["tasks"]]
     if states:
         listener(Progress(sum(state in ("done", "skipped") for state in states), len(states), "tasks"))
-
-
-def _to_arrow(rows: Any) -> pa.Table:
-    library = type(rows).__module__.partition(".")[0]
-    if library == "pandas":
-        # A level of the index is a column if it has a name. Otherwise it only numbers the rows.
-        unnamed = [level for level, name in enumerate(rows.index.names) if name is None]
-        has_names = len(unnamed) < rows.index.nlevels
-        table = pa.Table.from_pandas(rows.droplevel(unnamed) if has_names else rows, preserve_index=has_names)
-        for at, field in enumerate(table.schema):
-            if pa.types.is_date(field.type):
-                values = rows.iloc[:, at] if at < rows.shape[1] else rows.index.get_level_values(field.name)
-                table = table.set_column(at, field.name, _with_times(table.column(at), values))
-    else:
-        table = rows.to_arrow() if library == "polars" else pa.table(rows)
-    return table.cast(pa.schema([(field.name, _plain(field.type)) for field in table.schema]))
-
-
-def _with_times(dates: pa.ChunkedArray, values: Any) -> pa.Array | pa.ChunkedArray:
-    """Arrow makes `dates` of all `values` if the first is one, though later ones have a time of day."""
-    times = [it if isinstance(it, datetime) else None for it in values]
-    known = pa.array(times, from_pandas=True)
-    return dates if known.null_count == len(known) else pc.coalesce(known, dates.cast(known.type))
-
-
-def _plain(kind: pa.DataType) -> pa.DataType:
-    """One type for each way of holding the same values. A slice of a view or of a dictionary would also take every
-    value of the whole with it."""
-    if pa.types.is_dictionary(kind):
-        return _plain(kind.value_type)
-    if kind in (pa.string(), pa.string_view()):
-        return pa.large_string()
-    return pa.large_binary() if kind in (pa.binary(), pa.binary_view()) else kind
-
-
-def _sql_type(field: pa.Field) -> str:
-    kind = field.type
-    if pa.types.is_timestamp(kind):
-        return "TIMESTAMPTZ" if kind.tz else "TIMESTAMP"
-    if pa.types.is_decimal(kind):
-        return f"DECIMAL({kind.precision}, {kind.scale})"
-    for name, kinds in SQL_TYPES.items():
-        if kind in kinds:
-            return name
-    raise TypeError(f"column {field.name!r} has the type {kind}, which no table can hold")
 
 
 def _quoted(text: str, mark: str = '"') -> str:

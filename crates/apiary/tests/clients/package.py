@@ -85,6 +85,31 @@ class Calls(unittest.TestCase):
             self.farm.write("large", rows.slice(1), key="júní 1")
         self.assertEqual(caught.exception.code, "conflict")
 
+    def test_a_stream_keeps_its_rows_when_a_table_is_made_for_it(self):
+        stream = pa.table({"n": [1, 2], "s": pa.array(["a", "b"]).dictionary_encode()}).to_reader()
+        self.farm.create_table("streamed", stream)
+        self.farm.write("streamed", stream)
+        self.assertEqual(sql("SELECT * FROM streamed ORDER BY n"), [(1, "a"), (2, "b")])
+
+    def test_a_number_among_times_is_refused(self):
+        self.farm.sql("CREATE TABLE strays (ts TIMESTAMP)")
+        for time in (NOON, NOON.date()):
+            for stray in (-9999, 1.5):
+                frame = pd.DataFrame({"ts": [time, None, stray], "n": 1})
+                for rows in (frame[["ts"]], frame.set_index("ts")[[]]):
+                    with self.assertRaisesRegex(TypeError, f"column 'ts' has {stray} among"):
+                        self.farm.write("strays", rows)
+        self.farm.write("strays", pd.DataFrame({"ts": pd.Series([NOON, float("nan"), pd.NaT], dtype=object)}))
+        self.assertEqual(sql("SELECT count(*), count(ts) FROM strays"), [(3, 1)])
+
+    def test_polars_gets_a_bare_numeric_in_38_digits(self):
+        rows = "VALUES ('-1234.5', '1'), ('0.000000004903', '1e37'), (NULL, NULL)"
+        query = f"SELECT x::numeric AS x, y::numeric AS y, NULL::numeric AS z FROM ({rows}) t(x, y)"
+        expected = [(Decimal("-1234.5"), 1, None), (Decimal("4.903e-9"), 10**37, None), (None, None, None)]
+        self.assertEqual(self.farm.sql(query).to_polars().rows(), expected)
+        long = self.farm.sql(f"SELECT '{'9' * 2}.{'9' * 38}'::numeric, '1.{'6' * 38}'::numeric AS b").to_polars()
+        self.assertEqual(long.rows(), [(100, Decimal(f"1.{'6' * 36}7"))])
+
     def test_a_refusal_says_why(self):
         with self.assertRaisesRegex(apiary.Refused, "nowhere does not exist") as caught:
             self.farm.sql("SELECT * FROM nowhere")
