@@ -33,5 +33,5 @@ Each now has a test in `checker/tests/test_keyed.py`, which fails with the model
 
 ## The bug
 
-In 100 s of frequent resends and deletions, on f851d74f and without faults, one of the 56 versions that put points back left one in half.
+In 100 s of frequent resends and deletions, on f851d74f and without faults, 56 versions put points back, and one resend left a point in half.
 Its `DELETE` had shared a version with an update. That version is called `UPDATE`, and nodes looked for deletions by that name. An `UPDATE` of a tag shows it every time.
