@@ -137,4 +137,5 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Checking the promises again](checking-the-promises-again.md), against [the frozen list](../docs/internals/promises.md)
 - [The last check of format 2](the-last-check-of-format-2.md)
 - [The check after the changes to packs, partials and jobs](the-check-after-packs-and-partials.md), and [its hour of faults](the-hour-on-a-machine-of-its-own.md)
+- [The checker on format 3](the-check-of-format-3.md)
 - [Past verdicts on the promises](verdicts-on-the-promises.md)

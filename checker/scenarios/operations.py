@@ -754,7 +754,7 @@ def a_directory_is_synced_before_a_write_is_acknowledged_or_shown(s, t):
     """P117. Each fsync of the writer is held up by 0.2 s, and the other node reads all the while. By the time that either names a version, it and the table's
     files before it must have been synced before they got their names, and the folders above them afterwards. It needs strace."""
     trace, told = s.cluster.work / "trace", []
-    strace = ["strace", "-D", "-ff", "-y", "-ttt", "-T", "--seccomp-bpf", "-e", "trace=/sync|link|rename|mkdir", "-o", trace]
+    strace = ["strace", "-D", "-ff", "-A", "-y", "-ttt", "-T", "--seccomp-bpf", "-e", "trace=/sync|link|rename|mkdir", "-o", trace]
     relaunch(s, 0, [*strace, "-e", "inject=fsync,fdatasync:delay_enter=200000"]), relaunch(s, 1, strace)
 
     def note(node, sql):
