@@ -337,6 +337,13 @@ class Commands(WithFiles):
         self.succeed("load", "edited.csv", "--again")
         self.assertEqual(column("SELECT x FROM edited ORDER BY x"), [1, 1, 2, 25])
 
+    def test_half_of_a_value_is_put_right_in_a_table_with_a_key(self) -> None:
+        sql("CREATE TABLE halved (k INT PRIMARY KEY, x INT)")
+        for text, stored in [("k,x\n1,1\n2,2", [1, 2]), ("k,x\n1,1\n2,25\n", [1, 25])]:
+            (self.folder / "halved.csv").write_text(text)
+            self.succeed("load", "halved.csv")
+            self.assertEqual(column("SELECT x FROM halved ORDER BY k"), stored)
+
     def log(self, name: str, *numbers: int) -> str:
         """Writes a CSV file of these values of x, and returns its name."""
         (self.folder / name).write_text("".join(f"{line}\n" for line in ("x", *numbers)))

@@ -21,6 +21,8 @@ pub enum Cell {
     Null,
     /// An integer or a decimal: digits and scale, with no zero at the end of the fraction.
     Exact(i128, i8),
+    /// A decimal with too many digits for that, as text without a zero at the end of the fraction.
+    Long(String),
     /// A `REAL` or a `DOUBLE`.
     Float(f64),
     /// Microseconds since 1970. A date is its midnight, and a time without a zone is in UTC.
@@ -117,11 +119,7 @@ fn cells(column: &ArrayRef) -> Result<Vec<Cell>> {
         | DataType::Decimal128(_, scale) => exact(*scale)?,
         DataType::Decimal256(..) => {
             let texts = as_a(DataType::Utf8)?;
-            texts
-                .as_string::<i32>()
-                .iter()
-                .map(|it| it.map(super::postgres_text::number).transpose())
-                .collect::<Result<_>>()?
+            texts.as_string::<i32>().iter().map(|it| it.map(Cell::decimal)).collect()
         }
         DataType::Dictionary(_, values) => return cells(&as_a(values.as_ref().clone())?),
         kind if kind.is_floating() => {
@@ -181,10 +179,21 @@ impl Cell {
         Cell::Exact(digits, scale)
     }
 
+    fn decimal(text: &str) -> Cell {
+        match super::postgres_text::number(text) {
+            Ok(exact @ Cell::Exact(..)) => exact,
+            _ if text.contains('.') => {
+                Cell::Long(text.trim_end_matches('0').trim_end_matches('.').into())
+            }
+            _ => Cell::Long(text.into()),
+        }
+    }
+
     /// With one NaN and one zero.
     fn number(&self) -> Option<f64> {
         match *self {
             Cell::Exact(digits, scale) => Some(digits as f64 / 10f64.powi(scale.into())),
+            Cell::Long(ref digits) => digits.parse().ok(),
             Cell::Float(float) => Some(if float.is_nan() { f64::NAN } else { float + 0.0 }),
             _ => None,
         }
@@ -239,6 +248,7 @@ impl fmt::Display for Cell {
             Cell::Null => write!(formatter, "NULL"),
             Cell::Exact(digits, 0) => write!(formatter, "{digits}"),
             Cell::Exact(digits, scale) => write!(formatter, "{digits}e{}", -scale),
+            Cell::Long(digits) => write!(formatter, "{digits}"),
             Cell::Float(float) => write!(formatter, "{float:?}"),
             Cell::Time(micros) => match DateTime::from_timestamp_micros(*micros) {
                 Some(time) => write!(formatter, "{}", time.naive_utc()),
@@ -259,7 +269,8 @@ impl fmt::Display for Cell {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{Decimal128Array, Float64Array, Int64Array};
+    use arrow::array::{Decimal128Array, Decimal256Array, Float64Array, Int64Array};
+    use arrow::datatypes::i256;
 
     use super::*;
 
@@ -285,5 +296,17 @@ mod tests {
         assert!(!same(floats([f64::NAN]), floats([0.0])));
         assert!(!same(floats([f64::MAX]), floats([f64::INFINITY])));
         assert!(!same(floats([0.0]), Float64Array::new_null(1)));
+    }
+
+    #[test]
+    fn every_place_of_a_wide_decimal_counts() {
+        let wide = |last_digit: u8| {
+            let digits = i256::from_string(&format!("215{last_digit:037}")).unwrap();
+            Decimal256Array::from(vec![digits]).with_precision_and_scale(76, 38).unwrap()
+        };
+        let short = || Decimal128Array::from(vec![215]).with_precision_and_scale(9, 1).unwrap();
+        assert!(same(wide(0), short()) && same(wide(1), wide(1)));
+        assert!(!same(wide(1), short()));
+        assert!(!same(wide(1), wide(2)));
     }
 }
