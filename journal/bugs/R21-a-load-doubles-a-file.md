@@ -1,6 +1,6 @@
 # R21: apiary load doubles a file, or stores half a line
 
-**Status:** fixed, but for the three limits below
+**Status:** fixed, but for the two limits below
 
 **Found by** independent tests of the loader, the console and repairs, and by reading the journal.
 
@@ -38,9 +38,27 @@ Seven kinds of file were also loaded by b51c7532 and by 3e87a7d6, and then by th
 
 **Cost.** Two small objects for each batch and three for each load of new contents, which are never collected and are in each backup. A new file takes three rounds of requests before its first batch, and a grown file is decoded from its start. Not timed.
 
+**A lost data file.** Its batches stayed remembered, so their rows were never sent again. Files are merged, and the ledger does not say which batches one holds.
+A repair now notes the number and the times of the lost rows, and the next load looks in the table for its file's rows of those times, by key if there is one.
+Sending all that are missing would bring back deleted rows and double updated ones, and nothing records which those were once the ledger has begun anew.
+So they are sent unasked only if they are exactly as many as were lost, and the file still reads as it did. Otherwise the load adds its new rows and fails until `--lost-rows` settles it.
+The console refuses such a file and names `apiary load`. It costs one read for each load, and after a loss each file is read through once more.
+Tests: `a_load_sends_again_the_rows_of_a_lost_file`, `a_load_asks_whether_missing_rows_were_lost_or_deleted`.
+
+**A short overlap with rows from another door** was added, since only a record could say where the table's rows end. With times the table can say so itself: two gauges that part ways have different readings for the next time.
+If it has no row for the time and sensor on either side of the shared rows, the file is refused like any other in doubt. That costs two small queries, and only if some row is shared.
+Tests: `test_a_short_overlap_with_rows_from_another_door`, `test_a_short_overlap_among_other_sensors_rows_from_another_door`.
+
+**A load chased a growing file.** It read to the end again after each batch, so it never ended, and could cut a line into two rows. It now reads one open file, up to the length that this had when its turn came.
+Test: `test_a_file_that_grows_faster_than_it_is_sent`, in which the earlier code was still loading after 100 s.
+
+**Emptied, and then written by others.** After `TRUNCATE`, or a replacement by none of its rows, a file is loaded anew if the table is still empty, and is otherwise skipped with a message that names `--again`.
+Forgetting files at the `TRUNCATE` was rejected. People copy a table aside, empty it and put the rows back, and the next load would then undo their corrections under a key, with no message.
+Tests: `test_a_table_that_is_replaced_by_none_of_its_rows_has_had_no_file`, `test_a_table_that_is_emptied_and_filled_from_a_copy_remembers_its_files`.
+
 **Limits.**
 
-- An add-only token cannot replace half of a value. With a primary key the load goes on and names the row. Letting the node do it would let such a token change any row that it first sends unchanged.
-  Test: `test_a_token_that_only_adds_leaves_no_half_of_a_value`.
-- If a repair loses a data file but not its version, the batch is still remembered. Files are merged, and the ledger does not say which batches one holds. Test: `a_load_sends_again_the_rows_of_a_lost_file`.
-- An overlap of under four different readings with rows that came without a record is added. The table and the file are then just as they would be for a second gauge. Test: `test_a_short_overlap_with_rows_from_another_door`.
+- An add-only token cannot replace half of a value. A last line that is seen to grow within half a second is now left out. But a logger that has paused after `2,2` leaves the same bytes and dates as a whole file that ends so, and that row must be stored.
+  To change it later is to replace a stored value, which such a token is promised not to do. With a primary key the load goes on and names the row. Test: `test_a_token_that_only_adds_leaves_no_half_of_a_value`.
+- Among rows without a time, an overlap of under four different readings with rows that came without a record is added. A table has no order, so `3,4` after `1,2,3` is also what a second gauge gives, and refusing would refuse most such files.
+  Test: `test_a_short_overlap_without_times_with_rows_from_another_door`.

@@ -292,7 +292,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R18: numbers, times and line ends in files are misread](R18-values-are-misread.md) | fixed |
 | [R19: a parameter is described as an integer, so asyncpg sends 0 for 0.25](R19-parameters-told-to-be-integers.md) | fixed |
 | [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | fixed up to 38 places |
-| [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | fixed, but for three limits |
+| [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | fixed, but for two limits |
 | [Leads on files, and smaller faults at their doors](new-leads-on-files.md) | fixed, or no bug |
 | [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | fixed |
 | [R23: empty text comes back from CSV as NULL, and a cut CSV answer can look whole](R23-csv-empty-text-and-cut-answers.md) | **partly fixed: a reader that takes a last line without its ending still cannot tell a cut by the node's death** |

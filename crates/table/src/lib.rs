@@ -59,7 +59,7 @@ pub use delta::schema::{
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
-pub use idempotency::{IdempotencyKey, KeySizes, Loads};
+pub use idempotency::{IdempotencyKey, KeySizes, Loads, LostRows};
 pub use ledger::acknowledged::Acknowledged;
 pub use ledger::{AsOf, Commit, Manifest, Prefetcher, SnapshotCheck, Version, history};
 pub use length_of_time::{check_length_of_time, format_length_of_time, length_of_time};

@@ -86,6 +86,10 @@ struct Source {
 
 /// What is learnt of a file by reading it through.
 struct Survey {
+    /// The file as it was then, which is what is loaded.
+    input: Input,
+    /// Whether that lacks a last line which was being written.
+    has_left_a_line: bool,
     /// `None` for a pipe.
     hash: Option<String>,
     is_bulk: bool,
@@ -179,8 +183,16 @@ pub async fn run(options: Options) -> Result<()> {
             if !survey.as_ref().is_ok_and(|it| it.is_bulk) {
                 load.finish_all_but(0).await?;
             }
-            let Survey { hash, is_bulk } = survey?;
-            let file = File { input: source.input.clone(), schema: schemas[&source.table].clone() };
+            let Survey { input, has_left_a_line, hash, is_bulk } = survey?;
+            if has_left_a_line {
+                let name = input.path.display();
+                bar.suspend(|| {
+                    eprintln!(
+                        "{name}: its last line is being written, and is left for the next load."
+                    )
+                });
+            }
+            let file = File { input, schema: schemas[&source.table].clone() };
             let (history, id) = (&histories[&source.table], format!("load-{id}-{number}"));
             let fresh = LoadRecord {
                 file: file.name(),
@@ -240,7 +252,7 @@ impl Load<'_> {
                 true => history.of_pipe(fresh.clone()).await,
                 false => history.of_file(&mut settled, (fresh.clone(), id), may_overlap).await,
             };
-            let Known { record, loaded_as, places, refilled, unmended } =
+            let Known { record, loaded_as, places, refilled, faults } =
                 known.context(name.clone())?;
             for ack in &refilled {
                 self.totals.lock().count(ack);
@@ -248,7 +260,7 @@ impl Load<'_> {
                 self.bar
                     .suspend(|| eprintln!("{name}: sent {rows} again, which a repair had lost."));
             }
-            self.faults.extend(unmended.map(|fault| fault.context(name.clone())));
+            self.faults.extend(faults.into_iter().map(|fault| fault.context(name.clone())));
             let which = if record.is_complete { "all" } else { "the first" };
             let (rows, table) =
                 (format!("{name}: {which} {}", count(record.rows, "row")), &history.table);
@@ -348,11 +360,17 @@ impl Source {
     /// goes a batch at a time, which reports it.
     fn survey(&self, table: &SchemaRef, bulk_bytes: Option<usize>) -> Result<Survey> {
         let path = &self.input.path;
-        let hash = split::content_hash(&self.input)
-            .with_context(|| format!("cannot read {}", path.display()))?;
+        let unreadable = || format!("cannot read {}", path.display());
+        let (input, has_left_a_line) = self.input.as_it_is_now().with_context(unreadable)?;
+        let hash = split::content_hash(&input).with_context(unreadable)?;
         let file = (hash.as_deref().zip(bulk_bytes).filter(|_| self.is_large_parquet()))
             .and_then(|(hash, bytes)| BulkFile::open(path.clone(), hash, bytes).ok());
-        Ok(Survey { is_bulk: file.is_some_and(|it| it.is_acceptable(table)), hash })
+        Ok(Survey {
+            input,
+            has_left_a_line,
+            is_bulk: file.is_some_and(|it| it.is_acceptable(table)),
+            hash,
+        })
     }
 
     fn new(path: &Path, options: &Options) -> Result<Source> {
@@ -368,7 +386,11 @@ impl Source {
             format == Format::Csv || csv == CsvOptions::default(),
             "it is not CSV, which some of the options are for"
         );
-        Ok(Source { input: Input { path: path.to_owned(), format, csv }, table, bytes })
+        Ok(Source {
+            input: Input { path: path.to_owned(), format, csv, snapshot: None },
+            table,
+            bytes,
+        })
     }
 }
 

@@ -25,7 +25,7 @@ impl History {
             // It could as well be a file that is written anew for each reading.
             return Ok(None);
         }
-        let (client, has_key) = (&self.client, self.has_primary_key().await?);
+        let (client, has_key) = (&self.client, self.has_primary_key());
         // Loads at once, or one after another that died here, take back one row between them.
         let id =
             format!("half-{}", places::named(&earlier.key_of(earlier.batches), &earlier.sent_hash));
@@ -42,7 +42,7 @@ impl History {
                 let whole = Batch::arrow(&line.whole)?;
                 match client.write(&self.table, &client.fresh_id(), &whole).await {
                     Err(refusal) if refusal.is::<Forbidden>() => {
-                        known.unmended = Some(refusal.context(format!(
+                        known.faults.push(refusal.context(format!(
                             "all its other rows are loaded, but row {} was loaded while it was half written. \
                              Load it with --again and a token that may replace values",
                             earlier.rows

@@ -12,20 +12,19 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::array::AsArray;
+use apiary_table::LostRows;
 use arrow::datatypes::SchemaRef;
 use futures::future::try_join_all;
-use tokio::sync::OnceCell;
 
 use super::client::{Ack, Batch, Client};
 use super::count;
 use super::load::MOST_BATCH_BYTES;
+use super::load_lost::Choice;
 use super::load_overlap::Overlap;
 use super::load_stored::Stored;
 use super::load_unsent::File;
-use crate::formats::decode::CoarseTimes;
 use crate::load_record::places::{self, EMPTIED};
-use crate::load_record::{LoadRecord, Standing, Step};
+use crate::load_record::{Facts, LoadRecord, Standing, Step};
 
 /// What becomes of rows that the table has had.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -37,6 +36,10 @@ pub(super) struct Repeats {
     /// Where a new file begins with rows that the table has, as a rolled log does, leave those out.
     #[arg(long, conflicts_with = "again")]
     pub(super) only_new: bool,
+
+    /// Whether to send a loaded file's missing rows, if a repair may have lost them or they may have been deleted.
+    #[arg(long, value_name = "WHAT", conflicts_with = "again")]
+    pub(super) lost_rows: Option<Choice>,
 }
 
 pub(super) struct History {
@@ -44,9 +47,11 @@ pub(super) struct History {
     pub(super) table: String,
     /// See [`Standing::table`].
     table_id: String,
-    coarse_times: CoarseTimes,
+    facts: Facts,
+    pub(super) losses: Vec<LostRows>,
+    /// The version of the table as the load began, and whether that had no rows.
+    pub(super) version: u64,
     pub(super) was_empty: bool,
-    has_primary_key: OnceCell<bool>,
     /// Whether `--id` was given.
     has_chosen_id: bool,
     pub(super) repeats: Repeats,
@@ -63,8 +68,8 @@ pub(super) struct Known {
     pub(super) places: Vec<String>,
     /// The answers to batches that a repair had lost, and that have been sent again.
     pub(super) refilled: Vec<Ack>,
-    /// Why a row that was made of half a line has to stay, if one does.
-    pub(super) unmended: Option<anyhow::Error>,
+    /// What is wrong with the rows that were loaded, and has to stay so.
+    pub(super) faults: Vec<anyhow::Error>,
 }
 
 /// A bookmark's place, and its standing.
@@ -88,9 +93,10 @@ impl History {
             client: client.clone(),
             table: table.to_owned(),
             table_id: emptied.table,
-            coarse_times: emptied.coarse_times,
+            facts: emptied.facts,
+            losses: emptied.losses,
+            version: answer.version().unwrap_or(0),
             was_empty: answer.rows == 0,
-            has_primary_key: OnceCell::new(),
             has_chosen_id,
             repeats,
         })
@@ -130,6 +136,7 @@ impl History {
         let same = same.filter(|it| it.has_begun() && (it.is_complete || it.is_bulk)).cloned();
         if let Some(same) = same.as_ref().filter(|it| it.is_complete && it.file == *name)
             && by_contents.1.gaps.is_empty()
+            && self.losses.is_empty()
             && (same.is_bulk || !same.values_hash.is_empty())
             && by_id.as_ref().is_none_or(|(_, it)| it.marked.is_complete)
         {
@@ -179,7 +186,7 @@ impl History {
         } else if let Some(own) = &own {
             match self.follow(own, file, &mut known).await? {
                 Some(earlier) => self.longest(Some(earlier), &bookmarks, file).await?,
-                None if self.has_primary_key().await? => None,
+                None if self.has_primary_key() => None,
                 None => bail!(
                     "it has been edited since {} of it went into {}, so nothing was sent. Delete those and \
                      give --again, or give the table a primary key",
@@ -204,6 +211,7 @@ impl History {
             for gap in BTreeMap::from_iter(gaps.map(|it| (it.start.batches, it))).into_values() {
                 known.refilled.extend(self.refill(gap, file).await?);
             }
+            self.make_good(earlier, file, &mut known).await?;
         }
         known.loaded_as = earlier.as_ref().map(|it| it.file.clone());
         known.record = match earlier {
@@ -218,11 +226,14 @@ impl History {
                 let base = own.filter(|own| !own.is_bulk && !start.is_bulk);
                 start.based_on(base.unwrap_or_default())
             }
-            None if may_overlap && !self.has_primary_key().await? => {
+            None if may_overlap && !self.has_primary_key() => {
                 self.past_overlap(new, file, [&alike, &namesake]).await?.tracked()
             }
             None => new.tracked(),
         };
+        if known.loaded_as.is_none() {
+            self.note_sound(&known.record).await?;
+        }
         let is_astray = |it: &&Bookmark| !it.1.leads_to(&known.record);
         let astray = Vec::from_iter(bookmarks.iter().filter(is_astray).map(|it| it.0.clone()));
         self.note(&astray, &known.record).await?;
@@ -247,7 +258,7 @@ impl History {
         let record = earlier.clone();
         if let Some(line) = file.run(move |file| Ok(file.half_line(&record))).await? {
             return self.mend(line, earlier, file, known).await;
-        } else if self.has_primary_key().await? {
+        } else if self.has_primary_key() {
             // No row is doubled then, and an equal one may be there to undo a correction.
             return Ok(None);
         }
@@ -284,7 +295,7 @@ impl History {
             if file.begins_with(&theirs).await? {
                 return Ok(Some(theirs));
             } else if own.as_ref().is_some_and(|own| own.key_prefix == theirs.key_prefix)
-                && !self.has_primary_key().await?
+                && !self.has_primary_key()
                 && let Some(found) = file.first_rows(theirs.rows, &theirs).await?
                 && found.values_hash == theirs.values_hash
             {
@@ -323,7 +334,7 @@ impl History {
             client: self.client.clone(),
             table: self.table.clone(),
             schema: schema.clone(),
-            coarse_times: self.coarse_times.clone(),
+            facts: self.facts.clone(),
             version: 0,
         }
     }
@@ -337,16 +348,8 @@ impl History {
         Ok((place, standing))
     }
 
-    pub(super) async fn has_primary_key(&self) -> Result<bool> {
-        self.has_primary_key.get_or_try_init(|| self.ask_for_primary_key()).await.copied()
-    }
-
-    async fn ask_for_primary_key(&self) -> Result<bool> {
-        let show = format!("SHOW CREATE TABLE \"{}\"", self.table);
-        let mut answer = self.client.sql(&show, &self.client.fresh_id()).await?;
-        let shown = answer.batches()?.next().context("the table is not shown")??;
-        let mut texts = shown.columns().iter().filter_map(|it| it.as_string_opt::<i32>());
-        Ok(texts.any(|it| it.iter().flatten().any(|it| it.contains("PRIMARY KEY ("))))
+    pub(super) fn has_primary_key(&self) -> bool {
+        !self.facts.primary_key.is_empty()
     }
 
     /// Commits `batch` through `client`, with the `record` that then stands.
@@ -366,7 +369,7 @@ impl History {
         self.note(&[places, ending.as_slice()].concat(), &record.completed()).await
     }
 
-    async fn note(&self, places: &[String], record: &LoadRecord) -> Result<()> {
+    pub(super) async fn note(&self, places: &[String], record: &LoadRecord) -> Result<()> {
         let note = |place| self.client.replace_bookmark((&self.table, place), record);
         let noted = try_join_all(places.iter().map(|place| note(place))).await;
         noted.map(drop).context("cannot record the load's progress")

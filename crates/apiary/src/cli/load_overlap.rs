@@ -7,17 +7,15 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use arrow::array::{RecordBatch, UInt64Array};
-use arrow::compute::{concat_batches, take_record_batch};
-use arrow::datatypes::SchemaRef;
+use arrow::compute::take_record_batch;
+use arrow::datatypes::{Field, SchemaRef};
 
 use super::load_history::History;
 use super::load_stored::{Found, Seen, Stored};
-use super::load_unsent::File;
+use super::load_unsent::{File, in_groups};
 use super::split::Part;
 use crate::load_record::{LoadRecord, Values, places};
 
-/// Rows are looked for in groups of about this size.
-const GROUP_BYTES: usize = 4 << 20;
 /// Unless the table has one of so many rows of the first group, no more are looked for.
 const PROBED_ROWS: u64 = 16;
 /// Sensors agree while they are idle, but hardly through so many different readings.
@@ -39,6 +37,10 @@ pub(super) struct Overlap {
     /// The hashes of some of those, without their times.
     readings: BTreeSet<String>,
     is_timed: bool,
+    /// The row before the first that is stored, and the one after the last.
+    neighbours: [Option<RecordBatch>; 2],
+    /// For each of those, whether the table has another reading of its time and sensor.
+    parts_ways: [bool; 2],
     /// The version of the table.
     version: u64,
 }
@@ -85,7 +87,7 @@ impl History {
         schema: &SchemaRef,
         new: &LoadRecord,
     ) -> Result<()> {
-        if self.repeats.again || self.was_empty || self.has_primary_key().await? {
+        if self.repeats.again || self.was_empty || self.has_primary_key() {
             return Ok(());
         }
         let mut table = self.stored(schema);
@@ -109,6 +111,10 @@ impl History {
             return Ok(true);
         } else if telling == 0 || !is_run {
             return Ok(false);
+        }
+        // Where rows have times, the table itself shows whether its own end there.
+        if is_timed && found.parts_ways == [false; 2] {
+            return Ok(true);
         }
         let unused = LoadRecord { key_prefix: self.client.fresh_id(), ..new.blank() };
         let ending = self.claim(places::of_ending(last_row), &unused).await?.1;
@@ -140,22 +146,28 @@ impl Overlap {
         table: &mut Stored,
     ) -> Result<Overlap> {
         let schema = table.schema.clone();
-        let mut batches = super::load_unsent::readable_rows(parts, &schema).fuse();
         let (mut overlap, mut seen) = (Overlap::default(), Seen::new());
-        loop {
-            let (mut group, mut bytes) = (Vec::new(), 0);
-            while bytes < GROUP_BYTES
-                && let Some(batch) = batches.next()
-            {
-                bytes += batch.get_array_memory_size();
-                group.push(batch);
-            }
-            let rows = concat_batches(&schema, &group)?;
-            if group.is_empty() || overlap.rows == 0 && !has_any(&rows, table)? {
-                return Ok(Overlap { version: table.version, ..overlap });
+        for rows in in_groups(parts, &schema) {
+            let rows = rows?;
+            if overlap.rows == 0 && !has_any(&rows, table)? {
+                break;
             }
             overlap.add(&rows, &table.find(&rows, &mut seen)?)?;
         }
+        if overlap.is_timed && overlap.telling > 0 {
+            let series = table.facts.series.clone();
+            let says_when_and_where = |it: &Field| {
+                it.data_type().is_temporal()
+                    || it.data_type().is_string()
+                    || series.contains(it.name())
+            };
+            for (row, is_parted) in overlap.neighbours.iter().zip(&mut overlap.parts_ways) {
+                if let Some(row) = row {
+                    *is_parted = table.has_like(row, says_when_and_where)?[0];
+                }
+            }
+        }
+        Ok(Overlap { version: table.version, ..overlap })
     }
 
     fn add(&mut self, rows: &RecordBatch, found: &[Found]) -> Result<()> {
@@ -164,6 +176,15 @@ impl Overlap {
         self.is_timed |= times.iter().any(|at| rows.column(*at).null_count() < rows.num_rows());
         let readings = rows.project(&others)?;
         let last = found.iter().rposition(|it| *it != Found::No);
+        let one = |row: usize| (row < rows.num_rows()).then(|| rows.slice(row, 1));
+        if self.stored == 0 {
+            let first = found.iter().position(|it| *it != Found::No).unwrap_or(found.len());
+            self.neighbours[0] = first.checked_sub(1).and_then(one).or(self.neighbours[0].take());
+        }
+        match last {
+            Some(last) => self.neighbours[1] = one(last + 1),
+            None => self.neighbours[1] = self.neighbours[1].take().or_else(|| one(0)),
+        }
         for (row, found) in found.iter().enumerate().filter(|(_, it)| **it != Found::No) {
             let position = self.rows + row as u64;
             if self.stored == 0 {

@@ -6,12 +6,13 @@ use anyhow::Result;
 use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::compute::{cast, sort};
 use arrow::datatypes::{DataType, Field, SchemaRef};
-use arrow::row::{RowConverter, SortField};
+use arrow::row::{RowConverter, Rows, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use tokio::runtime::Handle;
 
-use super::client::{Answer, Client};
-use crate::formats::decode::{self, CoarseTimes};
+use super::client::Client;
+use crate::formats::decode;
+use crate::load_record::Facts;
 
 /// A query names so many values of a column. For more it has their range.
 const MOST_LISTED: usize = 32;
@@ -23,7 +24,7 @@ pub(super) struct Stored {
     pub(super) client: Client,
     pub(super) table: String,
     pub(super) schema: SchemaRef,
-    pub(super) coarse_times: CoarseTimes,
+    pub(super) facts: Facts,
     /// The newest version that has been read.
     pub(super) version: u64,
 }
@@ -42,22 +43,11 @@ pub(super) enum Found {
 impl Stored {
     /// Whether the table has each of `rows`. Each of its own stands for only one, also of those `seen` just before.
     pub(super) fn find(&mut self, rows: &RecordBatch, seen: &mut Seen) -> Result<Vec<Found>> {
-        let rows = &self.coarse_times.round(rows.clone()).map_err(decode::Error::from)?;
-        let types = Vec::from_iter(self.schema.fields().iter().map(|it| it.data_type().clone()));
-        let converter = RowConverter::new(types.iter().cloned().map(SortField::new).collect())?;
-        let ours = converter.convert_columns(rows.columns())?;
+        let (ours, theirs) = self.count(&self.rounded(rows)?)?;
         // How often the file has each, and how often the table.
         let mut counts = HashMap::<&[u8], (u64, u64)>::new();
-        ours.iter().for_each(|row| counts.entry(row.data()).or_default().0 += 1);
-        let mut answer =
-            self.select(conditions(rows).into_iter().flatten().take(MOST_CONDITIONS))?;
-        self.version = self.version.max(answer.version().unwrap_or(0));
-        for batch in answer.batches()? {
-            let batch = batch?;
-            let columns = batch.columns().iter().zip(&types).map(|(column, to)| cast(column, to));
-            for row in &converter.convert_columns(&columns.collect::<Result<Vec<_>, _>>()?)? {
-                counts.get_mut(row.data()).into_iter().for_each(|it| it.1 += 1);
-            }
+        for (row, theirs) in ours.iter().zip(theirs) {
+            counts.entry(row.data()).or_insert((0, theirs)).0 += 1;
         }
         seen.retain(|row, _| counts.contains_key(&**row));
         let found = ours.iter().map(|row| {
@@ -73,11 +63,51 @@ impl Stored {
         Ok(found.collect())
     }
 
-    fn select(&self, conditions: impl Iterator<Item = String>) -> Result<Answer> {
-        let start = format!("SELECT * FROM \"{}\" WHERE true", self.table);
-        let sql = conditions.fold(start, |sql, it| format!("{sql} AND ({it})"));
-        Handle::current().block_on(self.client.sql(&sql, &self.client.fresh_id()))
+    /// Whether the table has a row like each of `rows` in the columns that `count`.
+    pub(super) fn has_like(
+        &mut self,
+        rows: &RecordBatch,
+        count: impl Fn(&Field) -> bool,
+    ) -> Result<Vec<bool>> {
+        let columns =
+            Vec::from_iter((0..rows.num_columns()).filter(|at| count(self.schema.field(*at))));
+        let (_, theirs) = self.count(&self.rounded(rows)?.project(&columns)?)?;
+        Ok(theirs.into_iter().map(|it| it > 0).collect())
     }
+
+    /// `rows`, as the table would store them.
+    pub(super) fn rounded(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        Ok(self.facts.coarse_times.round(rows.clone()).map_err(decode::Error::from)?)
+    }
+
+    /// `rows`, which may have only some of the columns, and how often the table has each.
+    fn count(&mut self, rows: &RecordBatch) -> Result<(Rows, Vec<u64>)> {
+        let fields = rows.schema_ref().fields();
+        let types = Vec::from_iter(fields.iter().map(|it| it.data_type().clone()));
+        let converter = RowConverter::new(types.iter().cloned().map(SortField::new).collect())?;
+        let ours = converter.convert_columns(rows.columns())?;
+        let mut counts: HashMap<&[u8], u64> = ours.iter().map(|row| (row.data(), 0)).collect();
+        let names = Vec::from_iter(fields.iter().map(|it| quoted(it))).join(", ");
+        let start = format!("SELECT {names} FROM \"{}\" WHERE true", self.table);
+        let conditions = conditions(rows).into_iter().flatten().take(MOST_CONDITIONS);
+        let sql = conditions.fold(start, |sql, it| format!("{sql} AND ({it})"));
+        let mut answer =
+            Handle::current().block_on(self.client.sql(&sql, &self.client.fresh_id()))?;
+        self.version = self.version.max(answer.version().unwrap_or(0));
+        for batch in answer.batches()? {
+            let batch = batch?;
+            let columns = batch.columns().iter().zip(&types).map(|(column, to)| cast(column, to));
+            for row in &converter.convert_columns(&columns.collect::<Result<Vec<_>, _>>()?)? {
+                counts.get_mut(row.data()).into_iter().for_each(|it| *it += 1);
+            }
+        }
+        let theirs = ours.iter().map(|row| counts[row.data()]).collect();
+        Ok((ours, theirs))
+    }
+}
+
+fn quoted(column: &Field) -> String {
+    format!("\"{}\"", column.name().replace('"', "\"\""))
 }
 
 /// For each column, times first, a condition that all of `rows` meet, if one can be written.
@@ -90,7 +120,7 @@ fn conditions(rows: &RecordBatch) -> Vec<Option<String>> {
 }
 
 fn condition(field: &Field, values: &ArrayRef) -> Option<String> {
-    let (name, nulls) = (format!("\"{}\"", field.name().replace('"', "\"\"")), values.null_count());
+    let (name, nulls) = (quoted(field), values.null_count());
     let sorted = sort(values, None).ok()?.slice(nulls, values.len() - nulls);
     let mut listed = BTreeSet::new();
     let mut runs =

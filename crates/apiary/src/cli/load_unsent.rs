@@ -4,6 +4,7 @@ use std::iter::Fuse;
 
 use anyhow::Result;
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamReader;
 use arrow::util::display::array_value_to_string;
@@ -15,6 +16,7 @@ use crate::load_record::{LoadRecord, Values};
 
 /// A file that is only looked at is read in parts of this size.
 const LOOKING_BYTES: usize = 1 << 20;
+const GROUP_BYTES: usize = 4 << 20;
 
 /// A file, and the columns that it is read for.
 #[derive(Clone)]
@@ -227,6 +229,24 @@ pub(super) fn readable_rows(
         decoder.into_iter().flatten().map(Result::ok).chain(failure)
     });
     batches.map_while(|batch| batch)
+}
+
+/// The same rows, in groups of a size in which they can be looked for.
+pub(super) fn in_groups(
+    parts: impl Iterator<Item = Result<Part>>,
+    table: &SchemaRef,
+) -> impl Iterator<Item = Result<RecordBatch>> {
+    let mut batches = readable_rows(parts, table).fuse();
+    std::iter::from_fn(move || {
+        let (mut group, mut bytes) = (Vec::new(), 0);
+        while bytes < GROUP_BYTES
+            && let Some(batch) = batches.next()
+        {
+            bytes += batch.get_array_memory_size();
+            group.push(batch);
+        }
+        (!group.is_empty()).then(|| Ok(concat_batches(table, &group)?))
+    })
 }
 
 /// Where in its body `part` can be cut.

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::ProgressBar;
 
+use super::load_snapshot::Snapshot;
 use crate::formats::decode::child::open_parquet;
 use crate::formats::decode::{
     self, CsvOptions, Decoder, Evidence, Flaw, Format, HEADER_SEARCH_BYTES, Header, Limits,
@@ -32,17 +33,35 @@ pub(super) struct Input {
     pub(super) path: PathBuf,
     pub(super) format: Format,
     pub(super) csv: CsvOptions,
+    /// What is read in place of whatever is at its path.
+    pub(super) snapshot: Option<Snapshot>,
 }
 
 impl Input {
+    /// The same text, without whatever is written from now on. Also says whether a line was being written, and is left out.
+    pub(super) fn as_it_is_now(&self) -> Result<(Input, bool)> {
+        if self.is_pipe() || !matches!(self.format, Format::Csv | Format::Ndjson) {
+            return Ok((self.clone(), false));
+        }
+        let mut snapshot = Snapshot::of(&self.path)?;
+        let shows_its_lines = !matches!(self.extension(), Some("gz" | "zst"))
+            && self.csv.encoding()?.is_none_or(|it| it.is_ascii_compatible());
+        let has_left_a_line = shows_its_lines && snapshot.leave_growing_line()?;
+        Ok((Input { snapshot: Some(snapshot), ..self.clone() }, has_left_a_line))
+    }
+
+    fn extension(&self) -> Option<&str> {
+        self.path.extension()?.to_str()
+    }
+
     /// Whether it can be read only once.
     pub(super) fn is_pipe(&self) -> bool {
-        self.path == Path::new("-") || !self.path.is_file()
+        self.snapshot.is_none() && (self.path == Path::new("-") || !self.path.is_file())
     }
 
     /// Its contents, decompressed and in UTF-8. `bar` is advanced by the bytes read.
     pub(super) fn open(&self, bar: &ProgressBar) -> Result<Box<dyn Read>> {
-        let bytes = open(&self.path, bar)?;
+        let bytes = open(self, bar)?;
         Ok(match self.csv.encoding()? {
             None => bytes,
             encoding => Box::new(
@@ -186,16 +205,17 @@ pub(super) fn content_hash(file: &Input) -> Result<Option<String>> {
         return Ok(None);
     }
     let mut hasher = blake3::Hasher::new();
-    hasher.update_reader(open(&file.path, &ProgressBar::hidden())?)?;
+    hasher.update_reader(open(file, &ProgressBar::hidden())?)?;
     Ok(Some(hasher.finalize().to_string()))
 }
 
-fn open(path: &Path, bar: &ProgressBar) -> Result<Box<dyn Read>> {
-    if path == Path::new("-") {
-        return Ok(Box::new(bar.wrap_read(io::stdin())));
-    }
-    let file = bar.wrap_read(File::open(path)?);
-    Ok(match path.extension().and_then(|extension| extension.to_str()) {
+fn open(input: &Input, bar: &ProgressBar) -> Result<Box<dyn Read>> {
+    let file = bar.wrap_read::<Box<dyn Read>>(match &input.snapshot {
+        Some(snapshot) => Box::new(snapshot.clone()),
+        None if input.path == Path::new("-") => Box::new(io::stdin()),
+        None => Box::new(File::open(&input.path)?),
+    });
+    Ok(match input.extension() {
         Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
         Some("zst") => Box::new(zstd::Decoder::new(file)?),
         _ => Box::new(file),
@@ -388,7 +408,12 @@ mod tests {
     #[test]
     fn csv_is_cut_between_records_and_each_part_has_the_header() {
         let input = &b"a,b\n1,\"x\ny\"\n2,z\n3,a much longer value\n4,w"[..];
-        let file = Input { path: "-".into(), format: Format::Csv, csv: CsvOptions::default() };
+        let file = Input {
+            path: "-".into(),
+            format: Format::Csv,
+            csv: CsvOptions::default(),
+            snapshot: None,
+        };
         let columns = ["a", "b"].map(|name| Field::new(name, DataType::Utf8, true));
         let mut text = Text::new(input, &file, &Schema::new(columns.to_vec()).into(), 6).unwrap();
         let parts: Vec<_> = std::iter::from_fn(|| text.next_part().unwrap())

@@ -10,6 +10,7 @@
 pub(crate) mod places;
 mod values;
 
+use apiary_table::{Definition, LostRows};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::values::Values;
@@ -77,10 +78,27 @@ pub(crate) struct Standing {
     pub(crate) last: LoadRecord,
     /// What a repair has lost of the rows that are `marked`.
     pub(crate) gaps: Vec<Gap>,
-    /// How the table rounds times.
-    pub(crate) coarse_times: CoarseTimes,
+    pub(crate) facts: Facts,
+    /// What repairs have lost with the table's data files. Only the bookmark at [`places::EMPTIED`] is told.
+    pub(crate) losses: Vec<LostRows>,
     /// Tells the table from others that have had its name.
     pub(crate) table: String,
+}
+
+/// What a load must know of a table to look for rows in it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Facts {
+    pub(crate) coarse_times: CoarseTimes,
+    pub(crate) primary_key: Vec<String>,
+    pub(crate) series: Vec<String>,
+}
+
+impl Facts {
+    pub(crate) fn of(table: &Definition) -> Facts {
+        let (primary_key, series) =
+            (table.options.primary_key.clone(), table.options.series.clone());
+        Facts { coarse_times: CoarseTimes::of(table), primary_key, series }
+    }
 }
 
 /// Rows of a file whose batches a repair has lost, though later ones stand.

@@ -24,6 +24,11 @@ pub(crate) fn of_id(id: &str) -> String {
     hash("the id of a load", &[id])
 }
 
+/// That which says up to which repair the lost rows of a `trail` have been seen to.
+pub(crate) fn of_losses(trail: &str) -> String {
+    hash("the losses of a trail", &[trail])
+}
+
 fn hash(purpose: &str, parts: &[&str]) -> String {
     blake3::Hasher::new_derive_key(purpose).update(parts.concat().as_bytes()).finalize().to_string()
 }

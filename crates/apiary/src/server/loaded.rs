@@ -3,9 +3,8 @@
 use apiary_bucket::{Bucket, Claim, checksum};
 use apiary_table::{Ack, Error, IdempotencyKey, Loads, Result, TableName, Tables, Version};
 
-use crate::formats::decode::CoarseTimes;
-use crate::load_record::places::EMPTIED;
-use crate::load_record::{Gap, LoadRecord, Standing, Step};
+use crate::load_record::places::{self, EMPTIED};
+use crate::load_record::{Facts, Gap, LoadRecord, Standing, Step};
 
 /// What one table has loaded.
 pub(super) struct Loaded {
@@ -51,7 +50,8 @@ impl Loaded {
             Claim::Won => first.clone(),
             Claim::Lost(found) => checksum::decode(&key, &found.bytes)?,
         };
-        self.standing(bookmark).await
+        let losses = if place == EMPTIED { self.loads.losses().await? } else { Vec::new() };
+        Ok(Standing { losses, ..self.standing(bookmark).await? })
     }
 
     /// Replaces the bookmark at `place`.
@@ -72,8 +72,7 @@ impl Loaded {
     }
 
     pub(super) async fn standing(&self, bookmark: LoadRecord) -> Result<Standing> {
-        let (table, coarse_times) =
-            (self.loads.place(""), CoarseTimes::of(self.loads.definition()));
+        let (table, facts) = (self.loads.place(""), Facts::of(self.loads.definition()));
         if bookmark.is_bulk {
             let last = self.sent_in_bulk(&bookmark).await?;
             return Ok(Standing {
@@ -81,7 +80,8 @@ impl Loaded {
                 marked: last.clone(),
                 last,
                 gaps: Vec::new(),
-                coarse_times,
+                facts,
+                losses: Vec::new(),
                 table,
             });
         }
@@ -107,7 +107,8 @@ impl Loaded {
         Ok(Standing {
             bookmark,
             gaps: self.gaps(&marked).await?,
-            coarse_times,
+            facts,
+            losses: Vec::new(),
             marked,
             last,
             table,
@@ -120,6 +121,16 @@ impl Loaded {
 
     fn may_have_gaps(&self, record: &LoadRecord) -> bool {
         self.loads.repaired_in().is_some_and(|repair| record.version < repair.0)
+    }
+
+    /// Whether a repair may have lost rows of `record` with a data file, and no load has seen to that.
+    pub(super) async fn may_lack_rows_of(&self, record: &LoadRecord) -> Result<bool> {
+        let Some(last) = self.loads.losses().await?.iter().map(|it| it.repaired_in.0).max() else {
+            return Ok(false);
+        };
+        let settled = self.bookmark(&places::of_losses(&record.key_prefix)).await?;
+        Ok(record.version < last
+            && settled.is_none_or(|it| it.version < last || self.has_lost(it.version)))
     }
 
     async fn gaps(&self, marked: &LoadRecord) -> Result<Vec<Gap>> {

@@ -3,6 +3,7 @@
 import os
 import random
 import subprocess
+import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -180,11 +181,76 @@ class Reloads(WithFiles):
             self.load(other, "t.south.csv")
             self.assertEqual(column("SELECT count(*) FROM t"), [8 + other.count(":00")])
 
-    @unittest.expectedFailure
     def test_a_short_overlap_with_rows_from_another_door(self) -> None:
-        post("t", log(0, 5).encode(), "text/csv")
-        self.apiary("load", self.write(log(3, 9)))
-        self.assertEqual(column("SELECT count(*) FROM t WHERE n = 4"), [1])
+        post("t", log(10, 15).encode(), "text/csv")
+        for start, end in [(13, 19), (14, 19), (5, 12), (11, 13)]:
+            self.fail_with("of it already", "load", self.write(log(start, end)))
+        self.succeed("load", self.write(log(13, 19)), "--only-new")
+        self.has(*range(10, 19))
+
+    @unittest.expectedFailure
+    def test_a_short_overlap_without_times_with_rows_from_another_door(self) -> None:
+        post("t", b"n\n1\n2\n3\n", "text/csv")
+        self.apiary("load", self.write("n\n3\n4\n"))
+        self.assertEqual(column("SELECT count(*) FROM t WHERE n = 3"), [1])
+
+    def test_a_short_overlap_among_other_sensors_rows_from_another_door(self) -> None:
+        sql("DROP TABLE t")
+        sql("CREATE TABLE t (ts TIMESTAMP, n INT, sensor INT) WITH (time_column = 'ts', series = 'sensor')")
+        post("t", log(0, 9).replace("ts,n\n", "sensor,ts,n\n").replace("2026", "1,2026").encode(), "text/csv")
+        second = log(0, 9).replace("ts,n\n", "sensor,ts,n\n").replace("2026", "2,2026").splitlines(keepends=True)
+        post("t", "".join(second[:5]).encode(), "text/csv")
+        self.fail_with("of it already", "load", self.write("".join(second[:1] + second[4:])))
+
+    def test_a_file_that_grows_faster_than_it_is_sent(self) -> None:
+        def grow() -> None:
+            with (self.folder / "t.csv").open("ab", buffering=0) as file:
+                while not loaded.is_set():
+                    file.write(b"456\n123")
+                    time.sleep(0.002)
+
+        self.write("n\n" + "123456\n" * 20 + "123")
+        loaded = threading.Event()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(grow)
+            try:
+                for _ in range(2):
+                    load = [CLUSTER["program"], "load", "--url", URLS[0], "--batch-size=1000", self.folder / "t.csv"]
+                    subprocess.run(load, check=True, capture_output=True, timeout=100)
+                    self.assertEqual(column("SELECT DISTINCT n FROM t"), [123456])
+            finally:
+                loaded.set()
+        self.succeed("load", "t.csv")
+        self.assertEqual(column("SELECT count(*) FROM t"), [(self.folder / "t.csv").read_text().count("\n")])
+
+    def test_half_a_line_that_was_taken_back_before_a_column_was_added(self) -> None:
+        self.load(log(0, 13)[:-2])
+        self.fail_with("bad", "load", self.write(log(0, 14) + "bad,1\n"))
+        sql("ALTER TABLE t ADD COLUMN note VARCHAR")
+        for _ in range(2):
+            self.load(log(0, 20))
+            self.has(*range(20))
+
+    def test_a_pipe_that_format_2_began_is_finished_with_its_id(self) -> None:
+        # That release sent the first batch under this key, and kept no record of a pipe.
+        headers = {"Content-Type": "text/csv", "Idempotency-Key": "load-piped-0-0"}
+        self.assertEqual(call(f"{URLS[0]}/v1/tables/t/rows", log(0, 9).encode(), headers=headers)[0], 200)
+        for _ in range(2):
+            self.succeed("load", "-", "-t", "t", "-f", "csv", "--batch-size=200", "--id=piped", stdin=log(0, 30).encode())
+            self.has(*range(30))
+
+    def test_a_table_that_is_replaced_by_none_of_its_rows_has_had_no_file(self) -> None:
+        self.load(log(0, 5))
+        sql("CREATE OR REPLACE TABLE t AS SELECT * FROM t WHERE false")
+        self.load(log(0, 5))
+        self.has(*range(5))
+
+    def test_a_table_that_is_emptied_and_filled_from_a_copy_remembers_its_files(self) -> None:
+        self.load(log(0, 5))
+        for statement in ("CREATE TABLE aside AS SELECT ts, n + 100 AS n FROM t", "TRUNCATE t", "INSERT INTO t SELECT * FROM aside"):
+            sql(statement)
+        self.load(log(0, 7))
+        self.has(5, 6, *range(100, 105))
 
     def test_a_mended_copy_under_a_new_name_is_refused(self) -> None:
         self.load(log(0, 20))

@@ -62,7 +62,6 @@ async fn a_load_goes_on_from_a_backup_that_was_taken_in_its_middle() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lost rows are back")]
 async fn a_load_sends_again_the_rows_of_a_lost_file() {
     let rig = start(1, node_config().args(["--no-upkeep"])).await;
     let (client, file) = (rig.client(), rig.dir().join("t.csv"));
@@ -73,4 +72,44 @@ async fn a_load_sends_again_the_rows_of_a_lost_file() {
     run(&mut command(&rig, "repair --yes")).await.unwrap();
     load(&rig, &file, 30).await;
     assert_eq!(counts(&client).await, "30,30", "the lost rows are back");
+    client.sql_patiently("DELETE FROM t WHERE batch < 10").await.unwrap();
+    load(&rig, &file, 35).await;
+    assert_eq!(counts(&client).await, "25,25", "they are sent only once");
+}
+
+#[tokio::test]
+async fn a_load_asks_whether_missing_rows_were_lost_or_deleted() {
+    for (key, choice, rows) in
+        [("", "send", 9), ("", "leave", 6), (", PRIMARY KEY (ts)", "send", 9)]
+    {
+        let rig = start(1, node_config().args(["--no-upkeep"])).await;
+        let (client, file) = (rig.client(), rig.dir().join("t.csv"));
+        let load = async |end: u32, flags: &str| {
+            let text: String = (1..=end).map(|it| format!("2026-07-{it:02},{it}\n")).collect();
+            std::fs::write(&file, format!("ts,batch\n{text}")).unwrap();
+            let arguments = format!("load --url {}{flags}", rig.node(0).url());
+            run(command(&rig, &arguments).arg(&file)).await
+        };
+        let create = format!("CREATE TABLE t (ts TIMESTAMP, batch INT{key})");
+        client.sql_patiently(&create).await.unwrap();
+        load(3, "").await.unwrap();
+        client.sql_patiently("DELETE FROM t WHERE batch = 2").await.unwrap();
+        let lost = keys(&rig, "tables/t/data/").await;
+        load(6, "").await.unwrap();
+        // It is of no lost time, and so is not looked for.
+        client.sql_patiently("UPDATE t SET batch = 50 WHERE batch = 5").await.unwrap();
+        for lost in lost {
+            rig.bucket().delete(&lost.as_str().into()).await.unwrap();
+        }
+        run(&mut command(&rig, "repair --yes")).await.unwrap();
+        for end in [6, 9] {
+            let refusal = load(end, "").await.unwrap_err().to_string();
+            assert!(refusal.contains("lacks 3 rows"), "{refusal}");
+        }
+        assert_eq!(counts(&client).await, "6,6");
+        for flags in [&format!(" --lost-rows {choice}"), "", " --lost-rows send"] {
+            load(9, flags).await.unwrap();
+            assert_eq!(counts(&client).await, format!("{rows},{rows}"));
+        }
+    }
 }

@@ -6,6 +6,8 @@
 //!
 //! Such keys are never forgotten: each is copied to a *receipt* before it is sealed into a run, which expires.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use apiary_bucket::{Bucket, checksum};
@@ -15,12 +17,16 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::{IdempotencyKey, Key, UsedKey};
+use crate::ledger::Ledger;
+use crate::recovery::bulk::unless_damaged;
 use crate::table::Table;
 use crate::{Ack, Definition, Error, LOADS, Result, TableName, Tables, Version};
 
 /// How the content of such a key begins. Another key that does so by chance gets a receipt that nobody reads.
 const MARK: &[u8] = b"lod";
 const CONCURRENT_RECEIPTS: usize = 16;
+/// The place of a table's [`Losses`].
+const LOSSES: &str = "ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff";
 
 /// The loads of one table.
 pub struct Loads {
@@ -34,6 +40,25 @@ struct Receipt {
     key: Key,
     version: Version,
     rows: u64,
+}
+
+/// The rows that a repair has lost with one data file. Their batches still count as committed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LostRows {
+    /// Where that repair began the ledger anew.
+    pub repaired_in: Version,
+    pub(crate) file: String,
+    /// How many they were.
+    pub rows: u64,
+    /// A column, and the microseconds since 1970 within which they had its values.
+    pub times: Option<(String, RangeInclusive<i64>)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Losses {
+    /// That of the last repair. A backup goes by it.
+    version: Version,
+    lost: Vec<LostRows>,
 }
 
 impl Tables {
@@ -62,7 +87,13 @@ impl Loads {
 
     /// Where in the bucket it keeps whatever is found by `hash`.
     pub fn place(&self, hash: &str) -> String {
-        format!("{LOADS}/{}/{}/{hash}", self.table.ledger.table, self.definition.loads_id())
+        place_in(&self.table.ledger.table, &self.definition, hash)
+    }
+
+    /// What repairs have lost with data files.
+    pub async fn losses(&self) -> Result<Vec<LostRows>> {
+        let losses: Option<Losses> = read(&self.table.ledger.bucket, &self.place(LOSSES)).await?;
+        Ok(losses.unwrap_or_default().lost)
     }
 
     /// Stores `record`, and gives the key that commits it under `name`. That fails with [`Error::KeyReused`] if
@@ -107,6 +138,26 @@ impl Loads {
     fn place_of_record(&self, key: Key) -> String {
         self.place(&blake3::hash(&[&key.name[..], &key.content].concat()).to_hex())
     }
+}
+
+fn place_in(name: &TableName, table: &Definition, hash: &str) -> String {
+    format!("{LOADS}/{name}/{}/{hash}", table.loads_id())
+}
+
+/// Adds to the [losses](Loads::losses) of `table`.
+pub(crate) async fn note_losses(
+    ledger: &Ledger,
+    table: &Definition,
+    new: Vec<LostRows>,
+) -> Result<()> {
+    let Some(version) = new.first().map(|it| it.repaired_in) else { return Ok(()) };
+    let place = place_in(&ledger.table, table, LOSSES);
+    let earlier: Option<Losses> = unless_damaged(read(&ledger.bucket, &place).await)?.flatten();
+    let (mut lost, files) =
+        (earlier.unwrap_or_default().lost, BTreeSet::from_iter(new.iter().map(|it| &it.file)));
+    lost.retain(|it| !files.contains(&it.file));
+    lost.extend(new);
+    Ok(ledger.bucket.put(&place, checksum::encode(&place, &Losses { version, lost })).await?)
 }
 
 fn place_of_receipt(table: &TableName, key: Key) -> String {

@@ -24,7 +24,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-pub use self::loads::Loads;
+pub use self::loads::{Loads, LostRows};
 pub use self::sizes::KeySizes;
 use crate::{Definition, Error, Result, TableName, Version};
 

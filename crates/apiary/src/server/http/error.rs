@@ -161,9 +161,9 @@ impl From<ingest::Error> for ApiError {
             ingest::Error::Rows(error) => error.into(),
             ingest::Error::Memory(shortage) => shortage.into(),
             ingest::Error::Table(error) => error.into(),
-            ingest::Error::LoadedBefore(_) | ingest::Error::Overlaps(_) => {
-                ApiError::new(Code::Conflict, error)
-            }
+            ingest::Error::LoadedBefore(_)
+            | ingest::Error::MayLack(_)
+            | ingest::Error::Overlaps(_) => ApiError::new(Code::Conflict, error),
             ingest::Error::Unfinished(_) => ApiError::new(Code::Unavailable, error),
         }
     }

@@ -87,7 +87,10 @@ impl Ingest {
             if earlier.rows >= values.rows && earlier.key_prefix == key {
                 return Ok(Ack { version: Version(earlier.version), rows: earlier.rows });
             } else if earlier.rows >= values.rows {
-                return Err(Error::LoadedBefore(earlier.file));
+                return Err(match loaded.may_lack_rows_of(&earlier).await? {
+                    true => Error::MayLack(earlier.file),
+                    false => Error::LoadedBefore(earlier.file),
+                });
             }
             start = earlier.continued_by(start, &standings);
         }

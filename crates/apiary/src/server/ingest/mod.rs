@@ -92,6 +92,10 @@ pub(super) enum Error {
     #[error("all its rows were loaded before, as {0}")]
     LoadedBefore(String),
     #[error(
+        "the table has had it as {0}, but a repair has lost rows since; `apiary load` sends those again"
+    )]
+    MayLack(String),
+    #[error(
         "it begins like {0}, which the table has had, but is not that file grown; `apiary load` tells more"
     )]
     Overlaps(String),

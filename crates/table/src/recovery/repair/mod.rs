@@ -20,6 +20,7 @@ mod duplicates;
 mod files;
 pub(crate) mod given_up;
 mod keys;
+mod loads;
 mod old_rows;
 mod parts;
 mod plan;
@@ -120,6 +121,7 @@ impl Repair {
         plan.drop_superseded_rows(version).await?;
         plan.take_back.write(&plan.log.ledger, &mut plan.state, version).await?;
         plan.record_losses(version, began_at_ms).await?;
+        plan.tell_loads(version).await?;
         plan.keep_evidence(version).await?;
 
         let ledger = &plan.log.ledger;

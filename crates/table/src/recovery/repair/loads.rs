@@ -1,0 +1,23 @@
+//! Telling later loads which rows are lost. Files are merged, so the ledger cannot say of which batches they were.
+
+use super::plan::Plan;
+use super::report::time_column;
+use crate::idempotency::loads::{self, LostRows};
+use crate::{Result, Version};
+
+impl Plan {
+    /// A repair that is then interrupted only makes loads look for rows that they will find.
+    pub(super) async fn tell_loads(&self, repaired_in: Version) -> Result<()> {
+        let Some(table) = &self.state.definition else { return Ok(()) };
+        let column = time_column(table).map(|at| table.schema.field(at).name());
+        let lost = self.report.lost_files.iter().map(|file| LostRows {
+            repaired_in,
+            file: file.key.clone(),
+            rows: file.rows,
+            times: column.cloned().zip(file.times).map(|(column, (first, last))| {
+                (column, first.timestamp_micros()..=last.timestamp_micros())
+            }),
+        });
+        loads::note_losses(&self.log.ledger, table, lost.collect()).await
+    }
+}
