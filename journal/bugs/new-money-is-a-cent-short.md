@@ -13,4 +13,5 @@ Making quotients decimals would have changed the type that programs get.
 
 **Cost.** Such a division is slower if an operand has a fraction; that was not timed. Summaries still give its sums and means, but no longer narrow a condition on it.
 
-A cast of such a double to an integer still takes a half to the even neighbour, as DuckDB does and Postgres does not.
+**Casts and columns.** `(5 / 2.0)::int` was 2 and `(1.15 / 2 * 100)::decimal(9, 0)` 57, and `INSERT` and `UPDATE` stored the same. They now round as Postgres does. A number with an exponent stays a `DOUBLE`, as the manual says.
+Tests: the same file, and `a_quotient_is_stored_as_its_digits_would_be`.

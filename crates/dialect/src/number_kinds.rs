@@ -11,8 +11,8 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr::Alias;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Distinct, Expr, ExprSchemable, JoinConstraint, LogicalPlan, TableScan,
-    TryCast,
+    BinaryExpr, Cast, Distinct, Expr, ExprSchemable, JoinConstraint, LogicalPlan, Operator,
+    TableScan, TryCast,
 };
 
 use crate::workarounds::{is_merged, is_set_operation, without_guesses};
@@ -28,6 +28,8 @@ pub(crate) enum Kind {
     /// An integer that has 64 bits here, and in Postgres as a rule 32.
     Whole,
     BigInt,
+    /// A number with an exponent, which is a `numeric` in Postgres and by itself a `DOUBLE` here.
+    Exponent,
     Numeric,
     Real,
     Double,
@@ -53,7 +55,7 @@ impl Kind {
         match (self, Kind::of(data_type)) {
             (Kind::Other, Kind::BigInt) => Kind::Whole,
             (Kind::Other, shown) => shown,
-            (_, shown) if self < Kind::Numeric && shown >= Kind::Numeric => shown,
+            (_, shown) if self < Kind::Exponent && shown >= Kind::Numeric => shown,
             _ => self,
         }
     }
@@ -66,7 +68,7 @@ impl Kind {
             Kind::SmallInt => DataType::Int16,
             Kind::Int => DataType::Int32,
             Kind::Whole | Kind::BigInt => DataType::Int64,
-            Kind::Numeric => DataType::Decimal128(38, 10),
+            Kind::Exponent | Kind::Numeric => DataType::Decimal128(38, 10),
             Kind::Real => DataType::Float32,
             Kind::Double => DataType::Float64,
         }
@@ -158,7 +160,8 @@ impl<'a> Inputs<'a> {
                 Kind::BigInt
             }
             Expr::Literal(value, _) if value.data_type().is_integer() => Kind::Int,
-            Expr::Literal(value, _) => Kind::of(&value.data_type()).min(Kind::Numeric),
+            Expr::Literal(value, _) if value.data_type().is_floating() => Kind::Exponent,
+            Expr::Literal(value, _) => Kind::of(&value.data_type()),
             Expr::Placeholder(it) => {
                 self.1.get(&Column::from_name(&it.id)).copied().unwrap_or_default()
             }
@@ -171,7 +174,12 @@ impl<'a> Inputs<'a> {
             Expr::Alias(Alias { expr, .. }) | Expr::Negative(expr) => self.kind(expr),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_numerical_operators() => {
                 let (a, b) = (self.kind(left), self.kind(right));
-                if a != b && a.max(b) == Kind::Real { Kind::Double } else { a.max(b) }
+                match a.max(b) {
+                    Kind::Real if a != b => Kind::Double,
+                    // The planner has made floats of the decimals in a quotient.
+                    Kind::Exponent if *op == Operator::Divide => Kind::Numeric,
+                    wider => wider,
+                }
             }
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter().map(|(_, then)| &**then);
@@ -197,7 +205,7 @@ impl<'a> Inputs<'a> {
             }
             "round" | "trunc" | "floor" | "ceil" | "sqrt" | "exp" | "ln" | "log" | "log10"
             | "power" => match self.widest(arguments) {
-                Kind::Numeric => Kind::Numeric,
+                exact @ (Kind::Exponent | Kind::Numeric) => exact,
                 _ => Kind::Double,
             },
             "avg" | "stddev" | "stddev_pop" | "var" | "var_pop" => match self.widest(arguments) {
@@ -213,6 +221,7 @@ impl<'a> Inputs<'a> {
             "lag" | "lead" => self.widest(arguments.iter().step_by(2)),
             "min" | "max" | "first_value" | "last_value" | "nth_value" | "any_value" | "mode"
             | "percentile_disc" => self.widest(arguments.first()),
+            "before_rounding" | "nearest_whole" => self.widest(arguments.first()),
             // An array has the kind of its items.
             "make_array" | "array_append" | "array_prepend" | "array_concat" => {
                 self.widest(arguments)

@@ -32,6 +32,7 @@ use crate::functions::grouping_sets::NameGroupingKeys;
 use crate::hidden_columns::{OrderHiddenKeys, with_join_keys_as_columns};
 use crate::limits::expansion::check_expansion;
 use crate::limits::{ApplyLimits, LimitCalls};
+use crate::number_kinds::{Outer, kinds};
 use crate::parameters::{Destination, Parameters};
 use crate::subqueries::{
     ChooseAlike, Decorrelate, FoldConstantTotals, MendValueSubqueries, PlanMaterialize, ShareTotals,
@@ -64,9 +65,12 @@ pub async fn plan_with_meanings(
     mut tree: Tree,
 ) -> Result<(LogicalPlan, Vec<Meaning>)> {
     let Some((insertion, rows)) = Insertion::take_rows(&mut tree)? else {
-        return plan_with_our_types(state, tree).await;
+        let (plan, meanings) = plan_as_written(state, tree).await?;
+        return Ok((with_our_types(state, plan)?, meanings));
     };
-    let rows = plan_with_our_types(state, rows).await?;
+    let (rows, meanings) = plan_as_written(state, rows).await?;
+    let insertion = insertion.of_kinds(kinds(&rows.data, &Outer::new()));
+    let rows = (with_our_types(state, rows)?, meanings);
     Ok((insertion.plan(state, tree, rows).await?, Vec::new()))
 }
 
@@ -102,12 +106,8 @@ pub async fn type_parameters(
     parameters.learn_from(&plan, &with_queries, Destination { columns: &columns, is_update })
 }
 
-async fn plan_with_our_types(
-    state: &SessionState,
-    tree: Tree,
-) -> Result<(LogicalPlan, Vec<Meaning>)> {
-    let (plan, meanings) = plan_as_written(state, tree).await?;
-    Ok((views::figures::merge(choose_types(plan)?, state.config_options())?, meanings))
+fn with_our_types(state: &SessionState, plan: Transformed<LogicalPlan>) -> Result<LogicalPlan> {
+    views::figures::merge(choose_types(plan)?, state.config_options())
 }
 
 async fn plan_as_written(

@@ -23,8 +23,8 @@
 use std::f64::consts::LN_2;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Float64Array};
-use arrow::compute::cast;
+use arrow::array::{AsArray, BooleanArray, Float64Array};
+use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type, Int64Type};
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs};
@@ -71,6 +71,25 @@ pub(super) fn whole_part(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>
         }
         _ => Ok(None),
     }
+}
+
+/// DataFusion's `nullif` compares floats by their bits, and so tells -0.0 from 0.0.
+pub(super) fn null_if(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
+    if !args.iter().all(|it| it.data_type().is_floating()) {
+        return Ok(None);
+    }
+    let arrays = ColumnarValue::values_to_arrays(args)?;
+    let (a, b) = (cast(&arrays[0], &DataType::Float64)?, cast(&arrays[1], &DataType::Float64)?);
+    let is_equal = BooleanArray::from_binary(
+        a.as_primitive::<Float64Type>(),
+        b.as_primitive::<Float64Type>(),
+        |a, b| a == b || a.is_nan() && b.is_nan(),
+    );
+    let values = nullif(&arrays[0], &is_equal)?;
+    Ok(Some(match args.iter().any(|it| matches!(it, ColumnarValue::Array(_))) {
+        true => ColumnarValue::Array(values),
+        false => ColumnarValue::Scalar(ScalarValue::try_from_array(&values, 0)?),
+    }))
 }
 
 /// `trunc` would keep only the low 32 bits of its number of places.

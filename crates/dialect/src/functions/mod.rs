@@ -147,7 +147,9 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
             how.shortcut = (name == "trunc").then_some(math::whole_part);
             how.finish = Some(math::without_overflow);
         }
-        "nullif" => how.finish = Some(nested_nulls::clear),
+        "nullif" => {
+            (how.shortcut, how.finish) = (Some(math::null_if as _), Some(nested_nulls::clear as _))
+        }
         name if nested_nulls::READERS.contains(&name) => {
             how.prepare = Some(nested_nulls::clear_arguments)
         }

@@ -6,6 +6,12 @@
 //! 0.58 115.0 0.115
 //! ```
 //!
+//! ```sql
+//! SELECT CAST(x / 2 AS INT), CAST(1.15 / 2 * 100 AS INT) FROM (VALUES (5.0)) AS t(x)
+//! ----
+//! 3 58
+//! ```
+//!
 //! In plain doubles each of these is a unit short. So a quotient is the double nearest to the true one, and a double that
 //! misses a place or a half only in its last bits is rounded as if it were just that.
 
@@ -136,23 +142,45 @@ pub(super) const BEFORE_ROUNDING: Own = Own::new(
         if *values.data_type() != Float64 {
             return Ok(values);
         }
-        let moved = |value: f64, places: i64| {
-            let halves_in_one = 2.0 * 10f64.powi(places.clamp(0, 22) as i32);
-            let halves = (value * halves_in_one).round();
-            let meant = halves / halves_in_one;
-            let is_on_one =
-                halves.abs() < 1e11 && (value - meant).abs() <= value.abs() * SLACK && places <= 22;
-            match (is_on_one, places) {
-                (false, _) => value,
-                (true, 0) => meant,
-                (true, _) => meant * (1.0 + 2.0 * SLACK),
-            }
-        };
         let moved: Float64Array = binary(
             values.as_primitive::<Float64Type>(),
             places.as_primitive::<Int64Type>(),
             moved,
         )?;
         Ok(Arc::new(moved))
+    },
+);
+
+fn moved(value: f64, places: i64) -> f64 {
+    let halves_in_one = 2.0 * 10f64.powi(places.clamp(0, 22) as i32);
+    let halves = (value * halves_in_one).round();
+    let meant = halves / halves_in_one;
+    let is_on_one =
+        halves.abs() < 1e11 && (value - meant).abs() <= value.abs() * SLACK && places <= 22;
+    match (is_on_one, places) {
+        (false, _) => value,
+        (true, 0) => meant,
+        (true, _) => meant * (1.0 + 2.0 * SLACK),
+    }
+}
+
+/// `value`, which in Postgres is a `numeric`, made ready to be cast `to` a type that may round it.
+pub(super) fn before_cast(value: Expr, to: &DataType) -> Expr {
+    match *to {
+        _ if to.is_integer() => NEAREST_WHOLE.call(vec![value]),
+        Decimal128(_, places @ 0..) => BEFORE_ROUNDING.call(vec![value, lit(i64::from(places))]),
+        _ => value,
+    }
+}
+
+/// A cast would take a half to the even neighbour. Any value but a double stays as it is.
+const NEAREST_WHOLE: Own = Own::new(
+    "nearest_whole",
+    "a number",
+    |given| Some((given.to_vec(), given.first()?.clone())),
+    |call| {
+        let values = call.array(0)?;
+        let Some(doubles) = values.as_primitive_opt::<Float64Type>() else { return Ok(values) };
+        Ok(Arc::new(doubles.unary::<_, Float64Type>(|it| moved(it, 0).round())))
     },
 );

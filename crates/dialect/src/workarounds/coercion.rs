@@ -297,6 +297,12 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             amend_cast(value, field.data_type(), schema)
         }
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
+            // These were put in before it was known whether their value is a double.
+            ("before_rounding" | "nearest_whole", [value, ..])
+                if value.get_type(schema).is_ok_and(|it| it.is_integer()) =>
+            {
+                return Ok(Transformed::yes(std::mem::take(value)));
+            }
             ("nullif", [value, other])
                 if [&*value, &*other]
                     .iter()

@@ -14,18 +14,33 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit,
+};
 
-use super::by_digits::BEFORE_ROUNDING;
-use super::{literals, operators};
+use super::by_digits::{BEFORE_ROUNDING, before_cast};
+use super::{bare_numeric, literals, operators};
 use crate::number_kinds::{Inputs, Kind, outer_kinds};
 use crate::rewrite;
 
 /// Must be given the plan as it was written, with no casts but its own. The types of its columns are
 /// left for [coercion](super::coercion) to work out again.
 pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let is_candidate =
-        |it: &Expr| is_quotient(it) || is_rounding(it) || quoted_fraction(it).is_some();
+    let is_candidate = |it: &Expr| is_rounding(it) || quoted_fraction(it).is_some();
+    let plan = amend_each(plan, is_candidate, |expr, inputs, schema| {
+        let Transformed { data, transformed, .. } = unquoted(expr, inputs, schema);
+        let rounded = rounded_by_digits(data, inputs, schema);
+        Transformed::new_transformed(rounded.data, transformed || rounded.transformed)
+    })?;
+    // This comes last, since its casts make a quotient look like a double to Postgres too.
+    plan.transform_data(|plan| amend_each(plan, is_quotient, in_doubles))
+}
+
+fn amend_each(
+    plan: LogicalPlan,
+    is_candidate: fn(&Expr) -> bool,
+    amend: fn(Expr, &Inputs, &DFSchema) -> Transformed<Expr>,
+) -> Result<Transformed<LogicalPlan>> {
     let outer = outer_kinds(&plan, is_candidate)?;
     plan.transform_up_with_subqueries(|node| {
         if !rewrite::has_candidate(&node, is_candidate)? {
@@ -33,11 +48,7 @@ pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<Transformed<LogicalPla
         }
         let inputs = Inputs::of(&node, &outer);
         rewrite::expressions(node, is_candidate, |expr, schema| {
-            expr.transform_up(|it| {
-                unquoted(it, &inputs, schema)
-                    .transform_data(|it| Ok(in_doubles(it, &inputs, schema)))?
-                    .transform_data(|it| Ok(rounded_by_digits(it, &inputs, schema)))
-            })
+            expr.transform_up(|it| Ok(amend(it, &inputs, schema)))
         })
     })
 }
@@ -48,7 +59,15 @@ fn is_quotient(expr: &Expr) -> bool {
 
 /// Without places, a quotient by itself needs no help, since a double holds a whole or a half exactly.
 fn is_rounding(expr: &Expr) -> bool {
-    let Expr::ScalarFunction(call) = expr else { return false };
+    let call = match expr {
+        Expr::ScalarFunction(call) => call,
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
+            let is_to_places =
+                field.data_type().is_decimal() && field.name() != bare_numeric::UNCHOSEN;
+            return (field.data_type().is_integer() || is_to_places) && expr.as_literal().is_none();
+        }
+        _ => return false,
+    };
     match (call.name(), &call.args[..]) {
         ("round" | "trunc", [_, places]) => rewrite::is_constant(places),
         ("round" | "trunc" | "floor" | "ceil", [Expr::BinaryExpr(it)]) => {
@@ -60,16 +79,27 @@ fn is_rounding(expr: &Expr) -> bool {
 
 /// `expr`, made exact if it rounds a double that in Postgres is a `numeric`.
 fn rounded_by_digits(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed<Expr> {
-    if is_rounding(&expr)
-        && let Expr::ScalarFunction(call) = &mut expr
-        && inputs.kind(&call.args[0]) == Kind::Numeric
-        && call.args[0].get_type(schema).is_ok_and(|it| it.is_floating() || it.is_integer())
-    {
-        let places = call.args.get(1).cloned().unwrap_or(lit(0i64));
-        call.args[0] = BEFORE_ROUNDING.call(vec![std::mem::take(&mut call.args[0]), places]);
-        return Transformed::yes(expr);
+    if !is_rounding(&expr) {
+        return Transformed::no(expr);
     }
-    Transformed::no(expr)
+    let may_be_a_double =
+        |it: &Expr| it.get_type(schema).is_ok_and(|it| it.is_floating() || it.is_integer());
+    match &mut expr {
+        Expr::ScalarFunction(call)
+            if matches!(inputs.kind(&call.args[0]), Kind::Exponent | Kind::Numeric)
+                && may_be_a_double(&call.args[0]) =>
+        {
+            let places = call.args.get(1).cloned().unwrap_or(lit(0i64));
+            call.args[0] = BEFORE_ROUNDING.call(vec![std::mem::take(&mut call.args[0]), places]);
+        }
+        Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
+            if inputs.kind(value) == Kind::Numeric && may_be_a_double(value) =>
+        {
+            **value = before_cast(std::mem::take(value), field.data_type());
+        }
+        _ => return Transformed::no(expr),
+    }
+    Transformed::yes(expr)
 }
 
 /// The digits of `value` and a decimal that holds them, if it is a number with a point in quotes.
@@ -98,7 +128,7 @@ fn unquoted(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed<E
         Ok(DataType::Float32) => inputs.kind(it) == Kind::Double,
         here => {
             here.is_ok_and(|it| it.is_integer())
-                && matches!(inputs.kind(it), Kind::Numeric | Kind::Double)
+                && matches!(inputs.kind(it), Kind::Exponent | Kind::Numeric | Kind::Double)
         }
     };
     if quoted.is_empty() || !others.iter().any(is_wider_in_postgres) {
@@ -120,7 +150,7 @@ fn in_doubles(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed
     if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = &mut expr
         && is_whole(left)
         && is_whole(right)
-        && inputs.widest([&**left, &**right]) >= Kind::Numeric
+        && inputs.widest([&**left, &**right]) >= Kind::Exponent
     {
         for operand in [left, right] {
             **operand = cast(std::mem::take(operand), DataType::Float64);

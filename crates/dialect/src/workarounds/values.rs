@@ -29,7 +29,9 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::assignment::Place;
+use super::by_digits::before_cast;
 use crate::declarations::Declarations;
+use crate::number_kinds::Kind;
 use crate::rewrite::is_subquery;
 use crate::time_zone::{Meaning, as_declared, for_columns};
 
@@ -40,6 +42,8 @@ const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
 pub(crate) struct Insertion {
     listed_width: Option<usize>,
     written: Vec<Option<String>>,
+    /// What Postgres takes each column of the rows for.
+    kinds: Vec<Kind>,
 }
 
 impl Insertion {
@@ -48,8 +52,13 @@ impl Insertion {
         let Some(source) = inserted_query(tree) else { return Ok(None) };
         let mut query = std::mem::replace(source, nulls(1)?);
         let listed_width = join_rows(&mut query)?;
-        let insertion = Insertion { listed_width, written: written_numbers(&query) };
+        let insertion =
+            Insertion { listed_width, written: written_numbers(&query), kinds: Vec::new() };
         Ok(Some((insertion, Tree::Statement(Box::new(Statement::Query(query))))))
+    }
+
+    pub(crate) fn of_kinds(self, kinds: Vec<Kind>) -> Insertion {
+        Insertion { kinds, ..self }
     }
 
     /// The plan of `tree` with a row of NULLs in the place of `rows`, and the columns that those fill.
@@ -94,7 +103,7 @@ impl Insertion {
         (rows, meanings): (LogicalPlan, Vec<Meaning>),
     ) -> Result<LogicalPlan> {
         let (mut insert, columns) = self.plan_of_nulls(state, tree, &rows).await?;
-        let Insertion { listed_width, written } = self;
+        let Insertion { listed_width, written, kinds } = self;
         let table = Declarations::in_session(state).of(&*insert.target);
         let rows = for_columns((rows, &meanings), (table.as_deref(), &columns), state)?;
         let place = |column: FieldRef| Place {
@@ -106,10 +115,10 @@ impl Insertion {
         let columns = Vec::from_iter(columns.into_iter().map(place));
         let rows = match rows {
             LogicalPlan::Values(cells) if listed_width.is_some() => {
-                of_cells(cells, &written, &columns)
+                of_cells(cells, (&written, &kinds), &columns)
             }
             _ if listed_width.is_some() => internal_err!("VALUES were planned as something else"),
-            rows => of_query(rows, &written, &columns),
+            rows => of_query(rows, (&written, &kinds), &columns),
         };
         let into_table = Projection::try_new(insert.input.expressions(), Arc::new(rows?))?;
         insert.input = Arc::new(LogicalPlan::Projection(into_table));
@@ -198,11 +207,12 @@ fn digits(number: &ast::Expr) -> Option<String> {
 
 fn of_query(
     rows: LogicalPlan,
-    written: &[Option<String>],
+    (written, kinds): (&[Option<String>], &[Kind]),
     columns: &[Place],
 ) -> Result<LogicalPlan> {
     let assign = |(at, value): (usize, Expr)| {
         let place = columns[at].clone();
+        let value = by_its_digits(value, (kinds[at], rows.schema().field(at)), &place);
         Ok(place.assign(value, written.get(at).and_then(Option::as_deref))?.alias(name_of(at)))
     };
     let values = rows.schema().iter().map(Expr::from).enumerate().map(assign);
@@ -210,10 +220,24 @@ fn of_query(
     Ok(LogicalPlan::Projection(Projection::try_new(values, Arc::new(rows))?))
 }
 
-fn of_cells(cells: Values, written: &[Option<String>], columns: &[Place]) -> Result<LogicalPlan> {
+/// `value`, to be rounded for its `place` as a decimal would be, if it is a double that stands for one.
+fn by_its_digits(value: Expr, (kind, field): (Kind, &FieldRef), place: &Place) -> Expr {
+    let is_one = kind == Kind::Numeric && field.data_type().is_floating();
+    match is_one && !place.lacks_scale && value.as_literal().is_none() {
+        true => before_cast(value, place.column.data_type()),
+        false => value,
+    }
+}
+
+fn of_cells(
+    cells: Values,
+    (written, kinds): (&[Option<String>], &[Kind]),
+    columns: &[Place],
+) -> Result<LogicalPlan> {
     let mut rows = vec![Vec::new(); written.len() / columns.len()];
     for (at, (cell, written)) in cells.values.into_iter().flatten().zip(written).enumerate() {
         let (row, column) = (at / columns.len(), columns[at % columns.len()].clone());
+        let cell = by_its_digits(cell, (kinds[at], cells.schema.field(at)), &column);
         rows[row].push(Place { row: Some(row + 1), ..column }.assign(cell, written.as_deref())?);
     }
 

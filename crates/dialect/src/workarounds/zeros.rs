@@ -20,7 +20,7 @@
 //! ```
 //!
 //! A sensor that rounds -0.04 reports -0.0. That equals 0.0 in a comparison, a join and a `GROUP BY`,
-//! but a `DISTINCT` aggregate, a sort, a window's keys, `IN`, `nullif` and `CASE x WHEN` go by their
+//! but a `DISTINCT` aggregate, a sort, a window's keys, `IN` and `CASE x WHEN` go by their
 //! bits. Adding zero changes no float but that one.
 //!
 //! The last key of an `ORDER BY` is left alone, because rows that tie on it may come in any order.
@@ -77,7 +77,6 @@ impl OptimizerRule for OneZero {
 fn may_go_by_bits(expr: &Expr) -> bool {
     match expr {
         Expr::AggregateFunction(call) => call.params.distinct || call.params.order_by.len() > 1,
-        Expr::ScalarFunction(call) => call.name() == "nullif",
         Expr::Case(case) => case.expr.is_some(),
         Expr::InList(test) => test.list.iter().any(|it| !is_nonzero_constant(it)),
         Expr::WindowFunction(_) => true,
@@ -150,7 +149,6 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
             let order = params.order_by.iter_mut().map(|key| &mut key.expr);
             counted.chain(&mut params.partition_by).chain(order).collect()
         }
-        Expr::ScalarFunction(call) => call.args.iter_mut().collect(),
         Expr::InList(test) => test.list.iter_mut().chain([&mut *test.expr]).collect(),
         Expr::Case(case) => {
             let whens = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);

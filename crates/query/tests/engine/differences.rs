@@ -229,13 +229,27 @@ async fn a_key_that_was_added_later_answers_only_to_its_name() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
 async fn nullif_keeps_the_sign_of_a_zero() {
-    assert_eq!(
-        answer("SELECT nullif(x, 1) FROM (VALUES (-0e0), (2e0)) t(x)").await,
-        "-0.0 2.0",
-        "a known issue"
-    );
+    assert_eq!(answer("SELECT nullif(x, 1) FROM (VALUES (-0e0), (2e0)) t(x)").await, "-0.0 2.0");
+    let pairs =
+        "(VALUES (-0e0, 0e0), (0e0, -0e0), ('NaN'::DOUBLE, -'NaN'::DOUBLE), (1, NULL)) t(x, y)";
+    let counts =
+        format!("SELECT count(nullif(x, y)) + count(nullif(x::REAL, y::REAL)) FROM {pairs}");
+    assert_eq!(answer(&counts).await, "2");
+}
+
+#[tokio::test]
+async fn a_quotient_is_stored_as_its_digits_would_be() {
+    let node = Node::start(&store());
+    node.run(&[
+        "CREATE TABLE t (k INT, n INT, d DECIMAL(9, 0))",
+        "INSERT INTO t VALUES (1, 5 / 2.0, 1.15 / 2 * 100), (2, 5::DOUBLE / 2, 0), (3, 9, 0)",
+        "UPDATE t SET n = n / 2.0 WHERE k = 3",
+        "INSERT INTO t SELECT 4, avg(n), 0 FROM t WHERE k < 3",
+    ])
+    .await;
+    let stored = node.ask("SELECT string_agg(n || '/' || d, ' ' ORDER BY k) FROM t").await.unwrap();
+    assert_eq!(stored, ["3/58 2/0 5/0 3/0"]);
 }
 
 #[tokio::test]
