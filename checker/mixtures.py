@@ -110,12 +110,16 @@ class Mixtures(KeyedClients):
         client.persist(op, Call.sql(op), client.once(op, Call.sql(op), self._first_node(client)))
 
     def _transact_widely(self, client: Client) -> None:
-        """It copies a row of its own through a view to a second table, and may add a column there and change a third."""
+        """It copies a row of its own to a second table, through views of both. It may add a column, or change a third."""
         random, name = client.random, f"{self._stage.settings.table}-transaction-{next(self._stamps)}"
         source, target = random.sample([self._readings, self._counters], 2)
-        own = self._own_row()
-        copy = f"INSERT INTO {target} (ts, sensor, k, a) SELECT ts, sensor, k, a FROM {source}_plain WHERE k = {own.keys[0]}"
-        parts = [(source, own, keyed.statement(source, own)), (target, own, copy)]
+        own, mark = self._own_row(), self._own_row()
+        copy = (
+            f"INSERT INTO {target} (ts, sensor, k, a) SELECT ts, sensor, k, a FROM {source}_plain "
+            f"WHERE k = {own.keys[0]} AND EXISTS (SELECT 1 FROM {target}_plain WHERE k = {mark.keys[0]})"
+        )
+        parts = [(table, step, keyed.statement(table, step)) for table, step in ((source, own), (target, mark))]
+        parts.append((target, own, copy))
         if random.random() < 0.5:
             deletion = Step("delete", own.keys, next(self._stamps))
             parts.append((source, deletion, keyed.statement(source, deletion)))
