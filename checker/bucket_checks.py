@@ -8,7 +8,7 @@ from math import inf
 from typing import Any
 
 from .bucket import Bucket
-from .damage_checks import lost_versions
+from .damage_checks import floors_of_repairs, lost_versions
 from .model import Model
 from .record import CLOCK_GAP, Record, Request
 
@@ -47,6 +47,8 @@ class _Retired:
         for key, (first, *_) in slots.items():
             if key.startswith("floors/") and first.body is not None:
                 self._floors[key.split("/")[1]].append(first)
+        for table, version, began in floors_of_repairs(record):
+            self._floors[table].append(Request("PUT", "", None, int(began * 1e6), int(began * 1e6), version))
         self._job_sweeps = bucket.job_sweeps
         self._passed: dict[str, int] = {}  # When a version took each ticket, or closed each whole lane.
         for version in record.versions + record.receipts:

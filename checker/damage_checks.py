@@ -142,6 +142,19 @@ def lost_versions(record: Record) -> set[tuple[str, int]]:
     return {(table, number) for table, gap in gaps for number in range(gap["first"], gap["last"] + 1)}
 
 
+def floors_of_repairs(record: Record) -> list[tuple[str, int, float]]:
+    """Each table that a repair beside nodes began anew, at which version, and when at the earliest.
+
+    The command does not go through the proxy, so the floor that it raises is not among the requests.
+    """
+    return [
+        (report["table"], report["version"], trial.facts["repair began"])
+        for trial in record.trials_of("live repair")
+        for report in report_of_repair(trial).get("tables", [])
+        if report.get("begins_anew")
+    ]
+
+
 def _forgot_keys(losses: dict[str, list[Any]]) -> bool:
     """Repair has said that some rows have outlived their keys, so that sending them again doubles them."""
     return any(keys["are_applied"] for keys in losses["lost_keys"])

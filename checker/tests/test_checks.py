@@ -6,6 +6,7 @@ import json
 import unittest
 
 from checker import rows
+from checker.bucket_checks import one_winner_counts
 from checker.model import Model
 from checker.queries import ROUNDED
 from checker.record import Attempt, Command, Fault, Op, Trial, Version
@@ -465,6 +466,15 @@ class Bucket(Case):
         self.caught_by("one_winner_counts")
         self.record.requests.append(put(slot("floors/t/", 1), 49, 2))
         self.passes()
+
+    def test_or_below_the_version_at_which_a_repair_has_begun_the_ledger_anew(self) -> None:
+        key = self.h.versions[1].key
+        self.record.requests += [delete(key, 50), put(key, 51)]
+        for version, began, is_caught in (2, 49, False), (1, 49, True), (2, 52, True):
+            report = {"table": "t", "lost_versions": [], "begins_anew": True, "version": version}
+            repair = Command("repair", 0, json.dumps({"tables": [report]}))
+            self.record.trials = [Trial("live repair", "", {"repair began": began}, commands=[repair])]
+            self.assertEqual(bool(list(one_winner_counts(self.record, Model(self.record)))), is_caught)
 
     def test_a_ticket_may_land_again_only_behind_its_lane(self) -> None:
         key = slot("lanes/t/z-", 0)
