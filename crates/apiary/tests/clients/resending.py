@@ -70,6 +70,21 @@ class Resending(Case):
             sql(f"ALTER TABLE described {change}")
         self.assertEqual((values("described"), values("beside")), ([1, 2], [1]))
 
+    def test_the_types_of_a_first_attempt_serve_its_resends_and_no_other_write(self):
+        async def send(*writes):
+            db = await asyncpg.connect(address())
+            for query_id, *row in writes:
+                await db.execute(f"SET apiary.query_id = '{query_id}'")
+                await db.execute("INSERT INTO widened VALUES ($1, $2)", *row)
+            await db.close()
+
+        sql("CREATE TABLE widened (x INT, r REAL)")
+        for column in "rx":
+            asyncio.run(send(("narrow", 1, 0.1)))
+            sql(f"ALTER TABLE widened ALTER COLUMN {column} TYPE DOUBLE")
+        asyncio.run(send(("narrow", 1, 0.1), ("wide", 2.25, 0.1)))
+        self.assertEqual(values("widened"), [1, 2.25])
+
     def test_returning_all_has_the_columns_that_the_first_attempt_found(self):
         sql("CREATE TABLE grows (x INT)")
         for column in "ab":

@@ -55,7 +55,11 @@ pub struct Inspection {
 
 /// The tables as they were read for one message of a client, so that it waits for their ledgers only once.
 #[derive(Debug, Default)]
-pub struct TablesSeen(parking_lot::Mutex<ReadSnapshot>);
+pub struct TablesSeen {
+    read: parking_lot::Mutex<ReadSnapshot>,
+    /// For a write that is sent again, its tables [as it left them](Tables::as_committed_under).
+    pub as_committed: Option<Transaction>,
+}
 
 /// Answers one connection.
 #[derive(Debug, Clone)]
@@ -65,8 +69,6 @@ pub struct Inspector {
     user: User,
     /// The connection's.
     pub time_zone: TimeZone,
-    /// The id that its writes have.
-    pub query_id: Option<String>,
     transaction: Option<Transaction>,
     start_time: Option<DateTime<Utc>>,
 }
@@ -79,7 +81,6 @@ impl Inspector {
             tables,
             user: User::default(),
             time_zone: TimeZone::default(),
-            query_id: None,
             transaction: None,
             start_time: None,
         }
@@ -185,7 +186,7 @@ impl Inspector {
         client
     }
 
-    /// A write that has been committed under its id need no longer fit its table, and must still get its reply.
+    /// A write that has been committed is described as it was then, or a driver would send other values, or none.
     async fn describe(
         &self,
         sql: &str,
@@ -193,17 +194,14 @@ impl Inspector {
         aspect: Aspect,
         seen: &TablesSeen,
     ) -> Result<SchemaRef> {
-        let described = self.describe_now(sql, about.clone(), aspect, seen).await;
-        if let (Err(error), Some(id), None) = (&described, &self.query_id, &about)
-            && error.is_refusal()
-            && let transaction @ Some(_) = Box::pin(self.tables.as_committed_under(id)).await?
-        {
+        if let transaction @ Some(_) = seen.as_committed.clone() {
             let then = Inspector { transaction, ..self.clone() };
-            let before =
-                Box::pin(then.describe_now(sql, None, aspect, &TablesSeen::default())).await;
-            return if before.as_ref().is_err_and(Error::is_refusal) { described } else { before };
+            match Box::pin(then.describe_now(sql, None, aspect, &TablesSeen::default())).await {
+                Err(error) if error.is_refusal() => {}
+                before => return before,
+            }
         }
-        described
+        self.describe_now(sql, about, aspect, seen).await
     }
 
     async fn describe_now(
@@ -270,7 +268,7 @@ impl Inspector {
             },
         };
         let source = self.in_transaction(source).await?;
-        let earlier = std::mem::take(&mut *seen.0.lock());
+        let earlier = std::mem::take(&mut *seen.read.lock());
         // Reading the ledgers as a query does also starts to fetch the files that it will need.
         let (tables, needs, doubts) = (&self.tables, &source.needs, Doubts::default());
         let likely = Catalog::pin(tables, needs, &earlier, Some(&doubts)).await;
@@ -278,7 +276,7 @@ impl Inspector {
             Ok(()) => likely?,
             Err(_) => Box::pin(Catalog::pin(tables, needs, &earlier, None)).await?,
         };
-        *seen.0.lock() = catalog.read_snapshot(None);
+        *seen.read.lock() = catalog.read_snapshot(None);
         permit.write_out_views(sql, &source, &catalog).await?;
         // A zone changes the type of no parameter, and its conversions would hide what each meets.
         let zone = matches!(aspect, Aspect::Columns).then(|| self.time_zone.clone());
