@@ -332,6 +332,8 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Of two Telegrafs that race to make a table, one drops its readings](new-two-telegrafs-race-to-make-a-table.md) | fixed |
 | [A line that its token may not apply added its columns](new-a-forbidden-line-adds-its-columns.md) | fixed |
 | [`RETURNING *` in a transaction got 40003 after a new column](new-returning-all-after-a-new-column.md) | fixed |
+| [A commit of several tables was called damaged if another client had made one](new-a-joint-commit-prepares-rows-in-no-file.md) | fixed |
+| [Replacing a table by a query of itself lost a new column](new-a-replacement-forgets-a-new-column.md) | fixed |
 | [A time splits a commit of several tables](new-a-time-splits-a-joint-commit.md) | fixed |
 | [A slow commit of several tables never gets through](new-a-slow-joint-commit-starves.md) | fixed |
 | [Telegraf's Postgres output lost its tags, and readings with odd names](new-telegraf-loses-its-tags-and-odd-names.md) | **fixed, but for fields that differ only in case** |

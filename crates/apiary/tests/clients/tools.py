@@ -223,6 +223,14 @@ class Agents(unittest.TestCase):
                 db.rollback()
             self.assertEqual(sql(f"SELECT count(*) FROM {name}"), [(kept,)])
 
+    def test_telegraf_is_told_to_try_again_if_its_table_is_replaced(self) -> None:
+        sql("CREATE TABLE swapped (a INT)")
+        with connect(autocommit=False) as db:
+            db.execute("SET application_name = telegraf")
+            db.execute("INSERT INTO swapped VALUES (1)")
+            sql("CREATE OR REPLACE TABLE swapped AS SELECT * FROM swapped")
+            self.assertRaises(errors.InsufficientResources, db.commit)
+
     def test_telegrafs_postgres_output_makes_a_table_and_adds_a_column(self) -> None:
         self.send_by_telegraf("soil,probe=a moisture=0.25", "soil,probe=b moisture=0.5,ok=true")
         rows = [("2026-07-01T12:00:00Z", "a", 0.25, None), ("2026-07-01T12:00:00Z", "b", 0.5, True)]

@@ -21,6 +21,9 @@ pub(crate) struct Transact {
     /// Whether those must also be all the files that the table has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) removes_all: bool,
+    /// If given, the table must still be defined so, since its successor was made from that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) as_read: Option<Arc<Definition>>,
     /// If given, each of these must still be live, and all other files are removed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) keep_only: Option<BTreeSet<String>>,
@@ -78,8 +81,18 @@ impl Transact {
     }
 
     fn removing(table: Uuid, redefinition: Redefinition, remove: BTreeSet<String>) -> Transact {
-        let (removes_all, keep_only, add, has_new_rows, rows) = Default::default();
-        Transact { table, redefinition, remove, removes_all, keep_only, add, has_new_rows, rows }
+        let (removes_all, as_read, keep_only, add, has_new_rows, rows) = Default::default();
+        Transact {
+            table,
+            redefinition,
+            remove,
+            removes_all,
+            as_read,
+            keep_only,
+            add,
+            has_new_rows,
+            rows,
+        }
     }
 
     /// Whether it brings new rows under the primary key that the table has now, if it has one.
@@ -100,7 +113,7 @@ impl Transact {
                 state.definition.as_ref() == Some(before)
             }
             Redefinition::Keep => state.definition.is_some(),
-            Redefinition::Replace(_) => true,
+            Redefinition::Replace(_) => self.as_read.is_none() || self.as_read == state.definition,
         };
         let is_live = |path: &String| state.files.contains_key(path.as_str());
         if !self.table.is_nil() && state.table_id() != self.table {

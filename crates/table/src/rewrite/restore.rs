@@ -128,6 +128,7 @@ impl Swapper {
                 redefinition,
                 remove,
                 removes_all,
+                as_read: None,
                 keep_only,
                 add,
                 has_new_rows,

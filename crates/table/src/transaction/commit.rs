@@ -6,13 +6,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::Transaction;
 use super::held::Held;
+use super::joint::RETRY;
 use crate::commit::commit_request::{Operation, Request};
 use crate::commit::joint::Joint;
 use crate::commit::transact::{Redefinition, Transact};
 use crate::ledger::{Outcome, State};
 use crate::rewrite::Party;
 use crate::{
-    Ack, Definition, Error, IdempotencyKey, IfAbsent, Result, Statement, TableKind, TableName,
+    Ack, AttemptError, Definition, Error, ErrorKind, IdempotencyKey, IfAbsent, Result, Statement,
+    TableKind, TableName,
 };
 
 /// A commit that has been overtaken so often fails, and its client is told to try again later.
@@ -54,14 +56,8 @@ impl Transaction {
     pub async fn commit(&self) -> Result<()> {
         self.drop_temporary_tables();
         self.make_room_for_replies().await?;
-        let (id, mut written) = (self.id(), self.savepoint().tables);
-        let has_several = written.len() > 1;
-        // Every attempt under an id must have the same lead, whatever it finds to do there. Going by name also
-        // keeps transactions on the same two tables from waiting for each other.
-        written.retain(|held| id.is_some() || !held.comes_to_nothing());
-        let Some(lead) = written.iter().map(|held| held.name.clone()).min() else { return Ok(()) };
-        written.retain(|held| held.name != lead && !held.comes_to_nothing());
-        let others = Vec::from_iter(written.iter().map(|held| held.name.clone()));
+        let (id, has_several) = (self.id(), self.written().len() > 1);
+        let Some((lead, others)) = self.lead_and_others() else { return Ok(()) };
         let Some(id) = id else { return self.commit_led_by(&lead, others, None).await.map(drop) };
 
         let is_repeat = self.repeats_a_committed_attempt(self.key_for(&id)).await?;
@@ -76,6 +72,43 @@ impl Transaction {
             self.commit_once(&id, &lead, others).await?;
         }
         Box::pin(self.defer_to_the_committed_attempt()).await.map_err(Error::after_commit)
+    }
+
+    /// As [`Transaction::commit`], for a client that sends its writes again after any error. Without an id, it
+    /// waits until it knows whether they were applied, however long the store is away, and fails only if not.
+    pub async fn commit_for_certain(&self) -> Result<()> {
+        self.drop_temporary_tables();
+        let Some((lead, others)) = self.lead_and_others().filter(|_| self.id().is_none()) else {
+            return self.commit().await;
+        };
+        let (tables, env) = (&self.0.tables, self.0.tables.member().bucket().env());
+        let name = format!("commit\n{:x} {:x}", env.random_u64(), env.random_u64());
+        let key = IdempotencyKey::for_rows(&name, &[]);
+        match self.commit_led_by(&lead, others, Some(key)).await {
+            Err(error) if !error.denies_applying() && !error.is_damage() => {}
+            outcome => return outcome.map(drop),
+        }
+        tables.until_abandoned_writes_are_decided().await;
+        let key = key.for_table(&lead, self.written_to(&lead)?.first_id)?;
+        loop {
+            match tables.table(&lead).ack_of(key).await {
+                Err(error) if error.kind() == ErrorKind::Unavailable => {
+                    env.sleep(env.jitter(RETRY)).await
+                }
+                ack => return ack?.map(drop).ok_or(Error::Overloaded(lead)),
+            }
+        }
+    }
+
+    /// The tables to commit, if there are any.
+    fn lead_and_others(&self) -> Option<(TableName, Vec<TableName>)> {
+        let (id, mut written) = (self.id(), self.savepoint().tables);
+        // Every attempt under an id must have the same lead, whatever it finds to do there. Going by name also
+        // keeps transactions on the same two tables from waiting for each other.
+        written.retain(|held| id.is_some() || !held.comes_to_nothing());
+        let lead = written.iter().map(|held| held.name.clone()).min()?;
+        written.retain(|held| held.name != lead && !held.comes_to_nothing());
+        Some((lead, written.iter().map(|held| held.name.clone()).collect()))
     }
 
     /// Commits `lead` and the `others`, unless the lead has recorded an outcome under `id`.
@@ -198,11 +231,14 @@ impl Transaction {
         intent: Intent<'_>,
     ) -> Result<Option<Ack>> {
         let applies = matches!(intent, Intent::Apply(_));
-        let (held, key_check) = match latest {
+        let (mut held, key_check) = match latest {
             Some(latest) => self.checked_for_commit(held, latest).await?,
-            None if held.only_inserts() && applies => (held, None),
-            None => (self.upload_rows(held).await?, None),
+            None => (held, None),
         };
+        // Only an append that is applied at once can carry its rows.
+        if !(held.only_inserts() && applies) {
+            held = self.upload_rows(held).await?;
+        }
         // Its upserts may have been applied again, and found all their rows stored.
         if held.comes_to_nothing() {
             return Ok(None);
@@ -318,6 +354,7 @@ impl Held {
                 None => self.replaced.keys().cloned().collect(),
             },
             removes_all: all_read.is_some(),
+            as_read: all_read.and_then(|state| state.definition.clone()),
             keep_only: None,
             add: files,
             has_new_rows: !self.added.is_empty(),

@@ -20,7 +20,7 @@ const MOST_ATTEMPTS: usize = 16;
 const CONCURRENT_PREPARATIONS: usize = 4;
 /// After this, parts that could not be finished are left to others.
 const LONGEST_FINISHING: Duration = Duration::from_secs(2 * 60);
-const RETRY: Duration = Duration::from_secs(1);
+pub(super) const RETRY: Duration = Duration::from_secs(1);
 
 /// Where the outcome goes. It is closed if the client no longer waits.
 type Client = oneshot::Sender<Result<Ack>>;

@@ -303,6 +303,66 @@ async fn a_commit_whose_search_for_keys_outlasts_its_rivals_patience_gets_throug
 }
 
 #[tokio::test(start_paused = true)]
+async fn tables_that_others_have_made_meanwhile_get_their_rows() -> Result<()> {
+    let (_store, node, _) = two_tables(0).await?;
+    let transactions = [0, 1].map(|_| node.tables.transaction());
+    for (batch, transaction) in (0..).zip(&transactions) {
+        for table in ["b", "c"] {
+            transaction.create(&name(table), &schema(), &BTreeMap::new(), true).await?;
+            insert(transaction, table, rows(batch)).await?;
+        }
+    }
+    for transaction in &transactions {
+        transaction.commit().await?;
+    }
+    for table in ["b", "c"] {
+        let table = node.tables.snapshot(&name(table)).await?;
+        assert_eq!(node.read_snapshot(&table).await?, batches(0..=1));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_for_certain_fails_in_an_outage_only_if_it_was_not_applied() -> Result<()> {
+    for tables in [&["a"][..], &["a", "z"]] {
+        let mut outcomes = BTreeSet::new();
+        for requests in 0..60 {
+            let (store, node, _) = two_tables(requests).await?;
+            let other = Node::start(&store);
+            other.member.joined().await;
+            let (transaction, mut sent) = (adding(&node, None, tables, 1).await?, 0);
+            node.link.stall_before(move |_, _| {
+                sent += 1;
+                sent > requests
+            });
+            let outage = async {
+                sleep(seconds(200)).await;
+                node.link.heal();
+            };
+            let (outcome, ()) = tokio::join!(transaction.commit_for_certain(), outage);
+            let is_applied = both(&other).await?[0].contains_key(&1);
+            assert_eq!(outcome.is_ok(), is_applied, "{requests}: {outcome:?}");
+            outcomes.insert(is_applied);
+        }
+        assert_eq!(outcomes.len(), 2);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_is_not_replaced_by_its_own_rows_once_it_has_been_altered() -> Result<()> {
+    let (store, node, _) = two_tables(0).await?;
+    let (transaction, read) = (node.tables.transaction(), node.tables.snapshot(&name("a")).await?);
+    transaction.replace(&name("a"), &schema(), &BTreeMap::new(), Some(read.version())).await?;
+    let commit = commit_and_pause(&node, &transaction, 0).await;
+    set_history(&Node::start(&store), "a", "2 days").await?;
+    node.link.resume();
+    let outcome = commit.await.unwrap();
+    assert!(matches!(outcome, Err(Error::RowsChanged(_))), "{outcome:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn at_any_time_a_commit_is_in_both_tables_or_in_neither() -> Result<()> {
     let (store, node, _) = two_tables(0).await?;
     let (other, mut times) = (Node::start(&store), Vec::new());

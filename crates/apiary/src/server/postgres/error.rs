@@ -137,6 +137,14 @@ impl Error {
         Error { state: State::STATEMENT_COMPLETION_UNKNOWN, message, routine: None, ..self }
     }
 
+    /// It drops its readings on the usual codes for a lost race, which it never meets in Postgres.
+    pub(super) fn for_telegraf(self) -> Error {
+        let is_race = self.state == State::SERIALIZATION_FAILURE
+            || self.state == State::NOT_IN_PREREQUISITE_STATE
+                && self.message.contains("was dropped before");
+        if is_race { Error { state: State::INSUFFICIENT_RESOURCES, ..self } } else { self }
+    }
+
     fn leaves_a_write_open(&self) -> bool {
         matches!(
             self.state,

@@ -176,6 +176,7 @@ impl Session {
                     if !self.transaction.is_open() {
                         self.login.settings.end_implicit(false);
                     }
+                    let error = if self.is_telegraf() { error.for_telegraf() } else { error };
                     self.outbox.push(error.into_message());
                     is_skipping = !is_idle;
                     if is_skipping {

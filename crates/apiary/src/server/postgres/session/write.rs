@@ -141,7 +141,10 @@ impl Session {
         let uninterrupted = self.uninterrupted.clone();
         let _until_the_last_table = (tables.len() > 1).then(|| uninterrupted.try_lock());
         writes.loss = Some("the COMMIT failed or was interrupted; they may have been committed");
-        held.commit().await?;
+        match self.is_telegraf() {
+            true => Box::pin(held.commit_for_certain()).await?,
+            false => held.commit().await?,
+        }
         (self.is_committing, writes.loss) = (false, None);
         Ok(())
     }
