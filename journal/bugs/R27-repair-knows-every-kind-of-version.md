@@ -39,3 +39,19 @@ The first two were known issues, and an independent test of the operator's tools
 | A renamed column was NULL in an original that stood in for its copy. | Files after a lost version were taken to have the next known columns, even those of the rename. | They are not. | `an_original_is_converted_though_a_version_before_it_is_lost_too` |
 
 Until a loss is made good or its note is full, the collector reads each version that it trims, and the files from which those removed rows.
+
+## What an independent test of those fixes found
+
+The tests are in `repairs.rs`.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A repair dropped a primary key that nobody had dropped. | The `DELETE` between two rows of one key was sound, but had been left out. | If any change is left out, only two rows in one file count as evidence. |
+| A returning version shortened the retention, or failed to lengthen it. | A change and its reversal look like none, and an expiry looks like one. | It never shortens `retention`, `history` or `key_retention`, and lengthens them unless the options have changed. |
+| Rows expired without their view. | The versions that told the table of it were lost. | A repair that is unsure of a definition looks at every other name for views. That is a request or more for each, twice. |
+| `--adopt-files` doubled updated rows, or kept neither form. | Marks were not followed through replaced files or inherited by copies, and any older file passed for the old rows. | They are, and the replaced file is compared with the table. If an update is set aside, its copies give way to their originals. |
+| A second repair doubled the rows of an adopted merge. | Compactions were not redone. | The inputs of an adopted merge count as adopted. |
+
+Rows that a lost transaction inserted after a `DELETE` may be new values for the deleted ones, so they are set aside. The report now says that the table lacks them.
+
+**Still open.** `DROP TABLE` forgets what was given up, so after a `RESTORE` a version that returns is not taken back. Its rows stay in `repairs/`. `a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored` is expected to fail.

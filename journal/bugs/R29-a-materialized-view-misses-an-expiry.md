@@ -1,6 +1,6 @@
 # R29: a materialized view loses or doubles expired rows
 
-**Status:** fixed
+**Status:** fixed, but a repeat is refused after `DROP COLUMN`
 
 Independent tests of histories and of the operator's tools found the first three. The last two were in the manual.
 
@@ -17,7 +17,7 @@ Making a view costs one more commit. A dropped view can now be restored only aft
 
 ## A reading that is sent again
 
-A key was forgotten with its row, and refusing all writes into expired time would lose late readings. Each expiry now adds the keys, with a 32-bit hash of the values, to a hidden table (`materialized/expired_keys.rs`).
+A key was forgotten with its row, and refusing all writes into expired time would lose late readings. Each expiry now adds the keys, with a 32-bit hash of the values, to a hidden table (`materialized/expired_keys/`).
 A repeat is left out, a correction is refused, and a new reading is taken. The tests are `materialized_views::expired_keys` and `lines_that_come_again_after_they_have_expired_count_once`.
 
 Two other places were considered. Files without rows in the table's own ledger would need a rule in every reader and rewrite. Rows among the figures would need a filter in every query of the view.
@@ -30,3 +30,22 @@ A write at a time at which rows have expired reads the ledgers of the views and 
 An independent test of the operator's tools found two ways. A dropped table was restored to before its view, or an older copy stood in for it in a backup. Its rows then expired unnumbered, and the view answered without them.
 A table that is restored after a drop now always numbers its expiries, a restore tells a stand-in of its views, and a view that its table does not list refuses to be read. Columns that are added to a stand-in, or after a lost definition, are marked, so that no view takes one for a lost column.
 Tests: `a_restored_view_refuses_if_its_table_has_gone_back_to_before_it` and `views_stay_right_beside_an_older_copy_that_stands_in_for_their_table`.
+
+## What independent tests of the expired keys found
+
+The tests are in `materialized_views::expired_keys`.
+
+| how a reading counted twice, or was lost | cause | fix |
+| --- | --- | --- |
+| The key or its time had changed, or a column had become a tag. | Rows were hashed by the present key. | The table records the key of each run of expiries (`era.rs`), and a row is looked for by each. If only a wider key could make it new, it is refused. A line is also looked for without its bucket, where rows of format 1 may be; that case has no test in the project. |
+| A `REAL` or a double had become a decimal. | The conversion takes the digits that it prints as. | So does the hash. A whole `REAL` beyond 2^24 still changes: to hash it as it prints would make distinct integers equal. |
+| It came while its view was dropped. | Nothing is refused then, and nothing should be. | `RESTORE` looks for the table's rows among the keys, and the view refuses if it finds one. A write that is under way just then is missed. A stored row goes before an expired one. |
+| The view was restored with its table. | An expiry without views forgot the keys, and a table of the same name shortened their retention. | The record is kept, and so are the keys while the history may have their table. |
+| A repair had lost some keys. | They were an ordinary table to it. | It adopts the files of lost versions, and rows at the times of lost files are refused until those are back. If a version and its file are both lost, or the key has no time, it can only report that. No statement can change that table. |
+| A transaction's upsert was redone over an expired row. | The redo saw only stored rows. | It gets 40001. |
+| By reading: keys could expire before their figures. | Each is merged by itself, and outstays its retention by up to an eighth. | Keys are kept a quarter longer. |
+
+A transaction could also drop a table under its own view, or one that was made meanwhile. It now looks at both, and again at its commit (`no_transaction_drops_a_table_under_a_newer_view`).
+
+**Still open.** After `DROP COLUMN`, a repeat is refused as a correction, since the one hash of its values includes the dropped one. `a_repeat_is_known_after_a_column_has_been_dropped` is expected to fail.
+A second hash, of the columns that views read, would cure it for four more bytes a row.

@@ -302,7 +302,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R26: `DISTINCT ON` invents rows from ties, and a `WITH` query gives two results](R26-ties-and-with-queries.md) | fixed |
 | [R27: a repair doubles or loses rows beside a change of columns, a RESTORE or an expiry](R27-repair-knows-every-kind-of-version.md) | fixed |
 | [R28: after the upgrade a column reads as the clock, and lines double or go to other columns](R28-the-upgrade-changes-meanings.md) | fixed |
-| [R29: a materialized view loses or doubles expired rows](R29-a-materialized-view-misses-an-expiry.md) | fixed |
+| [R29: a materialized view loses or doubles expired rows](R29-a-materialized-view-misses-an-expiry.md) | **fixed, but a repeat is refused after `DROP COLUMN`** |
 | [R30: sums of durations wrap at a day, and other rare wrong answers](R30-rare-wrong-answers.md) | fixed |
 | [R31: alerts stay silent, or post from a trial restore](R31-alerts.md) | fixed |
 | [R31: the upgrade leaves a false lost shed](R31-the-upgrade-leaves-a-lost-shed.md) | fixed |

@@ -555,12 +555,36 @@ impl Definition {
 
     /// The same table, keeping its rows, versions and keys for as long as `other` does.
     pub(crate) fn with_retention_of(&self, other: &Definition) -> Result<Definition> {
-        let mut alteration = Alteration::default();
-        for option in ["retention", "history", "key_retention"] {
-            let value = other.metadata.configuration.get(&format!("{PROPERTY_PREFIX}{option}"));
-            alteration = alteration.set_option(option, value.map(String::as_str));
+        self.with_options_of(other, ["retention", "history", "key_retention"])
+    }
+
+    /// The same table, which keeps no row, version or key for less long than `other` does.
+    pub(crate) fn keeping_as_long_as(&self, other: &Definition) -> Result<Definition> {
+        let [ours, theirs] = [self, other].map(|it| &it.options);
+        let shorter = [
+            (
+                "retention",
+                ours.retention.is_some_and(|it| theirs.retention.is_none_or(|theirs| it < theirs)),
+            ),
+            ("history", ours.history < theirs.history),
+            ("key_retention", ours.key_retention < theirs.key_retention),
+        ];
+        self.with_options_of(other, shorter.into_iter().filter(|it| it.1).map(|it| it.0))
+    }
+
+    fn with_options_of(
+        &self,
+        other: &Definition,
+        options: impl IntoIterator<Item = &'static str>,
+    ) -> Result<Definition> {
+        let mut metadata = self.metadata();
+        for property in options.into_iter().map(|option| format!("{PROPERTY_PREFIX}{option}")) {
+            match other.metadata.configuration.get(&property) {
+                Some(value) => metadata.configuration.insert(property, value.clone()),
+                None => metadata.configuration.remove(&property),
+            };
         }
-        self.altered(&alteration)
+        Definition::try_from(metadata)
     }
 
     /// The columns by which each slice of a tidy file is sorted: the series, then the time.

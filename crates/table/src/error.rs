@@ -75,6 +75,12 @@ pub enum Error {
         "the row {0} has expired, and a materialized view counts it as it was, so it cannot be changed"
     )]
     Expired(String),
+    /// A write has a row that a materialized view may count already.
+    #[error(
+        "the row {0} may have expired, and a materialized view would then count it twice; the keys of that time are \
+         lost, or were in other columns"
+    )]
+    MayHaveExpired(String),
     /// The key was first used for something else.
     #[error("this idempotency key or query id was already used with different content")]
     KeyReused,
@@ -191,6 +197,7 @@ impl Error {
             | Error::Dropped(_)
             | Error::DuplicateKey(_)
             | Error::Expired(_)
+            | Error::MayHaveExpired(_)
             | Error::KeyReused
             | Error::RefusedBefore
             | Error::Cancelled

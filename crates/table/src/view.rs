@@ -201,10 +201,8 @@ impl Definition {
 
     /// Fails unless this, which is called `name`, is of the `wanted` kind.
     pub fn require(&self, wanted: TableKind, name: &TableName) -> Result<()> {
+        name.check_may_be_changed()?;
         match self.kind() {
-            _ if self.companion().is_some() => Err(Error::InvalidDefinition(format!(
-                "{name} holds the keys of another table's expired rows, and cannot be changed"
-            ))),
             kind if kind == wanted => Ok(()),
             kind => Err(Error::InvalidDefinition(format!("{name} is {kind}, not {wanted}"))),
         }

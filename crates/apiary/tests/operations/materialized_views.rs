@@ -97,3 +97,23 @@ async fn lines_that_come_again_after_they_have_expired_count_once() -> Result<()
     assert_eq!(ask(&client, "FROM total").await?, "5,31.0");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_repeats_an_expired_row_one_of_whose_columns_it_makes_a_tag() -> Result<()> {
+    let rig = start(1, node()).await?;
+    let client = rig.client();
+    let send = async |lines: &'static str| {
+        let request = client.request(reqwest::Method::POST, "/write?precision=s");
+        anyhow::Ok(request.body(lines).send().await?.error_for_status()?)
+    };
+    let create = "CREATE TABLE rain (time TIMESTAMP, site TEXT, mm DOUBLE)";
+    ask(&client, &format!("{create} WITH (time_column = 'time')")).await?;
+    ask(&client, "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM rain").await?;
+    send("rain mm=1 10").await?;
+    ask(&client, "INSERT INTO rain VALUES ('1970-01-01 00:00:20', 'a', 2)").await?;
+    ask(&client, "ALTER TABLE rain SET (retention = '1 second')").await?;
+    until_answer(&client, "SELECT count(*) FROM rain", "0").await?;
+    send("rain,site=a mm=2 20\nrain,site=b mm=2 20").await?;
+    assert_eq!(ask(&client, "FROM total").await?, "3");
+    Ok(())
+}

@@ -70,6 +70,7 @@ impl Engine {
     ) -> Result<Answer> {
         rewrites.note_write();
         let table = write.table().clone();
+        table.check_may_be_changed()?;
         let counts_rows = matches!(
             write,
             Write::Insert { .. }

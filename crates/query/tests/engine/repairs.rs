@@ -404,6 +404,167 @@ async fn adopting_the_files_of_a_lost_update_doubles_no_row() {
     }
 }
 
+/// Runs `statements` on a node that then leaves, and returns the key of the version of `r` that each has left.
+async fn run_and_leave(store: &SimStore, statements: &[&str]) -> Vec<String> {
+    let (node, mut keys) = (Node::start(store), Vec::new());
+    for &sql in statements {
+        match sql {
+            "compact" => _ = node.compact_all_of(&name("r")).await,
+            _ => _ = run(&node, sql).await,
+        }
+        let version = node.tables.snapshot(&name("r")).await.unwrap().version().0;
+        keys.push(format!("tables/r/_delta_log/{version:020}.json"));
+    }
+    node.tables.member().leave().await;
+    keys
+}
+
+/// Repairs `r` without its hints and the objects at `keys`, which it returns.
+async fn repair_without(store: &SimStore, keys: &[String], adopts_files: bool) -> Vec<Bytes> {
+    let lost = Vec::from_iter(keys.iter().map(|key| store.contents(key)[key].clone()));
+    keys.iter().for_each(|key| store.damage(key, Some(Bytes::new())));
+    store.contents("hints/r/").keys().for_each(|key| store.damage(key, None));
+    let options = Options { adopts_files, ..Options::default() };
+    Repair::plan(&store.connect().0, &name("r"), options).await.unwrap().apply().await.unwrap();
+    lost
+}
+
+#[tokio::test]
+async fn adopting_the_files_of_several_lost_updates_doubles_no_row() {
+    let (insert, update) = ("INSERT INTO r VALUES (1, 0), (2, 0)", "UPDATE r SET v = v + 1");
+    let (more, update_more) = ("INSERT INTO r VALUES (3, 0)", "UPDATE r SET v = 9 WHERE id = 3");
+    for (lost, right) in [
+        (&[insert, update, update][..], &["1 2", "2 2"][..]),
+        (&[insert, more, "compact", update_more], &["1 0", "2 0", "3 9"]),
+    ] {
+        let store = store();
+        run_and_leave(&store, &["CREATE TABLE r (id INT, v INT)"]).await;
+        repair_without(&store, &run_and_leave(&store, lost).await, true).await;
+        assert_eq!(Node::start(&store).must("FROM r").await, right);
+    }
+}
+
+#[tokio::test]
+async fn rows_that_were_added_and_updated_in_lost_versions_are_adopted_once() {
+    let insert = "INSERT INTO r VALUES (1, 0), (2, 0), (3, 0)";
+    for (key, update, right) in [
+        ("", "UPDATE r SET v = 9 WHERE id IN (1, 2)", ["0 0", "1 9", "2 9", "3 0"]),
+        ("PRIMARY KEY", "UPDATE r SET v = 9 WHERE id IN (1, 2)", ["0 0", "1 9", "2 9", "3 0"]),
+        ("", "UPDATE r SET v = 9 WHERE id < 2", ["0 0", "1 0", "2 0", "3 0"]),
+    ] {
+        let (store, create) = (store(), format!("CREATE TABLE r (id INT {key}, v INT)"));
+        run_and_leave(&store, &[&create, "INSERT INTO r VALUES (0, 0)"]).await;
+        repair_without(&store, &run_and_leave(&store, &[insert, update]).await, true).await;
+        assert_eq!(Node::start(&store).must("FROM r").await, right, "{key} {update}");
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_updated_rows_is_not_adopted_beside_the_old_ones() {
+    let store = store();
+    run_and_leave(
+        &store,
+        &["CREATE TABLE r (id INT, v INT)", "INSERT INTO r VALUES (1, 0), (2, 0)"],
+    )
+    .await;
+    let old = store.contents("tables/r/data/");
+    let mut lost = run_and_leave(&store, &["UPDATE r SET v = 7"]).await;
+    lost.extend(store.contents("tables/r/data/").into_keys().filter(|it| !old.contains_key(it)));
+    lost.extend(run_and_leave(&store, &["DELETE FROM r WHERE id = 1"]).await);
+    repair_without(&store, &lost, true).await;
+    assert_eq!(Node::start(&store).must("FROM r").await, ["1 0", "2 0"]);
+}
+
+#[tokio::test]
+async fn the_inputs_of_an_adopted_merge_are_not_taken_back_beside_it() {
+    for returns_in_turn in [false, true] {
+        let store = store();
+        run_and_leave(&store, &["CREATE TABLE r (id INT)"]).await;
+        let writes = ["INSERT INTO r VALUES (1)", "INSERT INTO r VALUES (2), (3)", "compact"];
+        let keys = run_and_leave(&store, &writes).await;
+        run_and_leave(&store, &["DELETE FROM r WHERE id = 2"]).await;
+        for (key, bytes) in keys.iter().zip(repair_without(&store, &keys, true).await) {
+            store.connect().0.put(key, bytes).await.unwrap();
+            if returns_in_turn {
+                repair_without(&store, &[], false).await;
+            }
+        }
+        repair_without(&store, &[], false).await;
+        assert_eq!(Node::start(&store).must("FROM r").await, ["1", "3"]);
+    }
+}
+
+#[tokio::test]
+async fn a_table_that_has_lost_the_record_of_its_view_is_told_of_it_again() {
+    let store = store();
+    run_and_leave(&store, &["CREATE TABLE r (id INT)", "INSERT INTO r VALUES (1)"]).await;
+    let log = || BTreeSet::from_iter(store.contents("tables/r/_delta_log/").into_keys());
+    let before = log();
+    run_and_leave(&store, &["CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM r"]).await;
+    repair_without(&store, &Vec::from_iter(&log() - &before), false).await;
+    let node = Node::start(&store);
+    expire_all(&node).await;
+    assert_eq!(node.must("SELECT count(*) FROM r").await, ["0"]);
+    assert_eq!(node.must("FROM total").await, ["1"]);
+}
+
+/// See `journal/bugs/R27-repair-knows-every-kind-of-version.md`.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored() {
+    let store = store();
+    let keys =
+        run_and_leave(&store, &["CREATE TABLE r (id INT)", "INSERT INTO r VALUES (1)"]).await;
+    let bytes = repair_without(&store, &keys[1..], false).await.remove(0);
+    let node = Node::start(&store);
+    let version = node.tables.snapshot(&name("r")).await.unwrap().version();
+    node.must("DROP TABLE r").await;
+    node.must(&format!("RESTORE TABLE r TO VERSION {version}")).await;
+    store.connect().0.put(&keys[1], bytes).await.unwrap();
+    repair_without(&store, &[], false).await;
+    assert_eq!(Node::start(&store).must("FROM r").await, ["1"], "a known issue");
+}
+
+#[tokio::test]
+async fn a_key_that_is_deleted_and_written_again_is_no_sign_of_a_dropped_primary_key() {
+    let store = store();
+    let keys = run_and_leave(
+        &store,
+        &[
+            "CREATE TABLE r (id INT PRIMARY KEY, v INT)",
+            "INSERT INTO r VALUES (1, 0)",
+            "INSERT INTO r VALUES (2, 0), (3, 0)",
+            "compact",
+            "DELETE FROM r WHERE id = 2",
+            "INSERT INTO r VALUES (2, 5)",
+        ],
+    )
+    .await;
+    repair_without(&store, &keys[1..2], false).await;
+    let node = Node::start(&store);
+    node.must("INSERT INTO r VALUES (3, 7) ON CONFLICT DO NOTHING").await;
+    assert_eq!(node.must("FROM r").await, ["2 5", "3 0"]);
+}
+
+#[tokio::test]
+async fn a_version_that_comes_back_may_lengthen_the_retention_but_not_shorten_it() {
+    let view = "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM r";
+    for (lost, later, right_hours) in
+        [("1 hour", "FROM r", 2), ("3 hours", "FROM r", 3), ("3 hours", view, 3)]
+    {
+        let (store, alter) = (store(), format!("ALTER TABLE r SET (retention = '{lost}')"));
+        let create = "CREATE TABLE r (id INT) WITH (retention = '2 hours')";
+        let keys = run_and_leave(&store, &[create, &alter, "INSERT INTO r VALUES (1)"]).await;
+        let bytes = repair_without(&store, &keys[1..2], false).await.remove(0);
+        run_and_leave(&store, &[later]).await;
+        store.connect().0.put(&keys[1], bytes).await.unwrap();
+        repair_without(&store, &[], false).await;
+        let table = Node::start(&store).tables.snapshot(&name("r")).await.unwrap();
+        let retention = table.definition().options.retention;
+        assert_eq!(retention, Some(Duration::from_secs(right_hours * 3_600)));
+    }
+}
+
 #[tokio::test]
 async fn a_definition_comes_back_with_its_version_unless_it_has_been_replaced_since() {
     let view = |number| format!("CREATE OR REPLACE VIEW v AS SELECT {number}");

@@ -5,22 +5,21 @@ use std::sync::Arc;
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
 
-use super::{Contents, FileBuilder, Incompressible, SortedLayout};
+use super::{Contents, FileBuilder, Incompressible, Replacing, SortedLayout};
 use crate::{Definition, Error, Result};
 
 impl Contents {
-    /// An empty file with the same layout.
+    /// An empty file with the same layout and the same [mark](Replacing).
     pub(crate) fn begin_copy(&self, table: &Arc<Definition>) -> Result<FileBuilder> {
-        let Some(SortedLayout { slice_minutes, .. }) = self.file.sorted_layout(table) else {
-            return FileBuilder::for_table(table);
+        let copy = match self.file.sorted_layout(table) {
+            None => FileBuilder::for_table(table)?,
+            Some(SortedLayout { slice_minutes, .. }) => {
+                let incompressible = Incompressible::among(std::slice::from_ref(self));
+                let size_bytes = self.file.size_bytes as usize * 9 / 8;
+                FileBuilder::sorted(table, slice_minutes, size_bytes, &incompressible)?
+            }
         };
-        let incompressible = Incompressible::among(std::slice::from_ref(self));
-        FileBuilder::sorted(
-            table,
-            slice_minutes,
-            self.file.size_bytes as usize * 9 / 8,
-            &incompressible,
-        )
+        Ok(copy.marked(Replacing::of(&self.bytes).as_ref()))
     }
 
     /// A copy with the rows that `is_kept` marks, in the same order.

@@ -37,7 +37,7 @@ pub(crate) fn lasting_hashes(
 
 /// A value in the one form that it has under every type to which its column can be converted.
 enum Value<'a> {
-    /// A whole number, or a fraction with more digits than a double keeps apart.
+    /// A whole number, or a fraction that no double prints as.
     Decimal(i128, u8),
     Float(f64),
     Bytes(&'a [u8]),
@@ -76,9 +76,13 @@ fn value_of(column: &dyn Array, row: usize) -> Value<'_> {
 }
 
 fn float<'a>(number: f64) -> Value<'a> {
-    match number.fract() == 0.0 && number.abs() < 1e38 {
-        true => whole(number as i128),
-        false => Value::Float(if number.is_nan() { f64::NAN } else { number }),
+    if number.fract() == 0.0 && number.abs() < 1e38 {
+        whole(number as i128)
+    } else if f64::from(number as f32) == number {
+        // A `REAL` becomes the double of its value, but the decimal that it prints as.
+        Value::Float(format!("{:e}", number as f32).parse().expect("it is a number"))
+    } else {
+        Value::Float(if number.is_nan() { f64::NAN } else { number })
     }
 }
 
@@ -86,8 +90,11 @@ fn decimal<'a>(mut digits: i128, mut scale: u8) -> Value<'a> {
     while scale > 0 && digits % 10 == 0 {
         (digits, scale) = (digits / 10, scale - 1);
     }
-    match scale > 0 && digits.abs() < 10_i128.pow(f64::DIGITS) {
-        true => Value::Float(format!("{digits}e-{scale}").parse().expect("it is a number")),
-        false => Value::Decimal(digits, scale),
+    if scale > 0 {
+        let double: f64 = format!("{digits}e-{scale}").parse().expect("it is a number");
+        if format!("{double:e}").replace('.', "").starts_with(&format!("{digits}e")) {
+            return float(double);
+        }
     }
+    Value::Decimal(digits, scale)
 }

@@ -104,7 +104,7 @@ impl Definition {
         self.lineage().branches
     }
 
-    pub(super) fn next_column_number(&self) -> u32 {
+    pub(crate) fn next_column_number(&self) -> u32 {
         (self.schema.fields().len() + self.lineage().dropped_columns.len()) as u32
     }
 

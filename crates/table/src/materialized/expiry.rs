@@ -107,7 +107,9 @@ impl Tables {
             number = number.max(found.definition().companion().map_or(0, |it| it.last + 1));
         }
 
-        let (mut expected, mut keys) = (seen.clone(), None);
+        // A view that has been dropped may be restored, and then needs its keys.
+        let (mut expected, mut keys) =
+            (seen.clone(), seen.keys.clone().map(|it| it.up_to(seen.committed)));
         if !views.is_empty() {
             let aggregator =
                 aggregator.ok_or_else(|| Error::internal("this node runs no queries"))?;
@@ -118,13 +120,10 @@ impl Tables {
                 let add = self.add_figures(view, &rows, (seen.committed, number), aggregator);
                 add.await.map_err(|it| as_conflict(it, table))?;
             }
-            keys = match &companion {
-                Some(companion) => {
-                    let add = Box::pin(self.remember_keys(companion, &rows, &views, number));
-                    Some(add.await.map_err(|it| as_conflict(it, table))?)
-                }
-                None => seen.keys.clone().map(|it| it.up_to(seen.committed)),
-            };
+            if let Some(companion) = &companion {
+                let add = Box::pin(self.remember_keys(companion, &rows, &views, number));
+                keys = Some(add.await.map_err(|it| as_conflict(it, table))?);
+            }
         }
 
         let before = self.snapshot(table.name()).await?.definition().clone();

@@ -82,8 +82,12 @@ impl Tables {
                 progress = later.progress.clone();
             }
         }
-        restored
+        let table = self.snapshot(&view.table).await?;
+        let restored = restored
             .with_materialized(|it| it.progress = Progress { ignores_missing: false, ..progress })?
-            .after_an_absence()
+            .after_an_absence()?;
+        // Nothing has kept its expired rows from coming again meanwhile.
+        let counts_twice = Box::pin(self.has_rows_of(&restored, &table)).await?;
+        Ok(restored.with_figures_in_doubt()?.filter(|_| counts_twice).unwrap_or(restored))
     }
 }

@@ -85,7 +85,7 @@ pub(crate) struct Expiries {
     committed: u64,
     /// Figures above this number may be discarded at any moment. `RESTORE` leaves it when it lowers `committed`.
     kept: u64,
-    /// Present while views count rows that had [keys](expired_keys).
+    /// Present once views have counted rows that had [keys](expired_keys).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     keys: Option<Remembered>,
 }
@@ -205,6 +205,10 @@ impl Definition {
         self.view()?.materialized.as_ref()
     }
 
+    pub(crate) fn knows_of_view(&self, name: &TableName) -> bool {
+        self.expiries().is_some_and(|it| it.views.contains_key(name))
+    }
+
     pub(crate) fn with_materialized(
         &self,
         change: impl FnOnce(&mut Materialized),
@@ -228,7 +232,7 @@ impl Snapshot {
     }
 
     /// Whether this is a materialized view of `table`, and not of another that has had its `name`.
-    fn is_made_of(&self, name: &TableName, table: &Definition) -> bool {
+    pub(crate) fn is_made_of(&self, name: &TableName, table: &Definition) -> bool {
         let Some(View { materialized: Some(_), column_names, .. }) = self.definition().view()
         else {
             return false;
@@ -264,8 +268,8 @@ impl Snapshot {
             format!("table {of} no longer has the columns that the materialized view {name} reads")
         } else if !has_figures && !progress.ignores_missing {
             format!(
-                "the materialized view {name} lacks the figures of some rows that have expired from {of}; \
-                 to go on without them, run ALTER MATERIALIZED VIEW {name} SET ({MISSING_ROWS} = 'ignore')"
+                "the materialized view {name} lacks the figures of some rows that have expired from {of}, \
+                 or counts some twice; to go on all the same, run ALTER MATERIALIZED VIEW {name} SET ({MISSING_ROWS} = 'ignore')"
             )
         } else {
             return Ok(());

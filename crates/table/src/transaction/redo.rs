@@ -24,7 +24,7 @@ use crate::ledger::State;
 use crate::upsert::merge::{Meeting, collapse, take};
 use crate::upsert::search::{Searcher, Sought};
 use crate::upsert::write::{Proposed, Write};
-use crate::{DataFile, Definition, Error, OnMatch, Resolver, Result};
+use crate::{DataFile, Definition, Error, Novelty, OnMatch, Resolver, Result};
 
 /// A transaction that holds more than this logs nothing further.
 const MOST_LOGGING_BYTES: usize = 8 << 20;
@@ -179,6 +179,16 @@ impl Transaction {
         let sought = Arc::new(Sought::new(group.iter().flat_map(|it| key.hashes(&it.2)).collect()));
         let files = Vec::from_iter(view.files().cloned());
         let hits = searcher.find(&files, &sought, table.stored_schema()).await?;
+        // No rule can be applied to a row that has expired.
+        if table.has_expired_at(&key, &sought.ranges.times())
+            && let Some(expired) = Box::pin(self.0.tables.expired_keys(&held.name, &table)).await?
+        {
+            for (.., rows) in &group {
+                if expired.novelties(rows, &hits).await?.iter().any(|it| *it != Novelty::New) {
+                    return Err(Error::RowsChanged(held.name.clone()));
+                }
+            }
+        }
         let apply = move || {
             let (schema, mut counts) = (table.stored_schema(), Vec::new());
             let stored = concat_batches(schema, hits.iter().map(|it| &it.rows));

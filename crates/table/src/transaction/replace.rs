@@ -87,6 +87,11 @@ impl Transaction {
     pub(super) async fn check_may_drop(&self, name: &TableName, table: &Definition) -> Result<()> {
         let mut views = self.0.tables.materialized_views(name, table).await?;
         views.retain(|view| self.held(view.name()).is_none_or(|held| !held.is_anew()));
+        let own = self.0.held.lock().tables.clone();
+        let own = own.iter().filter(|it| it.is_anew() && it.definition.is_some());
+        for view in own.map(|it| it.without_rows()) {
+            views.extend(Some(view?).filter(|it| it.is_made_of(name, table)));
+        }
         check_none_breaks(&views, name, None)
     }
 
@@ -109,6 +114,11 @@ impl Transaction {
                 return Err(Error::RowsChanged(held.name.clone()));
             }
             held.rows_read_at = Some(newest);
+        }
+        if let Some(table) =
+            latest.definition.as_ref().filter(|_| held.is_anew() && !held.may_adopt)
+        {
+            Box::pin(self.check_may_drop(&held.name, table)).await?;
         }
         if held.replaces_any && held.found != latest.table_id() {
             if let Some((theirs, ours)) = latest.definition.as_ref().zip(held.definition.as_ref()) {

@@ -17,7 +17,7 @@ use super::ranges::Times;
 use crate::data_file::value_hashes;
 use crate::ledger::{Files, Manifest, State};
 use crate::line_names::OlderRows;
-use crate::{Bound, ColumnStats, DataFile, Definition, Error, Result};
+use crate::{Bound, ColumnStats, DataFile, Definition, Error, NANOS_COLUMN, Result};
 
 /// Where the times of lines go in a table that names no time column.
 pub const DEFAULT_TIME_COLUMN: &str = "time";
@@ -81,6 +81,12 @@ impl RowKey {
     pub(crate) fn without_origins(&self) -> RowKey {
         let series = self.series.iter().filter(|name| !self.origins().contains(name));
         RowKey { series: series.cloned().collect(), older: None, ..self.clone() }
+    }
+
+    /// All that tells its rows apart. A point is also known by its nanoseconds.
+    pub(crate) fn with_nanos(&self) -> RowKey {
+        let nanos = (!self.is_primary).then(|| NANOS_COLUMN.to_owned());
+        RowKey { series: self.series.iter().cloned().chain(nanos).collect(), ..self.clone() }
     }
 
     /// Its columns of `table`, in the table's order.

@@ -198,20 +198,27 @@ impl Planner<'_> {
         let may_have_expired = definition.expiries().is_some()
             && definition.has_expired_at(&self.searcher.key, &sought.ranges.times());
         Ok((
-            if may_have_expired { Box::pin(self.without_expired(rows)).await? } else { rows },
+            if may_have_expired {
+                Box::pin(self.without_expired(rows, &hits)).await?
+            } else {
+                rows
+            },
             hits,
         ))
     }
 
     /// Leaves out those of `rows` whose keys have expired. Fails if the write's rule would have changed one.
-    async fn without_expired(&mut self, rows: RecordBatch) -> Result<RecordBatch> {
+    async fn without_expired(&mut self, rows: RecordBatch, hits: &[Hits]) -> Result<RecordBatch> {
         let Searcher { ledger, common, definition, key } = self.searcher.clone();
         if self.expired.is_none() {
             let tables = common.tables.upgrade().ok_or(Error::Unconfirmed)?;
             self.expired = Some(tables.expired_keys(&ledger.table, &definition).await?);
         }
         let Some(Some(expired)) = &self.expired else { return Ok(rows) };
-        let novelties = expired.novelties(&rows).await?;
+        let novelties = expired.novelties(&rows, hits).await?;
+        if let Some(row) = novelties.iter().position(|it| *it == Novelty::Unknown) {
+            return Err(Error::MayHaveExpired(key.describe(&rows, row)));
+        }
         let those =
             |novelty| take(&rows, (0..rows.num_rows()).filter(|&it| novelties[it] == novelty));
         let (repeats, corrections) = (those(Novelty::Repeat)?, those(Novelty::Correction)?);

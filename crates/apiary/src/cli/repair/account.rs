@@ -119,8 +119,15 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
             "  LOST: the table's options, and with its id all its keys. Use ALTER TABLE."
         )?;
     }
+    let advice = match report.table.is_of_expired_keys() {
+        true => {
+            "IN DOUBT: which rows of those times have expired. They are refused from now on, since a materialized \
+                 view might count them twice. Send none again if the table's key has no time."
+        }
+        false => "Send those rows again under new keys.",
+    };
     for lost in &report.lost_files {
-        writeln!(out, "  LOST: {}. Send those rows again under new keys.", file(lost))?;
+        writeln!(out, "  LOST: {}. {advice}", file(lost))?;
     }
     for adopted in &report.adopted {
         writeln!(out, "  Adopted: {}.", file(adopted))?;
@@ -129,6 +136,12 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
         match overlap {
             Overlap::None => writeln!(out, "  NOT IN THE TABLE, set aside: {}.", file(stray))?,
             Overlap::Some => writeln!(out, "  Set aside: {}, some also elsewhere.", file(stray))?,
+            Overlap::Updated => writeln!(
+                out,
+                "  NOT IN THE TABLE, set aside: {}. The table may have them with other values, from before or after \
+                 a lost UPDATE or transaction. Load any that it lacks.",
+                file(stray)
+            )?,
             Overlap::All => writeln!(out, "  Set aside: {}, all also elsewhere.", file(stray))?,
             Overlap::Unknown => writeln!(
                 out,

@@ -8,10 +8,13 @@ use super::{Error, Ingest};
 use crate::formats::decode::Source;
 use crate::formats::decode::lines::{Points, Rejected};
 
-const REASON: &str = "this point has expired, and a materialized view counts it with other values";
+const CORRECTS: &str =
+    "this point has expired, and a materialized view counts it with other values";
+const MAY_REPEAT: &str =
+    "this point may have expired, and a materialized view would then count it twice";
 
 impl Ingest {
-    /// Those of `points` that have not expired, and those that would change one that has. The rest are repeats.
+    /// Those of `points` that have not expired, and those that would change or might double one that has. The rest are repeats.
     pub(super) async fn split_by_expiry(
         &self,
         points: &Points,
@@ -32,6 +35,8 @@ impl Ingest {
             novelties.extend(self.tables.novelties(name, table, &lines).await?);
         }
         let those = |novelty| points.filter(|line| novelties[line] == novelty);
-        Ok((those(Novelty::New), those(Novelty::Correction).reject(REASON)))
+        let mut rejected = those(Novelty::Correction).reject(CORRECTS);
+        rejected.merge(those(Novelty::Unknown).reject(MAY_REPEAT));
+        Ok((those(Novelty::New), rejected))
     }
 }

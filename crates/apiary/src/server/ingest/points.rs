@@ -338,7 +338,7 @@ impl Ingest {
     ) -> Result<(), Error> {
         let refusal = match self.commit(table, (points, sent), request).await {
             Err(Error::Table(refusal @ TableError::WouldReplace(_))) => refusal,
-            Err(Error::Table(TableError::Expired(_))) => {
+            Err(Error::Table(TableError::Expired(_) | TableError::MayHaveExpired(_))) => {
                 let now = self.tables.snapshot_for_definition(table).await?;
                 let (rest, rejected) =
                     self.split_by_expiry(points, table, now.definition()).await?;

@@ -171,3 +171,30 @@ async fn views_stay_right_beside_an_older_copy_that_stands_in_for_their_table() 
     copy.expire_all().await;
     assert_eq!(copy.must("FROM v").await, ["1"]);
 }
+
+#[tokio::test]
+async fn no_transaction_drops_a_table_under_a_newer_view() {
+    let node = Node::start(&store());
+    let hold = async |transaction: &apiary_table::Transaction, sql: &str| {
+        let (sql, transaction) = (sql.into(), Some(transaction.clone()));
+        node.engine
+            .execute(apiary_query::Request { sql, transaction, ..Default::default() })
+            .await
+            .map(drop)
+    };
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r";
+    let own = node.tables.transaction();
+    for sql in ["CREATE TABLE r (x INT)", view] {
+        hold(&own, sql).await.unwrap();
+    }
+    let refusal = hold(&own, "CREATE OR REPLACE TABLE r AS SELECT 1").await.unwrap_err();
+    assert!(refusal.to_string().contains("drop the view first"), "{refusal}");
+
+    node.must("CREATE TABLE r (x INT)").await;
+    let rival = node.tables.transaction();
+    hold(&rival, "DROP TABLE r").await.unwrap();
+    node.must(view).await;
+    let refusal = rival.commit().await.unwrap_err();
+    assert!(refusal.to_string().contains("drop the view first"), "{refusal}");
+    assert_eq!(node.must("FROM v").await, ["0"]);
+}

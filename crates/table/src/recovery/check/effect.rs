@@ -123,6 +123,12 @@ impl RowChange {
     }
 }
 
+/// The paths of the inputs and of the outputs of each compaction in `entry`.
+pub(crate) fn compactions_in(entry: &Entry) -> Vec<(Vec<&str>, Vec<&str>)> {
+    let compactions = Rewrite::all_in(entry).into_iter().filter(|it| !it.changes_rows);
+    compactions.map(|it| (it.inputs, it.outputs.iter().map(|add| &*add.path).collect())).collect()
+}
+
 /// The changes to files that one request made. An append has no inputs.
 pub(super) struct Rewrite<'a> {
     pub(super) version: Version,

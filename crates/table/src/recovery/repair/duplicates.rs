@@ -14,7 +14,6 @@ use super::plan::Plan;
 use super::{LostFile, Overlap, SetAside};
 use crate::ledger::{Change, Ledger};
 use crate::name::{Origin, leading_version};
-use crate::upsert::key::RowKey;
 use crate::upsert::search::{Searcher, Sought};
 use crate::{Alteration, Contents, DataFile, Error, NANOS_COLUMN, Result, Version};
 
@@ -46,7 +45,11 @@ impl Plan {
                 .map(|it| (self.converted.get(&it.key).map_or(&it.key, |it| &it.1), it.clone())),
         );
         files.sort_by_key(|it| it.0);
-        let doubted_from = files.partition_point(|it| leading_version(it.0) <= last_lost);
+        // A change that has been left out may have removed a row from any file, and the remains of a file are older
+        // than their name.
+        let has_later_changes = self.loss.left_out.is_empty() && self.partly_lost.is_empty();
+        let doubted_from =
+            files.partition_point(|it| !has_later_changes || leading_version(it.0) <= last_lost);
         let files = Vec::from_iter(files.into_iter().map(|it| it.1));
         let found = superseded(&searcher, &files, may_be_dropped.then_some(doubted_from)).await?;
         let Some(kept) = found else {
@@ -92,7 +95,7 @@ impl Plan {
     }
 }
 
-/// If the key is in doubt, `doubted_from` is the first of `files` that was added after all the lost versions. The
+/// If the key is in doubt, `doubted_from` is the first of `files` that no change which is missing can have touched. The
 /// result is then `None` if two rows have one key that no lost `DELETE` can have come between.
 async fn superseded(
     searcher: &Searcher,
@@ -100,9 +103,7 @@ async fn superseded(
     doubted_from: Option<usize>,
 ) -> Result<Option<Kept>> {
     let (key, stored) = (&searcher.key, searcher.definition.stored_schema());
-    // A point is also known by its nanoseconds. A row that has none is no point, and may have twins.
-    let nanos = (!key.is_primary).then(|| NANOS_COLUMN.to_owned());
-    let whole = RowKey { series: key.series.iter().cloned().chain(nanos).collect(), ..key.clone() };
+    let whole = key.with_nanos();
     let columns = stored.fields().iter().filter(|it| whole.columns().any(|name| name == it.name()));
     let schema = Arc::new(Schema::new(Vec::from_iter(columns.cloned())));
     let mut kept = BTreeMap::new();
@@ -113,6 +114,7 @@ async fn superseded(
         while let Some(rows) = chunks.next().await? {
             let (sought, keys) = (Arc::new(Sought::new(key.hashes(&rows))), whole.values(&rows)?);
             let hits = searcher.find(searched, &sought, &schema).await?;
+            // A row without nanoseconds is no point, and may have twins.
             let has_key =
                 |&row: &usize| rows.column_by_name(NANOS_COLUMN).is_none_or(|it| it.is_valid(row));
             let keys: foldhash::HashSet<_> =

@@ -54,7 +54,7 @@ pub(crate) struct Loss {
     pub(super) seen: BTreeSet<u64>,
     /// Whether files were adopted, so that the table may have some of the lost rows after all.
     pub(super) has_adopted: bool,
-    /// A hash of the path of each. Earlier releases did not record them.
+    /// A hash of the path of each, and of those that it is known to be merged from. Earlier releases did not record them.
     #[serde(default)]
     pub(super) adopted: BTreeSet<u64>,
     /// If the list of files was lost too, the last version that may have added a file that nothing names.
@@ -139,6 +139,10 @@ impl Loss {
                 || self.files.iter().any(|it| it.path == path)
                 || self.left_out.iter().any(needs_it)
         })
+    }
+
+    pub(super) fn has_adopted_file(&self, path: &str) -> bool {
+        self.adopted.contains(&path_hash(path))
     }
 
     fn awaits_version(&self, version: Version) -> bool {

@@ -34,6 +34,7 @@ mod steps;
 mod strays;
 mod summaries;
 mod take_back;
+mod views;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -124,7 +124,9 @@ impl Plan {
         plan.loss.undefined_since = replay.gap.as_ref().map(|gap| gap.since);
         plan.infer_columns(inspector, &mut replay).await?;
         plan.plan_conversions(inspector, &mut replay).await?;
+        // No client sends expired keys again.
         let keeps_lost_rows = inspector.options.adopts_files
+            || table.is_of_expired_keys()
             || replay.has_lost_its_base(&plan.log)
             || plan.report.has_inferred_columns;
         if replay.last_costly_loss().is_some() || !plan.report.lost_files.is_empty() {
@@ -164,30 +166,10 @@ impl Plan {
         plan.report.rows += plan.report.taken_back.iter().map(|it| it.rows).sum::<u64>();
         plan.report.rows += plan.take_back.remaining_rows;
         plan.state = replay.state;
+        plan.plan_views().await?;
         plan.plan_figures(replay.doubts_figures)?;
+        plan.plan_expired_keys()?;
         Ok(plan)
-    }
-
-    /// Stops the materialized views that may now miscount, or lets them go on if their loss has been made good.
-    fn plan_figures(&mut self, is_in_doubt: bool) -> Result<()> {
-        let Some(table) = self.state.definition.clone() else { return Ok(()) };
-        let Report { lost_files, undone_deletes, undone_writes, .. } = &self.report;
-        let has_all_rows =
-            lost_files.is_empty() && undone_deletes.is_empty() && undone_writes.is_empty();
-        let redefined = if is_in_doubt || table.materialized().is_some() && !has_all_rows {
-            self.take_back.losses.iter_mut().for_each(|loss| loss.undoubted = None);
-            let doubted = table.with_figures_in_doubt()?;
-            self.report.doubts_figures = doubted.is_some();
-            let is_for_this_loss = doubted.is_some() && !self.take_back.has_returns;
-            self.loss.undoubted = is_for_this_loss.then(|| table.clone());
-            doubted
-        } else if let Some(before) = &self.take_back.undoubted {
-            table.with_figures_as(before)?
-        } else {
-            None
-        };
-        self.state.definition = Some(redefined.map_or(table, Arc::new));
-        Ok(())
     }
 
     /// Puts into the table the files that lost versions added, and that a `RESTORE` has kept.

@@ -8,7 +8,7 @@ use super::{LostFile, Overlap, Report, SetAside, strays};
 use crate::delta::actions::Add;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Change, Entry, State};
-use crate::recovery::check::effect::{Kind, RowChange, definition_in};
+use crate::recovery::check::effect::{Kind, RowChange, compactions_in, definition_in};
 use crate::recovery::check::log::Log;
 use crate::{DataFile, Definition, Result, Version};
 
@@ -44,10 +44,9 @@ struct Redo<'a> {
 
 /// Gives `state` the last definition that it had, if a version with that is among those `returned` and nobody has
 /// given it another since. Other columns or another key are left to [`apply`], since they depend on the rows.
+/// A longer retention comes back in any case, unless the options have been changed.
 pub(super) fn redefine(loss: &mut Loss, returned: &Returned, state: &mut State) -> Result<()> {
-    let Some(since) = loss.undefined_since.filter(|_| state.definition == loss.stand_in) else {
-        return Ok(());
-    };
+    let Some(since) = loss.undefined_since else { return Ok(()) };
     let mut later = returned.versions.iter().rev().filter(|entry| entry.version >= since);
     let last = later.find_map(|entry| Some((entry, definition_in(entry)?)));
     let Some((entry, Some(defined))) = last else { return Ok(()) };
@@ -58,11 +57,23 @@ pub(super) fn redefine(loss: &mut Loss, returned: &Returned, state: &mut State) 
                 == (defined.id, defined.stored_schema(), defined.row_key())
                 && (now.view(), now.expiries()) == (defined.view(), defined.expiries())
     });
-    if fits {
-        let definition = Some(Arc::new(defined.after_an_absence()?));
+    let is_untouched = state.definition == loss.stand_in;
+    if fits && is_untouched {
+        let mut definition = defined.after_an_absence()?;
+        // An option that has been changed and changed back looks untouched.
+        if let Some(now) = &state.definition {
+            definition = definition.keeping_as_long_as(now)?;
+        }
+        let definition = Some(Arc::new(definition));
         loss.columns.learn(&definition);
         (loss.undefined_since, loss.stand_in) = (Some(entry.version.next()), definition.clone());
         state.definition = definition;
+    } else if let Some((now, stand_in)) = state.definition.as_mut().zip(loss.stand_in.as_mut())
+        && now.first_id() == defined.first_id()
+        && now.options == stand_in.options
+    {
+        *now = now.keeping_as_long_as(defined)?.into();
+        *stand_in = stand_in.keeping_as_long_as(defined)?.into();
     }
     Ok(())
 }
@@ -81,6 +92,12 @@ pub(super) async fn apply(
     // Whatever came before a table was created or dropped is of another table.
     let last_new_table = returned.versions.iter().rposition(|it| Kind::of(it) == Kind::Replacement);
     let entries = &returned.versions[last_new_table.unwrap_or(0)..];
+    // The table has had the rows of whatever an adopted file was merged from.
+    for (inputs, outputs) in entries.iter().rev().flat_map(compactions_in) {
+        if !outputs.is_empty() && outputs.iter().all(|path| redo.loss.has_adopted_file(path)) {
+            redo.loss.adopted.extend(inputs.into_iter().map(path_hash));
+        }
+    }
     let mut changes = Vec::from_iter(entries.iter().flat_map(|entry| redo.read(entry)));
     changes.extend(redo.loss.left_out.clone());
     changes.sort_by_key(|change| change.version);
@@ -164,8 +181,11 @@ impl Redo<'_> {
         let has_its_past = self.incomplete.is_empty()
             && !self.loss.lacks_any_before(change.version, self.returned);
         if moved.is_empty() {
-            // The rows that a `RESTORE` adds are those that earlier versions removed.
-            return Ok(has_its_past || change.kind != Some(Kind::Restore));
+            // The rows that a `RESTORE` adds are those that earlier versions removed. And only an adopted file keeps
+            // the files that it may have been merged from out of the table.
+            let needs_its_past = change.kind == Some(Kind::Restore)
+                || change.inputs.iter().any(|path| self.loss.has_adopted_file(path));
+            return Ok(has_its_past || !needs_its_past);
         }
         let mut found = Vec::new();
         // A `DELETE` may have been run again since, and the same rows loaded anew.
@@ -184,7 +204,7 @@ impl Redo<'_> {
     }
 
     async fn apply(&mut self, change: RowChange) -> Result<()> {
-        let is_new = |add: &&Add| !self.loss.adopted.contains(&path_hash(&add.path));
+        let is_new = |add: &&Add| !self.loss.has_adopted_file(&add.path);
         let outputs = Vec::from_iter(change.outputs.iter().filter(is_new).cloned());
         let missing = self.look_for(&outputs).await?;
         // A rewrite without all its outputs would lose the rows that it meant to keep.

@@ -152,6 +152,8 @@ pub enum Overlap {
     None,
     /// It was most likely made from other files, or they from it.
     Some,
+    /// None is, but the table may have the same readings from before or after an update.
+    Updated,
     /// Nothing is lost with it.
     All,
     /// It is damaged, or has other columns than the table.

@@ -183,40 +183,85 @@ pub(super) async fn judge(
     for file in state.files.values().filter(|file| overlaps_in_time(file)) {
         sought.look_in(inspector, file, &definition.schema).await?;
     }
-    // These go first, so that whatever has been merged from them overlaps them.
-    let has_old_rows_in_table = have_old_rows_in_table(&strays, log, state);
-    let mut order = Vec::from_iter(0..strays.len());
-    order.sort_by_key(|&index| !has_old_rows_in_table[index]);
+    // First come those with new values for rows that the table may have, so that whatever has been made from them
+    // overlaps them. Oldest first, since one may have replaced another.
+    let (marks, mut rest) = (Marks::among(&strays, log, state), Vec::new());
+    let mut oldest_first = Vec::from_iter(0..strays.len());
+    oldest_first.sort_by_key(|&index| &strays[index].description.key);
+    let mut undone = BTreeSet::new();
+    for index in oldest_first {
+        let Some(file) = &strays[index].file else { continue };
+        let is_in_table = |it: usize| sought.overlap(it) != Overlap::None;
+        if !marks.has_old_rows_in_table(&strays, index, is_in_table) {
+            rest.push(index);
+            continue;
+        }
+        let overlap = sought.overlap(index);
+        sought.look_in(inspector, file, &definition.schema).await?;
+        undone.insert(leading_version(&file.key));
+        strays[index].overlap = if overlap == Overlap::None { Overlap::Updated } else { overlap };
+    }
+    // Such an update has also made copies without those rows, which must give way to their originals.
+    rest.sort_by_key(|&it| (undone.contains(&leading_version(&strays[it].description.key)), it));
     let mut replaced = BTreeSet::new();
-    for index in order {
+    for index in rest {
         let Stray { file: Some(file), overlap, mark, .. } = &mut strays[index] else { continue };
         *overlap = sought.overlap(index);
-        if *overlap == Overlap::None {
+        // Whatever a replaced file was made from, or has replaced in its turn, is out of date too.
+        let is_replaced = replaced.contains(&path_hash(file.path()));
+        if *overlap == Overlap::None || is_replaced {
             sought.look_in(inspector, file, &definition.schema).await?;
-            if has_old_rows_in_table[index] || replaced.contains(&path_hash(file.path())) {
-                *overlap = Overlap::Some;
-            }
+            replaced.extend(mark.iter().flat_map(|it| it.0.clone()));
         }
-        replaced
-            .extend(mark.iter().filter(|_| *overlap == Overlap::None).flat_map(|it| it.0.clone()));
+        if *overlap == Overlap::None && is_replaced {
+            *overlap = Overlap::Updated;
+        }
     }
     Ok(strays)
 }
 
-/// For each of `strays`, whether it has new values for rows that `state` may have.
-fn have_old_rows_in_table(strays: &[Stray], log: &Log, state: &State) -> Vec<bool> {
-    let hash = |key: &String| TableName::file_path_of(key).map(|path| path_hash(&path));
-    let listed = BTreeSet::from_iter(log.files.iter().filter_map(|line| hash(&line.key)));
-    let unnamed = BTreeSet::from_iter(strays.iter().filter_map(|it| hash(&it.description.key)));
-    let oldest = state.files.keys().filter_map(leading_version).min();
-    let has_old_rows = |Stray { mark, description, .. }: &Stray| {
-        let Some(Replacing(paths)) = mark else { return false };
-        // A lost compaction may have made the replaced files from any that are older.
-        let has_older = oldest.is_some() && oldest <= leading_version(&description.key);
-        let is_in_table = |path| listed.contains(path) && (has_older || !unnamed.contains(path));
-        paths.is_empty() && has_older || paths.iter().any(is_in_table)
-    };
-    strays.iter().map(has_old_rows).collect()
+/// What is needed to follow the [marks](Replacing) of strays.
+struct Marks {
+    /// By the hash of its path, each file in the bucket, with its index if it is a stray.
+    files: BTreeMap<u64, Option<usize>>,
+    /// The least base version of a file of the table.
+    oldest: Option<Version>,
+}
+
+impl Marks {
+    fn among(strays: &[Stray], log: &Log, state: &State) -> Marks {
+        let hash = |key: &String| TableName::file_path_of(key).map(|path| path_hash(&path));
+        let listed = log.files.iter().map(|line| (&line.key, None));
+        let unnamed =
+            strays.iter().enumerate().map(|(index, it)| (&it.description.key, Some(index)));
+        Marks {
+            files: listed
+                .chain(unnamed)
+                .filter_map(|(key, index)| Some((hash(key)?, index)))
+                .collect(),
+            oldest: state.files.keys().filter_map(leading_version).min(),
+        }
+    }
+
+    /// Whether the stray at `index` has new values for rows that the table may have.
+    fn has_old_rows_in_table(
+        &self,
+        strays: &[Stray],
+        index: usize,
+        is_in_table: impl Fn(usize) -> bool,
+    ) -> bool {
+        let Some(Replacing(paths)) = &strays[index].mark else { return false };
+        // Rows that cannot be compared may be those of any older file.
+        let has_older =
+            self.oldest.is_some() && self.oldest <= leading_version(&strays[index].description.key);
+        let has_rows_of = |file: &Option<usize>| match *file {
+            Some(stray) if strays[stray].file.is_some() => is_in_table(stray),
+            Some(_) => has_older,
+            None => true,
+        };
+        paths.is_empty() && has_older
+            || paths.iter().filter_map(|it| self.files.get(it)).any(has_rows_of)
+    }
 }
 
 /// The columns in which two versions of one row agree. There are none if the table's rows have no key.

@@ -9,8 +9,10 @@
 //! has looked in the companion since the last expiry. A row that it finds there with the same values is left out,
 //! as it would be if it were still stored. One with other values is refused, since no figure can be corrected.
 
+mod era;
+mod lookup;
+
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -19,22 +21,23 @@ use arrow::array::{
 use arrow::datatypes::{
     DataType, Field, Int16Type, Int32Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
 };
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use self::era::Era;
+pub(crate) use self::lookup::ExpiredKeys;
+pub use self::lookup::Novelty;
 use super::expiry::Above;
-use super::{EXPIRY_COLUMN, Step};
+use super::{EXPIRY_COLUMN, MOST_VIEWS_OF_A_TABLE, Step};
 use crate::data_file::lasting_hashes;
 use crate::ledger::State;
 use crate::upsert::check::KeyCheck;
 use crate::upsert::key::RowKey;
 use crate::upsert::merge::identified;
 use crate::upsert::ranges::Times;
-use crate::upsert::search::{Searcher, Sought};
+use crate::upsert::search::Searcher;
 use crate::{
-    Alteration, Append, DataFile, Definition, Error, NANOS_COLUMN, Result, Snapshot, TableName,
-    Tables,
+    Alteration, Append, Definition, Error, NANOS_COLUMN, Result, Snapshot, TableName, Tables,
 };
 
 /// Followed by the table's origin.
@@ -51,10 +54,10 @@ const MOST_WRITER_BYTES: usize = 10 << 20;
 pub(super) struct Remembered {
     /// The last committed expiry that added keys.
     last: u64,
-    /// By the origin of each view, the first of those that it has the figures of.
+    /// By the origin of each view, even a dropped one, the first of those that it has the figures of.
     firsts: BTreeMap<Uuid, u64>,
-    /// Covers the times of all the keys, in microseconds.
-    times: Times,
+    /// Oldest first.
+    eras: Vec<Era>,
 }
 
 /// What a companion records of itself.
@@ -63,27 +66,8 @@ pub(crate) struct Companion {
     table: TableName,
     /// The last attempt that added keys.
     pub(super) last: u64,
-}
-
-/// How a row stands to those that have expired.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Novelty {
-    /// None had its key.
-    New,
-    /// One had its key and all its values.
-    Repeat,
-    /// One had its key, and other values.
-    Correction,
-}
-
-/// The expired keys that count for one version of a table.
-pub(crate) struct ExpiredKeys {
-    table: Arc<Definition>,
-    key: RowKey,
-    companion: Snapshot,
-    searcher: Searcher,
-    expiries: RangeInclusive<u64>,
-    _pin: crate::Pin,
+    /// Covers the times of the keys that repairs have given up, in microseconds.
+    pub(crate) lost: Times,
 }
 
 impl Remembered {
@@ -97,6 +81,16 @@ impl TableName {
     /// Whether it is that of a table in which Apiary keeps the expired keys of another.
     pub fn is_of_expired_keys(&self) -> bool {
         self.as_str().strip_prefix(PREFIX).is_some_and(|origin| Uuid::try_parse(origin).is_ok())
+    }
+
+    /// Fails for such a table, which only expiries change.
+    pub fn check_may_be_changed(&self) -> Result<()> {
+        match self.is_of_expired_keys() {
+            true => Err(Error::InvalidDefinition(format!(
+                "{self} holds the keys of another table's expired rows, and cannot be changed"
+            ))),
+            false => Ok(()),
+        }
     }
 }
 
@@ -126,7 +120,7 @@ impl Definition {
 
     /// Whether a row may have expired at one of these `times` of `key`.
     pub(crate) fn has_expired_at(&self, key: &RowKey, times: &Times) -> bool {
-        self.remembered().is_some_and(|it| it.times.meets(times, self.unit_of(key)))
+        self.remembered().is_some_and(|it| it.eras.iter().any(|era| era.may_have(self, key, times)))
     }
 }
 
@@ -168,100 +162,7 @@ fn read(entries: &RecordBatch) -> impl Iterator<Item = ((i64, i64), (Option<i16>
     series.zip(times).zip(entries[NANOS_COLUMN].as_primitive::<Int16Type>().iter().zip(values))
 }
 
-impl ExpiredKeys {
-    /// Fails if a row of `files`, which `searcher` reads, has one of these keys.
-    pub(crate) async fn refuse_any_of(
-        &self,
-        searcher: &Searcher,
-        files: &[Arc<DataFile>],
-    ) -> Result<()> {
-        let mut chunks = searcher.chunks(files, self.table.stored_schema(), CHUNK_BYTES);
-        while let Some(rows) = chunks.next().await? {
-            if let Some(row) =
-                self.novelties(&rows).await?.iter().position(|it| *it != Novelty::New)
-            {
-                return Err(Error::duplicate_of_expired(self.key.describe(&rows, row)));
-            }
-        }
-        Ok(())
-    }
-
-    /// That of each of `rows`, which have the table's stored columns.
-    pub(crate) async fn novelties(&self, rows: &RecordBatch) -> Result<Vec<Novelty>> {
-        let Searcher { ledger, definition: companion, key: by, .. } = &self.searcher;
-        let (rows, table, key, searcher) =
-            (rows.clone(), self.table.clone(), self.key.clone(), self.searcher.clone());
-        let prepare = move || {
-            let ours = entries(&rows, (&table, &key), &searcher.definition, 0)?;
-            Result::Ok((Arc::new(Sought::new(searcher.key.hashes(&ours))), ours))
-        };
-        let (sought, ours) = ledger.bucket.env().compute(prepare).await?;
-        let (times, state) = (sought.ranges.times(), self.companion.state());
-        let files = by.fetch_files_near(&times, state, companion).await?;
-        let mut expired = HashMap::<_, Vec<_>>::default();
-        for hits in self.searcher.find(&files, &sought, companion.stored_schema()).await? {
-            let numbers = hits.rows[EXPIRY_COLUMN].as_primitive::<Int64Type>().values();
-            for ((key, rest), &number) in read(&hits.rows).zip(numbers) {
-                if self.expiries.contains(&(number as u64)) {
-                    expired.entry(key).or_default().push(rest);
-                }
-            }
-        }
-        let novelty = |(key, (nanos, values)): (_, (Option<i16>, i32))| {
-            let theirs = expired.get(&key).filter(|_| nanos.is_some()).into_iter().flatten();
-            let has_key = |its_nanos| self.key.is_primary || its_nanos == nanos;
-            // A row that did not come as a point has no key, yet a line may repeat it.
-            if theirs.clone().any(|it| it.1 == values && (has_key(it.0) || it.0.is_none())) {
-                Novelty::Repeat
-            } else if theirs.clone().any(|it| has_key(it.0)) {
-                Novelty::Correction
-            } else {
-                Novelty::New
-            }
-        };
-        Ok(read(&ours).map(novelty).collect())
-    }
-}
-
 impl Tables {
-    /// Those of the `table` called `name`. `None` if no view that still exists counts any.
-    pub(crate) async fn expired_keys(
-        &self,
-        name: &TableName,
-        table: &Arc<Definition>,
-    ) -> Result<Option<ExpiredKeys>> {
-        let Some((remembered, key)) = table.remembered().zip(table.row_key()) else {
-            return Ok(None);
-        };
-        let (views, companion) =
-            futures::try_join!(self.materialized_views(name, table), self.companion_of(table))?;
-        let firsts = views.iter().filter_map(|it| remembered.firsts.get(&it.definition().origin()));
-        let Some((&first, companion)) = firsts.min().zip(companion) else { return Ok(None) };
-        let definition = companion.definition().clone();
-        let by = definition.row_key().ok_or_else(|| Error::internal("a companion has a key"))?;
-        Ok(Some(ExpiredKeys {
-            table: table.clone(),
-            key,
-            searcher: Searcher::new(&self.table(companion.name()), definition, by),
-            expiries: first..=remembered.last.min(table.last_expiry()),
-            _pin: self.pin(&companion),
-            companion,
-        }))
-    }
-
-    /// That of each of `lines`, which have the stored columns of the `table` called `name`.
-    pub async fn novelties(
-        &self,
-        name: &TableName,
-        table: &Arc<Definition>,
-        lines: &RecordBatch,
-    ) -> Result<Vec<Novelty>> {
-        match self.expired_keys(name, table).await? {
-            Some(expired) => expired.novelties(lines).await,
-            None => Ok(vec![Novelty::New; lines.num_rows()]),
-        }
-    }
-
     async fn companion_of(&self, table: &Definition) -> Result<Option<Snapshot>> {
         match Box::pin(self.snapshot_for_definition(&table.name_of_companion()?)).await {
             Err(Error::NotFound(_)) => Ok(None),
@@ -285,7 +186,11 @@ impl Tables {
             let definition = Definition::new(&schema, &options, self.member().bucket().env())?
                 // This gives its files key ranges.
                 .altered(&Alteration::default().add_tags([SERIES.to_owned()]))?
-                .with_companion(&Companion { table: table.name().clone(), last: 0 })?;
+                .with_companion(&Companion {
+                    table: table.name().clone(),
+                    last: 0,
+                    lost: Times::default(),
+                })?;
             self.enter(&name, std::time::Duration::ZERO).await?;
             match self.create_entered(&name, definition, None).await {
                 Ok(_) | Err(Error::AlreadyExists(_)) => {}
@@ -306,8 +211,10 @@ impl Tables {
     ) -> Result<Remembered> {
         let (table, stored) = (rows.definition(), companion.definition());
         let key = table.row_key().ok_or_else(|| Error::internal("the rows have no key"))?;
-        let Remembered { last, firsts, mut times } =
+        let Remembered { last, mut firsts, mut eras } =
             table.remembered().cloned().unwrap_or_default();
+        let mut era = Era::next(&mut eras, table, &key, number);
+        let mut times = std::mem::take(&mut era.times);
         let (transaction, seen) = (self.transaction(), stored.companion().map_or(0, |it| it.last));
         let last = last.min(table.last_expiry());
         if seen > last {
@@ -335,9 +242,13 @@ impl Tables {
         transaction.insert(companion, keys).await?;
         transaction.commit_with_key(companion.name(), None).await?;
 
-        let first = |origin| (origin, firsts.get(&origin).copied().unwrap_or(number));
-        let firsts = views.iter().map(|view| first(view.definition().origin())).collect();
-        Ok(Remembered { last: number, firsts, times })
+        let origins = Vec::from_iter(views.iter().map(|view| view.definition().origin()));
+        if firsts.len() > MOST_VIEWS_OF_A_TABLE {
+            firsts.retain(|origin, _| origins.contains(origin));
+        }
+        origins.into_iter().for_each(|origin| _ = firsts.entry(origin).or_insert(number));
+        eras.push(Era { times, ..era });
+        Ok(Remembered { last: number, firsts, eras })
     }
 
     /// If `snapshot` is of a companion, has it keep its keys for as long as any view keeps their figures. Returns
@@ -347,14 +258,18 @@ impl Tables {
             return Ok(false);
         };
         let of = self.table(&table).ledger.latest().await?;
-        let names =
-            of.definition.iter().filter_map(|it| it.expiries()).flat_map(|it| it.views.keys());
-        let mut longest_ms = Some(1).filter(|_| !self.may_be_restored(&of));
+        let ours = of
+            .definition
+            .as_ref()
+            .filter(|it| it.name_of_companion().is_ok_and(|it| it == *snapshot.name()));
+        let names = ours.and_then(|it| it.expiries()).into_iter().flat_map(|it| it.views.keys());
+        let mut longest_ms = (ours.is_some() || !self.may_be_restored(&of).await?).then_some(1);
         for name in names {
             let view = self.table(name).ledger.latest().await?;
             let kept_ms = match view.definition.as_ref().filter(|it| it.materialized().is_some()) {
-                Some(view) => view.options.retention.map(|it| it.as_millis()),
-                None => Some(0).filter(|_| !self.may_be_restored(&view)),
+                // Figures outstay their retention by a little over an eighth.
+                Some(view) => view.options.retention.map(|it| it.as_millis() * 5 / 4),
+                None => (!self.may_be_restored(&view).await?).then_some(0),
             };
             longest_ms = longest_ms.zip(kept_ms).map(|(longest, kept)| longest.max(kept));
         }
@@ -366,8 +281,12 @@ impl Tables {
         self.alter(snapshot, alteration, None).await.map(|_| true)
     }
 
-    /// Whether `head` is of something that has been dropped, and whose history has not run out.
-    fn may_be_restored(&self, head: &State) -> bool {
-        head.definition.is_none() && self.table(&head.table).ledger.known_floor().next() < head.next
+    /// Whether the history of `head` may still have something that has been dropped or replaced.
+    async fn may_be_restored(&self, head: &State) -> Result<bool> {
+        let oldest = self.table(&head.table).ledger.state_at_floor().await?;
+        Ok(match &head.definition {
+            None => oldest.next < head.next,
+            Some(now) => oldest.definition.as_ref().is_none_or(|it| it.origin() != now.origin()),
+        })
     }
 }
