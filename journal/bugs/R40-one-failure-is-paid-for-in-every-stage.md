@@ -44,6 +44,27 @@ We infer that the pacer's window was at its least, which let a node have three t
 The second had the fixes and the same options, at a load that rose from 44 to 263. Again 35 checks passed, and one query took 65 s. It had no id, so each of four nodes began it anew, and it was refused once as the swarm was behind.
 Neither run is clean, and at such different loads they do not show what the fixes gain.
 
+### What was left of it
+
+The query of 65 s came by Postgres, and went to three nodes in a row that spread everything. Jobs then took up to 31 s, so each was cancelled at 20 s with its client. A node that ran it by itself answered in a second.
+
+The swarm was simply full. It finished about one job a second on `rural`, and the checker's clients kept 16 to 20 open, which is where refusals begin. A task used 0.1 s of a processor and waited up to 5 s for its inputs, as the pacer gives a board its share of a shed's link.
+With a node paused or just restarted, its tasks waited 4 to 10 s more in a stage, since the others had their own to do first.
+
+Two more runs had the same fixes, on a machine at a load of 140 to 190. Both passed all 37 checks.
+
+| `--links rural` | the longest wait |
+| --- | --- |
+| `--seed 9203 --duration 240s` | 35 s |
+| `--seed 9302 --duration 280s` | 44 s |
+
+So nothing more was changed for it, and such a query can still be late by bad luck. The late queries of `--faults terminate` had [another cause](new-a-statement-that-must-run-alone-blocks-its-node.md).
+
+## The wide `DELETE`
+
+One of 1,219 rows, in a table of 107 columns, once had no outcome after 304 s. It was slow, and not stuck. The like on one node, with no fault and no other client, took 40 s and 45 s of a processor, since it rewrites all 1.2 million rows.
+That run's machine had a load of 150 to 460 on 32 cores. At a load of 40 the checker's took 53 and 106 s.
+
 ## Committers that unseat each other
 
 `writers_do_not_keep_unseating_committers_that_are_slow_to_start` has 360 simulated writers on `rural` lose their committer. If each new one needs 4 s to read the write queues, the longest write takes 10 s, and with 12 s it takes 22 s.
@@ -65,5 +86,14 @@ An id of such a query used to give a fresh answer each time. It still does once 
 
 ## Still open
 
-**A backlog.** A burst of jobs is taken on whole. Refusing part of it would not help the client that tries again, whose wait is the swarm's work, and other tests require that 64 jobs be taken at once.
-Nothing was built. Test: `a_backlog_on_starved_nodes_is_worked_off_within_a_minute_of_a_death`.
+**A backlog.** A burst of jobs is taken on whole, up to eight from each node. Test: `a_backlog_on_starved_nodes_is_worked_off_within_a_minute_of_a_death`.
+
+No refusal can mend that test, in which the clock runs on through a 429. Its 48 jobs have 3,456 s of tasks for eleven nodes, which run four or a few more at a time, and the last ends after 72 s. They are busy throughout.
+
+What waits in a node's own queue is now [refused early](new-a-statement-that-must-run-alone-blocks-its-node.md), and that includes the queue for the swarm. Three ways to refuse more were weighed, and none was built.
+
+| | why not |
+| --- | --- |
+| Refuse a burst beyond 16 jobs | A job's cost is not known before it runs, and 64 small ones take seconds. Its id is also claimed as it is posted, so the resend would join it. |
+| Take down a job that has waited long | Its id still has a job, so no node may answer it in any other way. Its client would hear 429 in place of silence, and wait as long. |
+| Call the swarm behind at 8 jobs, and not 16 | By the rates above, the checker's jobs would take about 14 s for 19. But its clients gain only because most of its nodes spread nothing. A farm with four long scans would refuse short jobs that it now serves first. |

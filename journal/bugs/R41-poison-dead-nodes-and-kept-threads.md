@@ -44,4 +44,8 @@ Test: `a_dead_node_is_listed_as_such_within_two_minutes_though_their_watchers_di
 
 This is open, and no fix was built. DataFusion's planner has no place at which it can be stopped. Unwinding it from the allocator [killed nodes](new-nodes-die-of-a-refused-allocation.md).
 Ending the worker at once would let one client keep every long query from ending. Planning in a process of its own would mend it.
+
+Two ways to hold the thread from outside were weighed, and neither was built. Parked for good, by a signal or in the allocator, it may hold a lock that other queries need.
+Made to sleep for most of the time, it would let the test pass. But planning that now ends by itself in half a minute would then last until the worker is replaced, and that ends the long query beside it.
+
 Test: `planning_stops_when_its_client_hangs_up_beside_a_long_query`.
