@@ -20,6 +20,7 @@ Independent tests of reads, writes and drivers left these. Each was put to Postg
 | --- | --- |
 | `ts AT TIME ZONE z` of a `TIMESTAMP` column goes the other way than in Postgres, also in an `UPDATE`, and for a local midnight that `CREATE TABLE AS` has stored. | The manual of b51c7532 gives this form for local days, so programs rely on it. It is listed among the deliberate differences. |
 | `CREATE TABLE AS` stores a `sum` of `BIGINT`s as a `BIGINT`, so `/` then drops its fraction. | The column has the type that the query was described with, and divides as any `BIGINT` does in Postgres. |
+| `AT TIME ZONE 'CET'` follows summer time. | DuckDB's does too, and so do the stored views of b51c7532. The manual now says so. |
 | `->> '$.a.b'` is NULL. | Postgres takes it for one key too. |
 | `time_bucket` of a `DATE` is a timestamp. | Postgres has no such function, and the value is that day's midnight. |
 | `bucket=db/autogen` and `db=db` are two buckets. | InfluxDB 2 keeps the buckets `db` and `db/autogen` apart as well. |

@@ -43,7 +43,7 @@ function form(table, onEnd) {
     } catch (error) {
       const verdict = api.isInDoubt(error) ? "It may or may not have been added" : "Nothing was added";
       const settle = element("button", { onclick: () => add(file, isAgain, isAgain ? key : undefined) }, "Make sure that it is added once");
-      const controls = api.isInDoubt(error) ? [settle] : error.message.includes("it begins like") ? [again] : [];
+      const controls = api.isInDoubt(error) ? [settle] : /it begins like|it has rows like/.test(error.message) ? [again] : [];
       end(false, element("p.error", `${verdict}: ${api.explain(error)}`), ...controls);
     }
     Object.assign(input, { disabled: false, value: "" });

@@ -194,18 +194,23 @@ pub async fn run(options: Options) -> Result<()> {
             }
             let file = File { input, schema: schemas[&source.table].clone() };
             let (history, id) = (&histories[&source.table], format!("load-{id}-{number}"));
-            let fresh = LoadRecord {
-                file: file.name(),
-                key_prefix: if is_bulk { client.fresh_id() } else { id.clone() },
-                batch_bytes: if is_bulk { bulk_bytes } else { batch_bytes },
-                is_bulk,
-                contents: hash.unwrap_or_default(),
-                ..LoadRecord::default()
+            let fresh = |is_bulk| {
+                LoadRecord {
+                    file: file.name(),
+                    key_prefix: if is_bulk { client.fresh_id() } else { id.clone() },
+                    batch_bytes: if is_bulk { bulk_bytes } else { batch_bytes },
+                    is_bulk,
+                    contents: hash.clone().unwrap_or_default(),
+                    ..LoadRecord::default()
+                }
+                .tracked()
             };
+            let is_bulk =
+                is_bulk && !history.was_begun_in_turn(&fresh(true), &fresh(false)).await?;
+            let fresh = fresh(is_bulk);
             let is_first = is_bulk || sources[..number].iter().all(|it| it.table != source.table);
             let may_overlap = !(history.was_empty && is_first);
-            let loaded =
-                load.file((file, source.bytes), history, (fresh.tracked(), &id), may_overlap);
+            let loaded = load.file((file, source.bytes), history, (fresh, &id), may_overlap);
             loaded.await?;
         }
         load.finish_all_but(0).await
@@ -252,7 +257,7 @@ impl Load<'_> {
                 true => history.of_pipe(fresh.clone()).await,
                 false => history.of_file(&mut settled, (fresh.clone(), id), may_overlap).await,
             };
-            let Known { record, loaded_as, places, refilled, faults } =
+            let Known { record, loaded_as, places, refilled, added, faults } =
                 known.context(name.clone())?;
             for ack in &refilled {
                 self.totals.lock().count(ack);
@@ -260,12 +265,13 @@ impl Load<'_> {
                 self.bar
                     .suspend(|| eprintln!("{name}: sent {rows} again, which a repair had lost."));
             }
+            added.iter().for_each(|ack| self.totals.lock().count(ack));
             self.faults.extend(faults.into_iter().map(|fault| fault.context(name.clone())));
             let which = if record.is_complete { "all" } else { "the first" };
             let (rows, table) =
                 (format!("{name}: {which} {}", count(record.rows, "row")), &history.table);
             self.bar.suspend(|| match loaded_as {
-                _ if record.rows == 0 => {}
+                _ if record.rows == 0 || !added.is_empty() => {}
                 Some(first) => eprintln!("{rows} were loaded into {table} before, as {first}."),
                 None => eprintln!("{rows} are in {table} already."),
             });
@@ -489,6 +495,7 @@ fn cut(
         record = values.noted_in(LoadRecord {
             batches: record.batches + 1,
             rows: record.rows + values.rows - earlier_rows,
+            earlier_rows: record.rows,
             has_used_point: record.has_used_point || part.has_used_point,
             is_complete: false,
             sent_bytes,

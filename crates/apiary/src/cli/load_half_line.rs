@@ -1,10 +1,11 @@
 //! A last line that was loaded while it was being written, and has turned out longer.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use arrow::array::RecordBatch;
 
 use super::client::{Batch, Forbidden};
 use super::load_history::{History, Known};
-use super::load_unsent::{File, HalfLine};
+use super::load_unsent::{File, HalfLine, readable_rows};
 use crate::load_record::{LoadRecord, places};
 
 impl History {
@@ -58,6 +59,62 @@ impl History {
                 );
             }
         };
+        if rows < earlier.rows
+            && let Some(row) = self.displaced_by(&line, &earlier, file, known).await?
+        {
+            let (id, row) = (format!("{id}-displaced"), Batch::arrow(&row)?);
+            match client.write(&self.table, &id, &row).await {
+                Err(error) if super::load::is_key_taken(&error) => {}
+                written => _ = written?,
+            }
+        }
         file.first_rows(rows, &earlier).await
+    }
+
+    /// The row that half of `line` has replaced, if it was cut within its key and the table now lacks that key.
+    async fn displaced_by(
+        &self,
+        line: &HalfLine,
+        earlier: &LoadRecord,
+        file: &File,
+        known: &mut Known,
+    ) -> Result<Option<RecordBatch>> {
+        let key = self.facts.primary_key.iter().map(|it| file.schema.index_of(it));
+        let (key, mut table) = (key.collect::<Result<Vec<_>, _>>()?, self.stored(&file.schema));
+        let half = table.rounded(&line.half)?;
+        if key.is_empty() || half.project(&key)? == table.rounded(&line.whole)?.project(&key)? {
+            return Ok(None);
+        }
+        let LoadRecord { rows, earlier_rows, version, .. } = *earlier;
+        let find = move |file: &File| {
+            let names = table.facts.primary_key.clone();
+            if table.has_like(&half, |it| names.contains(it.name()))?[0] {
+                return Ok((None, true));
+            }
+            let (wanted, mut in_file) = (half.project(&key)?, None);
+            let each = readable_rows(file.parts(), &file.schema)
+                .flat_map(|it| (0..it.num_rows()).map(move |row| it.slice(row, 1)));
+            for (position, row) in (0..rows - 1).zip(each) {
+                if table.rounded(&row)?.project(&key)? == wanted {
+                    in_file = Some((position, row));
+                }
+            }
+            Ok(match in_file {
+                // The table never saw it, since it was in the same batch.
+                Some((position, row)) if position >= earlier_rows => (Some(row), true),
+                _ => match table.row_as_of(version - 1, &wanted) {
+                    Ok(stored) => (stored, true),
+                    Err(_) => (in_file.map(|(_, row)| row), false),
+                },
+            })
+        };
+        let (row, is_sure) = file.run(find).await?;
+        if !is_sure {
+            known.faults.push(anyhow!(
+                "all its rows are loaded, but row {rows} was first loaded with half of its key. If another \
+                 file or a correction had a row of that key, send it again"
+            ));
+        }
+        Ok(row)
     }
 }

@@ -13,17 +13,19 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use apiary_table::LostRows;
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::try_join_all;
+use tokio::runtime::Handle;
 
 use super::client::{Ack, Batch, Client};
 use super::count;
 use super::load::MOST_BATCH_BYTES;
 use super::load_lost::Choice;
-use super::load_overlap::Overlap;
-use super::load_stored::Stored;
-use super::load_unsent::File;
+use super::load_unsent::{File, groups_of};
+use crate::load_record::overlap::Overlap;
 use crate::load_record::places::{self, EMPTIED};
+use crate::load_record::stored::Stored;
 use crate::load_record::{Facts, LoadRecord, Standing, Step};
 
 /// What becomes of rows that the table has had.
@@ -33,7 +35,7 @@ pub(super) struct Repeats {
     #[arg(long)]
     pub(super) again: bool,
 
-    /// Where a new file begins with rows that the table has, as a rolled log does, leave those out.
+    /// Where a new file has rows that the table has had, as a rolled log does, leave those out.
     #[arg(long, conflicts_with = "again")]
     pub(super) only_new: bool,
 
@@ -47,7 +49,7 @@ pub(super) struct History {
     pub(super) table: String,
     /// See [`Standing::table`].
     table_id: String,
-    facts: Facts,
+    pub(super) facts: Facts,
     pub(super) losses: Vec<LostRows>,
     /// The version of the table as the load began, and whether that had no rows.
     pub(super) version: u64,
@@ -68,6 +70,8 @@ pub(super) struct Known {
     pub(super) places: Vec<String>,
     /// The answers to batches that a repair had lost, and that have been sent again.
     pub(super) refilled: Vec<Ack>,
+    /// Those to its new rows, if they lay among rows that the table had.
+    pub(super) added: Vec<Ack>,
     /// What is wrong with the rows that were loaded, and has to stay so.
     pub(super) faults: Vec<anyhow::Error>,
 }
@@ -108,6 +112,22 @@ impl History {
             self.claim(places::of_id(&fresh.key_prefix), &fresh).await?;
         let loaded_as = Some(last.file.clone());
         Ok(Known { record: last.tracked(), loaded_as, places: vec![place], ..Known::default() })
+    }
+
+    /// Whether format 1, which sent nothing in bulk, has begun the file of a load that had the chosen id. Its record
+    /// would be `in_bulk`, or else `in_turn`.
+    pub(super) async fn was_begun_in_turn(
+        &self,
+        in_bulk: &LoadRecord,
+        in_turn: &LoadRecord,
+    ) -> Result<bool> {
+        if !self.has_chosen_id
+            || self.claim(in_bulk.contents.clone(), in_bulk).await?.1.last.has_begun()
+        {
+            return Ok(false);
+        }
+        let place = places::named(&places::of_id(&in_turn.key_prefix), "in turn");
+        Ok(self.claim(place, in_turn).await?.1.last.has_begun())
     }
 
     /// Where to go on with `file`, which is left with the options that its rows show. `fresh` is its record if it is new.
@@ -196,10 +216,15 @@ impl History {
             }
         } else {
             // Half of a first line has another opening, and earlier releases knew none by its values.
-            let earlier = match namesake.rows == 1 || namesake.values_hash.is_empty() {
-                true => self.follow(&namesake, file, &mut known).await?,
-                false => None,
-            };
+            let earlier =
+                match namesake.rows == 1 || namesake.rows > 0 && namesake.values_hash.is_empty() {
+                    true => self.follow(&namesake, file, &mut known).await?,
+                    // It has been renamed since half of its last line was loaded.
+                    false if self.repeats.only_new && self.is_torn(&alike, file).await? => {
+                        self.follow(&alike, file, &mut known).await?
+                    }
+                    false => None,
+                };
             self.longest(earlier, &bookmarks, file).await?
         };
 
@@ -227,7 +252,7 @@ impl History {
                 start.based_on(base.unwrap_or_default())
             }
             None if may_overlap && !self.has_primary_key() => {
-                self.past_overlap(new, file, [&alike, &namesake]).await?.tracked()
+                self.past_overlap(new, file, [&alike, &namesake], &mut known).await?.tracked()
             }
             None => new.tracked(),
         };
@@ -268,7 +293,9 @@ impl History {
         }
         // Only the table has the values that an earlier release loaded.
         let mut table = self.stored(&file.schema);
-        let overlap = file.run(move |file| Overlap::of(file.parts(), &mut table)).await?;
+        let overlap = file
+            .run(move |file| Overlap::of(groups_of(file.parts(), &file.schema), None, &mut table))
+            .await?;
         Ok(overlap.vouches_for(earlier.rows).then_some(found))
     }
 
@@ -330,8 +357,14 @@ impl History {
     }
 
     pub(super) fn stored(&self, schema: &SchemaRef) -> Stored {
+        let client = self.client.clone();
+        let ask = move |sql: &str, read: &mut dyn FnMut(RecordBatch) -> Result<()>| {
+            let mut answer = Handle::current().block_on(client.sql(sql, &client.fresh_id()))?;
+            answer.batches()?.try_for_each(|batch| read(batch?))?;
+            Ok(answer.version().unwrap_or(0))
+        };
         Stored {
-            client: self.client.clone(),
+            ask: Box::new(ask),
             table: self.table.clone(),
             schema: schema.clone(),
             facts: self.facts.clone(),

@@ -10,13 +10,11 @@ use apiary_table::LostRows;
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
-use tokio::runtime::Handle;
 
-use super::client::Batch;
 use super::count;
 use super::load_history::{History, Known};
-use super::load_stored::{Found, Seen, Stored};
-use super::load_unsent::{File, in_groups};
+use super::load_unsent::{File, groups_of};
+use crate::load_record::stored::{Found, Seen, Stored};
 use crate::load_record::{LoadRecord, Values, places};
 
 /// What becomes of missing rows that a repair may have lost.
@@ -29,8 +27,8 @@ pub(super) enum Choice {
 /// The loaded rows of a file that are of the lost times, and that the table lacks.
 #[derive(Default)]
 struct Missing {
-    /// For each group of the file's rows, which they are.
-    by_group: Vec<BooleanArray>,
+    /// For each group of the file's rows, which they are, and the version that was read.
+    by_group: Vec<(BooleanArray, u64)>,
     /// The indices of the losses that they could be of.
     losses: BTreeSet<usize>,
     /// All the loaded rows that could be read.
@@ -51,13 +49,15 @@ impl History {
         let (place, standing) = self.claim(place_of(earlier), &settled(earlier, 0)).await?;
         let mut losses = self.losses.clone();
         losses.retain(|it| it.repaired_in.0 > standing.marked.version);
-        let Some(last_repair) = losses.iter().map(|it| it.repaired_in).max() else { return Ok(()) };
+        if losses.is_empty() {
+            return Ok(());
+        }
         let mut version = self.version;
         if self.repeats.lost_rows != Some(Choice::Leave) {
             let (table, rows, sought) = (self.stored(&file.schema), earlier.rows, losses.clone());
             let Missing { by_group, losses: matched, values } =
                 file.run(move |file| Missing::of(file, rows, &sought, table)).await?;
-            let missing: u64 = by_group.iter().map(|it| it.true_count() as u64).sum();
+            let missing: u64 = by_group.iter().map(|(it, _)| it.true_count() as u64).sum();
             let lost: u64 = matched.iter().map(|at| losses[*at].rows).sum();
             let is_read_alike =
                 earlier.values_hash.is_empty() || earlier.values_hash == values.hash();
@@ -80,21 +80,8 @@ impl History {
                 ));
                 return Ok(());
             }
-            // Loads at once have the same keys, and one after a RESTORE has others.
-            let key = format!("lost-{place}-{last_repair}-{}", standing.bookmark.version);
-            let (client, table) = (self.client.clone(), self.table.clone());
-            let send = move |file: &File| {
-                let mut acks = Vec::new();
-                let groups = in_groups(file.parts(), &file.schema).zip(by_group).enumerate();
-                for (number, (rows, is_missing)) in groups.filter(|(_, (_, it))| it.has_true()) {
-                    let rows = filter_record_batch(&rows?.slice(0, is_missing.len()), &is_missing)?;
-                    let (key, batch) = (format!("{key}-{number}"), Batch::arrow(&rows)?);
-                    acks.push(Handle::current().block_on(client.write(&table, &key, &batch))?);
-                }
-                Ok(acks)
-            };
             if missing > 0 {
-                let acks = file.run(send).await?;
+                let acks = self.send_rows(file, by_group, &place).await?;
                 version = acks.iter().map(|it| it.version).fold(version, u64::max);
                 known.refilled.extend(acks);
             }
@@ -130,7 +117,7 @@ impl Missing {
         mut table: Stored,
     ) -> Result<Missing> {
         let (mut missing, mut seen) = (Missing::default(), Seen::new());
-        for rows in in_groups(file.parts(), &file.schema) {
+        for rows in groups_of(file.parts(), &file.schema) {
             let (rows, left) = (rows?, loaded_rows - missing.values.rows);
             if left == 0 {
                 break;
@@ -165,7 +152,7 @@ impl Missing {
                 mark_within(loss, &rows, &mut is_within)?;
                 missing.losses.extend(is_within.contains(&true).then_some(at));
             }
-            missing.by_group.push(is_missing);
+            missing.by_group.push((is_missing, table.version));
         }
         Ok(missing)
     }

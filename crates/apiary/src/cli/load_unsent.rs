@@ -4,7 +4,6 @@ use std::iter::Fuse;
 
 use anyhow::Result;
 use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamReader;
 use arrow::util::display::array_value_to_string;
@@ -12,6 +11,7 @@ use indicatif::ProgressBar;
 
 use super::split::{self, Input, Part, Parts};
 use crate::formats::decode::{Format, Header};
+use crate::load_record::stored::in_groups;
 use crate::load_record::{LoadRecord, Values};
 
 /// A file that is only looked at is read in parts of this size.
@@ -180,21 +180,6 @@ impl File {
         Some(values.noted_in(LoadRecord { sent_bytes, sent_hash, ..record }))
     }
 
-    /// How many rows it has up to the last row of `earlier`, if it has that among as many as `earlier` has, with a time.
-    pub(super) async fn rows_up_to_last_of(&self, earlier: &LoadRecord) -> Result<Option<u64>> {
-        let LoadRecord { rows, last_row, .. } = earlier.clone();
-        let rows = if last_row.is_empty() { 0 } else { rows };
-        let find = move |file: &File| {
-            let hashes = readable_rows(file.parts(), &file.schema)
-                .flat_map(|rows| (0..rows.num_rows()).map(move |row| Values::of_row(&rows, row)));
-            Ok((1..=rows).zip(hashes).find(|(_, hash)| *hash == last_row).map(|(rows, _)| rows))
-        };
-        match self.schema.fields().iter().any(|it| it.data_type().is_temporal()) {
-            true => self.run(find).await,
-            false => Ok(None),
-        }
-    }
-
     /// The last line of `record`, if the file begins with what that has sent, and that ends within the line.
     pub(super) fn half_line(&self, record: &LoadRecord) -> Option<HalfLine> {
         let LoadRecord { sent_bytes, sent_hash, .. } = record;
@@ -232,21 +217,11 @@ pub(super) fn readable_rows(
 }
 
 /// The same rows, in groups of a size in which they can be looked for.
-pub(super) fn in_groups(
+pub(super) fn groups_of(
     parts: impl Iterator<Item = Result<Part>>,
     table: &SchemaRef,
 ) -> impl Iterator<Item = Result<RecordBatch>> {
-    let mut batches = readable_rows(parts, table).fuse();
-    std::iter::from_fn(move || {
-        let (mut group, mut bytes) = (Vec::new(), 0);
-        while bytes < GROUP_BYTES
-            && let Some(batch) = batches.next()
-        {
-            bytes += batch.get_array_memory_size();
-            group.push(batch);
-        }
-        (!group.is_empty()).then(|| Ok(concat_batches(table, &group)?))
-    })
+    in_groups(readable_rows(parts, table), GROUP_BYTES)
 }
 
 /// Where in its body `part` can be cut.

@@ -14,7 +14,6 @@ mod load_history;
 mod load_lost;
 mod load_overlap;
 mod load_snapshot;
-mod load_stored;
 mod load_table;
 mod load_unsent;
 mod output;

@@ -7,7 +7,9 @@
 //! A file finds its trail through *bookmarks*, which are copies of a record at the file's [`places`]. A bookmark may be
 //! behind its trail or ahead of it, and a node answers with what [stands](Standing).
 
+pub(crate) mod overlap;
 pub(crate) mod places;
+pub(crate) mod stored;
 mod values;
 
 use apiary_table::{Definition, LostRows};
@@ -36,6 +38,9 @@ pub(crate) struct LoadRecord {
     pub(crate) batches: u64,
     /// How many of the file's first rows have been loaded.
     pub(crate) rows: u64,
+    /// How many of those came before its last batch, if that is known.
+    #[serde(default)]
+    pub(crate) earlier_rows: u64,
     /// How much of the file those rows took, which is where the next one begins.
     #[serde(default)]
     pub(crate) sent_bytes: u64,

@@ -60,9 +60,10 @@ impl Loaded {
         Ok(self.bucket.put(&key, checksum::encode(&key, bookmark)).await?)
     }
 
-    /// Notes that the table had no rows in `version`, so that no earlier record stands.
+    /// Notes that the table had no rows in `version`, so that no earlier record stands. But rows that have expired
+    /// into a materialized view would count twice if they came again.
     pub(super) async fn note_empty(&mut self, version: u64) -> Result<()> {
-        if version > self.emptied_at {
+        if version > self.emptied_at && self.loads.definition().last_expiry() == 0 {
             let earlier = self.bookmark(EMPTIED).await?.unwrap_or_default();
             let emptied = LoadRecord { version, ..LoadRecord::default() }.based_on(earlier);
             self.note(EMPTIED, &emptied).await?;

@@ -395,6 +395,7 @@ fn assemble(
     let memory = Arc::new(Memory::new(tables.memory().clone()));
     let ingest = Ingest::new(
         tables.clone(),
+        engine.clone(),
         merger.clone(),
         bucket.env().clone(),
         compute.clone(),

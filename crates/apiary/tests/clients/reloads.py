@@ -7,12 +7,13 @@ import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from cluster import CLUSTER, URLS, call, sql
-from values import WithFiles, column, post
+from cluster import CLUSTER, URLS, call, eventually, sql
+from values import ARROW, WithFiles, arrow_stream, column, post
 
 
 def log(start: int, end: int, title: str = "") -> str:
@@ -201,6 +202,99 @@ class Reloads(WithFiles):
         second = log(0, 9).replace("ts,n\n", "sensor,ts,n\n").replace("2026", "2,2026").splitlines(keepends=True)
         post("t", "".join(second[:5]).encode(), "text/csv")
         self.fail_with("of it already", "load", self.write("".join(second[:1] + second[4:])))
+
+    def test_an_overlap_is_found_anywhere_in_a_file(self) -> None:
+        def minutes(*spans: range) -> str:
+            return "ts,n\n" + "".join(f"{datetime(2026, 1, 1) + timedelta(minutes=n)},{n}\n" for span in spans for n in span)
+
+        for earlier in ([range(2000, 2010)], [range(299_000, 299_010)], [range(10), range(5000, 5010)]):
+            sql("DELETE FROM t")
+            self.succeed("load", self.write(minutes(*earlier), "t.some.csv"))
+            self.fail_with("of it already", "load", self.write(minutes(range(300_000)), "t.all.csv"))
+            for _ in range(2):
+                self.succeed("load", "t.all.csv", "--only-new")
+                self.assertEqual(sql("SELECT count(*) AS a, count(DISTINCT n) AS b FROM t"), [(300_000, 300_000)])
+
+    def test_only_new_adds_every_row_that_the_table_never_had(self) -> None:
+        def export(**spans: range) -> str:
+            return "ts,sensor,n\n" + "".join(f"2026-07-01 00:{n:02},{name},{n}\n" for name, span in spans.items() for n in span)
+
+        def minutes() -> list[tuple[str, int, int]]:
+            return sql("SELECT sensor, count(*) AS a, count(DISTINCT ts) AS b FROM t GROUP BY 1 ORDER BY 1")
+
+        sql("ALTER TABLE t ADD COLUMN sensor VARCHAR")
+        self.load(export(a=range(10), b=range(11)))
+        self.fail_with("has 1 row of it already", "load", self.write(export(a=range(10, 20), b=range(10, 20))))
+        before = version()
+        self.succeed("load", "t.csv", "--only-new")
+        sql(f"RESTORE TABLE t TO VERSION {before}")
+        self.succeed("load", "t.csv", "--only-new")
+        self.assertEqual(minutes(), [("a", 20, 20), ("b", 20, 20)])
+        sql("UPDATE t SET n = n + 100 WHERE sensor = 'b'")
+        self.succeed("load", self.write(export(a=range(17, 30), b=range(17, 30))), "--only-new")
+        self.assertEqual(minutes(), [("a", 30, 30), ("b", 30, 30)])
+
+    def test_only_new_of_a_columnar_file(self) -> None:
+        self.load("n\n3\n4\n5\n6\n")
+        pq.write_table(pa.table({"n": list(range(9))}), self.folder / "t.parquet")
+        for _ in range(2):
+            self.succeed("load", "t.parquet", "--only-new")
+            self.has(*range(9))
+
+    def test_an_upload_that_overlaps_is_refused(self) -> None:
+        def upload(query: str, text: str) -> int:
+            return call(f"{URLS[0]}/v1/tables/t/rows?{query}", text.encode(), headers={"Content-Type": "text/csv"})[0]
+
+        self.assertEqual(upload("unless-loaded=t.csv", log(0, 20)), 200)
+        edits = [("t.csv", log(0, 20).replace(",0\n", ",90\n")), ("copy.csv", log(0, 20).replace(",9\n", ",90\n"))]
+        for name, text in [*edits, ("t.csv", log(5, 25)), ("older.csv", log(0, 9))]:
+            self.assertEqual(upload(f"unless-loaded={name}", text), 409)
+        sql("ALTER TABLE t ALTER COLUMN n TYPE DOUBLE")
+        self.assertEqual(upload("unless-loaded=copy.csv", log(0, 25)), 409)
+        self.assertEqual([upload("unless-loaded=t.csv", log(20, 25)), upload("again=t.csv", log(0, 2))], [200, 200])
+        self.has(0, 1, *range(25))
+
+    def test_half_of_a_key_gives_back_the_row_that_it_replaced(self) -> None:
+        for first, correction, stored in [("", "", 7), ("t.csv", "", 7), ("t.csv", "n + 1", 8), ("t.other.csv", "", 7)]:
+            sql("DROP TABLE t")
+            sql("CREATE TABLE t (n INT, sensor VARCHAR PRIMARY KEY)")
+            if first:
+                self.load("n,sensor\n7,g1\n", first)
+            if correction:
+                sql(f"UPDATE t SET n = {correction}")
+            top = "n,sensor\n" + "7,g1\n" * (first != "t.other.csv") + "2,g2\n"
+            for text in ("4,g1", "4,g12\n", "4,g12\n"):
+                self.load(top + text)
+            self.assertEqual(sql("SELECT sensor, n FROM t ORDER BY 1"), [("g1", stored), ("g12", 4), ("g2", 2)])
+
+    def test_half_a_line_is_taken_back_after_its_log_was_renamed(self) -> None:
+        self.load(log(0, 13)[:-2])
+        self.fail_with("--only-new", "load", self.write(log(0, 15), "t.1.csv"))
+        self.succeed("load", "t.1.csv", "--only-new")
+        self.has(*range(15))
+
+    def test_a_file_whose_rows_have_all_expired_into_a_view_is_remembered(self) -> None:
+        sql("CREATE TABLE rain (ts TIMESTAMP, n INT) WITH (time_column = 'ts')")
+        sql("CREATE MATERIALIZED VIEW rain_total AS SELECT count(*) FROM rain")
+        self.load(log(0, 5).replace("2026", "2020"), "rain.csv")
+        sql("ALTER TABLE rain SET (retention = '1s')")
+        eventually(lambda: column("SELECT count(*) FROM rain") == [0])
+        self.load(log(0, 7).replace("2026", "2020"), "rain.csv")
+        self.assertEqual(column("SELECT * FROM rain_total"), [7])
+
+    def test_a_large_parquet_file_that_format_1_began_is_finished_with_its_id(self) -> None:
+        sql("ALTER TABLE t ADD COLUMN x DOUBLE")
+        dice = random.Random(1)
+        rows = pa.table({"x": [dice.random() for _ in range(2_200_000)]})
+        pq.write_table(rows, self.folder / "t.parquet")
+        headers = {"Content-Type": ARROW, "Idempotency-Key": "load-large-0-0"}
+        self.assertEqual(call(f"{URLS[0]}/v1/tables/t/rows", arrow_stream(rows), headers=headers)[0], 200)
+        self.succeed("load", "t.parquet", "--id=large")
+        self.assertEqual(column("SELECT count(*) FROM t"), [len(rows)])
+
+    def test_addresses_are_text_and_show_no_decimal_mark(self) -> None:
+        self.succeed("load", self.write("host,v\n192.168.100.101,1.234\n", "hosts.csv"), "--create")
+        self.assertEqual(sql("SELECT * FROM hosts"), [("192.168.100.101", 1.234)])
 
     def test_a_file_that_grows_faster_than_it_is_sent(self) -> None:
         def grow() -> None:

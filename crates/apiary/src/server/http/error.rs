@@ -163,8 +163,11 @@ impl From<ingest::Error> for ApiError {
             ingest::Error::Table(error) => error.into(),
             ingest::Error::LoadedBefore(_)
             | ingest::Error::MayLack(_)
+            | ingest::Error::SeemsHad
             | ingest::Error::Overlaps(_) => ApiError::new(Code::Conflict, error),
-            ingest::Error::Unfinished(_) => ApiError::new(Code::Unavailable, error),
+            ingest::Error::Unfinished(_) | ingest::Error::CannotCompare(_) => {
+                ApiError::new(Code::Unavailable, error)
+            }
         }
     }
 }

@@ -2,17 +2,27 @@
 
 use std::sync::Arc;
 
+use apiary_bucket::Task;
+use apiary_query::{Request, Scope};
 use apiary_table::{Ack, Definition, TableName, Version};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
 use super::{Error, Ingest, Prepared};
 use crate::formats::decode::{self, Source};
-use crate::load_record::{LoadRecord, Standing, Step, USUAL_BATCH_BYTES, Values, places};
+use crate::load_record::overlap::{Overlap, Seam};
+use crate::load_record::stored::{Stored, in_groups};
+use crate::load_record::{Facts, LoadRecord, Standing, Step, USUAL_BATCH_BYTES, Values, places};
 use crate::server::loaded::{Admission, Loaded};
 use crate::server::memory::Reservation;
+
+/// A file's rows are looked for in groups of this size, which with their hashes take up to so much.
+const GROUP_BYTES: usize = 1 << 20;
+const COMPARING_BYTES: usize = 16 * GROUP_BYTES;
 
 /// What is known of a file once it has been read through.
 #[derive(Default)]
@@ -93,13 +103,32 @@ impl Ingest {
                 });
             }
             start = earlier.continued_by(start, &standings);
+        } else if !again && snapshot.rows() > 0 && definition.options.primary_key.is_empty() {
+            let namesake = standings.get(3).map(|it| it.own(&name).clone()).unwrap_or_default();
+            // The rows that are found may be those of an earlier sending of this upload.
+            if self.seems_had((table, definition), &body.source, namesake).await?
+                && loaded
+                    .loads
+                    .committed::<LoadRecord>(&start.key_of(start.batches))
+                    .await?
+                    .is_none()
+            {
+                return Err(Error::SeemsHad);
+            }
         }
         bookmarks.push(places::of_name(&name));
         try_join_all(bookmarks.iter().map(|place| loaded.note(place, &start))).await?;
 
         let earlier_rows = start.rows;
         let (batches, rows, sent_hash) = (start.batches + 1, values.rows, start.contents.clone());
-        let record = values.noted_in(LoadRecord { batches, rows, sent_bytes, sent_hash, ..start });
+        let record = values.noted_in(LoadRecord {
+            batches,
+            rows,
+            earlier_rows,
+            sent_bytes,
+            sent_hash,
+            ..start
+        });
         let step = Step::new(&loaded.loads.place(""), &record);
         let source = Source::Rest(body.source.clone().into(), earlier_rows as usize);
         let rest = Prepared { source, scope: body.scope, title_lines: 0.into() };
@@ -143,6 +172,42 @@ impl Ingest {
             }
         }
         Ok(None)
+    }
+
+    /// Whether a file that no record accounts for [plainly](Overlap::is_plain) overlaps the rows of its table.
+    async fn seems_had(
+        &self,
+        (name, table): (&TableName, &Arc<Definition>),
+        source: &Source,
+        namesake: LoadRecord,
+    ) -> Result<bool, Error> {
+        let (engine, runtime) = (self.engine.clone(), Handle::current());
+        let ask = move |sql: &str, read: &mut dyn FnMut(RecordBatch) -> anyhow::Result<()>| {
+            let request = Request { sql: sql.to_owned(), scope: Scope::Read, ..Request::default() };
+            let mut answer = runtime.block_on(engine.execute(request))?;
+            while let Some(rows) = runtime.block_on(answer.stream.try_next())? {
+                read(rows)?;
+            }
+            Ok(0)
+        };
+        let (schema, facts) = (table.schema.clone(), Facts::of(table));
+        let mut stored =
+            Stored { ask: Box::new(ask), table: name.to_string(), schema, facts, version: 0 };
+        let (limits, source, table) = (self.limits_for(source), source.clone(), table.clone());
+        let (needed_bytes, source) =
+            self.run(move || (source.clone().memory_needed(limits), source)).await;
+        let workspace =
+            self.tables.memory().workspace(&self.env, 2 * needed_bytes + COMPARING_BYTES).await;
+        let compare = move || {
+            let _workspace = workspace;
+            // It has been read through, so it has no bad row.
+            let rows = || source.clone().decoder(&table, limits).map(|it| it.map_while(Result::ok));
+            let seam = Seam::find(rows()?, &namesake)?;
+            anyhow::Ok(Overlap::of(in_groups(rows()?, GROUP_BYTES), seam, &mut stored)?.is_plain())
+        };
+        // It waits for queries, and so takes no turn from those who decode.
+        let compared = Task::from(self.compute.handle().spawn_blocking(compare)).await;
+        compared.map_err(|error| Error::CannotCompare(format!("{error:#}")))
     }
 
     async fn hash_of_first(&self, bytes: u64, source: &Source) -> String {

@@ -19,7 +19,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::{Env, Task};
-use apiary_query::{Compute, Scope};
+use apiary_query::{Compute, Engine, Scope};
 use apiary_table::{
     Ack, Append, AttemptError, Definition, IdempotencyKey, TableName, Tables, Workspace,
 };
@@ -99,6 +99,12 @@ pub(super) enum Error {
         "it begins like {0}, which the table has had, but is not that file grown; `apiary load` tells more"
     )]
     Overlaps(String),
+    #[error(
+        "it has rows like some that the table has had; `apiary load --only-new` adds only the others"
+    )]
+    SeemsHad,
+    #[error("cannot tell whether the table has its rows already: {0}")]
+    CannotCompare(String),
 }
 
 impl Error {
@@ -121,6 +127,7 @@ enum Sink<'a, 'b> {
 
 pub(super) struct Ingest {
     tables: Tables,
+    engine: Engine,
     merger: Merger,
     env: Env,
     compute: Compute,
@@ -137,6 +144,7 @@ pub(super) struct Ingest {
 impl Ingest {
     pub(super) fn new(
         tables: Tables,
+        engine: Engine,
         merger: Merger,
         env: Env,
         compute: Compute,
@@ -148,6 +156,7 @@ impl Ingest {
         let (rows_acknowledged, lines_rejected, trimming) = Default::default();
         Ingest {
             tables,
+            engine,
             merger,
             env,
             compute,

@@ -4,7 +4,7 @@ use arrow::datatypes::{DataType, Field, TimeUnit};
 
 use super::header::plain_name;
 use super::notation::{Evidence, Notation, is_usual_gap};
-use super::numbers::Mark;
+use super::numbers::{Mark, is_address};
 use super::times::Order;
 use super::{CsvOptions, Header, placed};
 use crate::formats::decode::{Error, Position, Sample};
@@ -36,7 +36,7 @@ impl Kind {
     /// option, where a column of text would have hidden the problem.
     fn of(text: &str, notation: &Notation) -> Kind {
         let text = text.trim();
-        let number = notation.numbers.plain(text);
+        let number = notation.numbers.plain(text).filter(|_| !is_address(text));
         if ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(text)) {
             Kind::Boolean
         } else if (number.is_none() || notation.times.format.is_some())

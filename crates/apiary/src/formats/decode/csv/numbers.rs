@@ -15,6 +15,7 @@ impl Mark {
     /// The mark of `text`, if it is a number with that mark and not with the other.
     pub(super) fn shown_by(text: &str) -> Option<Mark> {
         match [Mark::Point, Mark::Comma].map(|mark| mark.plain(text).is_some()) {
+            [false, true] if is_address(text) => None,
             [true, false] => Some(Mark::Point),
             [false, true] => Some(Mark::Comma),
             _ => None,
@@ -83,6 +84,11 @@ impl Numbers {
             _ => None,
         }
     }
+}
+
+/// Whether `text` is like 192.168.100.101, which is hardly a number with its thousands set apart.
+pub(super) fn is_address(text: &str) -> bool {
+    text.trim().parse::<std::net::Ipv4Addr>().is_ok()
 }
 
 /// Whether `text` is like 1,234, which is one number with each mark.

@@ -2,38 +2,40 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use anyhow::Result;
-use arrow::array::{Array, ArrayRef, RecordBatch};
-use arrow::compute::{cast, sort};
-use arrow::datatypes::{DataType, Field, SchemaRef};
+use anyhow::{Context, Result};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::compute::{cast, concat_batches, sort};
+use arrow::datatypes::{DataType, Field, Int64Type, SchemaRef};
 use arrow::row::{RowConverter, Rows, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use tokio::runtime::Handle;
 
-use super::client::Client;
+use super::Facts;
 use crate::formats::decode;
-use crate::load_record::Facts;
 
 /// A query names so many values of a column. For more it has their range.
 const MOST_LISTED: usize = 32;
 const MOST_CONDITIONS: usize = 16;
 const LONGEST_VALUE_BYTES: usize = 256;
 
+/// Runs a query, shows each batch of its answer to a reader, and gives the version that was read.
+pub(crate) type Ask =
+    Box<dyn Fn(&str, &mut dyn FnMut(RecordBatch) -> Result<()>) -> Result<u64> + Send>;
+
 /// A table, for a thread that may block.
-pub(super) struct Stored {
-    pub(super) client: Client,
-    pub(super) table: String,
-    pub(super) schema: SchemaRef,
-    pub(super) facts: Facts,
+pub(crate) struct Stored {
+    pub(crate) ask: Ask,
+    pub(crate) table: String,
+    pub(crate) schema: SchemaRef,
+    pub(crate) facts: Facts,
     /// The newest version that has been read.
-    pub(super) version: u64,
+    pub(crate) version: u64,
 }
 
 /// How often each of some rows has come in their file so far.
-pub(super) type Seen = HashMap<Box<[u8]>, u64>;
+pub(crate) type Seen = HashMap<Box<[u8]>, u64>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Found {
+pub(crate) enum Found {
     No,
     /// But that says little: the file repeats the row, or the table has it more often than the file.
     Common,
@@ -42,7 +44,7 @@ pub(super) enum Found {
 
 impl Stored {
     /// Whether the table has each of `rows`. Each of its own stands for only one, also of those `seen` just before.
-    pub(super) fn find(&mut self, rows: &RecordBatch, seen: &mut Seen) -> Result<Vec<Found>> {
+    pub(crate) fn find(&mut self, rows: &RecordBatch, seen: &mut Seen) -> Result<Vec<Found>> {
         let (ours, theirs) = self.count(&self.rounded(rows)?)?;
         // How often the file has each, and how often the table.
         let mut counts = HashMap::<&[u8], (u64, u64)>::new();
@@ -64,7 +66,7 @@ impl Stored {
     }
 
     /// Whether the table has a row like each of `rows` in the columns that `count`.
-    pub(super) fn has_like(
+    pub(crate) fn has_like(
         &mut self,
         rows: &RecordBatch,
         count: impl Fn(&Field) -> bool,
@@ -76,7 +78,7 @@ impl Stored {
     }
 
     /// `rows`, as the table would store them.
-    pub(super) fn rounded(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+    pub(crate) fn rounded(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         Ok(self.facts.coarse_times.round(rows.clone()).map_err(decode::Error::from)?)
     }
 
@@ -88,22 +90,73 @@ impl Stored {
         let ours = converter.convert_columns(rows.columns())?;
         let mut counts: HashMap<&[u8], u64> = ours.iter().map(|row| (row.data(), 0)).collect();
         let names = Vec::from_iter(fields.iter().map(|it| quoted(it))).join(", ");
-        let start = format!("SELECT {names} FROM \"{}\" WHERE true", self.table);
-        let conditions = conditions(rows).into_iter().flatten().take(MOST_CONDITIONS);
-        let sql = conditions.fold(start, |sql, it| format!("{sql} AND ({it})"));
-        let mut answer =
-            Handle::current().block_on(self.client.sql(&sql, &self.client.fresh_id()))?;
-        self.version = self.version.max(answer.version().unwrap_or(0));
-        for batch in answer.batches()? {
-            let batch = batch?;
+        self.select(&names, rows, &mut |batch| {
             let columns = batch.columns().iter().zip(&types).map(|(column, to)| cast(column, to));
             for row in &converter.convert_columns(&columns.collect::<Result<Vec<_>, _>>()?)? {
                 counts.get_mut(row.data()).into_iter().for_each(|it| *it += 1);
             }
-        }
+            Ok(())
+        })?;
         let theirs = ours.iter().map(|row| counts[row.data()]).collect();
         Ok((ours, theirs))
     }
+
+    /// The row that had the one `key` in `version`.
+    pub(crate) fn row_as_of(&self, version: u64, key: &RecordBatch) -> Result<Option<RecordBatch>> {
+        let names = Vec::from_iter(self.schema.fields().iter().map(|it| quoted(it))).join(", ");
+        let tests = conditions(key).into_iter().collect::<Option<Vec<_>>>();
+        let tests = tests.context("its key cannot be written in SQL")?.join(" AND ");
+        let sql =
+            format!("SELECT {names} FROM \"{}\" VERSION AS OF {version} WHERE {tests}", self.table);
+        let mut found = None;
+        (self.ask)(&sql, &mut |rows| {
+            found = found.take().or((rows.num_rows() > 0).then_some(rows));
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// How many rows the table has within the ranges of `rows`.
+    pub(crate) fn count_within(&mut self, rows: &RecordBatch) -> Result<u64> {
+        let mut count = 0;
+        self.select("count(*)", &self.rounded(rows)?, &mut |answer| {
+            count += answer.column(0).as_primitive::<Int64Type>().iter().flatten().sum::<i64>();
+            Ok(())
+        })?;
+        Ok(count as u64)
+    }
+
+    /// Selects `what` of the table's rows within the ranges of `rows`.
+    fn select(
+        &mut self,
+        what: &str,
+        rows: &RecordBatch,
+        read: &mut dyn FnMut(RecordBatch) -> Result<()>,
+    ) -> Result<()> {
+        let start = format!("SELECT {what} FROM \"{}\" WHERE true", self.table);
+        let conditions = conditions(rows).into_iter().flatten().take(MOST_CONDITIONS);
+        let sql = conditions.fold(start, |sql, it| format!("{sql} AND ({it})"));
+        self.version = self.version.max((self.ask)(&sql, read)?);
+        Ok(())
+    }
+}
+
+/// The rows of `batches`, in groups of about so many `bytes` that can be looked for together.
+pub(crate) fn in_groups(
+    batches: impl Iterator<Item = RecordBatch>,
+    bytes: usize,
+) -> impl Iterator<Item = Result<RecordBatch>> {
+    let mut batches = batches.filter(|it| it.num_rows() > 0).fuse();
+    std::iter::from_fn(move || {
+        let (mut group, mut group_bytes) = (Vec::new(), 0);
+        while group_bytes < bytes
+            && let Some(batch) = batches.next()
+        {
+            group_bytes += batch.get_array_memory_size();
+            group.push(batch);
+        }
+        Some(concat_batches(group.first()?.schema_ref(), &group).map_err(Into::into))
+    })
 }
 
 fn quoted(column: &Field) -> String {
