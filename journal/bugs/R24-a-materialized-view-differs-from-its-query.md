@@ -31,3 +31,5 @@ It found a mistake in the first version of this fix: a key that is spelled in tw
 
 The table is planned three times for each mention of the view, and read once. A variance is merged from means that are doubles, so values beyond 2^53 that differ by
 less than a double can show are taken as equal if they expired at different times. In an old view, a mean of integers whose sum passes 2^63 is still an error.
+
+On b51c7532, `generated_views_have_the_values_and_types_of_their_queries` fails at its first comparison, on the types of a view. With the fixes it also passes seeds 5100 to 5111.

@@ -100,6 +100,9 @@ impl Transaction {
         let view = held.applied_to(latest)?;
         let file = |path: &str| view.file(&held.name.file_key(path)).cloned();
         let ours = Vec::from_iter(held.added.iter().filter_map(|it| file(&it.path)));
+        if Box::pin(self.0.tables.has_expired_rows(&searcher, &ours)).await? {
+            return Err(Error::RowsChanged(held.name));
+        }
         let is_new = |path: &&str| checked.as_ref().is_none_or(|it| !it.contains_key(path));
         let as_seen = |path: &str| match held.replaced.get(path) {
             Some(replaced) => file(&replaced.copy.as_ref()?.path),

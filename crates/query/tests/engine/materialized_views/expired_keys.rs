@@ -276,3 +276,18 @@ async fn an_upsert_is_not_redone_over_a_rivals_row_that_has_expired() {
     node.expire_all().await;
     assert!(matches!(transaction.commit().await, Err(apiary_table::Error::RowsChanged(_))));
 }
+
+#[tokio::test]
+async fn a_transaction_does_not_see_its_row_beside_a_rivals_that_has_expired() {
+    let node = with_expired_rows().await;
+    let transaction = Some(node.tables.transaction());
+    let ask = async |sql| {
+        let request = Request { sql, transaction: transaction.clone(), ..Request::default() };
+        node.engine.execute(request).await.map(drop)
+    };
+    ask(insert("1, 2", 1, "")).await.unwrap();
+    ask("FROM v".into()).await.unwrap();
+    node.must(&insert("1, 2", 1, "")).await;
+    node.expire_all().await;
+    assert!(ask("FROM v".into()).await.is_err());
+}

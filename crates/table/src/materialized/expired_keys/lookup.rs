@@ -190,11 +190,12 @@ impl Tables {
         name: &TableName,
         table: &Arc<Definition>,
     ) -> Result<Option<ExpiredKeys>> {
-        let views = async {
-            let views = self.materialized_views(name, table).await?;
-            Ok(views.iter().map(|it| it.definition().origin()).collect())
-        };
-        self.keys_counted_by(views, table).await
+        self.keys_counted_by(self.origins_of_views(name, table), table).await
+    }
+
+    async fn origins_of_views(&self, name: &TableName, table: &Definition) -> Result<Vec<Uuid>> {
+        let views = self.materialized_views(name, table).await?;
+        Ok(views.iter().map(|it| it.definition().origin()).collect())
     }
 
     /// Those of `table` that the views with these `origins` count, if any.
@@ -250,24 +251,47 @@ impl Tables {
         expired.novelties(lines, &stored).await
     }
 
+    /// Whether one of `files`, which `searcher` reads, may have a row that a view of their table counts already.
+    pub(crate) async fn has_expired_rows(
+        &self,
+        searcher: &Searcher,
+        files: &[Arc<DataFile>],
+    ) -> Result<bool> {
+        let origins = self.origins_of_views(&searcher.ledger.table, &searcher.definition);
+        self.has_rows_counted_by(origins, searcher, files).await
+    }
+
     /// Whether `table` has been sent again a row that its dropped `view` has the figures of.
     pub(in crate::materialized) async fn has_rows_of(
         &self,
         view: &Definition,
         table: &Snapshot,
     ) -> Result<bool> {
-        let (definition, origins) = (table.definition(), async { Ok(vec![view.origin()]) });
+        let Some(key) = table.definition().row_key() else { return Ok(false) };
+        let searcher = Searcher::new(&self.table(table.name()), table.definition().clone(), key);
+        let (files, _pin) = (Vec::from_iter(table.files().cloned()), self.pin(table));
+        self.has_rows_counted_by(async { Ok(vec![view.origin()]) }, &searcher, &files).await
+    }
+
+    async fn has_rows_counted_by(
+        &self,
+        origins: impl Future<Output = Result<Vec<Uuid>>>,
+        searcher: &Searcher,
+        files: &[Arc<DataFile>],
+    ) -> Result<bool> {
+        let Searcher { definition, key, .. } = searcher;
+        let is_near = |file: &&Arc<DataFile>| {
+            let times = Times::covering([key.times_of(file, definition).into_inner()].into_iter());
+            definition.has_expired_at(key, &times)
+        };
+        let files = Vec::from_iter(files.iter().filter(is_near).cloned());
+        if files.is_empty() {
+            return Ok(false);
+        }
         let Some(expired) = self.keys_counted_by(origins, definition).await? else {
             return Ok(false);
         };
-        let (key, _pin) = (&expired.key, self.pin(table));
-        let is_near = |file: &&Arc<DataFile>| {
-            let times = Times::covering([key.times_of(file, definition).into_inner()].into_iter());
-            key.time.is_none() || definition.has_expired_at(key, &times)
-        };
-        let files = Vec::from_iter(table.files().filter(is_near).cloned());
-        let searcher = Searcher::new(&self.table(table.name()), definition.clone(), key.clone());
-        match expired.refuse_any_of(&searcher, &files).await {
+        match expired.refuse_any_of(searcher, &files).await {
             Err(Error::DuplicateKey(_) | Error::MayHaveExpired(_)) => Ok(true),
             outcome => outcome.map(|()| false),
         }
