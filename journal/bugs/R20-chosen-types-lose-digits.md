@@ -13,7 +13,7 @@
 
 **Rejected.** More places for a bare `NUMERIC`: with 18, a product of two is a `DOUBLE`, so `sum(price * quantity)` would stop being exact. Refusing the cast of a float column would refuse `avg(x)::numeric`.
 Leaving such a cast a double would make `sum(x::numeric)` inexact, and change what drivers are given. Choosing its scale from the rows would change the type of a prepared statement.
-Refusing a value of over 38 places was tried, but an independent test showed that one reading of 1.2345678901234e-26 then failed `round(avg(x::numeric), 2)`. So casts and products end at 38 places. A materialized view keeps the figures of expired rows to 18 places, or to ten if it is older.
+Refusing a value of over 38 places was tried, but an independent test showed that one reading of 1.2345678901234e-26 then failed `round(avg(x::numeric), 2)`. A column has one scale in Arrow, and at most 76 digits, where doubles span over 600, so no type holds them all. So casts and products end at 38 places. A materialized view keeps the figures of expired rows to 18 places, or to ten if it is older.
 
 **Tests.** The ends of `verdicts/decimals.txt`, `columns_are_changed.slt` and `a_value_is_stored_as_it_was_sent.slt`; `test_nothing_is_rounded_to_fit_a_bare_numeric`; `a_type_that_is_chosen_loses_no_digit`; `test_long_identifiers_stay_apart_in_a_table_that_is_made_for_them`.
 

@@ -52,6 +52,8 @@ Tests: `test_a_short_overlap_with_rows_from_another_door`, `test_a_short_overlap
 **A load chased a growing file.** It read to the end again after each batch, so it never ended, and could cut a line into two rows. It now reads one open file, up to the length that this had when its turn came.
 Test: `test_a_file_that_grows_faster_than_it_is_sent`, in which the earlier code was still loading after 100 s.
 
+**Records are not collected.** A file may come again at any time, and only its record keeps it from doubling, so none of a live table's can go by its age. Those of a dropped table could, and that is not built.
+
 **Emptied, and then written by others.** After `TRUNCATE`, or a replacement by none of its rows, a file is loaded anew if the table is still empty, and is otherwise skipped with a message that names `--again`.
 Forgetting files at the `TRUNCATE` was rejected. People copy a table aside, empty it and put the rows back, and the next load would then undo their corrections under a key, with no message.
 Tests: `test_a_table_that_is_replaced_by_none_of_its_rows_has_had_no_file`, `test_a_table_that_is_emptied_and_filled_from_a_copy_remembers_its_files`.

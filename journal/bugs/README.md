@@ -294,7 +294,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R20: a change of type, a bare NUMERIC and --create lose digits](R20-chosen-types-lose-digits.md) | fixed up to 38 places |
 | [R21: apiary load doubles a file, or stores half a line](R21-a-load-doubles-a-file.md) | fixed, but for two limits |
 | [Leads on files, and smaller faults at their doors](new-leads-on-files.md) | fixed, or no bug |
-| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | fixed |
+| [R22: drivers outside UTC store a `TIMESTAMP` shifted by hours](R22-drivers-shift-a-timestamp.md) | fixed, but for JDBC's simple mode |
 | [R23: empty text comes back from CSV as NULL, and a cut CSV answer can look whole](R23-csv-empty-text-and-cut-answers.md) | **partly fixed: a reader that takes a last line without its ending still cannot tell a cut by the node's death** |
 | [R23: drivers read infinity as NaN or throw, and SQLAlchemy cannot list schemas](R23-forms-that-drivers-read.md) | fixed |
 | [R24: a materialized view differs from its own query](R24-a-materialized-view-differs-from-its-query.md) | fixed |

@@ -88,8 +88,6 @@ struct Source {
 struct Survey {
     /// The file as it was then, which is what is loaded.
     input: Input,
-    /// Whether that lacks a last line which was being written.
-    has_left_a_line: bool,
     /// `None` for a pipe.
     hash: Option<String>,
     is_bulk: bool,
@@ -183,8 +181,8 @@ pub async fn run(options: Options) -> Result<()> {
             if !survey.as_ref().is_ok_and(|it| it.is_bulk) {
                 load.finish_all_but(0).await?;
             }
-            let Survey { input, has_left_a_line, hash, is_bulk } = survey?;
-            if has_left_a_line {
+            let Survey { input, hash, is_bulk } = survey?;
+            if input.has_left_a_line() {
                 let name = input.path.display();
                 bar.suspend(|| {
                     eprintln!(
@@ -367,16 +365,11 @@ impl Source {
     fn survey(&self, table: &SchemaRef, bulk_bytes: Option<usize>) -> Result<Survey> {
         let path = &self.input.path;
         let unreadable = || format!("cannot read {}", path.display());
-        let (input, has_left_a_line) = self.input.as_it_is_now().with_context(unreadable)?;
+        let input = self.input.as_it_is_now().with_context(unreadable)?;
         let hash = split::content_hash(&input).with_context(unreadable)?;
         let file = (hash.as_deref().zip(bulk_bytes).filter(|_| self.is_large_parquet()))
             .and_then(|(hash, bytes)| BulkFile::open(path.clone(), hash, bytes).ok());
-        Ok(Survey {
-            input,
-            has_left_a_line,
-            is_bulk: file.is_some_and(|it| it.is_acceptable(table)),
-            hash,
-        })
+        Ok(Survey { input, is_bulk: file.is_some_and(|it| it.is_acceptable(table)), hash })
     }
 
     fn new(path: &Path, options: &Options) -> Result<Source> {

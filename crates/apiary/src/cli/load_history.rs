@@ -280,6 +280,11 @@ impl History {
         } else if file.begins_with(&earlier).await? {
             return Ok(Some(earlier));
         }
+        ensure!(
+            !file.input.has_left_a_line()
+                || file.first_rows(earlier.rows, &earlier).await?.is_some(),
+            "a line that was loaded is still being written, so nothing was sent. Load it again later"
+        );
         let record = earlier.clone();
         if let Some(line) = file.run(move |file| Ok(file.half_line(&record))).await? {
             return self.mend(line, earlier, file, known).await;

@@ -18,33 +18,34 @@ pub(super) struct Snapshot {
     file: Arc<File>,
     position: u64,
     end: u64,
+    /// Whether it ends before a line that was being written.
+    pub(super) has_left_a_line: bool,
 }
 
 impl Snapshot {
     pub(super) fn of(path: &Path) -> io::Result<Snapshot> {
         let file = Arc::new(File::open(path)?);
-        Ok(Snapshot { end: file.metadata()?.len(), file, position: 0 })
+        Ok(Snapshot { end: file.metadata()?.len(), file, position: 0, has_left_a_line: false })
     }
 
-    /// If its last line has no ending and is seen to grow, leaves that line out and says so.
-    pub(super) fn leave_growing_line(&mut self) -> io::Result<bool> {
+    /// If its last line has no ending and is seen to grow, leaves that line out.
+    pub(super) fn leave_growing_line(&mut self) -> io::Result<()> {
         let start = self.end.saturating_sub(TAIL_BYTES);
         let mut tail = Vec::new();
         Snapshot { position: start, ..self.clone() }.read_to_end(&mut tail)?;
         let Some(whole) = memchr::memrchr2(b'\n', b'\r', &tail).map(|at| start + at as u64 + 1)
         else {
-            return Ok(false);
+            return Ok(());
         };
         if whole == self.end {
-            return Ok(false);
+            return Ok(());
         }
         let age = self.file.metadata()?.modified()?.elapsed().unwrap_or_default();
         std::thread::sleep(WATCHED_FOR.saturating_sub(age));
-        let is_growing = self.file.metadata()?.len() > self.end;
-        if is_growing {
-            self.end = whole;
+        if self.file.metadata()?.len() > self.end {
+            (self.end, self.has_left_a_line) = (whole, true);
         }
-        Ok(is_growing)
+        Ok(())
     }
 }
 

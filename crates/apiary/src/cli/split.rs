@@ -38,16 +38,23 @@ pub(super) struct Input {
 }
 
 impl Input {
-    /// The same text, without whatever is written from now on. Also says whether a line was being written, and is left out.
-    pub(super) fn as_it_is_now(&self) -> Result<(Input, bool)> {
+    /// The same text, without whatever is written from now on.
+    pub(super) fn as_it_is_now(&self) -> Result<Input> {
         if self.is_pipe() || !matches!(self.format, Format::Csv | Format::Ndjson) {
-            return Ok((self.clone(), false));
+            return Ok(self.clone());
         }
         let mut snapshot = Snapshot::of(&self.path)?;
         let shows_its_lines = !matches!(self.extension(), Some("gz" | "zst"))
             && self.csv.encoding()?.is_none_or(|it| it.is_ascii_compatible());
-        let has_left_a_line = shows_its_lines && snapshot.leave_growing_line()?;
-        Ok((Input { snapshot: Some(snapshot), ..self.clone() }, has_left_a_line))
+        if shows_its_lines {
+            snapshot.leave_growing_line()?;
+        }
+        Ok(Input { snapshot: Some(snapshot), ..self.clone() })
+    }
+
+    /// Whether it lacks a last line that was being written.
+    pub(super) fn has_left_a_line(&self) -> bool {
+        self.snapshot.as_ref().is_some_and(|it| it.has_left_a_line)
     }
 
     fn extension(&self) -> Option<&str> {

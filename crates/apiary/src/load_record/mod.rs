@@ -38,8 +38,8 @@ pub(crate) struct LoadRecord {
     pub(crate) batches: u64,
     /// How many of the file's first rows have been loaded.
     pub(crate) rows: u64,
-    /// How many of those came before its last batch, if that is known.
-    #[serde(default)]
+    /// How many of those came before its last batch, if that is known. A batch in bulk must keep the text of its record.
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub(crate) earlier_rows: u64,
     /// How much of the file those rows took, which is where the next one begins.
     #[serde(default)]
@@ -70,6 +70,10 @@ pub(crate) struct LoadRecord {
     /// What stands if none of those does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) base: Option<Box<LoadRecord>>,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// What the ledger makes of a bookmark.

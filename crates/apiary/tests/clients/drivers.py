@@ -230,6 +230,14 @@ class Values(unittest.TestCase):
                 with self.subTest(program.__name__, zone=zone, seed=SEED):
                     self.assertEqual(*(outcome(*it, program, zone, times) for it in zip(self.both, SERVERS)))
 
+    @unittest.expectedFailure
+    def test_a_time_from_jdbcs_simple_mode_keeps_its_digits(self):
+        def outcome(db):
+            db.execute("CREATE TABLE simple (ts TIMESTAMP); INSERT INTO simple VALUES (('2026-07-01 14:00:00+02'))")
+            return db.execute("SELECT ts FROM simple").fetchall()
+
+        self.assertEqual(*map(outcome, self.both))
+
     def test_the_time_of_lines_is_an_instant(self):
         eventually(lambda: call(f"{URLS[0]}/write?precision=s", b"tagged,a=b v=1 1782907200\nbare v=1 1782907200\nsorted,a=b,c=d v=1 1782907200")[0] == 204)
         self.both[0].execute("ALTER TABLE sorted SET (series = 'c')")

@@ -317,6 +317,21 @@ class Reloads(WithFiles):
         self.succeed("load", "t.csv")
         self.assertEqual(column("SELECT count(*) FROM t"), [(self.folder / "t.csv").read_text().count("\n")])
 
+    def test_a_line_that_is_still_growing_at_the_next_load_undoes_no_correction(self) -> None:
+        sql("DROP TABLE t")
+        sql("CREATE TABLE t (k INT PRIMARY KEY, n INT, note VARCHAR)")
+        self.load("k,n,note\n1,1,a\n2,2,b")
+        sql("UPDATE t SET n = 10 WHERE k = 1")
+        with ThreadPoolExecutor() as pool, (self.folder / "t.csv").open("ab", buffering=0) as file:
+            file.write(b"b")
+            load = pool.submit(self.apiary, "load", "t.csv")
+            while not load.done():
+                file.write(b"b")
+                time.sleep(0.01)
+            file.write(b"\n")
+        self.succeed("load", "t.csv")
+        self.has(2, 10)
+
     def test_half_a_line_that_was_taken_back_before_a_column_was_added(self) -> None:
         self.load(log(0, 13)[:-2])
         self.fail_with("bad", "load", self.write(log(0, 14) + "bad,1\n"))
