@@ -16,8 +16,7 @@ from .record import Attempt, Op, Record
 _SERIALIZATION_FAILURE, _DIVISION_BY_ZERO = "40001", "22012"
 _ESSENTIAL = ["keyed rows", "points", "rows replaced", "counters raised", "keyed answers"]
 # How far back a node looks for a point's deletion, within the table's history (journal/bugs/R14-points-are-mixed-up.md).
-_VERSIONS_SEARCHED, _REWRITES_SEARCHED, _DELETIONS_SEARCHED = 512, 64, 8
-_DELETIONS = ("DELETE", "RESTORE")
+_VERSIONS_SEARCHED, _REMOVALS_SEARCHED = 512, 64
 _STORE_TICK = 3.0  # By this much a node may be out about the age of a version.
 _HISTORIES: WeakKeyDictionary[Model, dict[str, KeyedHistory]] = WeakKeyDictionary()
 
@@ -119,15 +118,13 @@ def _is_left_in_part(history: KeyedHistory, line: Step, key: int, during: tuple[
     if not all(row and line.would_fill(row) for row in since_there):
         return False
     deleted, made = rows.last_made(last, key)
-    life = rows.between(made, last, key)
-    if all(any(getattr(row, name) for row in life) for name in line.fields):
+    if rows.blanked(last, key) & set(line.fields):
         return False  # Its NULL is a correction.
     later = [rows.versions[number] for number in range(deleted + 1, last + 1)]
     is_forgotten = (
         len(later) >= _VERSIONS_SEARCHED
-        or sum(version.rewrites for version in later) >= _REWRITES_SEARCHED
-        or sum(version.operation in _DELETIONS for version in later) >= _DELETIONS_SEARCHED
-        or rows.versions[deleted].operation not in _DELETIONS
+        or sum(version.rewrites or version.operation == "DELETE" for version in later) >= _REMOVALS_SEARCHED
+        or any(version.number in history.restores for version in later)  # It may have undone the deletion.
         or later[0].committed < kept_since + _STORE_TICK
     )
     return not (deleted and is_forgotten) and not any(

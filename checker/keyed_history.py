@@ -105,6 +105,12 @@ class Rows:
                 ended, began = before, number
         return ended, began
 
+    def blanked(self, version: int, key: int) -> set[str]:
+        """The fields that its row lacks, and has had since it was last made."""
+        life = self.between(self.last_made(version, key)[1], version, key)
+        had = {name for row in life for name in "ab" if getattr(row, name, None)}
+        return {name for name in had if life[-1] and not getattr(life[-1], name)}
+
     def all_at(self, version: int, span: list[int] | None) -> dict[int, Row]:
         keys = range(span[0], span[1] + 1) if span else self._history
         return {key: row for key in keys if (row := self.at(version, key))}
@@ -249,15 +255,22 @@ class KeyedHistory:
         """What lines that come again may make of a point, having compared themselves with any recent row of it.
 
         A missing point comes back whole, unless they saw it. One that others have put back in part gets the fields
-        of all those lines that agreed with it. That may be left to a later version.
+        of all those lines that agreed with it, but none that it has had since. That may be left to a later version.
         """
         steps = [step for step in write.steps if key in step.keys]
-        met = self.rows.between(self._resent_after(write, version) or 0, version - 1, key)
+        start = self._resent_after(write, version) or 0
+        met = self.rows.between(start, version - 1, key)
         if row is None:
             return {_merged(None, steps), None} if any(met) else {_merged(None, steps)}
         if not self._has_been_deleted(write, key, version):
             return {row}
-        filled = {_merged(row, [step for step in steps if step.would_fill(seen or Row())]) for seen in {None, row, *met}}
+        is_restored = any(self.rows.last_made(start, key)[0] < number < version for number in self.restores)
+        filled = set()
+        for seen in [start, *(number for number in range(start + 1, version) if key in self.rows.changed[number])]:
+            blanked = set() if is_restored else self.rows.blanked(seen, key)  # A RESTORE makes that hard to say.
+            unblanked = [step for step in steps if not blanked & set(step.fields)]
+            agreeing = [step for step in unblanked if step.would_fill(self.rows.at(seen, key) or Row())]
+            filled |= {_merged(row, unblanked), _merged(row, agreeing)}
         return {each for each in filled | {row} if each and all(old in (None, new) for old, new in zip(row, each))}
 
     def _covering(self, version: int, effects: set[Effect]) -> set[Effect]:

@@ -21,17 +21,19 @@ Each now has a test in `checker/tests/test_keyed.py`, which fails with the model
 | **A resend that fills nothing,** which is R14. Filling was allowed, and nothing required it. | A point must not lack a field of an acknowledged line, if it agrees with the line and has not had the field since its deletion. |
 | Of two lines that fill one field, the earlier winning. Any subset of the lines could be applied. | It is all the lines that agree with one row that the request can have seen. |
 | A NULL filled in a point that was never deleted. A point that had yet to be made counted as deleted. | It must have been there first. |
+| A field filled again after it had been put back and then blanked. The nodes did this too, until e08a3f9a. | No field is filled that the point has had since it was last made. |
 | A first attempt that puts points back long before the second is sent. | Two attempts must have been sent. |
 
 ## What is still excused
 
 - A deletion further back than a node looks. The line is then counted as not applied and kept, which the checker does not confirm.
-- A NULL that a whole row has set since the deletion. It may be filled or not: the manual can be read either way.
+- A field that a whole row has left out since the deletion, if the point has not had it meanwhile. It may be filled or not: the manual can be read either way.
 - A resend in two versions, one for missing points and one for missing fields. Read strictly, P42 wants one. The client has no answer until both are there.
 - Each key of a resend may have been compared at another version. Tying them to one would multiply the search.
-- Two bugs of the nodes, each with a unit test that is expected to fail: the one below, and a blanked field that is filled again.
+- Around a `RESTORE`, a field may be filled or not, since the nodes pass over the versions that it undid.
 
 ## The bug
 
 In 100 s of frequent resends and deletions, on f851d74f and without faults, 56 versions put points back, and one resend left a point in half.
 Its `DELETE` had shared a version with an update. That version is called `UPDATE`, and nodes looked for deletions by that name. An `UPDATE` of a tag shows it every time.
+It is mended ([R14](bugs/R14-points-are-mixed-up.md)). On 85effb34, 150 s of the same load put points back in 63 versions, and passed the model as it now is.

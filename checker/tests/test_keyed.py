@@ -321,19 +321,18 @@ class PutBackInPart(Case):
         self.history = 10
         self.passes()
 
-    @unittest.expectedFailure  # Nodes find a deletion only by its version's name, and so the checker excuses this.
     def test_a_deletion_is_missed_because_it_shared_its_version_with_an_update(self):
         self.versions[4].operation = "UPDATE"
         self.resend(self.other)
         self.fails(PUT_BACK)
 
-    def test_only_the_last_eight_deletions_need_be_found(self):
-        for key in range(10, 18):
-            self.resend(self.other)
-            self.fails(PUT_BACK)
-            self.other.attempts.pop()
-            self.replace(key, key)
-            self.delete(key)
+    def test_only_the_last_64_removals_need_be_searched(self):
+        for stamp in range(10, 73):
+            self.replace(1, stamp)
+        self.resend(self.other)
+        self.fails(PUT_BACK)
+        self.other.attempts.pop()
+        self.replace(1, 73)
         self.resend(self.other)
         self.passes()
 
@@ -400,12 +399,12 @@ class PutBackInPart(Case):
         self.versions[-1].rows[1] = ([3, *Row(2, 3)], 1)
         self.fails(WHOLE)
 
-    @unittest.expectedFailure  # Nodes do this, as docs/known-issues.md says, and so the checker excuses it.
     def test_a_null_that_corrects_a_point_which_was_put_back_is_filled_again(self):
         self.resend(self.other)
         self.commit({3: Row(2, 3)})
         self.replace(3, 4)
         self.resend(self.other)
+        self.passes()
         self.commit({3: Row(4, 3)})
         self.fails(WHOLE)
 
