@@ -31,9 +31,13 @@ def to_arrow(rows: Any) -> pa.Table:
         # A level of the index is a column if it has a name. Otherwise it only numbers the rows.
         unnamed = [level for level, name in enumerate(rows.index.names) if name is None]
         has_names = len(unnamed) < rows.index.nlevels
-        table = pa.Table.from_pandas(rows.droplevel(unnamed) if has_names else rows, preserve_index=has_names)
+        rows = rows.droplevel(unnamed) if has_names else rows
+        table = pa.Table.from_pandas(rows, preserve_index=has_names)
+        # Without their names, which pandas would take before a position if they are numbers.
+        levels = rows.index.set_names([None] * rows.index.nlevels)
         for at, field in enumerate(table.schema):
-            values = rows.iloc[:, at] if at < rows.shape[1] else rows.index.get_level_values(field.name)
+            level = at - rows.shape[1]
+            values = rows.iloc[:, at] if level < 0 else levels.get_level_values(level)
             if pa.types.is_temporal(field.type):
                 _refuse_numbers(field.name, values)
             if pa.types.is_date(field.type):

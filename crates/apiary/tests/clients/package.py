@@ -102,6 +102,12 @@ class Calls(unittest.TestCase):
         self.farm.write("strays", pd.DataFrame({"ts": pd.Series([NOON, float("nan"), pd.NaT], dtype=object)}))
         self.assertEqual(sql("SELECT count(*), count(ts) FROM strays"), [(3, 1)])
 
+    def test_an_index_may_be_named_by_a_number(self):
+        frame = pd.DataFrame([[NOON.date(), 7, 0.5]], columns=[5, 0, 1]).set_index([5, 0])
+        self.farm.create_table("numbered", frame)
+        self.farm.write("numbered", frame)
+        self.assertEqual(sql('SELECT "5", "0", "1" FROM numbered'), [("2026-07-01", 7, 0.5)])
+
     def test_polars_gets_a_bare_numeric_in_38_digits(self):
         rows = "VALUES ('-1234.5', '1'), ('0.000000004903', '1e37'), (NULL, NULL)"
         query = f"SELECT x::numeric AS x, y::numeric AS y, NULL::numeric AS z FROM ({rows}) t(x, y)"
