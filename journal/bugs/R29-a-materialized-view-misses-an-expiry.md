@@ -42,7 +42,7 @@ The tests are in `materialized_views::expired_keys`.
 | It came while its view was dropped. | Nothing is refused then, and nothing should be. | `RESTORE` looks for the table's rows among the keys, and the view refuses if it finds one. A write that is under way just then is missed. A stored row goes before an expired one. |
 | The view was restored with its table. | An expiry without views forgot the keys, and a table of the same name shortened their retention. | The record is kept, and so are the keys while the history may have their table. |
 | A repair had lost some keys. | They were an ordinary table to it. | It adopts the files of lost versions, and rows at the times of lost files are refused until those are back. If a version and its file are both lost, or the key has no time, it can only report that. No statement can change that table. |
-| A transaction's upsert was redone over an expired row, or it saw its own row beside a rival's that had expired. | Only stored rows were looked at. | It gets 40001. |
+| A transaction's upsert was redone over an expired row, or it saw its own row beside a rival's that had expired. | Only stored rows were looked at. | It gets 40001. A row that had expired before its statement is left out again. |
 | By reading: keys could expire before their figures. | Each is merged by itself, and outstays its retention by up to an eighth. | Keys are kept a quarter longer. |
 
 A transaction could also drop a table under its own view, or one that was made meanwhile. It now looks at both, and again at its commit (`no_transaction_drops_a_table_under_a_newer_view`).

@@ -169,7 +169,7 @@ impl Transaction {
         held: Held,
         latest: &State,
         searcher: &Searcher,
-        group: Vec<Part>,
+        mut group: Vec<Part>,
         counts: &mut [u64],
     ) -> Result<Held> {
         let held = self.with_rows_in_files(held).await?;
@@ -179,14 +179,20 @@ impl Transaction {
         let sought = Arc::new(Sought::new(group.iter().flat_map(|it| key.hashes(&it.2)).collect()));
         let files = Vec::from_iter(view.files().cloned());
         let hits = searcher.find(&files, &sought, table.stored_schema()).await?;
-        // No rule can be applied to a row that has expired.
+        // No rule can be applied to a row that has expired. The statement has left out those that had by then.
         if table.has_expired_at(&key, &sought.ranges.times())
             && let Some(expired) = Box::pin(self.0.tables.expired_keys(&held.name, &table)).await?
         {
-            for (.., rows) in &group {
-                if expired.novelties(rows, &hits).await?.iter().any(|it| *it != Novelty::New) {
+            for (_, insert, rows) in &mut group {
+                let novelties = expired.novelties(rows, &hits).await?;
+                let new =
+                    take(rows, (0..rows.num_rows()).filter(|&it| novelties[it] == Novelty::New))?;
+                if new.num_rows() < rows.num_rows()
+                    && insert.sent_for.last_expiry() != table.last_expiry()
+                {
                     return Err(Error::RowsChanged(held.name.clone()));
                 }
+                *rows = new;
             }
         }
         let apply = move || {

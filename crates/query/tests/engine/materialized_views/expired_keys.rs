@@ -291,3 +291,14 @@ async fn a_transaction_does_not_see_its_row_beside_a_rivals_that_has_expired() {
     node.expire_all().await;
     assert!(ask("FROM v".into()).await.is_err());
 }
+
+#[tokio::test]
+async fn an_upsert_that_repeats_an_expired_row_is_redone_after_a_race() {
+    let node = with_expired_rows().await;
+    let (sql, transaction) = (insert("2", 10, REPLACE), node.tables.transaction());
+    let request = Request { sql, transaction: Some(transaction.clone()), ..Request::default() };
+    node.engine.execute(request).await.unwrap();
+    node.must(&insert("1, 2", 1, "")).await;
+    transaction.commit().await.unwrap();
+    assert_eq!(node.must("FROM v").await, ["4 40"]);
+}
