@@ -192,3 +192,20 @@ async fn nodes_that_leave_together_just_after_a_jam_are_soon_in_the_roster() {
     assert!(waits[27] < seconds(10));
     assert_eq!(swarm.count(NodeState::Left).await, 28);
 }
+
+/// Its node died before anybody carried it, and no sweep has deleted it.
+#[tokio::test(start_paused = true)]
+async fn an_old_notice_does_not_list_its_dead_node_as_alive() {
+    let swarm = Swarm::start(70, Profile::near(), None).await;
+    let dead: NodeId = "00000000000000aa".parse().unwrap();
+    let (bucket, _) = swarm.store.connect();
+    let notice = format!("notices/{dead}-alive---{}", apiary_swarm::Build::default());
+    bucket.put(&notice, Default::default()).await.unwrap();
+    sleep(seconds(600)).await;
+
+    let joiner = swarm.join_one();
+    joiner.joined().await;
+    assert!(joiner.roster().node(dead).is_none(), "P39: a node that is long dead has been listed");
+    sleep(seconds(5)).await;
+    assert!(swarm.store.contents("notices/").is_empty());
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use apiary_bucket::{Bucket, Chain, Claim, Result, Slot, Watched};
 use bytes::Bytes;
+use chrono::TimeDelta;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -19,6 +20,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
 const BACKOFF_PER_LINE: Duration = Duration::from_millis(2);
 /// How often a node that is leaving looks for its notice in the roster before it backs off.
 const ROUNDS_WHILE_LEAVING: u32 = 4;
+/// A node that is joining posts its notice again, or carries it itself, long before this.
+const ABANDONED_AFTER: TimeDelta = TimeDelta::minutes(2);
 /// How many may have news at once. Those who are joining cannot tell from the roster.
 const CROWD: usize = 1_000;
 /// The connections to the store that the nodes may keep open between them.
@@ -230,10 +233,15 @@ impl RosterChain {
     }
 
     async fn carry_notices(&self, roster: &Roster, ours: &[Node]) -> Result<()> {
-        let listed = self.bucket.list(keys::NOTICES).await?;
-        let parsed =
-            listed.into_iter().filter_map(|it| Some((keys::parse_notice(&it.key)?, it.key)));
-        let (theirs, notices): (Vec<_>, Vec<_>) = parsed.unzip();
+        let (mut theirs, mut notices) = (Vec::new(), Vec::new());
+        for line in self.bucket.list(keys::NOTICES).await? {
+            let Some(node) = keys::parse_notice(&line.key) else { continue };
+            let is_joining = node.state == NodeState::Alive && roster.node(node.id).is_none();
+            if !is_joining || self.bucket.store_time() - line.last_modified < ABANDONED_AFTER {
+                theirs.push(node);
+            }
+            notices.push(line.key);
+        }
         if self.append(roster, &[&theirs, ours].concat()).await? {
             self.take_down(notices);
         }
