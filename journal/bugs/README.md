@@ -319,6 +319,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [R40: the pacer took a slow store for a queue](R40-the-pacer-takes-a-slow-store-for-a-queue.md) | fixed |
 | [R41: poison that spreads, dead nodes that stay listed, and a thread that is kept](R41-poison-dead-nodes-and-kept-threads.md) | **partly fixed: a cancelled statement can keep its thread, and a dead node outlasts two waves of dead watchers** |
 | [A statement that had to run alone blocked its node for a minute](new-a-statement-that-must-run-alone-blocks-its-node.md) | fixed |
+| [An old notice listed a dead node as alive](new-an-old-notice-lists-a-dead-node.md) | fixed |
 | [No node sweeps after the store's clock is put right](new-no-sweep-after-the-clock-is-put-right.md) | fixed |
 | [R42: nodes that pass their memory, and dropped tables that stay](R42-nodes-that-pass-their-memory.md) | **partly fixed: a dropped name still takes some memory and ten objects** |
 | [R43: a reader bars a write, a webhook's path shows, and tokens travel in the clear](R43-tokens-and-webhooks.md) | fixed |
