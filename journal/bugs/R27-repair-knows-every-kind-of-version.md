@@ -52,6 +52,4 @@ The tests are in `repairs.rs`.
 | `--adopt-files` doubled updated rows, or kept neither form. | Marks were not followed through replaced files or inherited by copies, and any older file passed for the old rows. | They are, and the replaced file is compared with the table. If an update is set aside, its copies give way to their originals. |
 | A second repair doubled the rows of an adopted merge. | Compactions were not redone. | The inputs of an adopted merge count as adopted. |
 
-Rows that a lost transaction inserted after a `DELETE` may be new values for the deleted ones, so they are set aside. The report now says that the table lacks them.
-
-**Still open.** `DROP TABLE` forgets what was given up, so after a `RESTORE` a version that returns is not taken back. Its rows stay in `repairs/`. `a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored` is expected to fail.
+[Losses of several objects](new-a-repair-after-several-losses.md) has the rest.

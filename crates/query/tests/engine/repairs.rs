@@ -1,6 +1,8 @@
 //! A table goes through every kind of change. Then each of its objects is lost or damaged in turn, and later comes back.
 //! After either repair each row must be there once, with a value that it has had, or the report must name a loss.
 
+mod several;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -26,6 +28,16 @@ enum Step {
     Truncate,
     Update,
     UpdateAll,
+    /// Adds a row, and in a table with a key also replaces one.
+    Upsert,
+    /// A transaction that updates a row, deletes another and inserts a third.
+    Mixture,
+    /// Compacts just the two newest files.
+    CompactSome,
+    /// Adds the primary key if there is none, or drops it.
+    ToggleKey,
+    /// To so many years.
+    SetRetention(u8),
     Expire,
     AddColumn,
     DropColumn,
@@ -45,6 +57,8 @@ type Rows = BTreeMap<u32, String>;
 
 struct History {
     steps: Vec<Step>,
+    /// Whether it was created with a primary key.
+    has_key: bool,
     objects: BTreeMap<String, Bytes>,
     rows: Rows,
     past_rows: BTreeSet<(u32, String)>,
@@ -108,6 +122,9 @@ impl History {
             let (before, names) = (rows(node, "").await, columns(node).await);
             let (id, value, last) = (&names[0], &names[1], &names[names.len() - 1]);
             let some_id = before.keys().nth(at * 7 % before.len().max(1)).unwrap_or(&0);
+            let table = node.tables.snapshot(&name("r")).await.unwrap();
+            let is_keyed = !table.definition().options.primary_key.is_empty();
+            let insert = format!("INSERT INTO r ({id}, {value}) VALUES ({at}5, 5)");
             let sql = match step {
                 Insert => {
                     let is_wide = run(node, "DESCRIBE r").await[1].contains("DOUBLE");
@@ -128,6 +145,31 @@ impl History {
                     continue;
                 }
                 Delete => format!("DELETE FROM r WHERE {id} = {some_id}"),
+                CompactSome => {
+                    let table = node.tables.snapshot(&name("r")).await.unwrap();
+                    let keys = BTreeSet::from_iter(table.files().map(|it| &it.key));
+                    let is_new = |key: &String| keys.iter().rev().take(2).any(|it| *it == key);
+                    node.compact_files_of(&name("r"), |it| is_new(&it.key)).await;
+                    continue;
+                }
+                Upsert if is_keyed => format!(
+                    "{insert}, ({some_id}, {at}00) ON CONFLICT ({id}) DO UPDATE SET {value} = excluded.{value}"
+                ),
+                Upsert => insert,
+                Mixture => {
+                    let update = format!("UPDATE r SET {value} = {at}00 WHERE {id} = {some_id}");
+                    let first = before.keys().next().unwrap_or(&0);
+                    let delete = format!("DELETE FROM r WHERE {id} = {first}");
+                    let transaction = node.tables.transaction();
+                    for sql in [update, delete, insert] {
+                        node.ask_in(&transaction, &sql).await.unwrap();
+                    }
+                    transaction.commit().await.unwrap();
+                    "SELECT 1".into()
+                }
+                ToggleKey if is_keyed => "ALTER TABLE r DROP PRIMARY KEY".into(),
+                ToggleKey => format!("ALTER TABLE r ADD PRIMARY KEY ({id})"),
+                SetRetention(years) => format!("ALTER TABLE r SET (retention = '{years} years')"),
                 Truncate => "DELETE FROM r".into(),
                 Update => format!("UPDATE r SET {value} = {at}00 WHERE {id} = {some_id}"),
                 UpdateAll => format!("UPDATE r SET {value} = {value} + 1000"),
@@ -151,7 +193,11 @@ impl History {
                     format!("RESTORE TABLE r TO VERSION {}", past[at].0)
                 }
             };
-            run(node, &sql).await;
+            if let Err(error) = node.ask(&sql).await {
+                assert!(error.to_string().ends_with("drop the key first"), "{sql}: {error}");
+                expired = past[at].1.clone();
+                continue;
+            }
             past_rows.extend(rows(node, "").await);
             if matches!(step, Replace | Recompute | Restore(_) | DropAndRestore)
                 || matches!(step, Rename | RenameKey | DropColumn) && !before.is_empty()
@@ -163,6 +209,7 @@ impl History {
         node.tables.member().leave().await;
         History {
             steps: steps.into(),
+            has_key,
             objects: node.store.contents(""),
             rows,
             past_rows,
@@ -228,6 +275,18 @@ impl History {
     }
 
     async fn repair(&self, store: &SimStore, adopts_files: bool, context: &str) -> Rows {
+        self.repair_after(&[], store, adopts_files, context).await.0
+    }
+
+    /// The same, where the `earlier` reports have named losses that may still stand. Also returns the table's report.
+    async fn repair_after(
+        &self,
+        earlier: &[Report],
+        store: &SimStore,
+        adopts_files: bool,
+        context: &str,
+    ) -> (Rows, Report) {
+        let is_told = earlier.iter().any(Report::has_losses);
         let ((bucket, _), mut reports) = (store.connect(), Vec::<Report>::new());
         for table in ["r", "total"].map(name) {
             let options = Options { adopts_files, ..Options::default() };
@@ -247,7 +306,7 @@ impl History {
         let is_wanted =
             |(id, _): &(&u32, _)| self.expired.as_ref().is_none_or(|it| !it.contains(id));
         assert!(
-            rows.iter().filter(is_wanted).eq(&self.rows) || reports[0].has_losses(),
+            rows.iter().filter(is_wanted).eq(&self.rows) || reports[0].has_losses() || is_told,
             "{rows:?}, not {:?} {context}",
             self.rows
         );
@@ -257,10 +316,12 @@ impl History {
                     let ids = BTreeSet::from_iter(expired.iter().chain(rows.keys()));
                     assert_eq!(count, [ids.len().to_string()], "the view miscounts {context}");
                 }
-                Err(error) => assert!(reports.iter().any(Report::has_losses), "{error} {context}"),
+                Err(error) => {
+                    assert!(is_told || reports.iter().any(Report::has_losses), "{error} {context}")
+                }
             }
         }
-        rows
+        (rows, reports.remove(0))
     }
 
     /// The key of the last version with this operation.
@@ -508,9 +569,7 @@ async fn a_table_that_has_lost_the_record_of_its_view_is_told_of_it_again() {
     assert_eq!(node.must("FROM total").await, ["1"]);
 }
 
-/// See `journal/bugs/R27-repair-knows-every-kind-of-version.md`.
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
 async fn a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored() {
     let store = store();
     let keys =
@@ -522,7 +581,7 @@ async fn a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored
     node.must(&format!("RESTORE TABLE r TO VERSION {version}")).await;
     store.connect().0.put(&keys[1], bytes).await.unwrap();
     repair_without(&store, &[], false).await;
-    assert_eq!(Node::start(&store).must("FROM r").await, ["1"], "a known issue");
+    assert_eq!(Node::start(&store).must("FROM r").await, ["1"]);
 }
 
 #[tokio::test]
@@ -602,11 +661,15 @@ async fn a_definition_comes_back_with_its_version_unless_it_has_been_replaced_si
 }
 
 /// `APIARY_REPAIR_SEEDS=100..200` plays others.
-#[tokio::test]
-async fn whatever_is_lost_of_any_history_each_row_is_there_once_or_reported() {
+fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("APIARY_REPAIR_SEEDS").unwrap_or("0..4".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[tokio::test]
+async fn whatever_is_lost_of_any_history_each_row_is_there_once_or_reported() {
+    for seed in seeds() {
         let env = apiary_bucket::Env::simulated(seed);
         let below = |end: usize| env.random_u64() as usize % end;
         let mut choices =

@@ -178,7 +178,7 @@ impl Append {
 
     /// Says that its rows are new values for stored ones.
     pub fn replace_stored_rows(&mut self) {
-        self.replacing = Some(Replacing::default());
+        self.replacing = Some(Replacing::Updated(Vec::new()));
     }
 
     /// Has the write count as a repeat also if `key` has been used for the same rows.

@@ -9,6 +9,7 @@ use uuid::Uuid;
 use crate::definition::Conversion;
 use crate::delta::actions::Add;
 use crate::ledger::{Change, OperationName, Outcome, State};
+use crate::recovery::repair::given_up::RecordId;
 use crate::{Definition, Version};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -27,6 +28,9 @@ pub(crate) struct Transact {
     /// If given, each of these must still be live, and all other files are removed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) keep_only: Option<BTreeSet<String>>,
+    /// What repairs had given up of the table that is restored. Its drop ended that record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) given_up: Option<RecordId>,
     pub(crate) add: Vec<Add>,
     /// Whether some of the added files are more than copies of removed ones with fewer rows.
     pub(crate) has_new_rows: bool,
@@ -81,7 +85,8 @@ impl Transact {
     }
 
     fn removing(table: Uuid, redefinition: Redefinition, remove: BTreeSet<String>) -> Transact {
-        let (removes_all, as_read, keep_only, add, has_new_rows, rows) = Default::default();
+        let (removes_all, as_read, keep_only, given_up, add, has_new_rows, rows) =
+            Default::default();
         Transact {
             table,
             redefinition,
@@ -89,6 +94,7 @@ impl Transact {
             removes_all,
             as_read,
             keep_only,
+            given_up,
             add,
             has_new_rows,
             rows,
@@ -171,6 +177,7 @@ impl Transact {
             }
         }
         changes.extend(self.add.iter().cloned().map(Change::AddFile));
+        changes.extend(self.given_up.filter(|_| state.given_up.is_none()).map(Change::GiveUp));
         changes
     }
 

@@ -3,23 +3,35 @@
 
 use bytes::Bytes;
 use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
+use serde::{Deserialize, Serialize};
 
 const FOOTER_KEY: &str = "apiary.replaces";
 
-/// A [hash of the path](crate::recovery::repair::given_up::path_hash) of each file that had the old rows. It is
-/// empty if those were not known when the file was written, or were all the table's.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Replacing(pub(crate) Vec<u64>);
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Replacing {
+    /// The files that had the old rows. There are none if those were not known when the file was written, or were
+    /// all the table's.
+    Updated(Vec<u64>),
+    /// The files from which its transaction had deleted rows. Its own may be corrections of those, or unrelated.
+    Inserted { after_deleting: Vec<u64> },
+}
 
 impl Replacing {
+    /// A [hash of the path](crate::recovery::repair::given_up::path_hash) of each file that it names.
+    pub(crate) fn paths(&self) -> &[u64] {
+        let (Replacing::Updated(paths) | Replacing::Inserted { after_deleting: paths }) = self;
+        paths
+    }
+
     pub(super) fn footer_entry(&self) -> KeyValue {
-        KeyValue::new(FOOTER_KEY.into(), serde_json::to_string(&self.0).expect("it is plain data"))
+        KeyValue::new(FOOTER_KEY.into(), serde_json::to_string(self).expect("it is plain data"))
     }
 
     pub(crate) fn of(file: &Bytes) -> Option<Replacing> {
         let footer = ParquetMetaDataReader::new().parse_and_finish(file).ok()?;
         let mut entries = footer.file_metadata().key_value_metadata()?.iter();
         let paths = entries.find(|entry| entry.key == FOOTER_KEY)?.value.as_ref()?;
-        serde_json::from_str(paths).ok().map(Replacing)
+        serde_json::from_str(paths).ok()
     }
 }

@@ -130,6 +130,7 @@ impl Swapper {
                 removes_all,
                 as_read: None,
                 keep_only,
+                given_up: old.state().given_up,
                 add,
                 has_new_rows,
                 rows,

@@ -356,6 +356,7 @@ impl Held {
             removes_all: all_read.is_some(),
             as_read: all_read.and_then(|state| state.definition.clone()),
             keep_only: None,
+            given_up: None,
             add: files,
             has_new_rows: !self.added.is_empty(),
             rows,

@@ -48,6 +48,8 @@ pub(super) struct Held {
     pub(super) new_key: Option<(NewKey, Files)>,
     /// Whether some rows were inserted with `ON CONFLICT`.
     pub(super) has_upserts: bool,
+    /// Whether some are the new rows of an `UPDATE`.
+    pub(super) has_updates: bool,
     pub(super) redo_log: Option<RedoLog>,
     /// Committed files with which the inserted rows are known to share no primary key. `None` if somebody
     /// has added the key since, so that even those rows may share one.
@@ -89,6 +91,7 @@ impl Held {
             has_fixed_order: false,
             new_key: None,
             has_upserts: false,
+            has_updates: false,
             redo_log: None,
             checked_files: Some(state.files.clone()),
             searched: None,
@@ -117,7 +120,12 @@ impl Held {
     pub(super) fn replacing(&self) -> Option<Replacing> {
         let replaces_table = self.replaces_any || self.is_anew() && !self.found.is_nil();
         let paths = Vec::from_iter(self.replaced.keys().map(|path| path_hash(path)));
-        (replaces_table || !paths.is_empty()).then_some(Replacing(paths))
+        (replaces_table || !paths.is_empty()).then_some(
+            match replaces_table || self.has_updates || self.has_upserts {
+                true => Replacing::Updated(paths),
+                false => Replacing::Inserted { after_deleting: paths },
+            },
+        )
     }
 
     /// Whether it changes no row and no column. It may still add a primary key.

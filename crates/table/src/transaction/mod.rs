@@ -50,7 +50,7 @@ pub use self::transcript::Reply;
 pub(crate) use self::transcript::Transcript;
 use crate::append::MOST_INLINE_BYTES;
 use crate::commit::commit_request::batch_bytes;
-use crate::data_file::FileBuilder;
+use crate::data_file::{FileBuilder, Replacing};
 use crate::delta::actions::Add;
 use crate::ledger::State;
 use crate::rewrite::{Deletion, Upload};
@@ -285,7 +285,9 @@ impl Transaction {
     /// Holds the rows of `append`, after applying its rule to those that have the key of a row that the
     /// transaction sees. Returns the count that its client is given.
     pub async fn insert(&self, view: &Snapshot, append: Append) -> Result<u64> {
-        let (held, write) = (self.held_for(view), append.finish().await?);
+        let mut held = self.held_for(view);
+        held.has_updates |= matches!(append.replacing, Some(Replacing::Updated(_)));
+        let write = append.finish().await?;
         let Some(key) = view.definition().row_key_for(&write.rule) else {
             return self.hold_unmatched(held, write).await;
         };
@@ -315,7 +317,7 @@ impl Transaction {
     /// As [`Transaction::insert`], for rows that have the keys of rows that have just been deleted, so
     /// that nothing need be matched before the commit.
     pub async fn insert_again(&self, view: &Snapshot, mut append: Append) -> Result<u64> {
-        let held = self.held_for(view);
+        let held = Held { has_updates: true, ..self.held_for(view) };
         append.replacing = held.replacing();
         self.hold_unmatched(held, append.finish().await?).await
     }

@@ -175,6 +175,13 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
              Send it again under a new key or id."
         )?;
     }
+    for version in &report.undone_alterations {
+        writeln!(
+            out,
+            "  UNDONE: some of the ALTERs up to version {version}, since they could cost rows or undo later ones. \
+             See SHOW CREATE TABLE, and run again those that you still want."
+        )?;
+    }
     for version in &report.undone_deletes {
         writeln!(
             out,

@@ -106,6 +106,13 @@ impl RowChange {
         rewrites.map(|it| RowChange::of(&it)).collect()
     }
 
+    /// One change that has the effects of both, or of neither.
+    pub(crate) fn together_with(mut self, other: RowChange) -> RowChange {
+        self.inputs.extend(other.inputs);
+        self.outputs.extend(other.outputs);
+        RowChange { has_new_rows: !self.outputs.is_empty(), ..self }
+    }
+
     pub(super) fn of(rewrite: &Rewrite) -> RowChange {
         let (is_delete, has_new_rows) = match rewrite.kind {
             Kind::Append | Kind::Expiry => (false, false),

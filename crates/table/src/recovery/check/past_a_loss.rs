@@ -159,6 +159,7 @@ impl Replay {
         let added = self.gap.as_ref().map(|gap| gap.added.clone()).unwrap_or_default();
         let earlier = self.take_files(|path| !added.contains(path));
         self.vouched_for.clear();
+        self.is_anew = true;
         self.let_go.extend(earlier.iter().map(|file| file.path().to_owned()));
         earlier
     }
@@ -186,6 +187,11 @@ impl Replay {
                 None => self.lost.last() == Some(&(gap.since..=gap.since)),
             };
         self.doubts_figures |= was != is && !is_this_versions;
+    }
+
+    /// Whether the file at `path` is of a readable rewrite that has been left out.
+    pub(crate) fn has_left_out(&self, path: &str) -> bool {
+        self.never_added.contains_key(path)
     }
 
     /// Whether one of the files at `keys` may have rows that a readable version expired in another file.

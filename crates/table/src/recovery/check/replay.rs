@@ -90,12 +90,16 @@ pub(crate) struct Replay {
     pub(super) lacks_only_its_base: bool,
     /// The paths of the files that were taken out because lost versions made the table anew.
     pub(crate) let_go: BTreeSet<String>,
+    /// Whether they are known to have done so, with or without such files.
+    pub(crate) is_anew: bool,
     /// The last version after a loss that accounts for every file. Earlier losses cost no row.
     pub(crate) whole_since: Version,
     /// The last version after which a row that it removed may count in another form: with other values or
     /// columns, or in the figures of a materialized view.
     pub(crate) last_transformation: Version,
     pub(crate) columns: Columns,
+    /// The least base version of a file that has left `state` for a converted copy.
+    pub(crate) oldest_converted: Option<Version>,
     /// Present while the table's definition is not known for sure.
     pub(crate) gap: Option<Gap>,
     /// The paths of the files that were added between two losses of one gap, and so for any definition.
@@ -154,9 +158,11 @@ impl Replay {
             vouched_for: BTreeSet::new(),
             lacks_only_its_base: false,
             let_go: BTreeSet::new(),
+            is_anew: false,
             whole_since: Version(0),
             last_transformation: Version(0),
             columns: Columns::default(),
+            oldest_converted: None,
             gap: None,
             between_losses: BTreeSet::new(),
             doubts_figures: false,
@@ -268,6 +274,7 @@ impl Replay {
         self.left_out.clear();
         self.vouched_for.clear();
         self.let_go.clear();
+        self.is_anew = false;
         (self.gap, self.doubts_figures, self.lacks_only_its_base) = (None, false, false);
     }
 

@@ -6,7 +6,7 @@
 //! [takes it back](super::take_back).
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Listed, checksum};
@@ -57,6 +57,21 @@ pub(crate) struct Loss {
     /// A hash of the path of each, and of those that it is known to be merged from. Earlier releases did not record them.
     #[serde(default)]
     pub(super) adopted: BTreeSet<u64>,
+    /// A hash of the path of each file whose rows were adopted with later values.
+    #[serde(default)]
+    pub(super) outdated: BTreeSet<u64>,
+    /// The files that are back and do not fit the table. They may once other versions are back too.
+    #[serde(default)]
+    pub(super) unfit: Vec<Add>,
+    /// Whether the repair knew that one of them had made the table anew.
+    #[serde(default)]
+    pub(super) is_anew: bool,
+    /// The version with the change of columns that it had inferred, once that is back.
+    #[serde(default)]
+    pub(super) converted_in: Version,
+    /// The last version that is back and made the table anew. All before it are of another table.
+    #[serde(default)]
+    pub(super) anew_in: Version,
     /// If the list of files was lost too, the last version that may have added a file that nothing names.
     pub(super) unnamed_up_to: Option<Version>,
     /// What its files were written for. Earlier releases did not record that.
@@ -155,13 +170,25 @@ impl Loss {
 
     /// Whether a version before `version` is known to be lost, and is not among those that have `returned`.
     pub(super) fn lacks_any_before(&self, version: Version, returned: &Returned) -> bool {
+        self.lacks_any_in(0..version.0, returned)
+    }
+
+    fn lacks_any_in(&self, range: Range<u64>, returned: &Returned) -> bool {
         let is_back = |it: Version| {
             self.taken_back.contains(&it)
                 || returned.versions.iter().any(|entry| entry.version == it)
         };
-        let earlier =
-            |lost: &RangeInclusive<Version>| lost.start().0..version.0.min(lost.end().0 + 1);
-        !self.versions.iter().flat_map(earlier).map(Version).all(is_back)
+        let within = |lost: &RangeInclusive<Version>| {
+            range.start.max(lost.start().0)..range.end.min(lost.end().0 + 1)
+        };
+        !self.versions.iter().flat_map(within).map(Version).all(is_back)
+    }
+
+    /// Whether `version` may be of an earlier table, for all that those which have `returned` show.
+    pub(super) fn may_be_of_another_table(&self, version: Version, returned: &Returned) -> bool {
+        self.is_anew
+            && self.anew_in == Version(0)
+            && self.lacks_any_in(version.0..u64::MAX, returned)
     }
 
     /// Whether all that was known to be lost has been taken back.

@@ -139,9 +139,13 @@ impl Plan {
             plan.plan_strays(inspector, &mut replay, backup.as_deref(), keeps_lost_rows).await?;
         }
 
+        // If no converted copy has the rows that were let go, they may have expired.
+        replay.doubts_figures |= plan.report.has_inferred_columns
+            && plan.report.adopted.is_empty()
+            && !replay.let_go.is_empty();
+
         plan.plan_loss(&replay, &aids.unwanted);
-        plan.take_back =
-            TakeBack::plan(inspector, &plan.log, &mut replay, &mut plan.report).await?;
+        plan.plan_take_back(inspector, &mut replay).await?;
 
         plan.report.lost_files.extend(replay.give_up_parts(Part::is_at_odds_with)?);
 
@@ -207,6 +211,7 @@ impl Plan {
             has_adopted: !self.report.adopted.is_empty(),
             columns: replay.columns.for_the_record(),
             let_go: replay.let_go.iter().map(|path| path_hash(path)).collect(),
+            is_anew: replay.is_anew,
             unnamed_up_to: replay
                 .last_costly_loss()
                 .filter(|_| replay.has_lost_its_base(&self.log)),
@@ -329,11 +334,15 @@ impl Plan {
             replay.define(replay.state.definition.clone(), false);
             replay.doubts_figures = true;
         }
-        for stray in strays::judge(inspector, &self.log, &replay.state, &lines).await? {
-            let is_wanted = adopts
-                && stray.overlap == Overlap::None
-                // The sound rows of a damaged file have not been compared with it.
-                && self.partly_lost.is_empty();
+        // The sound rows of a damaged file have not been compared with any.
+        let adopts = adopts && self.partly_lost.is_empty();
+        for stray in
+            strays::judge(inspector, &self.log, &replay.state, Some(replay), &lines).await?
+        {
+            let is_wanted = adopts && stray.overlap == Overlap::None;
+            if adopts && stray.is_outdated {
+                self.loss.outdated.insert(path_hash(stray.path()));
+            }
             match stray.file.filter(|it| is_wanted && strays::may_have_been_appended(it, replay)) {
                 Some(file) => {
                     replay.doubts_figures |= replay.may_have_expired([file.path()].into_iter());

@@ -22,6 +22,8 @@ pub(super) struct Redone {
     pub(super) files: Vec<Add>,
     /// The files that updates replaced, and whose rows have since moved to other files.
     pub(super) moved_inputs: Vec<Arc<DataFile>>,
+    /// The files whose rows the table has by adoption. Old rows are looked for in them before they are in the table.
+    pub(super) absorbing: Vec<Add>,
     /// The idempotency keys of the versions that are back whole.
     pub(super) keys: Vec<UsedKey>,
     pub(super) doubts_figures: bool,
@@ -42,42 +44,6 @@ struct Redo<'a> {
     unfit: Vec<Add>,
 }
 
-/// Gives `state` the last definition that it had, if a version with that is among those `returned` and nobody has
-/// given it another since. Other columns or another key are left to [`apply`], since they depend on the rows.
-/// A longer retention comes back in any case, unless the options have been changed.
-pub(super) fn redefine(loss: &mut Loss, returned: &Returned, state: &mut State) -> Result<()> {
-    let Some(since) = loss.undefined_since else { return Ok(()) };
-    let mut later = returned.versions.iter().rev().filter(|entry| entry.version >= since);
-    let last = later.find_map(|entry| Some((entry, definition_in(entry)?)));
-    let Some((entry, Some(defined))) = last else { return Ok(()) };
-    let has_no_files = |it: &Definition| it.view().is_some() && it.materialized().is_none();
-    let fits = state.definition.as_ref().is_none_or(|now| {
-        has_no_files(now) && has_no_files(defined)
-            || (now.id, now.stored_schema(), now.row_key())
-                == (defined.id, defined.stored_schema(), defined.row_key())
-                && (now.view(), now.expiries()) == (defined.view(), defined.expiries())
-    });
-    let is_untouched = state.definition == loss.stand_in;
-    if fits && is_untouched {
-        let mut definition = defined.after_an_absence()?;
-        // An option that has been changed and changed back looks untouched.
-        if let Some(now) = &state.definition {
-            definition = definition.keeping_as_long_as(now)?;
-        }
-        let definition = Some(Arc::new(definition));
-        loss.columns.learn(&definition);
-        (loss.undefined_since, loss.stand_in) = (Some(entry.version.next()), definition.clone());
-        state.definition = definition;
-    } else if let Some((now, stand_in)) = state.definition.as_mut().zip(loss.stand_in.as_mut())
-        && now.first_id() == defined.first_id()
-        && now.options == stand_in.options
-    {
-        *now = now.keeping_as_long_as(defined)?.into();
-        *stand_in = stand_in.keeping_as_long_as(defined)?.into();
-    }
-    Ok(())
-}
-
 /// Takes out of `state` what the `returned` versions removed, and out of `loss` what is no longer lost.
 pub(super) async fn apply(
     log: &Log,
@@ -89,43 +55,90 @@ pub(super) async fn apply(
     let (done, incomplete, newly_awaited, unfit) = Default::default();
     let mut redo =
         Redo { log, loss, returned, state, report, done, incomplete, newly_awaited, unfit };
-    // Whatever came before a table was created or dropped is of another table.
-    let last_new_table = returned.versions.iter().rposition(|it| Kind::of(it) == Kind::Replacement);
-    let entries = &returned.versions[last_new_table.unwrap_or(0)..];
+    let entries = redo.leave_earlier_tables();
     // The table has had the rows of whatever an adopted file was merged from.
     for (inputs, outputs) in entries.iter().rev().flat_map(compactions_in) {
         if !outputs.is_empty() && outputs.iter().all(|path| redo.loss.has_adopted_file(path)) {
             redo.loss.adopted.extend(inputs.into_iter().map(path_hash));
         }
     }
-    let mut changes = Vec::from_iter(entries.iter().flat_map(|entry| redo.read(entry)));
+    let mut changes = entries.iter().map(|it| redo.read(it)).collect::<Result<Vec<_>>>()?.concat();
     changes.extend(redo.loss.left_out.clone());
     changes.sort_by_key(|change| change.version);
 
-    redo.look_for(&returned.files).await?;
-    redo.done.files = returned.files.clone();
+    let mut files = [returned.files.clone(), std::mem::take(&mut redo.loss.unfit)].concat();
+    let missing = redo.look_for(&files).await?;
+    files.retain(|add| !missing.contains(add));
+    redo.done.files = files;
     redo.loss.files.retain(|add| !returned.files.contains(add));
     redo.loss.outputs.clear();
+    redo.begin_at_conversion(&mut changes).await?;
     for change in changes {
         redo.apply(change).await?;
     }
     redo.finish(entries)
 }
 
-impl Redo<'_> {
+impl<'a> Redo<'a> {
+    /// Whatever came before a table was created or dropped is of another table. Returns the versions from there on.
+    fn leave_earlier_tables(&mut self) -> &'a [Entry] {
+        let versions = &self.returned.versions;
+        // Earlier releases recorded only the files.
+        self.loss.is_anew |= !self.loss.let_go.is_empty();
+        // If the table is still the old one, that version has yet to take effect.
+        let new_tables =
+            versions.iter().filter(|it| self.loss.is_anew && Kind::of(it) == Kind::Replacement);
+        let anew_in = new_tables.map(|it| it.version).fold(self.loss.anew_in, Version::max);
+        let (earlier, later) =
+            versions.split_at(versions.partition_point(|it| it.version < anew_in));
+        self.loss.anew_in = anew_in;
+        self.loss.left_out.retain(|change| change.version >= anew_in);
+        for change in earlier.iter().flat_map(|entry| &entry.changes) {
+            if let Change::AddFile(Add { path, .. }) | Change::RemoveFile { path, .. } = change {
+                self.state.files.remove(path);
+            }
+        }
+        later
+    }
+
+    /// A table that has let go of its earlier files gets their rows from the change of columns that converted them.
+    /// It lacks the rows that the `changes` before that replaced, so those cannot be applied by row.
+    async fn begin_at_conversion(&mut self, changes: &mut Vec<RowChange>) -> Result<()> {
+        let is_wanted = self.loss.is_anew && self.loss.converted_in == Version(0);
+        let first = changes.iter_mut().find(|it| it.kind == Some(Kind::ColumnChange));
+        if let Some(change) = first.filter(|_| is_wanted)
+            && !self.loss.may_be_of_another_table(change.version, self.returned)
+            && self.look_for(&change.outputs).await?.is_empty()
+            && !change.outputs.iter().any(|it| self.unfit.contains(it))
+        {
+            change.inputs.retain(|path| self.is_in_place(path));
+            self.loss.left_out.retain(|it| it.version > change.version);
+            self.loss.converted_in = change.version;
+        }
+        changes.retain(|change| change.version >= self.loss.converted_in);
+        Ok(())
+    }
+
     /// Learns how `entry` defined the table, and returns what is to be applied of it.
-    fn read(&mut self, entry: &Entry) -> Vec<RowChange> {
+    fn read(&mut self, entry: &Entry) -> Result<Vec<RowChange>> {
+        let mut changes = RowChange::all_in(entry);
+        if Kind::of(entry) == Kind::Replacement && self.loss.is_anew {
+            changes.iter_mut().for_each(|it| it.inputs.retain(|path| self.is_in_place(path)));
+        } else if Kind::of(entry) == Kind::Replacement {
+            // The new rows must not join the old ones.
+            changes = Vec::from_iter(changes.into_iter().reduce(RowChange::together_with));
+        }
         let (Some(Some(defined)), Some(known)) =
             (definition_in(entry), self.loss.columns.current().cloned())
         else {
-            return RowChange::all_in(entry);
+            return Ok(changes);
         };
         if let Some(now) = &mut self.state.definition
             && **now == *known
             && has_more_columns(defined, now)
             && defined.last_expiry() == now.last_expiry()
         {
-            *now = defined.clone();
+            *now = defined.keeping_as_long_as(now)?.into();
         }
         // The number of a column that was added with it may since have been given to another.
         if defined.schema.fields().len() <= known.schema.fields().len() {
@@ -134,7 +147,7 @@ impl Redo<'_> {
         let is_news = defined.last_expiry() > known.last_expiry();
         match Kind::of(entry) {
             // No view counts its figures, so its rows have to stay until they expire again.
-            Kind::Expiry if is_news => return Vec::new(),
+            Kind::Expiry if is_news => return Ok(Vec::new()),
             Kind::Restore => {
                 let is_known =
                     self.loss.undoubted.is_some() && defined.last_expiry() == known.last_expiry();
@@ -147,7 +160,7 @@ impl Redo<'_> {
             | Kind::ColumnChange
             | Kind::Replacement => {}
         }
-        RowChange::all_in(entry)
+        Ok(changes)
     }
 
     /// Notes which of `files` do not fit the table, and returns those that are missing.
@@ -171,6 +184,7 @@ impl Redo<'_> {
     fn is_in_place(&self, path: &str) -> bool {
         self.state.files.contains_key(path)
             || self.loss.let_go.contains(&path_hash(path))
+            || self.loss.outdated.contains(&path_hash(path))
             || self.done.files.iter().chain(&self.loss.files).any(|it| it.path == path)
     }
 
@@ -203,38 +217,62 @@ impl Redo<'_> {
         Ok(are_found)
     }
 
+    /// Leaves `change` to the next repair that takes anything back.
+    fn postpone(&mut self, change: RowChange) {
+        self.incomplete.insert(change.version);
+        if !self.loss.left_out.contains(&change) {
+            self.loss.left_out.push(change);
+        }
+    }
+
     async fn apply(&mut self, change: RowChange) -> Result<()> {
-        let is_new = |add: &&Add| !self.loss.has_adopted_file(&add.path);
-        let outputs = Vec::from_iter(change.outputs.iter().filter(is_new).cloned());
+        if self.loss.may_be_of_another_table(change.version, self.returned) {
+            for add in change.outputs.iter().filter(|it| !self.loss.has_adopted_file(&it.path)) {
+                let file = DataFile::new(&self.state.table, add.clone())?;
+                let file = LostFile::of(&file, self.state.definition.as_deref());
+                self.report.set_aside.push(SetAside { file, overlap: Overlap::Updated });
+            }
+            let undone = change.is_delete.then_some(change.version);
+            self.report.undone_deletes.extend(undone);
+            self.postpone(change);
+            return Ok(());
+        }
+        let is_replacement = change.kind == Some(Kind::Replacement);
+        let (mut adopted, outputs): (Vec<_>, Vec<_>) =
+            change.outputs.iter().cloned().partition(|it| self.loss.has_adopted_file(&it.path));
         let missing = self.look_for(&outputs).await?;
+        // If it is applied by row, the copies that it made must not be taken for old rows.
+        adopted.retain(|_| !change.inputs.iter().all(|path| self.is_in_place(path)));
+        let has_adopted_outputs = self.look_for(&adopted).await?.is_empty();
         // A rewrite without all its outputs would lose the rows that it meant to keep.
-        let has_outputs =
-            missing.is_empty() && !change.outputs.iter().any(|it| self.unfit.contains(it));
+        let has_outputs = missing.is_empty()
+            && has_adopted_outputs
+            && !change.outputs.iter().any(|it| self.unfit.contains(it));
         let is_whole =
             (has_outputs || change.inputs.is_empty()) && self.find_inputs(&change).await?;
-        if is_whole || change.outputs.is_empty() {
+        if is_whole || change.outputs.is_empty() && !is_replacement {
             change.inputs.iter().for_each(|path| drop(self.state.files.remove(path)));
             self.done.files.retain(|add| !change.inputs.contains(&add.path));
             self.loss.files.retain(|add| !change.inputs.contains(&add.path));
         }
         if is_whole {
             self.loss.left_out.retain(|it| *it != change);
+            if is_replacement {
+                self.loss.anew_in = change.version;
+            }
             self.done.files.extend(outputs.into_iter().filter(|add| !missing.contains(add)));
+            self.done.absorbing.extend(adopted);
             self.loss.files.extend(missing.iter().cloned());
             self.newly_awaited.extend(missing.into_iter().map(|add| (change.version, add)));
         } else if change.kind != Some(Kind::ColumnChange) || !self.loss.let_go.is_empty() {
             // Any other change of columns has only copies of rows that the table has kept.
-            self.incomplete.insert(change.version);
             if change.has_new_rows {
                 self.report.undone_writes.push(change.version);
             } else if change.is_delete {
                 self.report.undone_deletes.push(change.version);
             }
-            // The next repair that takes anything back tries it again.
             self.loss.outputs.extend(missing);
-            if !self.loss.left_out.contains(&change) {
-                self.loss.left_out.push(change);
-            }
+            self.postpone(change);
         }
         Ok(())
     }
@@ -252,9 +290,19 @@ impl Redo<'_> {
         }
         self.loss.seen.extend(self.done.files.iter().map(|add| path_hash(&add.path)));
         for add in self.done.files.extract_if(.., |add| self.unfit.contains(add)) {
-            self.report
-                .set_aside
-                .push(SetAside { file: describe(add)?, overlap: Overlap::Unknown });
+            self.loss.unfit.push(add.clone());
+            let file = describe(add)?;
+            self.report.set_aside.push(SetAside { file, overlap: Overlap::Unknown });
+        }
+        let merged =
+            BTreeSet::from_iter(entries.iter().flat_map(compactions_in).flat_map(|it| it.0));
+        let is_outdated = |add: &mut Add| self.loss.outdated.contains(&path_hash(&add.path));
+        for add in self.done.files.extract_if(.., is_outdated) {
+            self.done.absorbing.push(add.clone());
+            if !merged.contains(&*add.path) {
+                let file = describe(add)?;
+                self.report.set_aside.push(SetAside { file, overlap: Overlap::Updated });
+            }
         }
         // The keys of a version must stay forgotten while any of its effects is.
         let whole = entries.iter().filter(|entry| !self.incomplete.contains(&entry.version));

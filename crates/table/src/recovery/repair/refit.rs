@@ -14,7 +14,7 @@ use super::{LostFile, Overlap, SetAside};
 use crate::definition::new_id;
 use crate::delta::actions::Add;
 use crate::ledger::Ledger;
-use crate::name::Origin;
+use crate::name::{Origin, leading_version};
 use crate::recovery::check::replay::Replay;
 use crate::recovery::columns::{Columns, add_columns, begin_alike, columns_beyond, visible_schema};
 use crate::recovery::needed::Needed;
@@ -114,6 +114,8 @@ impl Plan {
                     inspector.learn_recipe(&copy, recipe);
                     self.converted.insert(copy.key.clone(), (copy.clone(), original.key.clone()));
                     replay.state.files.insert(copy);
+                    let bases = [replay.oldest_converted, leading_version(&original.key)];
+                    replay.oldest_converted = bases.into_iter().flatten().min();
                 }
                 None => self.set_aside_as_unfit(&original, &table),
             }

@@ -55,6 +55,8 @@ pub struct Report {
     pub undone_deletes: Vec<Version>,
     /// The versions whose UPDATE, upsert or transaction is undone, so that its new rows are lost.
     pub undone_writes: Vec<Version>,
+    /// The versions that have come back with other columns or options than the table is left with.
+    pub undone_alterations: Vec<Version>,
     /// The versions that an earlier repair gave up, and that have come back.
     pub returned_versions: Vec<Version>,
     /// The files that it gave up and this one takes back. Only the rows that the table gains count.
@@ -195,6 +197,7 @@ impl Report {
             lost_keys: Vec::new(),
             undone_deletes: Vec::new(),
             undone_writes: Vec::new(),
+            undone_alterations: Vec::new(),
             returned_versions: Vec::new(),
             taken_back: Vec::new(),
             rows_sent_again: 0,
@@ -212,7 +215,11 @@ impl Report {
         !(self.lost_versions.is_empty()
             && self.lost_files.is_empty()
             && self.lost_keys.is_empty()
-            && self.set_aside.iter().all(|it| it.overlap != Overlap::Unknown)
+            && self
+                .set_aside
+                .iter()
+                .all(|it| !matches!(it.overlap, Overlap::Unknown | Overlap::Updated))
+            && self.undone_alterations.is_empty()
             && !self.doubts_figures
             && !self.may_undo_changes
             && self.undone_writes.is_empty()

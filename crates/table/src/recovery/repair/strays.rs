@@ -8,22 +8,21 @@
 //! after it. So the output of a rewrite is preferred to its inputs.
 //!
 //! Where rows have a key, a stray may hold an earlier or a later version of a row. So its keys are looked for too.
-//! Without a key, only its [mark](Replacing) shows that a file has new values for the rows of others.
+//! Without a key, only its [mark](updates) shows that a file has new values for the rows of others.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Listed;
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 
 use super::files::Inspector;
-use super::given_up::path_hash;
-use super::{LostFile, Overlap};
+use super::search::{Hashes, Search, key_columns};
+use super::{LostFile, Overlap, updates};
 use crate::data_file::checksums::FILE_TAG;
-use crate::data_file::{Replacing, checksums, row_hashes};
+use crate::data_file::{Replacing, checksums};
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::ledger::State;
@@ -32,9 +31,7 @@ use crate::recovery::bulk::map_within_memory;
 use crate::recovery::check::log::Log;
 use crate::recovery::check::replay::{Named, Replay};
 use crate::recovery::columns::{Columns, begin_alike, visible_schema};
-use crate::{
-    Contents, DEFAULT_TIME_COLUMN, DataFile, Definition, Error, Result, TableName, Version,
-};
+use crate::{Contents, DataFile, Definition, Error, Result, TableName, Version};
 
 /// Up to this many rows of strays are all looked for. Of more, a sample of each file is.
 const MOST_SOUGHT_ROWS: usize = 8 << 20;
@@ -47,7 +44,35 @@ pub(super) struct Stray {
     pub(super) file: Option<Arc<DataFile>>,
     pub(super) description: LostFile,
     pub(super) overlap: Overlap,
-    mark: Option<Replacing>,
+    /// Whether a stray that can be adopted has replaced some of its rows.
+    pub(super) is_outdated: bool,
+    pub(super) mark: Option<Replacing>,
+}
+
+impl Stray {
+    pub(super) fn path(&self) -> &str {
+        TableName::file_path(&self.description.key)
+    }
+
+    pub(super) fn base_version(&self) -> Option<Version> {
+        leading_version(&self.description.key)
+    }
+
+    /// Its rows, with the columns of `table` even if lost versions have changed those since.
+    pub(super) async fn contents(
+        &self,
+        inspector: &Inspector,
+        log: &Log,
+        table: &Arc<Definition>,
+        replay: Option<&Replay>,
+    ) -> Result<Option<Contents>> {
+        if let Some(file) = &self.file {
+            return inspector.contents(file).await;
+        }
+        let Some(Replay { columns, .. }) = replay else { return Ok(None) };
+        let Some(file) = describe(log, columns, self.path()).await? else { return Ok(None) };
+        Ok(inspector.contents(&file).await?.and_then(|it| columns.fit(it, table, &log.ledger)))
+    }
 }
 
 /// The strays of the table, in the order in which they are to be judged.
@@ -84,6 +109,8 @@ pub(super) fn may_have_been_appended(stray: &DataFile, replay: &Replay) -> bool 
         file.rows == stray.rows && schema.is_some_and(|it| lacks_only_last_columns(stray, file, it))
     };
     replay.last_unknown_adder().is_some_and(|last| base_version <= last)
+        // Whatever is older has been accounted for, unless its upload was slow.
+        && (replay.whole_since == Version(0) || base_version > replay.whole_since)
         && !replay.named.values().any(has_its_bytes)
         && !replay.state.files.values().any(is_its_original)
 }
@@ -127,18 +154,20 @@ pub(super) async fn describe(
     Ok(columns.candidates(path).find_map(read).map(|(file, _)| file))
 }
 
-/// Looks for the rows of each of `strays` in the files of `replay`.
+/// Looks for the rows of each of `strays` in the files of `state`. `replay` is what has lost their versions, unless
+/// that was an earlier repair's.
 pub(super) async fn judge(
     inspector: &Inspector,
     log: &Log,
     state: &State,
+    replay: Option<&Replay>,
     lines: &[&Listed],
 ) -> Result<Vec<Stray>> {
     let bucket = &inspector.bucket;
     let key = state.definition.as_deref().map(key_columns).unwrap_or_default();
     let samples = lines.len().max(1) * if key.is_empty() { 1 } else { 2 };
     let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / samples);
-    let (mut strays, mut sought) = (Vec::new(), Search { key, ..Search::default() });
+    let (mut strays, mut sought) = (Vec::new(), Search::by(key));
     let sample = async |&line: &&Listed| {
         let Some(object) = bucket.get(&line.key).await? else { return Ok(None) };
         let (table, line, definition) =
@@ -150,7 +179,13 @@ pub(super) async fn judge(
             let Some((file, mut hashes)) = read else {
                 let description = LostFile { key: line.key, rows: 0, times: None };
                 return (
-                    Stray { file: None, description, overlap: Overlap::Unknown, mark: None },
+                    Stray {
+                        file: None,
+                        description,
+                        overlap: Overlap::Unknown,
+                        is_outdated: false,
+                        mark,
+                    },
                     Hashes::default(),
                 );
             };
@@ -161,19 +196,26 @@ pub(super) async fn judge(
                 hashes.shrink_to_fit();
             }
             let description = LostFile::of(&file, definition.as_deref());
-            (Stray { file: Some(file), description, overlap: Overlap::None, mark }, hashes)
+            (
+                Stray {
+                    file: Some(file),
+                    description,
+                    overlap: Overlap::None,
+                    is_outdated: false,
+                    mark,
+                },
+                hashes,
+            )
         };
         Ok(Some(bucket.env().compute(read).await))
     };
     let samples = map_within_memory(lines, |line| line.size_bytes, sample).await?;
     for (stray, sample) in samples.into_iter().flatten() {
-        sought.rows.add(sample.rows);
-        sought.keys.add(sample.keys);
+        sought.add(sample);
         strays.push(stray);
     }
     let Some(definition) = &state.definition else { return Ok(strays) };
-    sought.rows.rows.sort_unstable();
-    sought.keys.rows.sort_unstable();
+    sought.sort();
 
     let overlaps_in_time = |file: &DataFile| {
         let Some((first, last)) = LostFile::of(file, Some(definition)).times else { return true };
@@ -181,177 +223,44 @@ pub(super) async fn judge(
         times.any(|times| times.is_none_or(|(from, to)| from <= last && first <= to))
     };
     for file in state.files.values().filter(|file| overlaps_in_time(file)) {
-        sought.look_in(inspector, file, &definition.schema).await?;
+        let Some(contents) = inspector.contents(file).await? else { continue };
+        sought.look_in(contents, &definition.schema)?;
     }
-    // First come those with new values for rows that the table may have, so that whatever has been made from them
-    // overlaps them. Oldest first, since one may have replaced another.
-    let (marks, mut rest) = (Marks::among(&strays, log, state), Vec::new());
-    let mut oldest_first = Vec::from_iter(0..strays.len());
-    oldest_first.sort_by_key(|&index| &strays[index].description.key);
-    let mut undone = BTreeSet::new();
-    for index in oldest_first {
+    updates::unmark_unrelated(&mut strays, state);
+    let barred = updates::barred(inspector, log, state, replay, &strays, &sought).await?;
+    let mut replaced = barred.replaced_by_the_others(&strays);
+    let mut order = Vec::from_iter(0..strays.len());
+    order.sort_by_key(|&index| barred.has(index));
+    for index in order {
+        let is_outdated = replaced.contains(&index) && !barred.has(index);
+        strays[index].is_outdated = is_outdated;
         let Some(file) = &strays[index].file else { continue };
-        let is_in_table = |it: usize| sought.overlap(it) != Overlap::None;
-        if !marks.has_old_rows_in_table(&strays, index, is_in_table) {
-            rest.push(index);
-            continue;
-        }
         let overlap = sought.overlap(index);
-        sought.look_in(inspector, file, &definition.schema).await?;
-        undone.insert(leading_version(&file.key));
-        strays[index].overlap = if overlap == Overlap::None { Overlap::Updated } else { overlap };
-    }
-    // Such an update has also made copies without those rows, which must give way to their originals.
-    rest.sort_by_key(|&it| (undone.contains(&leading_version(&strays[it].description.key)), it));
-    let mut replaced = BTreeSet::new();
-    for index in rest {
-        let Stray { file: Some(file), overlap, mark, .. } = &mut strays[index] else { continue };
-        *overlap = sought.overlap(index);
-        // Whatever a replaced file was made from, or has replaced in its turn, is out of date too.
-        let is_replaced = replaced.contains(&path_hash(file.path()));
-        if *overlap == Overlap::None || is_replaced {
-            sought.look_in(inspector, file, &definition.schema).await?;
-            replaced.extend(mark.iter().flat_map(|it| it.0.clone()));
+        if (is_outdated || overlap == Overlap::None && !barred.has(index))
+            && let Some(contents) = inspector.contents(file).await?
+        {
+            if is_outdated {
+                // So is whatever it was made from.
+                let sharers = sought.sharers(contents.clone(), &definition.schema)?;
+                let is_older =
+                    |&it: &usize| strays[it].base_version() < strays[index].base_version();
+                replaced.extend(sharers.into_iter().filter(is_older));
+            }
+            sought.look_in(contents, &definition.schema)?;
         }
-        if *overlap == Overlap::None && is_replaced {
-            *overlap = Overlap::Updated;
+        let is_left_out = overlap == Overlap::None && (is_outdated || barred.has(index));
+        strays[index].overlap = if is_left_out { Overlap::Updated } else { overlap };
+    }
+    // An outdated file may also have been converted from one with other columns.
+    for index in (0..strays.len()).filter(|_| !replaced.is_empty()) {
+        if strays[index].file.is_none()
+            && let Some(rows) = strays[index].contents(inspector, log, definition, replay).await?
+        {
+            let sharers = sought.sharers(rows, &definition.schema)?;
+            strays[index].is_outdated |= sharers.into_iter().any(|it| strays[it].is_outdated);
         }
     }
     Ok(strays)
-}
-
-/// What is needed to follow the [marks](Replacing) of strays.
-struct Marks {
-    /// By the hash of its path, each file in the bucket, with its index if it is a stray.
-    files: BTreeMap<u64, Option<usize>>,
-    /// The least base version of a file of the table.
-    oldest: Option<Version>,
-}
-
-impl Marks {
-    fn among(strays: &[Stray], log: &Log, state: &State) -> Marks {
-        let hash = |key: &String| TableName::file_path_of(key).map(|path| path_hash(&path));
-        let listed = log.files.iter().map(|line| (&line.key, None));
-        let unnamed =
-            strays.iter().enumerate().map(|(index, it)| (&it.description.key, Some(index)));
-        Marks {
-            files: listed
-                .chain(unnamed)
-                .filter_map(|(key, index)| Some((hash(key)?, index)))
-                .collect(),
-            oldest: state.files.keys().filter_map(leading_version).min(),
-        }
-    }
-
-    /// Whether the stray at `index` has new values for rows that the table may have.
-    fn has_old_rows_in_table(
-        &self,
-        strays: &[Stray],
-        index: usize,
-        is_in_table: impl Fn(usize) -> bool,
-    ) -> bool {
-        let Some(Replacing(paths)) = &strays[index].mark else { return false };
-        // Rows that cannot be compared may be those of any older file.
-        let has_older =
-            self.oldest.is_some() && self.oldest <= leading_version(&strays[index].description.key);
-        let has_rows_of = |file: &Option<usize>| match *file {
-            Some(stray) if strays[stray].file.is_some() => is_in_table(stray),
-            Some(_) => has_older,
-            None => true,
-        };
-        paths.is_empty() && has_older
-            || paths.iter().filter_map(|it| self.files.get(it)).any(has_rows_of)
-    }
-}
-
-/// The columns in which two versions of one row agree. There are none if the table's rows have no key.
-fn key_columns(table: &Definition) -> Vec<usize> {
-    let names = match table.tags() {
-        Some(tags) if table.options.primary_key.is_empty() => {
-            let time = table.options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
-            Vec::from_iter(tags.iter().map(String::as_str).chain([time]))
-        }
-        _ => Vec::from_iter(table.options.primary_key.iter().map(String::as_str)),
-    };
-    names.into_iter().filter_map(|name| table.schema.index_of(name).ok()).collect()
-}
-
-/// The hashes of some rows, and of their keys if they have any.
-#[derive(Default)]
-struct Hashes {
-    rows: Vec<u64>,
-    keys: Vec<u64>,
-}
-
-impl Hashes {
-    fn push(&mut self, batch: &RecordBatch, key: &[usize]) -> Result<()> {
-        self.rows.extend(row_hashes(batch));
-        if !key.is_empty() {
-            self.keys.extend(row_hashes(&batch.project(key).map_err(Error::internal)?));
-        }
-        Ok(())
-    }
-}
-
-#[derive(Default)]
-struct Search {
-    key: Vec<usize>,
-    rows: Sought,
-    keys: Sought,
-}
-
-impl Search {
-    async fn look_in(
-        &mut self,
-        inspector: &Inspector,
-        file: &Arc<DataFile>,
-        schema: &SchemaRef,
-    ) -> Result<()> {
-        let Some(contents) = inspector.contents(file).await? else { return Ok(()) };
-        for batch in contents.batches(schema.clone())? {
-            let mut hashes = Hashes::default();
-            hashes.push(&batch?, &self.key)?;
-            self.rows.find(hashes.rows);
-            self.keys.find(hashes.keys);
-        }
-        Ok(())
-    }
-
-    fn overlap(&self, stray: usize) -> Overlap {
-        match (self.rows.counts[stray], self.keys.counts[stray]) {
-            ((sought, found), _) if found == sought => Overlap::All,
-            ((_, 0), (_, 0)) => Overlap::None,
-            _ => Overlap::Some,
-        }
-    }
-}
-
-/// The sampled rows, or keys, of all the strays.
-#[derive(Default)]
-struct Sought {
-    /// The hash of a row, the index of its stray, and whether it has been found. In order of hash.
-    rows: Vec<(u64, u32, bool)>,
-    /// For each stray, how many rows are sought and how many of them have been found.
-    counts: Vec<(usize, usize)>,
-}
-
-impl Sought {
-    fn add(&mut self, sample: Vec<u64>) {
-        let stray = self.counts.len() as u32;
-        self.counts.push((sample.len(), 0));
-        self.rows.extend(sample.into_iter().map(|hash| (hash, stray, false)));
-    }
-
-    fn find(&mut self, hashes: Vec<u64>) {
-        for hash in hashes {
-            let start = self.rows.partition_point(|row| row.0 < hash);
-            let equal = self.rows[start..].iter_mut().take_while(|row| row.0 == hash);
-            for (_, stray, is_found) in equal {
-                self.counts[*stray as usize].1 += usize::from(!*is_found);
-                *is_found = true;
-            }
-        }
-    }
 }
 
 fn verified_schema(bytes: Bytes) -> Option<SchemaRef> {

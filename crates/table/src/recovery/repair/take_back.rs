@@ -15,9 +15,11 @@ use arrow::compute::filter_record_batch;
 use super::files::Inspector;
 use super::given_up::{self, Loss, Returned, path_hash};
 use super::old_rows::OldRows;
+use super::plan::Plan;
+use super::redo::Redone;
 use super::removed::{Note, Removal};
 use super::row_id::RowId;
-use super::{LostFile, Overlap, Report, SetAside, redo, strays};
+use super::{LostFile, Overlap, Report, SetAside, redefine, redo, strays};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
 use crate::idempotency::UsedKey;
@@ -62,45 +64,46 @@ struct Piece {
     is_wanted: BooleanArray,
 }
 
-impl TakeBack {
-    /// Works out what to take back, and describes it in `report`. What the returned versions removed is
-    /// taken out of the state of `replay`.
-    pub(super) async fn plan(
+impl Plan {
+    /// Works out what to take back, and reports it. What the returned versions removed is taken out of the state of
+    /// `replay`.
+    pub(super) async fn plan_take_back(
+        &mut self,
         inspector: &Inspector,
-        log: &Log,
         replay: &mut Replay,
-        report: &mut Report,
-    ) -> Result<TakeBack> {
+    ) -> Result<()> {
         let losses = unless_damaged(given_up::read(&inspector.bucket, &replay.state).await)?;
         let mut plan = TakeBack::default();
         if let Some(record) = replay.state.given_up {
-            plan.noted = Note::read(&log.ledger, record, log.floor).await?;
+            plan.noted = Note::read(&self.log.ledger, record, self.log.floor).await?;
             plan.removals = std::mem::take(&mut replay.removals);
             plan.removals.retain(|it| it.version >= plan.noted.next);
         }
         for (index, mut loss) in losses.into_iter().flatten().enumerate() {
-            let returned = loss.returned(log).await?;
-            redo::redefine(&mut loss, &returned, &mut replay.state)?;
-            if returned.keys(&log.ledger.table).next().is_some()
+            let returned = loss.returned(&self.log).await?;
+            // Files that are being converted or chosen for the present columns cannot be given others.
+            let may_convert =
+                !plan.has_returns && replay.last_loss().is_none() && !self.has_new_files();
+            let alteration = redefine::alteration(&loss, &returned);
+            let converts = redefine::redefine(&mut loss, &returned, replay, may_convert)?;
+            if returned.keys(&self.log.ledger.table).next().is_some()
                 && replay.state.definition.is_some()
             {
-                (report.begins_anew, plan.has_returns) = (true, true);
+                (self.report.begins_anew, plan.has_returns) = (true, true);
                 loss.columns.allow_for(replay.columns.all());
-                let redo::Redone { files, moved_inputs, keys, doubts_figures } =
+                let (log, report) = (&self.log, &mut self.report);
+                let redone =
                     redo::apply(log, &mut loss, &returned, &mut replay.state, report).await?;
+                if converts {
+                    self.plan_conversions(inspector, replay).await?;
+                }
+                let (log, report) = (&self.log, &mut self.report);
+                plan.strike_out_old_rows(inspector, log, &loss, &redone, &replay.state).await?;
+                let Redone { files, keys, doubts_figures, .. } = redone;
                 plan.keys.extend(keys);
                 let lacks_an_expiry = loss.left_out.iter().any(|it| it.kind == Some(Kind::Expiry));
                 replay.doubts_figures |=
                     doubts_figures || lacks_an_expiry && loss.undoubted.is_none();
-                plan.strike_out_old_rows(
-                    inspector,
-                    log,
-                    &loss,
-                    &moved_inputs,
-                    &files,
-                    &replay.state,
-                )
-                .await?;
                 let unnamed =
                     adopt(inspector, log, &mut loss, &returned, &replay.state, report).await?;
                 let files = [files, unnamed].concat();
@@ -108,6 +111,8 @@ impl TakeBack {
                 if loss.is_made_good() && loss.left_out.is_empty() {
                     plan.undoubted = plan.undoubted.or(loss.undoubted.take());
                 }
+                let undone = alteration.filter(|it| !it.is_in(&replay.state));
+                report.undone_alterations.extend(undone.map(|it| it.version));
             }
             plan.losses.push(loss);
         }
@@ -119,25 +124,34 @@ impl TakeBack {
                 plan.pieces.push(Piece { loss: None, add: file.add(), is_wanted });
             }
         }
-        Ok(plan)
+        self.take_back = plan;
+        Ok(())
     }
 
-    /// Finds each row of `inputs` among the returned `files`, or else in the table, and has it left out.
+    fn has_new_files(&self) -> bool {
+        !(self.converted.is_empty() && self.partly_lost.is_empty())
+    }
+}
+
+impl TakeBack {
+    /// Finds each row of the moved inputs among the returned files, or else in the table, and has it left out.
     async fn strike_out_old_rows(
         &mut self,
         inspector: &Inspector,
         Log { ledger, .. }: &Log,
         loss: &Loss,
-        inputs: &[Arc<DataFile>],
-        files: &[Add],
+        Redone { moved_inputs, files, absorbing, .. }: &Redone,
         state: &State,
     ) -> Result<()> {
         let table = state.definition.as_ref().expect("a table that has losses exists");
         let mut old_rows = OldRows::default();
-        for input in inputs {
+        for input in moved_inputs {
             old_rows.add(contents_again(loss, ledger, &input.add(), table).await?, table)?;
         }
-        for add in &Vec::from_iter(files.iter().cloned().chain(state.files.adds())) {
+        let live = Vec::from_iter(state.files.adds());
+        let absorbing = absorbing.iter().map(|it| (it, false));
+        let all = files.iter().map(|it| (it, true)).chain(absorbing);
+        for (add, counts) in Vec::from_iter(all.chain(live.iter().map(|it| (it, true)))) {
             if old_rows.may_be_in(&DataFile::new(&ledger.table, add.clone())?, table) {
                 let contents = match state.files.get(&add.path) {
                     Some(live) => {
@@ -145,10 +159,13 @@ impl TakeBack {
                     }
                     None => contents_again(loss, ledger, add, table).await?,
                 };
-                let all = || vec![true; contents.file.rows as usize];
-                let mut is_kept = self.is_kept.remove(&add.path).unwrap_or_else(all);
+                let earlier = self.is_kept.get(&add.path).filter(|_| counts).cloned();
+                let mut is_kept =
+                    earlier.unwrap_or_else(|| vec![true; contents.file.rows as usize]);
                 old_rows.strike_out(contents, table, &mut is_kept)?;
-                self.is_kept.extend(is_kept.contains(&false).then(|| (add.path.clone(), is_kept)));
+                if counts && is_kept.contains(&false) {
+                    self.is_kept.insert(add.path.clone(), is_kept);
+                }
             }
         }
         Ok(())
@@ -292,7 +309,7 @@ async fn adopt(
     if !lines.is_empty() && loss.columns.current().is_some_and(|it| it.id == state.table_id()) {
         returned.files.iter().try_for_each(|add| state.apply(Change::AddFile(add.clone())))?;
     }
-    for stray in strays::judge(inspector, log, &state, &lines).await? {
+    for stray in strays::judge(inspector, log, &state, None, &lines).await? {
         match stray.file.filter(|_| stray.overlap == Overlap::None) {
             Some(file) => files.push(file.add()),
             None => {

@@ -1,0 +1,220 @@
+//! Several objects are lost at once, and come back together or one by one, with a repair after each return.
+
+use std::panic::AssertUnwindSafe;
+
+use apiary_bucket::Env;
+use apiary_table::repair::Overlap;
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use futures::FutureExt;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+
+use super::*;
+
+const TRIALS: usize = 32;
+
+#[derive(Debug)]
+struct Trial {
+    /// The keys of what is lost, in the groups in which it returns.
+    lost: Vec<Vec<String>>,
+    has_hints: bool,
+    adopts_files: bool,
+}
+
+impl History {
+    fn trial(&self, env: &Env) -> Trial {
+        let below = |end: usize| env.random_u64() as usize % end;
+        let objects = self.losable().into_iter().filter(|it| it.starts_with("tables/r/"));
+        let objects = Vec::from_iter(objects.cloned());
+        let versions = objects.partition_point(|it| it.contains("_delta_log"));
+        let mut lost = match below(4) {
+            0 => Vec::from_iter((0..2 + below(2)).map(|_| &objects[below(objects.len())])),
+            1 => Vec::from_iter((0..2 + below(2)).map(|_| &objects[below(versions)])),
+            _ => Vec::from_iter(objects[below(versions - 1)..versions].iter().take(2 + below(4))),
+        };
+        lost.sort();
+        lost.dedup();
+        lost.sort_by_cached_key(|_| env.random_u64());
+        // See `an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost`.
+        let is_undefined = lost.contains(&&objects[0]) && self.has_key;
+        let together = if below(3) == 0 { 1 } else { lost.len() };
+        let lost = lost.chunks(together).map(|it| it.iter().copied().cloned().collect()).collect();
+        let (has_hints, adopts_files) = (below(2) == 0, below(3) > 0);
+        Trial { lost, has_hints: has_hints || is_undefined, adopts_files }
+    }
+
+    fn ids_in(&self, key: &str) -> Vec<u32> {
+        let Some(file) = self.objects.get(key) else { return Vec::new() };
+        let rows = ParquetRecordBatchReader::try_new(file.clone(), 1 << 10).unwrap();
+        let ids =
+            rows.flat_map(|it| it.unwrap().column(0).as_primitive::<Int64Type>().values().to_vec());
+        ids.map(|it| it as u32).collect()
+    }
+
+    async fn lose_several(&self, trial: &Trial) {
+        let (store, lost) = (store(), trial.lost.concat());
+        let (bucket, _) = store.connect();
+        for (key, bytes) in &self.objects {
+            if !lost.contains(key) && (trial.has_hints || !key.starts_with("hints/")) {
+                bucket.put(key, bytes.clone()).await.unwrap();
+            }
+        }
+        let context = format!("after {:?} and {trial:?}", self.steps);
+        let (mut rows, report) = self.repair_after(&[], &store, trial.adopts_files, &context).await;
+        if lost.iter().all(|it| it.contains("_delta_log")) {
+            self.check_is_named(&rows, &report, &context);
+        }
+        let mut reports = vec![report];
+        for (turn, keys) in trial.lost.iter().enumerate() {
+            for key in keys {
+                bucket.put(key, self.objects[key].clone()).await.unwrap();
+            }
+            let context = format!("{context}, at return {turn}, after {reports:#?}");
+            let earlier = if trial.lost.len() > 1 { &reports[..] } else { &[] };
+            let (later, report) = self.repair_after(earlier, &store, false, &context).await;
+            rows = later;
+            reports.push(report);
+        }
+        let last = &reports[reports.len() - 1];
+        // Rows that are taken back move to new files, where a `DELETE` that returns later does not look for them.
+        let is_given_up = reports.len() > 2 && !last.undone_writes.is_empty();
+        // They may need a change of columns that could not be applied.
+        let unfit = last.set_aside.iter().filter(|it| it.overlap == Overlap::Unknown);
+        let mut unfit = BTreeSet::from_iter(unfit.flat_map(|it| self.ids_in(&it.file.key)));
+        unfit.retain(|_| reports.iter().any(|it| !it.undone_alterations.is_empty()));
+        assert!(
+            self.rows.keys().all(|id| rows.contains_key(id) || unfit.contains(id)) || is_given_up,
+            "all is back, yet the rows are {rows:?}, not {:?} {context}: {reports:#?}",
+            self.rows
+        );
+    }
+
+    /// Each row that the table lacks must be in a file of which the report does not say that nothing is lost with it.
+    fn check_is_named(&self, rows: &Rows, report: &Report, context: &str) {
+        let named = report.set_aside.iter().filter(|it| it.overlap != Overlap::All);
+        let named = BTreeSet::from_iter(named.flat_map(|it| self.ids_in(&it.file.key)));
+        assert!(
+            self.rows.keys().all(|id| rows.contains_key(id) || named.contains(id))
+                || !report.undone_writes.is_empty(),
+            "rows are missing and not named: {rows:?}, not {:?} {context}: {report:#?}",
+            self.rows
+        );
+    }
+}
+
+#[tokio::test]
+async fn whichever_objects_are_lost_together_each_row_is_there_once_or_named() {
+    let mut failures = Vec::new();
+    for seed in seeds() {
+        let env = Env::simulated(seed);
+        let below = |end: usize| env.random_u64() as usize % end;
+        let mut choices = vec![Insert, Insert, Insert, Compact, CompactSome, Delete, Delete];
+        choices.extend([Update, Update, UpdateAll, Upsert, Mixture]);
+        if seed % 2 == 1 {
+            choices.extend([AddColumn, DropColumn, Rename, Widen, Restore(1), Restore(3)]);
+            choices.extend([Truncate, ToggleKey, SetRetention(9)]);
+            choices.extend(match seed % 8 {
+                3 => [Expire, Expire, Expire],
+                _ => [Replace, Recompute, DropAndRestore],
+            });
+        }
+        let middle = (0..8).map(|_| choices[below(choices.len())]);
+        let steps = Vec::from_iter([Insert].into_iter().chain(middle).chain([Insert]));
+        let has_key = below(3) == 0;
+        println!("seed {seed}: key {has_key}, {steps:?}");
+        let history = &History::of(&steps, has_key).await;
+        let trials = Vec::from_iter((0..TRIALS).map(|_| history.trial(&env)));
+        let outcomes = stream::iter(&trials)
+            .map(|it| AssertUnwindSafe(history.lose_several(it)).catch_unwind())
+            .buffered(TRIALS_AT_ONCE);
+        let outcomes: Vec<_> = outcomes.collect().await;
+        failures.extend(outcomes.iter().any(Result::is_err).then_some(seed));
+    }
+    assert!(failures.is_empty(), "the seeds {failures:?} fail");
+}
+
+#[tokio::test]
+async fn a_rename_comes_back_with_its_version_and_a_dropped_column_is_reported() {
+    for (alter, right) in [("RENAME v TO w", ["id", "w"]), ("DROP v", ["id", "v"])] {
+        let (store, alter) = (store(), format!("ALTER TABLE r {alter}"));
+        run_and_leave(&store, &["CREATE TABLE r (id INT, v INT)", "INSERT INTO r VALUES (1, 1)"])
+            .await;
+        let keys = run_and_leave(&store, &[&alter]).await;
+        let bytes = repair_without(&store, &keys, false).await.remove(0);
+        run_and_leave(&store, &["INSERT INTO r VALUES (2, 2)"]).await;
+        let bucket = store.connect().0;
+        bucket.put(&keys[0], bytes).await.unwrap();
+        let repair = Repair::plan(&bucket, &name("r"), Options::default()).await.unwrap();
+        let report = repair.apply().await.unwrap();
+        let node = Node::start(&store);
+        assert_eq!(columns(&node).await, right);
+        assert_eq!(report.has_losses(), right[1] == "v", "{report:?}");
+        let first = if right[1] == "v" { "1 NULL" } else { "1 1" };
+        assert_eq!(node.must("FROM r").await, [first, "2 2"], "{report:?}");
+    }
+}
+
+#[tokio::test]
+async fn updated_rows_are_not_adopted_beside_the_old_ones_after_a_change_of_columns() {
+    for change in [Widen, Rename] {
+        let history = History::of(&[Insert, UpdateAll, Compact, change, AddColumn], false).await;
+        let lost = (2..=4).map(|version| format!("tables/r/_delta_log/{version:020}.json"));
+        let trial = Trial { lost: vec![lost.collect()], has_hints: true, adopts_files: true };
+        history.lose_several(&trial).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "is there twice")]
+async fn an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost() {
+    let history = History::of(&[Insert, Upsert, Insert], true).await;
+    let lost = [0, 2].map(|version| format!("tables/r/_delta_log/{version:020}.json"));
+    history
+        .lose_several(&Trial { lost: vec![lost.into()], has_hints: false, adopts_files: true })
+        .await;
+}
+
+#[tokio::test]
+async fn rows_that_follow_a_lost_delete_are_adopted_unless_they_may_correct_its_rows() {
+    for (day, right) in [("2026-01-01", &["1"][..]), ("2026-01-02", &["1", "2"])] {
+        let store = store();
+        let setup =
+            ["CREATE TABLE r (ts TIMESTAMP, v INT)", "INSERT INTO r VALUES ('2026-01-01', 1)"];
+        run_and_leave(&store, &setup).await;
+        let node = Node::start(&store);
+        let transaction = node.tables.transaction();
+        for sql in ["DELETE FROM r", &format!("INSERT INTO r VALUES ('{day}', 2)")] {
+            node.ask_in(&transaction, sql).await.unwrap();
+        }
+        transaction.commit().await.unwrap();
+        let version = node.tables.snapshot(&name("r")).await.unwrap().version().0;
+        node.tables.member().leave().await;
+        repair_without(&store, &[format!("tables/r/_delta_log/{version:020}.json")], true).await;
+        assert_eq!(Node::start(&store).must("SELECT v FROM r").await, right);
+    }
+}
+
+#[tokio::test]
+async fn a_rewrite_is_neither_adopted_nor_applied_beside_the_rows_that_it_replaces() {
+    let cases: [(&[Step], &[&[u64]]); 11] = [
+        (&[Insert, Insert, Mixture, Insert], &[&[2, 3]]),
+        (&[Insert, Update, Insert], &[&[1], &[2]]),
+        (&[Insert, Compact, Update, Insert, Insert], &[&[4], &[1]]),
+        (&[Insert, Update, Replace, Insert], &[&[1, 3]]),
+        (&[Insert, Update, Recompute, Insert], &[&[3], &[1]]),
+        (&[Insert, Insert, Recompute, Insert], &[&[2], &[3]]),
+        (&[Insert, Compact, DropAndRestore, Insert], &[&[2, 3, 4]]),
+        (&[Insert, UpdateAll, Compact, Restore(1), Rename, Insert], &[&[3, 4, 5]]),
+        (&[Insert, Widen, UpdateAll, AddColumn], &[&[1], &[2, 3]]),
+        (&[Insert, Compact, Rename, Insert], &[&[2], &[3]]),
+        (&[Insert, Widen, Insert, Delete], &[&[3], &[2]]),
+    ];
+    for (steps, versions) in cases {
+        let history = History::of(steps, false).await;
+        let key = |version| format!("tables/r/_delta_log/{version:020}.json");
+        for (has_hints, adopts_files) in [(true, true), (false, true), (false, false)] {
+            let lost = versions.iter().map(|it| it.iter().map(key).collect()).collect();
+            history.lose_several(&Trial { lost, has_hints, adopts_files }).await;
+        }
+    }
+}
