@@ -41,7 +41,8 @@ Seven kinds of file were also loaded by b51c7532 and by 3e87a7d6, and then by th
 **A lost data file.** Its batches stayed remembered, so their rows were never sent again. Files are merged, and the ledger does not say which batches one holds.
 A repair now notes the number and the times of the lost rows, and the next load looks in the table for its file's rows of those times, by key if there is one.
 Sending all that are missing would bring back deleted rows and double updated ones, and nothing records which those were once the ledger has begun anew.
-So they are sent unasked only if they are exactly as many as were lost, and the file still reads as it did. Otherwise the load adds its new rows and fails until `--lost-rows` settles it.
+So they are sent unasked only if they have the number of a lost file's rows and its least and greatest value in each column, and the file still reads as it did.
+The number alone was tried first. An independent test showed that loggers with a fixed period have equal numbers, so another sensor's corrected rows were doubled (`another_sensors_changed_rows_are_not_taken_for_the_lost_ones`). Otherwise the load adds its new rows and fails until `--lost-rows` settles it.
 The console refuses such a file and names `apiary load`. It costs one read for each load, and after a loss each file is read through once more.
 Tests: `a_load_sends_again_the_rows_of_a_lost_file`, `a_load_asks_whether_missing_rows_were_lost_or_deleted`.
 

@@ -1,15 +1,16 @@
 //! Sending again the rows of a file that a repair has lost with a data file.
 //!
 //! No record says which those are, so the file's rows of the lost times are looked for in the table. Any that is missing
-//! may also have been deleted or changed on purpose. So they are sent unasked only if they are just as many as were lost.
+//! may also have been deleted or changed on purpose. So they are sent unasked only if they have the very number of a lost
+//! file's rows, and its least and greatest value in each column.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow};
-use apiary_table::LostRows;
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use apiary_table::{Bound, LostRows};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, filter_record_batch};
-use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 
 use super::count;
 use super::load_history::{History, Known};
@@ -29,10 +30,19 @@ pub(super) enum Choice {
 struct Missing {
     /// For each group of the file's rows, which they are, and the version that was read.
     by_group: Vec<(BooleanArray, u64)>,
-    /// The indices of the losses that they could be of.
-    losses: BTreeSet<usize>,
+    /// The losses that they could be of, by index.
+    losses: BTreeMap<usize, Likeness>,
     /// All the loaded rows that could be read.
     values: Values,
+}
+
+/// How the missing rows compare with the [extremes](LostRows::extremes) of one lost file.
+#[derive(Default)]
+struct Likeness {
+    /// How many lie within all of them.
+    rows: u64,
+    /// Each that one of those has, by the place of its column and whether it is the greatest.
+    reached: BTreeSet<(usize, bool)>,
 }
 
 impl History {
@@ -58,7 +68,9 @@ impl History {
             let Missing { by_group, losses: matched, values } =
                 file.run(move |file| Missing::of(file, rows, &sought, table)).await?;
             let missing: u64 = by_group.iter().map(|(it, _)| it.true_count() as u64).sum();
-            let lost: u64 = matched.iter().map(|at| losses[*at].rows).sum();
+            let lost: u64 = matched.keys().map(|at| losses[*at].rows).sum();
+            let alike = matched.iter().filter(|(at, it)| it.is_that_of(&losses[**at]));
+            let surely_lost: u64 = alike.map(|(_, it)| it.rows).sum();
             let is_read_alike =
                 earlier.values_hash.is_empty() || earlier.values_hash == values.hash();
             if values.rows < earlier.rows {
@@ -69,7 +81,7 @@ impl History {
                 return Ok(());
             } else if missing > 0
                 && self.repeats.lost_rows.is_none()
-                && !(missing == lost && is_read_alike)
+                && !(missing == surely_lost && is_read_alike)
             {
                 known.faults.push(anyhow!(
                     "{} lacks {} that it had from this file, of times for which a repair has lost {}. Give \
@@ -150,12 +162,54 @@ impl Missing {
             for (at, loss) in losses.iter().enumerate() {
                 let mut is_within = vec![false; rows.num_rows()];
                 mark_within(loss, &rows, &mut is_within)?;
-                missing.losses.extend(is_within.contains(&true).then_some(at));
+                if is_within.contains(&true) {
+                    missing.losses.entry(at).or_default().add(&rows, loss)?;
+                }
             }
             missing.by_group.push((is_missing, table.version));
         }
         Ok(missing)
     }
+}
+
+impl Likeness {
+    fn add(&mut self, rows: &RecordBatch, lost: &LostRows) -> Result<()> {
+        let mut columns = Vec::new();
+        for (name, span) in &lost.extremes {
+            let Some(column) = rows.column_by_name(name) else { return Ok(()) };
+            columns.push((as_bounds(column)?, span));
+        }
+        for row in 0..rows.num_rows() {
+            let values = columns.iter().enumerate();
+            let values =
+                values.filter_map(|(at, (values, span))| Some((at, values[row].as_ref()?, *span)));
+            if values.clone().all(|(_, value, span)| span.contains(value)) {
+                self.rows += 1;
+                for (at, value, span) in values {
+                    self.reached.extend((value == span.start()).then_some((at, false)));
+                    self.reached.extend((value == span.end()).then_some((at, true)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_that_of(&self, lost: &LostRows) -> bool {
+        let extremes = 2 * lost.extremes.len();
+        self.rows == lost.rows && extremes > 0 && self.reached.len() == extremes
+    }
+}
+
+fn as_bounds(column: &ArrayRef) -> Result<Vec<Option<Bound>>> {
+    Ok(if let Some(texts) = column.as_string_opt::<i32>() {
+        texts.iter().map(|it| it.map(|it| Bound::Text(it.into()))).collect()
+    } else if column.data_type().is_floating() {
+        let floats = cast(column, &DataType::Float64)?;
+        floats.as_primitive::<Float64Type>().iter().map(|it| it.map(Bound::Float)).collect()
+    } else {
+        let integers = cast(column, &DataType::Int64)?;
+        integers.as_primitive::<Int64Type>().iter().map(|it| it.map(Bound::Int)).collect()
+    })
 }
 
 /// Sets the `marks` of those `rows` that could have been among the `lost`.

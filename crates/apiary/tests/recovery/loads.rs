@@ -113,3 +113,31 @@ async fn a_load_asks_whether_missing_rows_were_lost_or_deleted() {
         }
     }
 }
+
+#[tokio::test]
+async fn another_sensors_changed_rows_are_not_taken_for_the_lost_ones() {
+    for (change, kept) in [("UPDATE t SET v = v + 100", "3"), ("DELETE FROM t", "0")] {
+        let rig = start(1, node_config().args(["--no-upkeep"])).await;
+        let client = rig.client();
+        let load = async |sensor: &str| {
+            let rows: String =
+                (1..=3).map(|it| format!("2026-07-0{it},{sensor},{it}.5\n")).collect();
+            let file = rig.dir().join(format!("t.{sensor}.csv"));
+            std::fs::write(&file, format!("ts,sensor,v\n{rows}")).unwrap();
+            run(command(&rig, &format!("load --url {}", rig.node(0).url())).arg(file)).await
+        };
+        let sql = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines().concat();
+        sql("CREATE TABLE t (ts TIMESTAMP, sensor TEXT, v DOUBLE)").await;
+        load("north").await.unwrap();
+        let lost = keys(&rig, "tables/t/data/").await.remove(0);
+        load("south").await.unwrap();
+        sql(&format!("{change} WHERE sensor = 'south'")).await;
+        sql("INSERT INTO t (sensor) VALUES ('west')").await;
+        rig.bucket().delete(&lost.as_str().into()).await.unwrap();
+        run(&mut command(&rig, "repair --yes")).await.unwrap();
+        assert!(load("south").await.unwrap_err().to_string().contains("--lost-rows"));
+        load("north").await.unwrap();
+        assert_eq!(sql("SELECT count(*) FROM t WHERE sensor = 'south'").await, kept);
+        assert_eq!(sql("SELECT count(*) FROM t WHERE sensor = 'north'").await, "3");
+    }
+}

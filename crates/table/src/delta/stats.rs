@@ -16,7 +16,7 @@ use serde_json::value::RawValue;
 const LONGEST_TEXT_BYTES: usize = 64;
 
 /// The least or greatest value of a column.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, PartialOrd, serde::Serialize, serde::Deserialize)]
 pub enum Bound {
     /// An integer, a date in days since 1970, or a timestamp in microseconds.
     Int(i64),

@@ -20,7 +20,7 @@ use super::{IdempotencyKey, Key, UsedKey};
 use crate::ledger::Ledger;
 use crate::recovery::bulk::unless_damaged;
 use crate::table::Table;
-use crate::{Ack, Definition, Error, LOADS, Result, TableName, Tables, Version};
+use crate::{Ack, Bound, Definition, Error, LOADS, Result, TableName, Tables, Version};
 
 /// How the content of such a key begins. Another key that does so by chance gets a receipt that nobody reads.
 const MARK: &[u8] = b"lod";
@@ -52,6 +52,9 @@ pub struct LostRows {
     pub rows: u64,
     /// A column, and the microseconds since 1970 within which they had its values.
     pub times: Option<(String, RangeInclusive<i64>)>,
+    /// The least and the greatest of their values in each column, as far as that is known.
+    #[serde(default)]
+    pub extremes: Vec<(String, RangeInclusive<Bound>)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -1,19 +1,31 @@
 //! Telling later loads which rows are lost. Files are merged, so the ledger cannot say of which batches they were.
 
+use std::collections::BTreeMap;
+
 use super::plan::Plan;
 use super::report::time_column;
 use crate::idempotency::loads::{self, LostRows};
-use crate::{Result, Version};
+use crate::{DataFile, Result, Version};
 
 impl Plan {
     /// A repair that is then interrupted only makes loads look for rows that they will find.
     pub(super) async fn tell_loads(&self, repaired_in: Version) -> Result<()> {
         let Some(table) = &self.state.definition else { return Ok(()) };
         let column = time_column(table).map(|at| table.schema.field(at).name());
+        let mut extremes = BTreeMap::new();
+        for add in &self.loss.files {
+            let file = DataFile::new(&self.state.table, add.clone())?;
+            let known = table.schema.fields().iter().enumerate().filter_map(|(at, column)| {
+                let stats = file.column_stats(&table.schema, at);
+                Some((column.name().clone(), stats.min.clone()?..=stats.max.clone()?))
+            });
+            extremes.insert(file.key.clone(), Vec::from_iter(known));
+        }
         let lost = self.report.lost_files.iter().map(|file| LostRows {
             repaired_in,
             file: file.key.clone(),
             rows: file.rows,
+            extremes: extremes.remove(&file.key).unwrap_or_default(),
             times: column.cloned().zip(file.times).map(|(column, (first, last))| {
                 (column, first.timestamp_micros()..=last.timestamp_micros())
             }),

@@ -124,8 +124,8 @@ impl Repair {
         plan.write_remains(version).await?;
         plan.drop_superseded_rows(version).await?;
         plan.take_back.write(&plan.log.ledger, &mut plan.state, version).await?;
-        plan.record_losses(version, began_at_ms).await?;
         plan.tell_loads(version).await?;
+        plan.record_losses(version, began_at_ms).await?;
         plan.keep_evidence(version).await?;
 
         let ledger = &plan.log.ledger;
