@@ -46,7 +46,7 @@ The tests are in `repairs.rs`.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| A repair dropped a primary key that nobody had dropped. | The `DELETE` between two rows of one key was sound, but had been left out. | If any change is left out, only two rows in one file count as evidence. |
+| A repair dropped a primary key that nobody had dropped. | The `DELETE` between two rows of one key was sound, but had been left out. | A file that such a change may have read is no evidence. |
 | A returning version shortened the retention, or failed to lengthen it. | A change and its reversal look like none, and an expiry looks like one. | It never shortens `retention`, `history` or `key_retention`, and lengthens them unless the options have changed. |
 | Rows expired without their view. | The versions that told the table of it were lost. | A repair that is unsure of a definition looks at every other name for views. That is a request or more for each, twice. |
 | `--adopt-files` doubled updated rows, or kept neither form. | Marks were not followed through replaced files or inherited by copies, and any older file passed for the old rows. | They are, and the replaced file is compared with the table. If an update is set aside, its copies give way to their originals. |

@@ -23,6 +23,8 @@ Now an update is adopted or refused as a whole (`repair/updates.rs`), and the re
 | Files from before a readable `RESTORE` were adopted, and a view miscounted. | The same. | They are set aside. |
 | Rows vanished when a change of columns returned with a `RESTORE` before it. | They were struck out as copies of rows that the table had let go. | The second repair begins at the change of columns. |
 | A view lacked rows that had expired in lost versions before a change of columns. | Nothing showed the expiry. | If no converted copy is found, the figures are in doubt. |
+| Twins were deleted after a lost `DROP PRIMARY KEY`. A second independent test found this and the next. | Any change that was left out made all files doubtful. | Only those that it read are, or that were merged into those. |
+| A lost append was not adopted, since a readable `UPDATE` had one of its keys. | The refused update's keys counted as the table's. | A refused file bars only newer ones. |
 | A file that returned before the widening that it needs was never taken back. | It was judged once. | Each later return tries it again. |
 
 **Tests.** Those in `several.rs`, and `a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored`.
@@ -33,4 +35,5 @@ Now an update is adopted or refused as a whole (`repair/updates.rs`), and the re
 
 - If the table's definition is lost altogether, the files of a lost upsert are adopted beside the old rows. An upsert's file is written before its matches are known, so it has no mark, and without the key its rows look new.
   Marking every file of a keyed table, or refusing all of them, would keep plain appends from being adopted too. `an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost` is expected to fail.
+- If twins were merged into a file that a left-out `DELETE` read, they look like a row that was deleted and written again. The key then stays, and the earlier twin's file is set aside and named.
 - If versions return in turns, a `DELETE` that returns after its rows have moved is reported as undone, and the updates after it as lost.

@@ -218,3 +218,46 @@ async fn a_rewrite_is_neither_adopted_nor_applied_beside_the_rows_that_it_replac
         }
     }
 }
+
+#[tokio::test]
+async fn twins_outlast_a_lost_drop_of_the_key_though_a_delete_of_other_rows_is_left_out() {
+    let store = store();
+    let statements = [
+        "CREATE TABLE r (id INT PRIMARY KEY, v INT)",
+        "INSERT INTO r VALUES (2, 0), (3, 0)",
+        "ALTER TABLE r DROP PRIMARY KEY",
+        "INSERT INTO r VALUES (7, 1)",
+        "INSERT INTO r VALUES (7, 2)",
+        "DELETE FROM r WHERE id = 2",
+    ];
+    repair_without(&store, &run_and_leave(&store, &statements).await[1..3], false).await;
+    assert_eq!(Node::start(&store).must("FROM r ORDER BY v").await, ["7 1", "7 2"]);
+}
+
+#[tokio::test]
+async fn a_lost_append_is_adopted_though_a_readable_update_has_one_of_its_keys() {
+    let store = store();
+    let statements = [
+        "CREATE TABLE r (id INT PRIMARY KEY, v INT)",
+        "INSERT INTO r VALUES (1, 0)",
+        "INSERT INTO r VALUES (2, 0), (3, 0)",
+        "UPDATE r SET v = 9 WHERE id < 3",
+    ];
+    repair_without(&store, &run_and_leave(&store, &statements).await[2..3], true).await;
+    assert_eq!(Node::start(&store).must("FROM r").await, ["1 0", "2 0", "3 0"]);
+}
+
+#[tokio::test]
+async fn a_view_counts_rightly_or_refuses_when_versions_before_an_expiry_return_in_turns() {
+    let cases: [(&[Step], &[&str]); 2] = [
+        (&[Insert, Update, Expire, Insert], &["UPDATE", "WRITE"]),
+        (&[Insert, Expire, Widen, Insert], &["EXPIRE", "ALTER TABLE"]),
+    ];
+    for (steps, operations) in cases {
+        let history = History::of(steps, false).await;
+        // The last append is not the one to lose.
+        let start = History::of(&steps[..steps.len() - 1], false).await;
+        let lost = operations.iter().map(|it| vec![start.version_of(it).to_owned()]).collect();
+        history.lose_several(&Trial { lost, has_hints: false, adopts_files: true }).await;
+    }
+}

@@ -80,8 +80,10 @@ impl Replay {
             self.deleted_unseen.extend(left_out.inputs.iter().cloned());
             self.carry_out(rewrite);
         } else {
+            let inputs = Arc::<[String]>::from(left_out.inputs.clone());
             for &add in &rewrite.outputs {
                 self.note_columns_of(&add.path);
+                self.made_from.insert(add.path.clone(), inputs.clone());
                 self.never_added.insert(add.path.clone(), add.clone());
             }
         }
@@ -192,6 +194,18 @@ impl Replay {
     /// Whether the file at `path` is of a readable rewrite that has been left out.
     pub(crate) fn has_left_out(&self, path: &str) -> bool {
         self.never_added.contains_key(path)
+    }
+
+    /// The paths of the files from which the changes that were left out may have removed rows, not counting lost merges.
+    pub(crate) fn reach_of_left_out(&self) -> BTreeSet<String> {
+        let mut open = Vec::from_iter(self.left_out.iter().flat_map(|it| &it.inputs));
+        let mut reach = BTreeSet::new();
+        while let Some(path) = open.pop() {
+            if reach.insert(path.clone()) {
+                open.extend(self.made_from.get(path).into_iter().flat_map(|it| it.iter()));
+            }
+        }
+        reach
     }
 
     /// Whether one of the files at `keys` may have rows that a readable version expired in another file.

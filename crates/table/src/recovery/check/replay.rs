@@ -84,6 +84,8 @@ pub(crate) struct Replay {
     pub(crate) removals: Vec<Removal>,
     /// By path, the outputs of the rewrites that were left out.
     pub(super) never_added: BTreeMap<String, Add>,
+    /// By path, the inputs of each of those outputs.
+    pub(super) made_from: BTreeMap<String, Arc<[String]>>,
     /// The paths of live files that `state` lacks, because lost versions added them. A `RESTORE` named them.
     pub(crate) vouched_for: BTreeSet<String>,
     /// Whether all that is lost is the list of the oldest files. Whatever a later version replaces was then live.
@@ -155,6 +157,7 @@ impl Replay {
             left_out: Vec::new(),
             removals: Vec::new(),
             never_added: BTreeMap::new(),
+            made_from: BTreeMap::new(),
             vouched_for: BTreeSet::new(),
             lacks_only_its_base: false,
             let_go: BTreeSet::new(),

@@ -4,7 +4,7 @@
 //! then live beside the new one. It was not merged with anything after that loss, so of two rows with one key,
 //! the later is in the file with the later base version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_swarm::NodeId;
@@ -15,7 +15,7 @@ use super::{LostFile, Overlap, SetAside};
 use crate::ledger::{Change, Ledger};
 use crate::name::{Origin, leading_version};
 use crate::upsert::search::{Searcher, Sought};
-use crate::{Alteration, Contents, DataFile, Error, NANOS_COLUMN, Result, Version};
+use crate::{Alteration, Contents, DataFile, Error, NANOS_COLUMN, Result, TableName, Version};
 
 const CHUNK_BYTES: usize = 8 << 20;
 
@@ -45,13 +45,15 @@ impl Plan {
                 .map(|it| (self.converted.get(&it.key).map_or(&it.key, |it| &it.1), it.clone())),
         );
         files.sort_by_key(|it| it.0);
-        // A change that has been left out may have removed a row from any file, and the remains of a file are older
-        // than their name.
-        let has_later_changes = self.loss.left_out.is_empty() && self.partly_lost.is_empty();
-        let doubted_from =
-            files.partition_point(|it| !has_later_changes || leading_version(it.0) <= last_lost);
+        // The remains of a file are older than their name.
+        let is_exact = |key: &String| {
+            leading_version(key) > last_lost
+                && self.partly_lost.is_empty()
+                && !self.half_changed.contains(TableName::file_path(key))
+        };
+        let are_exact = Vec::from_iter(files.iter().map(|it| is_exact(it.0)));
         let files = Vec::from_iter(files.into_iter().map(|it| it.1));
-        let found = superseded(&searcher, &files, may_be_dropped.then_some(doubted_from)).await?;
+        let found = superseded(&searcher, &files, may_be_dropped.then_some(&are_exact[..])).await?;
         let Some(kept) = found else {
             let drop_key = Alteration::default().set_option("primary_key", None);
             self.state.definition = Some(Arc::new(searcher.definition.altered(&drop_key)?));
@@ -95,21 +97,22 @@ impl Plan {
     }
 }
 
-/// If the key is in doubt, `doubted_from` is the first of `files` that no change which is missing can have touched. The
-/// result is then `None` if two rows have one key that no lost `DELETE` can have come between.
+/// If the key is in doubt, `are_exact` marks those of `files` that no change which is missing can have touched. The
+/// result is then `None` if one of those has a key of a later file, or any file has one twice.
 async fn superseded(
     searcher: &Searcher,
     files: &[Arc<DataFile>],
-    doubted_from: Option<usize>,
+    are_exact: Option<&[bool]>,
 ) -> Result<Option<Kept>> {
     let (key, stored) = (&searcher.key, searcher.definition.stored_schema());
     let whole = key.with_nanos();
     let columns = stored.fields().iter().filter(|it| whole.columns().any(|name| name == it.name()));
     let schema = Arc::new(Schema::new(Vec::from_iter(columns.cloned())));
     let mut kept = BTreeMap::new();
-    for later in usize::from(doubted_from.is_none())..files.len() {
-        let searched = &files[..later + usize::from(doubted_from.is_some())];
-        let peers = doubted_from.map_or(&[][..], |first| &files[first.min(later)..=later]);
+    for later in usize::from(are_exact.is_none())..files.len() {
+        let searched = &files[..later + usize::from(are_exact.is_some())];
+        let is_peer = |&it: &usize| are_exact.is_some_and(|exact| it == later || exact[it]);
+        let peers = BTreeSet::from_iter((0..=later).filter(is_peer).map(|it| &files[it].key));
         let mut chunks = searcher.chunks(&files[later..=later], &schema, CHUNK_BYTES);
         while let Some(rows) = chunks.next().await? {
             let (sought, keys) = (Arc::new(Sought::new(key.hashes(&rows))), whole.values(&rows)?);
@@ -121,7 +124,7 @@ async fn superseded(
                 (0..rows.num_rows()).filter(has_key).map(|row| keys.row(row)).collect();
             let mut among_peers = 0;
             for hits in hits {
-                let is_peer = peers.iter().any(|it| it.key == hits.file.key);
+                let is_peer = peers.contains(&hits.file.key);
                 for (found, position) in whole.values(&hits.rows)?.iter().zip(hits.positions) {
                     if is_peer {
                         among_peers += usize::from(keys.contains(&found));

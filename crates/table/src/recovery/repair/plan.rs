@@ -42,6 +42,8 @@ pub(super) struct Plan {
     pub(super) partly_lost: Vec<Arc<DataFile>>,
     /// By key, the files that are yet to be converted, each with the key of its original.
     pub(super) converted: BTreeMap<String, (Arc<DataFile>, String)>,
+    /// The paths of the files that may have rows which a readable version removed.
+    pub(super) half_changed: BTreeSet<String>,
     /// What this repair gives up.
     pub(super) loss: Loss,
     pub(super) take_back: TakeBack,
@@ -83,6 +85,7 @@ impl Plan {
             forgotten_keys: Vec::new(),
             partly_lost,
             converted: BTreeMap::new(),
+            half_changed: BTreeSet::new(),
             loss,
             take_back,
         }
@@ -144,6 +147,7 @@ impl Plan {
             && plan.report.adopted.is_empty()
             && !replay.let_go.is_empty();
 
+        plan.half_changed = replay.reach_of_left_out();
         plan.plan_loss(&replay, &aids.unwanted);
         plan.plan_take_back(inspector, &mut replay).await?;
 

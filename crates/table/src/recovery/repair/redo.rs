@@ -147,7 +147,11 @@ impl<'a> Redo<'a> {
         let is_news = defined.last_expiry() > known.last_expiry();
         match Kind::of(entry) {
             // No view counts its figures, so its rows have to stay until they expire again.
-            Kind::Expiry if is_news => return Ok(Vec::new()),
+            Kind::Expiry if is_news => {
+                // Unless the table has let go of them.
+                self.done.doubts_figures |= self.loss.is_anew;
+                return Ok(Vec::new());
+            }
             Kind::Restore => {
                 let is_known =
                     self.loss.undoubted.is_some() && defined.last_expiry() == known.last_expiry();
@@ -298,7 +302,6 @@ impl<'a> Redo<'a> {
             BTreeSet::from_iter(entries.iter().flat_map(compactions_in).flat_map(|it| it.0));
         let is_outdated = |add: &mut Add| self.loss.outdated.contains(&path_hash(&add.path));
         for add in self.done.files.extract_if(.., is_outdated) {
-            self.done.absorbing.push(add.clone());
             if !merged.contains(&*add.path) {
                 let file = describe(add)?;
                 self.report.set_aside.push(SetAside { file, overlap: Overlap::Updated });
