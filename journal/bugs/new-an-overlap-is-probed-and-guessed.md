@@ -24,3 +24,7 @@ If it is in order of time up to there, also those before the first stored row an
 
 **Limits.** If the table has over four million rows within the ranges of such a group, 32 of its rows are probed first, since each group of a large file in no order would otherwise fetch the whole table.
 Large Parquet files that one command loads into an empty table are not compared with each other, since they are sent at once. The manual says both.
+
+**Review.** A second independent test found that a reading in words, such as `storm`, passed for a sensor's name, so that a second gauge was refused (`test_gauges_that_part_ways_in_words_too_both_count`).
+An event log that shares one whole line with the table by chance is still refused, since a true overlap of one line looks the same.
+It also found that rows which were sent again after a repair were never missed if that version was lost in turn (`rows_that_were_sent_again_are_missed_when_that_version_is_lost`).

@@ -58,7 +58,9 @@ impl History {
         }
         let (place, standing) = self.claim(place_of(earlier), &settled(earlier, 0)).await?;
         let mut losses = self.losses.clone();
-        losses.retain(|it| it.repaired_in.0 > standing.marked.version);
+        let is_new = |it: &LostRows| it.repaired_in.0 > standing.marked.version;
+        // A later repair may have lost the version in which rows were sent again.
+        losses.retain(|it| is_new(it) || standing.repaired_in > standing.marked.version);
         if losses.is_empty() {
             return Ok(());
         }
@@ -69,7 +71,9 @@ impl History {
                 file.run(move |file| Missing::of(file, rows, &sought, table)).await?;
             let missing: u64 = by_group.iter().map(|(it, _)| it.true_count() as u64).sum();
             let lost: u64 = matched.keys().map(|at| losses[*at].rows).sum();
-            let alike = matched.iter().filter(|(at, it)| it.is_that_of(&losses[**at]));
+            let alike = matched
+                .iter()
+                .filter(|(at, it)| is_new(&losses[**at]) && it.is_that_of(&losses[**at]));
             let surely_lost: u64 = alike.map(|(_, it)| it.rows).sum();
             let is_read_alike =
                 earlier.values_hash.is_empty() || earlier.values_hash == values.hash();

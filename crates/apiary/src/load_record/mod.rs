@@ -90,6 +90,8 @@ pub(crate) struct Standing {
     pub(crate) facts: Facts,
     /// What repairs have lost with the table's data files. Only the bookmark at [`places::EMPTIED`] is told.
     pub(crate) losses: Vec<LostRows>,
+    /// The version of the last repair that has lost anything, or 0.
+    pub(crate) repaired_in: u64,
     /// Tells the table from others that have had its name.
     pub(crate) table: String,
 }

@@ -119,9 +119,17 @@ impl Overlap {
         let mut rivals = Vec::new();
         if times.is_some() && is_new.has_true() && (is_new.has_false() || seam.is_some()) {
             let series = table.facts.series.clone();
+            // A text that varies though no time comes twice is a reading, and no sensor's name. But a rival before
+            // the seam has its row left out, and must be alike in every text.
+            let mut seen = BTreeSet::new();
+            let may_name_sensors =
+                seam.is_some() || !times.iter().flatten().all(|it| seen.insert(it));
             let says_when_and_where = |it: &Field| {
-                let kind = it.data_type();
-                kind.is_temporal() || kind.is_string() || series.contains(it.name())
+                let texts = rows.column_by_name(it.name()).and_then(|it| it.as_string_opt::<i32>());
+                let is_name = texts.is_some_and(|texts| {
+                    may_name_sensors || texts.iter().all(|it| Some(it) == texts.iter().next())
+                });
+                it.data_type().is_temporal() || is_name || series.contains(it.name())
             };
             rivals = table.has_like(&filter_record_batch(rows, &is_new)?, says_when_and_where)?;
         }

@@ -74,6 +74,7 @@ impl Loaded {
 
     pub(super) async fn standing(&self, bookmark: LoadRecord) -> Result<Standing> {
         let (table, facts) = (self.loads.place(""), Facts::of(self.loads.definition()));
+        let repaired_in = self.loads.repaired_in().map_or(0, |it| it.0);
         if bookmark.is_bulk {
             let last = self.sent_in_bulk(&bookmark).await?;
             return Ok(Standing {
@@ -83,6 +84,7 @@ impl Loaded {
                 gaps: Vec::new(),
                 facts,
                 losses: Vec::new(),
+                repaired_in,
                 table,
             });
         }
@@ -110,6 +112,7 @@ impl Loaded {
             gaps: self.gaps(&marked).await?,
             facts,
             losses: Vec::new(),
+            repaired_in,
             marked,
             last,
             table,

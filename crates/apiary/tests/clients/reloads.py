@@ -195,6 +195,13 @@ class Reloads(WithFiles):
         self.apiary("load", self.write("n\n3\n4\n"))
         self.assertEqual(column("SELECT count(*) FROM t WHERE n = 3"), [1])
 
+    def test_gauges_that_part_ways_in_words_too_both_count(self) -> None:
+        sql("ALTER TABLE t ADD COLUMN sky VARCHAR")
+        for name, wet in [("t.a.csv", "1,rain"), ("t.b.csv", "3,storm")]:
+            hours = enumerate([wet, "0,dry", "0,dry", "0,dry", wet])
+            self.load("ts,n,sky\n" + "".join(f"2026-07-01 0{hour}:00,{it}\n" for hour, it in hours), name)
+        self.has(*[0] * 6, 1, 1, 3, 3)
+
     def test_a_short_overlap_among_other_sensors_rows_from_another_door(self) -> None:
         sql("DROP TABLE t")
         sql("CREATE TABLE t (ts TIMESTAMP, n INT, sensor INT) WITH (time_column = 'ts', series = 'sensor')")

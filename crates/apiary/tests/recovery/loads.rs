@@ -141,3 +141,26 @@ async fn another_sensors_changed_rows_are_not_taken_for_the_lost_ones() {
         assert_eq!(sql("SELECT count(*) FROM t WHERE sensor = 'north'").await, "3");
     }
 }
+
+#[tokio::test]
+async fn rows_that_were_sent_again_are_missed_when_that_version_is_lost() {
+    let rig = start(1, node_config().args(["--no-upkeep"])).await;
+    let (client, file) = (rig.client(), rig.dir().join("t.csv"));
+    let add_a_row =
+        async || client.sql_patiently("INSERT INTO t (ts) VALUES (now())").await.unwrap();
+    create_table(&client, "1 hour").await;
+    load(&rig, &file, 5).await;
+    let lost = keys(&rig, "tables/t/data/").await.remove(0);
+    add_a_row().await;
+    rig.bucket().delete(&lost.as_str().into()).await.unwrap();
+    run(&mut command(&rig, "repair --yes")).await.unwrap();
+    load(&rig, &file, 5).await;
+    let lost = format!("tables/t/_delta_log/{:020}.json", client.table("t").await.unwrap().version);
+    add_a_row().await;
+    rig.bucket().delete(&lost.as_str().into()).await.unwrap();
+    run(&mut command(&rig, "repair --yes")).await.unwrap();
+    assert_eq!(counts(&client).await, "2,0");
+    let again = format!("load --lost-rows send --url {}", rig.node(0).url());
+    run(command(&rig, &again).arg(&file)).await.unwrap();
+    assert_eq!(counts(&client).await, "7,5");
+}
