@@ -32,5 +32,12 @@ While the lead's ledger is damaged, a part cannot be finished: writes that need 
 **Test.** `a_commit_of_two_tables_ends_in_both_or_in_neither` and `a_backup_has_a_commit_of_two_tables_in_both_or_neither` were expected to fail. They called a method for each table, which is gone, so they now stop the node's requests instead.
 `joint_commits.rs` in `table/tests/ledger` stops the node at each step, beside a fencer, a resend, a reader, a writer, the collector and a repair. The model checker has `model/joint.rs`, with four flaws that it must find, and the simulation has the mode `joint`.
 
+**Long runs of `interleavings.py`,** each of 31 minutes on new seeds, on a crowded machine.
+
+| seeds | code | result |
+| --- | --- | --- |
+| 710000 to 710449 | f851d74f | Three stories failed, all by one fault of the model. It had a `COMMIT` refused whose table was replaced after a write that changed nothing. Postgres would have put that transaction first, so the model now allows it. |
+| 720000 to 720279 | 88c4a46e | Nothing was found. |
+
 **Cost.** A write to one table makes the same requests as before. A `COMMIT` of two tables waits for four commits in turn instead of two. Each table gains two versions instead of one, and the lead a later one that forgets all its recent commits.
 A few inserted rows take a file of their own. A query of a table that has a part also reads the lead's ledger. The upgrade from b51c7532 stops the swarm for about a minute.

@@ -28,9 +28,11 @@ A `RETURNING` that can no longer be described takes its columns from the transcr
 A page is stored before the next write runs, since a batch that fails is sent again row by row. Raising the limits would have been simpler, but a backup holds a day's slots in memory. It takes the newest 32 MiB of pages, and a resend whose page is missing is told that it has been committed.
 Tests: `a_resend_is_told_returned_rows_of_any_size`, which was expected to fail, and `a_resend_finds_each_reply_in_its_page_or_is_told_that_it_is_lost`. It costs one request for each page.
 
-**Drivers that ask for types.** asyncpg has a statement described before it binds it. It got 42703 there after a rename, and after a widening it sent other digits, and got 55000. A write whose id has been committed is now described on the tables as it left them.
-The driver keeps that description, and would send 2 for 2.25 in a later write, so under any other id the statement is stale and must be prepared again.
-Tests: `test_a_driver_that_asks_for_types_is_told_those_of_the_first_attempt` and `test_the_types_of_a_first_attempt_serve_its_resends_and_no_other_write`. It costs one request for each write that is described under an id.
+**Drivers that ask for types.** asyncpg has a statement described before it binds it, and got 42703 there after a rename. A description that is refused is now tried on the tables as the committed attempt left them.
+Using those first would also keep the types of a widened column. But the driver keeps the description for later writes, and would send 0 for 0.25. Test: `test_a_driver_that_asks_for_types_is_told_those_of_the_first_attempt`.
+
+That was tried, with such a statement stale under any other id. An independent test showed that a program which is run again from its start then never gets past its old batches, since no driver prepares again within a transaction (`test_a_program_is_run_again_from_its_start_after_a_new_column`).
+So it was undone, and after a `REAL` or a `DATE` has been widened, such a resend still gets 55000. `test_the_types_of_a_first_attempt_serve_its_resends_and_no_other_write` is expected to fail.
 
 **Limits.** A program can get 55000 if it went on without a statement that met an outage, or without a `COPY` whose data could not be decoded. b51c7532 kept no transcript, and a transaction that is given its id after its writes keeps no pages.
 

@@ -13,7 +13,9 @@
 Filling every NULL would have been one line, but a late retry would then undo `UPDATE ... SET mm = NULL`. At first any deletion of the point counted, so one that was deleted, put back and given a NULL was filled again.
 The history is now walked back through deletions and updates, and a NULL is filled only if the point is found absent before its field is found with a value (`a_resend_leaves_a_null_in_a_point_that_was_once_deleted`).
 The history checker found that a point can also go in a version that is called `UPDATE`, so the table is searched on both sides of each (`a_resend_fills_a_point_that_went_in_an_update_or_before_a_change_of_columns`). Versions that a `RESTORE` has undone do not count.
-Recording each putting back under a key would cost less, but misses a point that other lines put back. The walk ends after 512 versions or 64 deletions and updates; past that, the line is [counted and kept](R15-lines-are-kept-nowhere.md).
+Recording each putting back under a key would cost less, but misses a point that other lines put back. The walk ends after 512 versions; past that, the line is [counted and kept](R15-lines-are-kept-nowhere.md).
+At first it also ended after 64 deletions and updates. But each fill is an update, so an independent test got back only 64 of 70 points whole. It now goes on through eight more deletions (`many_corrections_do_not_hide_a_deletion_from_a_resend`).
+An `UPDATE` that is so far back is not seen, and `many_corrections_do_not_hide_a_blanking_from_a_resend` is expected to fail. The cure for that, and for the cost of up to 136 searches, is to record in a version that only lines made it.
 
 The comparison with InfluxDB 3's parser now passes over texts with a tab, or with a backslash that the two read differently.
 

@@ -12,6 +12,7 @@
 | The fields `mW` and `MW` held up all of its measurements. | They were refused with 42701, which it tries again for ever. | They get 0A000, so it leaves out the later field, or a new table that has both. | `test_fields_that_differ_only_in_case_do_not_hold_up_telegrafs_others` |
 | A flush was stored twice after an outage. | Its `COMMIT` had landed and got 40003, and it sends a flush again after any error there. | Its commits record a random key, and look for that once their outcome is final. An id would do too, but leaves a slot for each flush. | `a_commit_for_certain_fails_in_an_outage_only_if_it_was_not_applied` |
 | A flush was dropped while its table was replaced. | It takes 55000 and 40001 for permanent. | It gets 53000 for those races. | `test_telegraf_is_told_to_try_again_if_its_table_is_replaced` |
+| A flush was dropped in an outage that began during its `ALTER TABLE`. | It takes 40003 for permanent. | It gets 53000 for that too. | `telegraf_is_told_to_try_again_if_an_outage_cuts_its_change_of_a_table_short` |
 
 The names that lines get would be nicer, but `soil.temp` and `soil_temp` would share a table with no column to tell them apart.
 

@@ -157,6 +157,46 @@ async fn a_resend_fills_a_point_that_went_in_an_update_or_before_a_change_of_col
     }
 }
 
+/// `b` of a deleted point, after `statements`, more corrections than are searched, and a resend.
+async fn after_many_corrections(statements: &[&str]) -> Vec<String> {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    send(&client, "s", "air a=1,b=2 100").await;
+    ask("DELETE FROM air").await;
+    for sql in statements {
+        ask(sql).await;
+    }
+    for value in 0..70 {
+        send(&client, "s", &format!("air c={value} 100")).await;
+    }
+    send(&client, "s", "air a=1,b=2 100").await;
+    ask("SELECT count(b) FROM air").await
+}
+
+#[tokio::test]
+async fn many_corrections_do_not_hide_a_deletion_from_a_resend() {
+    assert_eq!(after_many_corrections(&[]).await, ["1"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field is back")]
+async fn many_corrections_do_not_hide_a_blanking_from_a_resend() {
+    let blank = ["INSERT INTO air VALUES (to_timestamp(100), 1, 2)", "UPDATE air SET b = NULL"];
+    assert_eq!(after_many_corrections(&blank).await, ["0"], "the field is back");
+}
+
+#[tokio::test]
+async fn a_resend_does_not_refill_a_dropped_column_of_a_point_that_was_once_deleted() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    for sql in ["DELETE FROM air", "ALTER TABLE air DROP COLUMN b"] {
+        send(&client, "ns", "air a=1,b=2 100").await;
+        client.sql_patiently(sql).await.unwrap();
+    }
+    assert_eq!(post(&client, "/api/v2/write", "air a=1,b=2 100").await, (204, 1));
+}
+
 #[tokio::test]
 async fn a_resend_leaves_a_null_that_a_restore_has_brought_back() {
     let rig = start(1, Profile::DIRECT).await;

@@ -55,11 +55,7 @@ pub struct Inspection {
 
 /// The tables as they were read for one message of a client, so that it waits for their ledgers only once.
 #[derive(Debug, Default)]
-pub struct TablesSeen {
-    read: parking_lot::Mutex<ReadSnapshot>,
-    /// For a write that is sent again, its tables [as it left them](Tables::as_committed_under).
-    pub as_committed: Option<Transaction>,
-}
+pub struct TablesSeen(parking_lot::Mutex<ReadSnapshot>);
 
 /// Answers one connection.
 #[derive(Debug, Clone)]
@@ -69,6 +65,8 @@ pub struct Inspector {
     user: User,
     /// The connection's.
     pub time_zone: TimeZone,
+    /// The id that its writes have.
+    pub query_id: Option<String>,
     transaction: Option<Transaction>,
     start_time: Option<DateTime<Utc>>,
 }
@@ -81,6 +79,7 @@ impl Inspector {
             tables,
             user: User::default(),
             time_zone: TimeZone::default(),
+            query_id: None,
             transaction: None,
             start_time: None,
         }
@@ -186,7 +185,7 @@ impl Inspector {
         client
     }
 
-    /// A write that has been committed is described as it was then, or a driver would send other values, or none.
+    /// A write that has been committed under its id need no longer fit its table, and must still get its reply.
     async fn describe(
         &self,
         sql: &str,
@@ -194,14 +193,17 @@ impl Inspector {
         aspect: Aspect,
         seen: &TablesSeen,
     ) -> Result<SchemaRef> {
-        if let transaction @ Some(_) = seen.as_committed.clone() {
+        let described = self.describe_now(sql, about.clone(), aspect, seen).await;
+        if let (Err(error), Some(id), None) = (&described, &self.query_id, &about)
+            && error.is_refusal()
+            && let transaction @ Some(_) = Box::pin(self.tables.as_committed_under(id)).await?
+        {
             let then = Inspector { transaction, ..self.clone() };
-            match Box::pin(then.describe_now(sql, None, aspect, &TablesSeen::default())).await {
-                Err(error) if error.is_refusal() => {}
-                before => return before,
-            }
+            let before =
+                Box::pin(then.describe_now(sql, None, aspect, &TablesSeen::default())).await;
+            return if before.as_ref().is_err_and(Error::is_refusal) { described } else { before };
         }
-        self.describe_now(sql, about, aspect, seen).await
+        described
     }
 
     async fn describe_now(
@@ -268,7 +270,7 @@ impl Inspector {
             },
         };
         let source = self.in_transaction(source).await?;
-        let earlier = std::mem::take(&mut *seen.read.lock());
+        let earlier = std::mem::take(&mut *seen.0.lock());
         // Reading the ledgers as a query does also starts to fetch the files that it will need.
         let (tables, needs, doubts) = (&self.tables, &source.needs, Doubts::default());
         let likely = Catalog::pin(tables, needs, &earlier, Some(&doubts)).await;
@@ -276,7 +278,7 @@ impl Inspector {
             Ok(()) => likely?,
             Err(_) => Box::pin(Catalog::pin(tables, needs, &earlier, None)).await?,
         };
-        *seen.read.lock() = catalog.read_snapshot(None);
+        *seen.0.lock() = catalog.read_snapshot(None);
         permit.write_out_views(sql, &source, &catalog).await?;
         // A zone changes the type of no parameter, and its conversions would hide what each meets.
         let zone = matches!(aspect, Aspect::Columns).then(|| self.time_zone.clone());

@@ -24,8 +24,10 @@ const REASON: &str = "these lines have been sent before, and this one's point ha
     to change it back, send it with a new Idempotency-Key";
 /// Past so many points that differ, a line counts as differing even if a later one replaces its values.
 const MOST_FOLLOWED_POINTS: usize = 20_000;
-/// Past so many deletions and updates, a NULL counts as a correction. Each takes a search of the table.
+/// So many of the newest deletions and updates are looked at, since each takes a search of the table.
 const MOST_REMOVALS_SEARCHED: usize = 64;
+/// And so many deletions before those. Each line that fills a field is an update, and would soon hide them.
+const MOST_OLDER_DELETIONS: usize = 8;
 
 /// How a line stands to its point.
 #[derive(Clone, Copy, PartialEq)]
@@ -99,9 +101,10 @@ impl Ingest {
         let was_bad = self.were_bad(points, now, first).await?;
         let removals = self.tables.removals(now, first).await?;
         let is_all = removals.len() <= MOST_REMOVALS_SEARCHED;
-        let telling = removals
+        let (newest, older) = removals.split_at(removals.len().min(MOST_REMOVALS_SEARCHED));
+        let telling = newest
             .iter()
-            .take(MOST_REMOVALS_SEARCHED)
+            .chain(older.iter().filter(|it| !it.is_update).take(MOST_OLDER_DELETIONS))
             .flat_map(|it| [Some(it.version), it.version.previous().filter(|_| it.is_update)]);
         let mut telling = Vec::from_iter(telling.flatten());
         telling.dedup();
@@ -124,9 +127,15 @@ impl Ingest {
             }
             let lines = Vec::from_iter(open.keys().copied());
             for (line, lacked) in self.lacked(points, &lines, (&then, &columns)).await? {
-                match lacked {
-                    Some(_) if has_other_columns => drop(open.insert(line, lacked)),
-                    Some(lacked) if open[&line].iter().flatten().all(|it| lacked.contains(it)) => {}
+                let before = open[&line].as_deref().unwrap_or_default();
+                match &lacked {
+                    // A column that has been dropped since had its value here.
+                    Some(it) if has_other_columns && it.len() >= before.len() => {
+                        drop(open.insert(line, lacked))
+                    }
+                    Some(it)
+                        if !has_other_columns
+                            && before.iter().all(|column| it.contains(column)) => {}
                     _ => {
                         never_blanked.extend(lacked.is_none().then_some(line));
                         open.remove(&line);

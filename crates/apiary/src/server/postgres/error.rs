@@ -138,11 +138,13 @@ impl Error {
     }
 
     /// It drops its readings on the usual codes for a lost race, which it never meets in Postgres.
+    /// So it does if a change of its table has an unknown outcome, though that can safely be sent again.
     pub(super) fn for_telegraf(self) -> Error {
-        let is_race = self.state == State::SERIALIZATION_FAILURE
+        let is_passing = self.state == State::SERIALIZATION_FAILURE
+            || self.is_of_unknown_outcome()
             || self.state == State::NOT_IN_PREREQUISITE_STATE
                 && self.message.contains("was dropped before");
-        if is_race { Error { state: State::INSUFFICIENT_RESOURCES, ..self } } else { self }
+        if is_passing { Error { state: State::INSUFFICIENT_RESOURCES, ..self } } else { self }
     }
 
     fn leaves_a_write_open(&self) -> bool {
@@ -275,5 +277,11 @@ mod tests {
         let error = Error::from(apiary_query::Error::new(ErrorKind::Unavailable, "it is away"));
         assert_eq!(error.state, State("57P03"));
         assert!(error.during_write().is_of_unknown_outcome());
+    }
+
+    #[test]
+    fn telegraf_is_told_to_try_again_if_an_outage_cuts_its_change_of_a_table_short() {
+        let outage = Error::new(State::CANNOT_CONNECT_NOW, "no answer").during_write();
+        assert_eq!(outage.for_telegraf().state, State::INSUFFICIENT_RESOURCES);
     }
 }

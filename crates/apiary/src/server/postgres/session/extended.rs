@@ -39,8 +39,6 @@ pub(super) struct Prepared {
     promised: Option<Shape>,
     /// Those of the last of its portals to be described. JDBC goes by these, and asks no more.
     last_described: Option<Shape>,
-    /// If its types are those of an earlier attempt at a write, the id of that. They would round another's values.
-    only_under: Option<String>,
     held: Reservation,
 }
 
@@ -93,7 +91,6 @@ impl Session {
                 are_wall_clocks,
                 promised: None,
                 last_described: None,
-                only_under: None,
                 held,
             },
         );
@@ -107,11 +104,7 @@ impl Session {
         if self.is_telegraf() {
             self.prepared(&name)?.statement.ask_for_plain_name(&mut values);
         }
-        let id = self.login.settings.query_id().map(str::to_owned);
-        let Prepared { types, only_under, .. } = self.prepared(&name)?;
-        if only_under.is_some() && *only_under != id {
-            return Err(Error::stale_statement());
-        }
+        let types = &self.prepared(&name)?.types;
         if values.len() != types.len() {
             let message = format!("expected {} parameters, not {}", types.len(), values.len());
             return Err(Error::new(State::PROTOCOL_VIOLATION, message));
@@ -120,8 +113,7 @@ impl Session {
         if (0..values.len())
             .any(|it| types[it].is_none() && values[it].is_some() && formats.is_binary(it))
         {
-            let seen = self.tables_for(&name).await?;
-            self.infer_types(&name, &seen).await?;
+            self.infer_types(&name, &TablesSeen::default()).await?;
         }
         let without_offsets = self.drop_offsets(&name, values.clone(), &formats).await?;
         let without_offsets = Some(without_offsets).filter(|it| *it != values);
@@ -211,7 +203,7 @@ impl Session {
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Columns>> {
-        let seen = self.tables_for(name).await?;
+        let seen = TablesSeen::default();
         let types = self.infer_types(name, &seen).await?;
         let statement = self.prepared(name)?.statement.clone();
         let schema = match &statement.command {
@@ -229,20 +221,6 @@ impl Session {
         let oids = types.iter().map(Type::oid).collect();
         self.outbox.push(Reply::ParameterDescription(ParameterDescription::new(oids)));
         Ok(columns)
-    }
-
-    /// The tables by which to describe a prepared statement.
-    async fn tables_for(&mut self, name: &str) -> Result<TablesSeen> {
-        let mut seen = TablesSeen::default();
-        if matches!(self.prepared(name)?.statement.command, Command::Write { .. })
-            && let Some(id) = self.login.settings.query_id().map(str::to_owned)
-        {
-            seen.as_committed = Box::pin(self.login.node.tables.as_committed_under(&id)).await?;
-            if seen.as_committed.is_some() {
-                self.prepared(name)?.only_under = Some(id);
-            }
-        }
-        Ok(seen)
     }
 
     /// Settles the types that the client left open: as the planner sees fit, or else as text.

@@ -169,6 +169,7 @@ impl Session {
     pub(super) fn inspector(&mut self) -> &mut Inspector {
         self.inspector
             .look_within(self.transaction.held().cloned(), self.start_time.get().copied());
+        self.inspector.query_id = self.login.settings.query_id().map(str::to_owned);
         self.inspector.time_zone = self.login.settings.time_zone();
         &mut self.inspector
     }
