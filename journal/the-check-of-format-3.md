@@ -14,5 +14,38 @@ and a `RESTORE` is the one version that no write explains. [The checker's page](
 | b51c7532 | 3, 150 s | **Failed five:** R4 again, with an `ALTER TABLE IF EXISTS` that did nothing; R9; a point put back in half (R14); and a view that failed once its table had gained a column (R25). |
 | f851d74f | 1, 60 s | Failed one, by the scene's mistake: its view's `*` took in columns that it then dropped. |
 | f851d74f | 2, 90 s | Failed one, by the check's mistake: a refusal is 400 at first and 409 when it is sent again. It passes when judged again. |
+| 85effb34 | 4, 100 s | Passed. |
 
-It did not show R2 or R5 on b51c7532, though it has clients for them.
+It did not show R2 or R5 on b51c7532. Its transactions have since come to read their target through a view, as R2 needs, but that has not been tried on that release.
+
+## The other scenes
+
+All had the seed 9401.
+
+| scene | build | result |
+| --- | --- | --- |
+| `damage`, `keys`, `tags`, `bucket-names` | f851d74f | Passed. |
+| `live-repair` | f851d74f | Failed `one_winner_counts`, by the check's mistake. A frozen node sent its version again after the repair had deleted the old ledger, and the check did not know the repair's floor. It passes when judged again. |
+| `backup` | f851d74f, 85effb34 | **Failed both times: the repair of the plain copy had not ended in 120 s.** [It is slow, and does not hang.](bugs/new-a-repair-of-a-live-copy-is-slow.md) The three backups passed. |
+| `upgrade` | from f851d74f to 85effb34 | **Failed:** one query was left after 20 s, at an older node, and was answered by the next. Others there took up to 18 s, at a load of 325. |
+| `frozen` | f851d74f | Stopped unjudged, to spare the machine. |
+
+`analyses`, `gateways`, `health`, `poison` and the six scenes of claimants and readers were not played.
+
+## Random faults
+
+| flags | build | result |
+| --- | --- | --- |
+| `--nodes 8 --duration 60s --seed 1` | f851d74f | **Failed:** two queries took up to 68 s, at a load of 320. |
+| the same | 85effb34 | Passed. |
+| `--nodes 6 --duration 60s --seed 9402 --format-1`, from b51c7532 | 85effb34 | **Failed two,** as earlier steps have. Two queries that spanned the step took up to 62 s, and four requests were told by an older node that a version of the new format is damaged. |
+| `--nodes 32 --duration 50m --seed 9301 --packs` | f851d74f | [Failed three.](the-hour-on-a-machine-of-its-own.md#the-rehearsal) |
+| `--nodes 20 --duration 5m --seed 9301 --packs` | b51c7532 | Stopped unjudged after 15 minutes. It served to count the objects of jobs. |
+
+## Scenarios
+
+On f851d74f, 274 of those outside `quick.txt` were played, and 273 held. `a_script_is_cut_into_statements_where_the_node_would` was stale: one case took a lone CR for part of a comment. It was mended, and holds on 85effb34.
+
+All six of `builds/` held. The bucket of an earlier release was tried from e253b37 and from b51c7532, and the other five with 85effb34 beside f851d74f.
+
+Not played were `three_hundred_writers_*`, all of `rescue/` and `steps/`, eight of `upkeep/`, six of `recovery/`, one of `operations/`, and `quick.txt`, which CI plays.

@@ -172,6 +172,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A query whose last step was refused is shown as succeeded](new-a-refused-last-step-is-called-succeeded.md) | fixed |
 | [A repair gives up sound rows if its reads are garbled on their way](new-a-repair-believes-a-garbled-read.md) | fixed |
 | [A repair of many lost summaries takes very long](new-a-repair-of-many-summaries-is-slow.md) | fixed |
+| [A repair of a live bucket's plain copy takes minutes](new-a-repair-of-a-live-copy-is-slow.md) | open |
 | [A repair stops at a hole that no listing or hint shows](new-a-repair-stops-at-a-hole-that-nothing-shows.md) | fixed |
 | [A repair takes the table of another bucket from its backup](new-a-repair-takes-another-buckets-backup.md) | fixed |
 | [New: a column whose name was a repeat is taken for one of the outer query](new-a-repeated-name-hides-no-outer-column.md) | fixed |
