@@ -9,14 +9,14 @@ from weakref import WeakKeyDictionary
 
 from . import keyed
 from .keyed import Row, Step
-from .keyed_history import UNCOMMITTED, KeyedHistory, Write
+from .keyed_history import REMOVALS_SEARCHED, UNCOMMITTED, KeyedHistory, Write
 from .model import Model
 from .record import Attempt, Op, Record
 
 _SERIALIZATION_FAILURE, _DIVISION_BY_ZERO = "40001", "22012"
 _ESSENTIAL = ["keyed rows", "points", "rows replaced", "counters raised", "keyed answers"]
 # How far back a node looks for a point's deletion, within the table's history (journal/bugs/R14-points-are-mixed-up.md).
-_VERSIONS_SEARCHED, _REMOVALS_SEARCHED = 512, 64
+_VERSIONS_SEARCHED = 512
 _STORE_TICK = 3.0  # By this much a node may be out about the age of a version.
 _HISTORIES: WeakKeyDictionary[Model, dict[str, KeyedHistory]] = WeakKeyDictionary()
 
@@ -123,7 +123,7 @@ def _is_left_in_part(history: KeyedHistory, line: Step, key: int, during: tuple[
     later = [rows.versions[number] for number in range(deleted + 1, last + 1)]
     is_forgotten = (
         len(later) >= _VERSIONS_SEARCHED
-        or sum(version.rewrites or version.operation == "DELETE" for version in later) >= _REMOVALS_SEARCHED
+        or rows.removals(deleted + 1, last) >= REMOVALS_SEARCHED
         or any(version.number in history.restores for version in later)  # It may have undone the deletion.
         or later[0].committed < kept_since + _STORE_TICK
     )

@@ -15,6 +15,7 @@ from .keyed import Row, Step
 from .record import CLOCK_GAP, Attempt, Op, Version
 
 UNCOMMITTED = ("rollback", "hang-up", "error", "savepoint")
+REMOVALS_SEARCHED = 64  # A node sees no blanking of a field that is further back (docs/known-issues.md).
 _MOST_ORDERS = 200_000  # Of the writes that may share one version. Their number grows as a factorial.
 Outcomes = dict[int, frozenset[Row | None]]  # For each key, the rows that it may have.
 
@@ -110,6 +111,15 @@ class Rows:
         life = self.between(self.last_made(version, key)[1], version, key)
         had = {name for row in life for name in "ab" if getattr(row, name, None)}
         return {name for name in had if life[-1] and not getattr(life[-1], name)}
+
+    def last_blanked(self, version: int, key: int) -> int:
+        """The oldest version since which it has lacked a field that it had before, or else the version itself."""
+        changes = [number for number, _ in self._history.get(key, []) if number <= version]
+        return min(itertools.takewhile(lambda number: self.blanked(number, key), reversed(changes)), default=version)
+
+    def removals(self, first: int, last: int) -> int:
+        versions = (self.versions[number] for number in range(first, last + 1))
+        return sum(version.rewrites or version.operation == "DELETE" for version in versions)
 
     def all_at(self, version: int, span: list[int] | None) -> dict[int, Row]:
         keys = range(span[0], span[1] + 1) if span else self._history
@@ -265,9 +275,10 @@ class KeyedHistory:
         if not self._has_been_deleted(write, key, version):
             return {row}
         is_restored = any(self.rows.last_made(start, key)[0] < number < version for number in self.restores)
+        is_remote = self.rows.removals(self.rows.last_blanked(start, key), version) >= REMOVALS_SEARCHED
         filled = set()
         for seen in [start, *(number for number in range(start + 1, version) if key in self.rows.changed[number])]:
-            blanked = set() if is_restored else self.rows.blanked(seen, key)  # A RESTORE makes that hard to say.
+            blanked = set() if is_restored or is_remote else self.rows.blanked(seen, key)  # Nodes may not see it then.
             unblanked = [step for step in steps if not blanked & set(step.fields)]
             agreeing = [step for step in unblanked if step.would_fill(self.rows.at(seen, key) or Row())]
             filled |= {_merged(row, unblanked), _merged(row, agreeing)}

@@ -30,6 +30,7 @@ Each now has a test in `checker/tests/test_keyed.py`, which fails with the model
 - A field that a whole row has left out since the deletion, if the point has not had it meanwhile. It may be filled or not: the manual can be read either way.
 - A resend in two versions, one for missing points and one for missing fields. Read strictly, P42 wants one. The client has no answer until both are there.
 - Each key of a resend may have been compared at another version. Tying them to one would multiply the search.
+- A blanked field that is filled again after 64 or more removals. Since b8c3f143 the nodes do that, and it is a known issue. Its unit test is expected to fail.
 - Around a `RESTORE`, a field may be filled or not, since the nodes pass over the versions that it undid.
 
 ## The bug

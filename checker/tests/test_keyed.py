@@ -408,6 +408,17 @@ class PutBackInPart(Case):
         self.commit({3: Row(4, 3)})
         self.fails(WHOLE)
 
+    @unittest.expectedFailure  # Nodes do this, as docs/known-issues.md says, and so the checker excuses it.
+    def test_so_is_one_that_64_removals_have_followed(self):
+        self.resend(self.other)
+        self.commit({3: Row(2, 3)})
+        self.replace(3, 4)
+        for stamp in range(10, 74):
+            self.replace(1, stamp)
+        self.resend(self.other)
+        self.commit({3: Row(4, 3)})
+        self.fails(WHOLE)
+
 
 class PutBackBesideADeletion(Case):
     """The points 3 and 4 came together, and 3 has been deleted."""
