@@ -78,6 +78,8 @@ The next node does not simply wait for that, as it does for a write. The first m
 So the next waits 2 s, and then races it. Only the first goes on without a client, so the work is at most doubled.
 
 An id of such a query used to give a fresh answer each time. It still does once it has been answered, since the node that answers says so in `awaited`.
+An independent test got an older answer all the same, from a first node whose hint had been held up, so that the second knew nothing of it. A node now goes on only if its hint had landed before the hang-up,
+and one that takes the lead from a silent node disowns that first. Test: `an_id_that_has_been_answered_gets_no_older_answer_from_a_node_that_was_cut_off`. Two clients that use one id at the same time can still get their answers out of order.
 
 **Tests.** `a_query_that_stays_on_one_node_is_joined` was an expected failure. It now waits for the first node to finish before it asks the second, which would otherwise race it on a busy machine.
 `a_long_answer_of_such_a_query_comes_to_the_node_at_which_its_client_waits` and `such_a_query_does_not_wait_for_a_first_node_that_is_stuck` are new.
@@ -90,7 +92,7 @@ An id of such a query used to give a fresh answer each time. It still does once 
 
 No refusal can mend that test, in which the clock runs on through a 429. Its 48 jobs have 3,456 s of tasks for eleven nodes, which run four or a few more at a time, and the last ends after 72 s. They are busy throughout.
 
-What waits in a node's own queue is now [refused early](new-a-statement-that-must-run-alone-blocks-its-node.md), and that includes the queue for the swarm. Three ways to refuse more were weighed, and none was built.
+Refusing whatever had waited 30 s in a node's own queues [was built, and taken back](new-a-statement-that-must-run-alone-blocks-its-node.md): it starved those who were refused. Three other ways were weighed, and none was built.
 
 | | why not |
 | --- | --- |

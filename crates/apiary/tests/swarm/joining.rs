@@ -140,9 +140,15 @@ async fn hang_up_on_a_loner(sql: &str) -> Result<(Rig, Trap)> {
     let first = rig.add_node(loner.clone()).await?.client().timeout(PATIENCE);
     rig.add_node(loner).await?;
     let mut read = rig.proxy().trap(reads_of_data(1), Stage::BeforeStore);
+    let mut said = rig.proxy().watch(Match::any().node(1).verb(Verb::Put).key("jobs/*/working"));
+    let has_lasted = async {
+        read.caught().await;
+        said.next_success().await;
+        sleep(Duration::from_secs(2)).await;
+    };
     tokio::select! {
         answer = first.sql_with_id(sql, "q") => bail!("it was not held: {answer:?}"),
-        () = async { read.caught().await; sleep(Duration::from_secs(5)).await } => {}
+        () = has_lasted => {}
     }
     sleep(Duration::from_secs(2)).await;
     Ok((rig, read))
@@ -195,6 +201,47 @@ async fn such_a_query_does_not_wait_for_a_first_node_that_is_stuck() -> Result<(
     drop(read);
     sleep(Duration::from_secs(3)).await;
     ask_afresh(&rig).await
+}
+
+/// Node 1's hint lands too late, or it lands and node 1 then falls silent for so long that node 2 takes the lead.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_that_has_been_answered_gets_no_older_answer_from_a_node_that_was_cut_off()
+-> Result<()> {
+    let cut_off = async |is_heard: bool| {
+        let rig = nodes_with_a_table(1).await?;
+        let loner = NodeConfig::default().args(["--spread", "never", "--no-upkeep"]);
+        let first = rig.add_node(loner.clone()).await?.client().timeout(PATIENCE);
+        let second = rig.add_node(loner).await?.client().timeout(PATIENCE);
+        let hold = |requests| rig.proxy().trap(requests, Stage::BeforeStore);
+        let hints = || Match::any().node(1).verb(Verb::Put).key("jobs/*/working");
+        let (read, mut said) = (hold(reads_of_data(1)), rig.proxy().watch(hints()));
+        let silence = async {
+            if is_heard {
+                said.next_success().await;
+            }
+            let mut held = hold(hints());
+            held.caught().await;
+            sleep(Duration::from_secs(1)).await;
+            held
+        };
+        let held = tokio::select! {
+            answer = first.sql_with_id(SUM, "q") => bail!("it was not held: {answer:?}"),
+            held = silence => held,
+        };
+        rig.node(0).client().sql_patiently("INSERT INTO t VALUES (0, 0)").await?;
+        let slow = hold(reads_of_data(2));
+        let release = async move {
+            sleep(Duration::from_secs(if is_heard { 12 } else { 0 })).await;
+            drop(slow);
+        };
+        ensure!(tokio::join!(second.sql_with_id(SUM, "q"), release).0?.lines() == ["20101"]);
+        drop((held, read));
+        sleep(Duration::from_secs(4)).await;
+        let again = second.sql_with_id(SUM, "q").await?.lines();
+        ensure!(again == ["20101"], "it went back to {again:?}, where is_heard is {is_heard}");
+        Ok(())
+    };
+    tokio::try_join!(cut_off(false), cut_off(true)).map(drop)
 }
 
 /// Sends `write` to node 0, and hangs up once that has been at it for some seconds. It can then go on.

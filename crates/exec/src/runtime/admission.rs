@@ -11,7 +11,8 @@
 //! whoever has the most waiting.
 //!
 //! A waiter is [stuck](Line::is_stuck) if it cannot start until some long work ends. It then holds up nobody
-//! behind it, and is refused early if its client can ask another node.
+//! behind it. If it must run alone, it is refused early for a client that can ask another node. No other waiter is,
+//! since a resend goes to the back, and would never get past the clients that stay.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -38,10 +39,10 @@ const OVERTAKEN_FOR: Duration = Duration::from_secs(3);
 
 /// The longest wait for a place.
 pub const MAX_WAIT: Duration = Duration::from_secs(60);
-/// The same for a client that can ask another node, which then has the rest of the minute.
-const MAX_WAIT_WITH_A_CHOICE: Duration = Duration::from_secs(30);
-/// And if that client is stuck. It is long enough for the places that it is owed to be given back.
+/// The same for work that must run alone, behind work that has held its places for [`VERY_LONG_HELD`], if its
+/// client can ask another node. It is long enough for the places that it is owed to be given back.
 const MAX_WAIT_IF_STUCK: Duration = Duration::from_secs(5);
+const VERY_LONG_HELD: Duration = Duration::from_secs(30);
 
 /// Work that has held its places for this long is not expected to end soon.
 const LONG_HELD: Duration = Duration::from_secs(15);
@@ -197,8 +198,8 @@ impl Admission {
         places: usize,
         account: &Account,
     ) -> Result<Place> {
-        let mut place = self.memory.join_for(account, places);
-        place.since = since;
+        let mut place = self.memory.join(account.user(), places);
+        (place.since, place.has_a_choice) = (since, account.can_go_elsewhere());
         place.wait().await
     }
 
@@ -261,7 +262,7 @@ impl SwarmAdmissionClass {
 
     /// Waits for leave to hand a query to the swarm, which lasts until the result is dropped.
     pub async fn enter(&self, account: &Account) -> Result<Place> {
-        super::queueing(account, self.0.join_for(account, 1).wait()).await
+        super::queueing(account, self.0.join(account.user(), 1).wait()).await
     }
 
     pub fn queued(&self) -> usize {
@@ -280,9 +281,8 @@ impl Place {
             return Ok(());
         }
         let env = self.admission_class.env.clone();
-        let limit = if self.has_a_choice { MAX_WAIT_WITH_A_CHOICE } else { MAX_WAIT };
         let why = loop {
-            let left = limit.saturating_sub(env.since(self.since));
+            let left = MAX_WAIT.saturating_sub(env.since(self.since));
             match env.timeout(left.min(LOOK_FOR_STUCK_EVERY), &mut self.called).await {
                 Some(Ok(())) => {
                     self.was_called = true;
@@ -305,7 +305,9 @@ impl Place {
         line.call_those_who_fit(class);
         let mut waiting = line.users.get(&self.user).into_iter().flat_map(|it| &it.waiting);
         waiting.find(|waiter| waiter.ticket == self.ticket).is_some_and(|waiter| {
-            class.env.since(waiter.since) >= MAX_WAIT_IF_STUCK && line.is_stuck(waiter, class)
+            waiter.places == class.places
+                && class.env.since(waiter.since) >= MAX_WAIT_IF_STUCK
+                && line.needs_what_is_held_for(VERY_LONG_HELD, waiter, class)
         })
     }
 
@@ -349,12 +351,6 @@ impl AdmissionClass {
     fn idle_waiters(&self) -> usize {
         let line = self.line.lock();
         line.users.values().flat_map(|it| &it.waiting).filter(|it| !it.is_running).count()
-    }
-
-    fn join_for(self: &Arc<Self>, account: &Account, places: usize) -> Place {
-        let mut place = self.join(account.user(), places);
-        place.has_a_choice = account.can_go_elsewhere();
-        place
     }
 
     fn join(self: &Arc<Self>, user: &User, places: usize) -> Place {
@@ -417,7 +413,16 @@ impl Line {
     /// Whether `waiter` needs places that have long been held. Only those count that were held when it came, or
     /// the work that overtakes it could keep it out for ever.
     fn is_stuck(&self, waiter: &Waiter, class: &AdmissionClass) -> bool {
-        let is_long = |since: Moment| since <= waiter.since && class.env.since(since) >= LONG_HELD;
+        self.needs_what_is_held_for(LONG_HELD, waiter, class)
+    }
+
+    fn needs_what_is_held_for(
+        &self,
+        time: Duration,
+        waiter: &Waiter,
+        class: &AdmissionClass,
+    ) -> bool {
+        let is_long = |since: Moment| since <= waiter.since && class.env.since(since) >= time;
         let long_held = self.holders.values().filter(|(since, _)| is_long(*since));
         waiter.places + long_held.map(|(_, places)| places).sum::<usize>() > class.places
     }
@@ -569,15 +574,24 @@ mod tests {
             env.since(began).as_secs()
         };
         let long = admission.grant(1, &anyone).await.unwrap();
-        assert_eq!([seconds_until_refused().await, seconds_until_refused().await], [15, 5]);
+        assert_eq!([seconds_until_refused().await, seconds_until_refused().await], [30, 5]);
         drop(long);
+    }
 
-        let short = async || {
-            let _place = admission.grant(4, &anyone).await;
-            env.sleep(Duration::from_secs(10)).await;
-        };
-        let ahead = join_all([(); 5].map(|()| short()));
-        assert_eq!(tokio::join!(biased; ahead, seconds_until_refused()).1, 30);
+    /// The others cannot ask another node, and keep the line long.
+    #[tokio::test(start_paused = true)]
+    async fn such_a_client_keeps_its_place_in_a_line_that_moves() {
+        for (seconds_each, ahead) in [(10, 5), (50, 1)] {
+            let (env, anyone, account) = (Env::simulated(1), User::default(), Account::default());
+            account.note_can_go_elsewhere(true);
+            let admission = Admission::new(env.clone(), 4);
+            let other = async |_| {
+                let _place = admission.grant(4, &anyone).await;
+                env.sleep(Duration::from_secs(seconds_each)).await;
+            };
+            let ours = admission.grant_since(env.now(), 1, &account);
+            assert!(tokio::join!(biased; join_all((0..ahead).map(other)), ours).1.is_ok());
+        }
     }
 
     #[tokio::test(start_paused = true)]

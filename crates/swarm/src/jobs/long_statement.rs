@@ -9,6 +9,8 @@
 //!
 //! Neither hint decides anything. The table's ledger applies an id once, however many nodes work on it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Task};
@@ -62,12 +64,20 @@ pub struct LongStatement {
 
 /// Says that this node works on a statement, until it is dropped.
 #[derive(Debug)]
-pub struct Working(oneshot::Sender<serde_json::Value>);
+pub struct Working {
+    stop: oneshot::Sender<serde_json::Value>,
+    has_landed: Arc<AtomicBool>,
+}
 
 impl Working {
+    /// Whether any node that is sent the id from now on will find the hint.
+    pub fn is_known(&self) -> bool {
+        self.has_landed.load(Relaxed)
+    }
+
     /// Says where the `answer` is, for the next node that is sent the id.
     pub fn leave(self, answer: &impl Serialize) {
-        self.0.send(serde_json::to_value(answer).expect("it is plain data")).ok();
+        self.stop.send(serde_json::to_value(answer).expect("it is plain data")).ok();
     }
 }
 
@@ -90,6 +100,8 @@ impl LongStatement {
     pub fn begin(&self) -> Working {
         let (bucket, key) = (self.bucket.clone(), self.key.working());
         let (stop, mut stopped) = oneshot::channel();
+        let working = Working { stop, has_landed: Arc::default() };
+        let has_landed = Arc::clone(&working.has_landed);
         let say = async move {
             let (env, began, mut has_said) = (bucket.env(), bucket.env().now(), false);
             let now_ms = || bucket.store_time().timestamp_millis();
@@ -100,7 +112,8 @@ impl LongStatement {
                     Some(Err(_)) => break Hint::AgeMs(0),
                     None => {}
                 }
-                bucket.put_hint(&key, &(env.since(began).as_millis() as u64)).await.ok();
+                let age_ms = env.since(began).as_millis() as u64;
+                has_landed.fetch_or(bucket.put_hint(&key, &age_ms).await.is_ok(), Relaxed);
                 has_said = true;
             };
             if has_said {
@@ -108,7 +121,7 @@ impl LongStatement {
             }
         };
         self.bucket.spawn(say).detach();
-        Working(stop)
+        working
     }
 
     /// For how long an earlier attempt has gone on, which is zero if it has ended. `None` if none has lasted.
@@ -118,12 +131,16 @@ impl LongStatement {
 
     /// How the earlier attempt at a query stands, if there is one that its client has had nothing from.
     pub async fn earlier_query<T: DeserializeOwned>(&self) -> Option<Earlier<T>> {
-        match self.bucket.get_hint(&self.key.working()).await.ok()?? {
+        // What cannot be read may be there, and must be told if the client is answered.
+        let unknown = Some(Earlier::Running(Duration::ZERO));
+        let Ok(hint) = self.bucket.get_hint(&self.key.working()).await else { return unknown };
+        match hint? {
             Hint::AgeMs(0) => None,
             Hint::AgeMs(age) => Some(Earlier::Running(Duration::from_millis(age))),
             Hint::Left { began_ms, ended_ms, answer } => {
                 let age_ms = self.bucket.store_time().timestamp_millis().abs_diff(ended_ms);
-                let awaited = self.bucket.get_hint::<(u64, i64)>(&self.key.awaited()).await.ok()?;
+                let awaited = self.bucket.get_hint::<(u64, i64)>(&self.key.awaited()).await;
+                let Ok(awaited) = awaited else { return unknown };
                 let is_spent = awaited.is_some_and(|(who, at)| who == ANSWERED && at >= began_ms);
                 (Duration::from_millis(age_ms) < PROMISE && !is_spent)
                     .then_some(Earlier::Answered(answer))
@@ -131,8 +148,8 @@ impl LongStatement {
         }
     }
 
-    /// Says that the client has an answer, so that an earlier attempt stops, and the id is next answered afresh.
-    pub async fn note_answered(&self) {
+    /// Says that no earlier attempt is wanted any more, so that it stops, and what it leaves is given to nobody.
+    pub async fn disown_earlier(&self) {
         let now_ms = self.bucket.store_time().timestamp_millis();
         self.bucket.put_hint(&self.key.awaited(), &(ANSWERED, now_ms)).await.ok();
     }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Env, Moment};
+use apiary_bucket::Env;
 use apiary_exec::error::Result;
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_swarm::jobs::{Earlier, LongStatement, Working};
@@ -36,8 +36,8 @@ struct State {
     /// Set once it is known to be a query whose id has no job.
     has_begun: bool,
     has_met_earlier: bool,
-    /// Since when this node has said that it is the one to go on.
-    working: Option<(Working, Moment)>,
+    /// Set once this node says that it is the one to go on.
+    working: Option<Working>,
 }
 
 impl LongQuery {
@@ -101,7 +101,7 @@ impl LongQuery {
         };
         let is_follower = |state: &State| state.has_met_earlier && state.working.is_none();
         if outcome.is_ok() && is_follower(&self.state.lock()) {
-            self.hints.note_answered().await;
+            self.hints.disown_earlier().await;
         }
         outcome
     }
@@ -136,7 +136,11 @@ impl LongQuery {
             }
         }
         drop(_attending);
-        self.state.lock().working = Some((self.hints.begin(), env.now()));
+        // A silent node may yet leave its answer, after the client has had a newer one from this.
+        if self.state.lock().has_met_earlier {
+            self.hints.disown_earlier().await;
+        }
+        self.state.lock().working = Some(self.hints.begin());
         while is_ours() {
             env.sleep(LOOK_EVERY).await;
         }
@@ -144,10 +148,9 @@ impl LongQuery {
         None
     }
 
-    /// Whether other nodes know that this one is at the query.
+    /// Whether other nodes know that this one is at the query. If not, one may answer the id without disowning it.
     pub(super) fn can_be_joined(&self) -> bool {
-        let since = self.state.lock().working.as_ref().map(|(_, since)| *since);
-        since.is_some_and(|since| LongStatement::can_be_joined_at(self.env().since(since)))
+        self.state.lock().working.as_ref().is_some_and(Working::is_known)
     }
 
     /// Goes on with the `attempts` whose client has gone, for as long as they are wanted elsewhere.
@@ -155,7 +158,7 @@ impl LongQuery {
         let leave_answer = async {
             let (answer, stored) = (attempts.await.ok()?, self.swarm.stored_answers(None));
             let kept = stored.write(answer, self.hints.answer_prefix(), None).await.ok()?;
-            self.state.lock().working.take().map(|(working, _)| working.leave(&kept))
+            self.state.lock().working.take().map(|working| working.leave(&kept))
         };
         tokio::select! {
             biased;
