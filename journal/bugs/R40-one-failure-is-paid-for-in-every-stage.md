@@ -79,7 +79,8 @@ So the next waits 2 s, and then races it. Only the first goes on without a clien
 
 An id of such a query used to give a fresh answer each time. It still does once it has been answered, since the node that answers says so in `awaited`.
 An independent test got an older answer all the same, from a first node whose hint had been held up, so that the second knew nothing of it. A node now goes on only if its hint had landed before the hang-up,
-and one that takes the lead from a silent node disowns that first. Test: `an_id_that_has_been_answered_gets_no_older_answer_from_a_node_that_was_cut_off`. Two clients that use one id at the same time can still get their answers out of order.
+and one that takes the lead from a silent node disowns that first. Test: `an_id_that_has_been_answered_gets_no_older_answer_from_a_node_that_was_cut_off`.
+The same test found that a cancel ended only the latest attempt. It now disowns the first as well: `a_cancel_reaches_the_first_node_of_such_a_query`. Two clients that use one id at the same time can still get their answers out of order.
 
 **Tests.** `a_query_that_stays_on_one_node_is_joined` was an expected failure. It now waits for the first node to finish before it asks the second, which would otherwise race it on a busy machine.
 `a_long_answer_of_such_a_query_comes_to_the_node_at_which_its_client_waits` and `such_a_query_does_not_wait_for_a_first_node_that_is_stuck` are new.

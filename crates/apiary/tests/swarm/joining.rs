@@ -203,6 +203,24 @@ async fn such_a_query_does_not_wait_for_a_first_node_that_is_stuck() -> Result<(
     ask_afresh(&rig).await
 }
 
+/// The client has hung up on the second node too, whose attempt is the only one that the id's note names.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cancel_reaches_the_first_node_of_such_a_query() -> Result<()> {
+    let (rig, read) = hang_up_on_a_loner(SUM).await?;
+    let held = rig.proxy().trap(reads_of_data(2), Stage::BeforeStore);
+    let mut notes = rig.proxy().watch(Match::any().node(2).verb(Verb::Put).key("jobs/*/note"));
+    let second = rig.node(2).client().timeout(PATIENCE);
+    tokio::select! {
+        answer = second.sql_with_id(SUM, "q") => bail!("it was not held: {answer:?}"),
+        _ = notes.next_success() => {}
+    }
+    let cancel = rig.node(0).client().request(reqwest::Method::DELETE, "/v1/queries/q");
+    cancel.send().await?.error_for_status()?;
+    drop((read, held));
+    sleep(Duration::from_secs(3)).await;
+    ask_afresh(&rig).await
+}
+
 /// Node 1's hint lands too late, or it lands and node 1 then falls silent for so long that node 2 takes the lead.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_id_that_has_been_answered_gets_no_older_answer_from_a_node_that_was_cut_off()

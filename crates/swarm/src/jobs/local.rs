@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::job::Outcome;
 use super::keys::JobKey;
 use super::worker::Worker;
-use super::{Failure, Progress};
+use super::{Failure, Progress, long_statement};
 use crate::{NodeId, NodeState};
 
 const NOTE_AFTER: Duration = Duration::from_millis(300);
@@ -30,9 +30,19 @@ pub(super) struct Note {
     pub(super) statement: String,
     pub(super) node: NodeId,
     nonce: u64,
+    /// Where its hints as a [long statement](long_statement) are.
+    #[serde(default)]
+    hints: Option<JobKey>,
 }
 
 impl Note {
+    /// A note names only the latest attempt, and an earlier one may be going on without its client.
+    async fn pass_on_cancel(&self, bucket: &Bucket, outcome: Option<&Outcome>) {
+        if let (Some(hints), Some(Outcome::Cancelled)) = (self.hints, outcome) {
+            long_statement::disown(bucket, hints).await;
+        }
+    }
+
     fn end_key(&self) -> String {
         JobKey::of(&self.id).end(self.nonce)
     }
@@ -121,6 +131,7 @@ impl Worker {
             statement: statement.chars().take(MOST_STATEMENT_CHARS).collect(),
             node: self.member.lease().node(),
             nonce: self.env().random_u64(),
+            hints: Some(long_statement::key_of(id, statement)),
         };
         let entry = Arc::new(Entry { note, outcome: Watched::default() });
         let mut latest = self.local.0.lock();
@@ -139,6 +150,7 @@ impl Worker {
                 true => Some(entry.end(Outcome::Cancelled)),
                 false => entry.outcome.read(Clone::clone),
             };
+            entry.note.pass_on_cancel(self.bucket(), outcome.as_ref().filter(|_| cancel)).await;
             return Ok(Some(Progress::of_local(entry.note.clone(), outcome)));
         }
         let bucket = self.bucket();
@@ -149,6 +161,7 @@ impl Worker {
             true => Some(Outcome::Cancelled.write(bucket, &note.end_key()).await?),
             false => Outcome::read(bucket, &note.end_key()).await?,
         };
+        note.pass_on_cancel(bucket, outcome.as_ref().filter(|_| cancel)).await;
         let roster = self.member.roster();
         let is_gone = roster.node(note.node).is_some_and(|node| node.state != NodeState::Alive);
         let lost = || Outcome::Failed(Failure::Interrupted("its node has gone".into()));

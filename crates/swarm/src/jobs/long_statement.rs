@@ -81,11 +81,22 @@ impl Working {
     }
 }
 
+/// Where the hints of `statement` are, under this `id`.
+pub(super) fn key_of(id: &str, statement: &str) -> JobKey {
+    JobKey::of(&format!("{id:?} {statement}"))
+}
+
+/// See [`LongStatement::disown_earlier`].
+pub(super) async fn disown(bucket: &Bucket, key: JobKey) {
+    let now_ms = bucket.store_time().timestamp_millis();
+    bucket.put_hint(&key.awaited(), &(ANSWERED, now_ms)).await.ok();
+}
+
 impl Jobs {
     /// For one client's sending of this `statement` under this `id`.
     pub fn long_statement(&self, id: &str, statement: &str) -> LongStatement {
         let bucket = self.worker.member.bucket().clone();
-        let key = JobKey::of(&format!("{id:?} {statement}"));
+        let key = key_of(id, statement);
         LongStatement { key, client: bucket.env().random_u64().max(ANSWERED + 1), bucket }
     }
 }
@@ -150,8 +161,7 @@ impl LongStatement {
 
     /// Says that no earlier attempt is wanted any more, so that it stops, and what it leaves is given to nobody.
     pub async fn disown_earlier(&self) {
-        let now_ms = self.bucket.store_time().timestamp_millis();
-        self.bucket.put_hint(&self.key.awaited(), &(ANSWERED, now_ms)).await.ok();
+        disown(&self.bucket, self.key).await;
     }
 
     /// A folder for the rows of an answer. Each call gives another.

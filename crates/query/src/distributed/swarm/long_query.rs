@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Env;
-use apiary_exec::error::Result;
+use apiary_exec::error::{ErrorKind, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
 use apiary_swarm::jobs::{Earlier, LongStatement, Working};
 use futures::future::BoxFuture;
@@ -100,7 +100,11 @@ impl LongQuery {
             Some(answer) = self.follow_or_lead(rewrites) => Ok(answer),
         };
         let is_follower = |state: &State| state.has_met_earlier && state.working.is_none();
-        if outcome.is_ok() && is_follower(&self.state.lock()) {
+        // The client is told to come again after these.
+        let is_final = outcome.as_ref().err().is_none_or(|error| {
+            !matches!(error.kind(), ErrorKind::Overloaded | ErrorKind::Unavailable)
+        });
+        if is_final && is_follower(&self.state.lock()) {
             self.hints.disown_earlier().await;
         }
         outcome
