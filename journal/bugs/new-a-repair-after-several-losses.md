@@ -6,6 +6,8 @@
 That test, in `crates/query/tests/engine/repairs/several.rs`, loses up to five objects, with or without hints and `--adopt-files`, and returns them together or one by one.
 It failed on 6 of its first 18 seeds, and after the first fixes on 9 of 47, then on 4 of 21 and 5 of 19. Three of those were the test asking too much.
 
+The last two lots failed on 2 of 15 each. All of those are mended, but no long run has been clean, so new seeds are likely to find more, above all beside lost changes of columns.
+
 **Common cause.** The first repair judged each file by itself, and the second knew too little of what the first had decided.
 Now an update is adopted or refused as a whole (`repair/updates.rs`), and the record of the loss says which files are out of date, which did not fit, and where the table was made anew.
 
@@ -25,6 +27,7 @@ Now an update is adopted or refused as a whole (`repair/updates.rs`), and the re
 | A view lacked rows that had expired in lost versions before a change of columns. | Nothing showed the expiry. | If no converted copy is found, the figures are in doubt. |
 | Twins were deleted after a lost `DROP PRIMARY KEY`. A second independent test found this and the next. | Any change that was left out made all files doubtful. | Only those that it read are, or that were merged into those. |
 | A lost append was not adopted, since a readable `UPDATE` had one of its keys. | The refused update's keys counted as the table's. | A refused file bars only newer ones. |
+| An `UPDATE` after a lost `DROP COLUMN` was adopted beside the old rows. | It named the converted copy, which was not adopted, and matched no row of the table. | Such a copy is refused, with all that was made from it. |
 | A file that returned before the widening that it needs was never taken back. | It was judged once. | Each later return tries it again. |
 
 **Tests.** Those in `several.rs`, and `a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored`.

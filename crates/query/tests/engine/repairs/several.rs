@@ -196,7 +196,7 @@ async fn rows_that_follow_a_lost_delete_are_adopted_unless_they_may_correct_its_
 
 #[tokio::test]
 async fn a_rewrite_is_neither_adopted_nor_applied_beside_the_rows_that_it_replaces() {
-    let cases: [(&[Step], &[&[u64]]); 11] = [
+    let cases: [(&[Step], &[&[u64]]); 13] = [
         (&[Insert, Insert, Mixture, Insert], &[&[2, 3]]),
         (&[Insert, Update, Insert], &[&[1], &[2]]),
         (&[Insert, Compact, Update, Insert, Insert], &[&[4], &[1]]),
@@ -206,6 +206,8 @@ async fn a_rewrite_is_neither_adopted_nor_applied_beside_the_rows_that_it_replac
         (&[Insert, Compact, DropAndRestore, Insert], &[&[2, 3, 4]]),
         (&[Insert, UpdateAll, Compact, Restore(1), Rename, Insert], &[&[3, 4, 5]]),
         (&[Insert, Widen, UpdateAll, AddColumn], &[&[1], &[2, 3]]),
+        (&[Insert, DropColumn, Update, Insert], &[&[2, 3]]),
+        (&[Insert, Insert, Widen, Compact, Update, Compact, Update, Insert], &[&[2, 3]]),
         (&[Insert, Compact, Rename, Insert], &[&[2], &[3]]),
         (&[Insert, Widen, Insert, Delete], &[&[3], &[2]]),
     ];

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::data_file::COPY_OF;
 use crate::delta::actions::Add;
 use crate::ledger::{Change, Entry, OperationName};
 use crate::{Definition, Version};
@@ -104,6 +105,17 @@ impl RowChange {
     pub(crate) fn all_in(entry: &Entry) -> Vec<RowChange> {
         let rewrites = Rewrite::all_in(entry).into_iter().filter(|it| it.changes_rows);
         rewrites.map(|it| RowChange::of(&it)).collect()
+    }
+
+    /// The inputs whose rows `output` may have copies of.
+    pub(crate) fn sources_of<'a>(&'a self, output: &'a Add) -> &'a [String] {
+        // The copies of a change of columns are listed in the order of their originals.
+        let is_in_order =
+            self.kind == Some(Kind::ColumnChange) && self.inputs.len() == self.outputs.len();
+        let mut pairs = self.inputs.iter().zip(&self.outputs).filter(|_| is_in_order);
+        let original = pairs.find(|it| it.1 == output).map(|it| it.0);
+        let original = original.or(output.tags.get(COPY_OF).filter(|it| self.inputs.contains(it)));
+        original.map_or(&self.inputs, std::slice::from_ref)
     }
 
     /// One change that has the effects of both, or of neither.

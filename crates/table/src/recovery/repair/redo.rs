@@ -246,7 +246,7 @@ impl<'a> Redo<'a> {
             change.outputs.iter().cloned().partition(|it| self.loss.has_adopted_file(&it.path));
         let missing = self.look_for(&outputs).await?;
         // If it is applied by row, the copies that it made must not be taken for old rows.
-        adopted.retain(|_| !change.inputs.iter().all(|path| self.is_in_place(path)));
+        adopted.retain(|add| !change.sources_of(add).iter().all(|path| self.is_in_place(path)));
         let has_adopted_outputs = self.look_for(&adopted).await?.is_empty();
         // A rewrite without all its outputs would lose the rows that it meant to keep.
         let has_outputs = missing.is_empty()

@@ -8,7 +8,6 @@
 //! A readable rewrite that the replay has left out is refused too, so that a later repair can still apply it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use super::files::Inspector;
 use super::given_up::path_hash;
@@ -76,6 +75,14 @@ pub(super) async fn barred(
         if replay.is_some_and(|it| has_base && it.has_left_out(stray.path())) {
             return true;
         }
+        let is_unwanted = replay.zip(stray.file.as_ref()).is_some_and(|(replay, file)| {
+            // One that is old enough is then a copy of rows that the table has in another form.
+            let is_old_enough = stray.base_version() <= replay.last_unknown_adder();
+            (is_old_enough || stray.mark.is_some()) && !may_have_been_appended(file, replay)
+        });
+        if is_unwanted {
+            return true;
+        }
         let Some(paths) = stray.mark.as_ref().map(Replacing::paths) else { return false };
         // Rows that cannot be compared may be those of any older file.
         let follows_live = oldest_live.is_some() && oldest_live <= stray.base_version();
@@ -91,12 +98,7 @@ pub(super) async fn barred(
             Some(None) => follows_live || !is_anew,
             None => has_base && follows_any,
         };
-        let is_unwanted =
-            |(replay, file): (_, &Arc<DataFile>)| !may_have_been_appended(file, replay);
-        all.has(index)
-            || paths.is_empty() && follows_any
-            || paths.iter().any(has_old_rows)
-            || replay.zip(stray.file.as_ref()).is_some_and(is_unwanted)
+        all.has(index) || paths.is_empty() && follows_any || paths.iter().any(has_old_rows)
     };
 
     // Nothing can be compared with the new rows of a readable update if their file is gone.
