@@ -345,7 +345,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
 | [A backup has half of a COMMIT of several tables](new-a-backup-has-half-of-a-commit.md) | **fixed, but for commits since the copy that stands in for a damaged table** |
-| [A repair doubles or loses rows after several losses](new-a-repair-after-several-losses.md) | **fixed, but for an upsert that is lost with its table's key** |
+| [A repair doubles or loses rows after several losses](new-a-repair-after-several-losses.md) | **fixed, but for two cases of `--adopt-files`** |
 | [`--adopt-files` leaves out the newest file](new-the-newest-file-is-not-adopted.md) | fixed |
 | [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | fixed |
 | [New: a request's files were not counted as memory](new-a-requests-files-are-not-counted.md) | fixed |

@@ -1,12 +1,12 @@
 # A repair doubles or loses rows after several losses
 
-**Status:** fixed, but for an upsert that is lost with its table's key
+**Status:** fixed, but for two cases of `--adopt-files`
 
 **Found by** an independent test of repairs (the first four rows), and by the seeded test once it lost several objects at a time.
 That test, in `crates/query/tests/engine/repairs/several.rs`, loses up to five objects, with or without hints and `--adopt-files`, and returns them together or one by one.
 It failed on 6 of its first 18 seeds, and after the first fixes on 9 of 47, then on 4 of 21 and 5 of 19. Three of those were the test asking too much.
 
-The last two lots failed on 2 of 15 each. All of those are mended, but no long run has been clean, so new seeds are likely to find more, above all beside lost changes of columns.
+The last two lots failed on 2 of 15 each. Seed 407 still fails, as below, and no long run has been clean, so new seeds are likely to find more, above all beside lost changes of columns.
 
 **Common cause.** The first repair judged each file by itself, and the second knew too little of what the first had decided.
 Now an update is adopted or refused as a whole (`repair/updates.rs`), and the record of the loss says which files are out of date, which did not fit, and where the table was made anew.
@@ -38,5 +38,7 @@ Now an update is adopted or refused as a whole (`repair/updates.rs`), and the re
 
 - If the table's definition is lost altogether, the files of a lost upsert are adopted beside the old rows. An upsert's file is written before its matches are known, so it has no mark, and without the key its rows look new.
   Marking every file of a keyed table, or refusing all of them, would keep plain appends from being adopted too. `an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost` is expected to fail.
+- If an append and a later drop of the last column are both lost, and no definition follows, the file and its converted copy are both adopted. Such a copy is known by its statistics, which mended the case of an `UPDATE` above, but it is compared only with the table's files.
+  Comparing it with the other strays too has not been tried. `an_append_is_not_adopted_beside_its_copy_without_the_last_column` is expected to fail.
 - If twins were merged into a file that a left-out `DELETE` read, they look like a row that was deleted and written again. The key then stays, and the earlier twin's file is set aside and named.
 - If versions return in turns, a `DELETE` that returns after its rows have moved is reported as undone, and the updates after it as lost.

@@ -263,3 +263,12 @@ async fn a_view_counts_rightly_or_refuses_when_versions_before_an_expiry_return_
         history.lose_several(&Trial { lost, has_hints: false, adopts_files: true }).await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "is there twice")]
+async fn an_append_is_not_adopted_beside_its_copy_without_the_last_column() {
+    let history = History::of(&[Insert, Insert, DropColumn, Insert], false).await;
+    let lost = [2, 3].map(|version| format!("tables/r/_delta_log/{version:020}.json"));
+    let trial = Trial { lost: vec![lost.into()], has_hints: false, adopts_files: true };
+    history.lose_several(&trial).await;
+}
