@@ -15,8 +15,9 @@
 | A large Parquet file that e253b37 had begun was refused under its `--id`. | A load in bulk has other keys. | The keys of that id are looked up first. | `test_a_large_parquet_file_that_format_1_began_is_finished_with_its_id` |
 | `--create` made an integer of 192.168.100.101, and 1234 of a 1.234 beside it. | It passed for a number with points between thousands. | An address is text, and shows no decimal mark. | `test_addresses_are_text_and_show_no_decimal_mark` |
 
-**Which rows `--only-new` leaves out.** Those that the table has. If the file has the last row of an earlier one of its name, also those up to there for whose time and sensor the table has another reading.
-If it is in order of time up to there, also those before the first stored row and after the last, which have expired or been deleted.
+**Which rows `--only-new` leaves out.** Only those that the table has, or that a record's hash covers. It first also left out rows before an earlier file's last one, if they looked corrected or expired.
+A third independent test showed that this dropped a new numbered sensor and a backfill (`test_only_new_adds_a_numbered_sensor_and_older_rows`). Such rows are now added with a message, or if that last row has itself changed, the file is refused.
+Three tests that had expected them to be left out now require the refusal. That test also found stations refused for chance matches, a quarter doubled after two of its months, and an overlap hidden by `-nan`; each has its test beside that one.
 
 **Rejected.** Refusing a last line that would replace a row would have prevented the loss of that row, but a file of corrections may well lack its last line ending.
 

@@ -225,7 +225,17 @@ impl History {
                     }
                     false => None,
                 };
-            self.longest(earlier, &bookmarks, file).await?
+            match self.longest(earlier, &bookmarks, file).await? {
+                // A quarter's file begins with January's, and has February's too.
+                Some(start)
+                    if start.file != *name
+                        && !self.has_primary_key()
+                        && self.has_some_after(start.rows, file).await? =>
+                {
+                    None
+                }
+                earlier => earlier,
+            }
         };
 
         if let Some(earlier) = &earlier {

@@ -3,7 +3,7 @@
 //! Two sensors may also have equal rows, and those must both count. Nothing can prove which it is, so no row is left
 //! out on this evidence: a file that seems to overlap is refused until `--again` or `--only-new` settles it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
@@ -38,10 +38,26 @@ impl History {
         if !begins_alike && !self.is_in_doubt(&found, &new).await? {
             return Ok(new);
         }
-        let new_rows = found.new_rows(if begins_alike { alike.rows } else { 0 });
+        let known_rows = if begins_alike { alike.rows } else { 0 };
+        let (new_rows, doubtful) = (found.new_rows(known_rows), found.doubtful_rows(known_rows));
+        let seam = found.seam.map_or(0, |it| it.rows);
+        ensure!(
+            doubtful == 0 || !found.lacks_its_seam(),
+            "{} may have had up to {} of it already, since row {seam} ended an earlier file of its name. But it lacks \
+             {doubtful} of those, which may have been changed or deleted, so nothing was sent. Take the rows that it \
+             has had out of the file, or give --again to add all",
+            self.table,
+            super::count(seam, "row"),
+        );
         let had: u64 = new_rows.iter().map(|(it, _)| it.false_count() as u64).sum();
         if !self.repeats.only_new {
             return Err(self.refusal(had, "--only-new"));
+        } else if doubtful > 0 {
+            let (name, rows) = (file.name(), super::count(doubtful, "row"));
+            eprintln!(
+                "{name}: adding {rows} from before row {seam}, which ended an earlier file of its name. Any that have \
+                 been changed or deleted since then come back."
+            );
         }
         let version = new_rows.iter().map(|(_, version)| *version).max().unwrap_or(0);
         let start = LoadRecord { version, is_bulk: false, ..new.blank() };
@@ -56,6 +72,22 @@ impl History {
         let version = acks.iter().map(|it| it.version).fold(version, u64::max);
         known.added.extend(acks);
         Ok(LoadRecord { version, ..whole })
+    }
+
+    /// Whether the table plainly has some of what follows the first `rows` of `file`.
+    pub(super) async fn has_some_after(&self, mut rows: u64, file: &File) -> Result<bool> {
+        let mut table = self.stored(&file.schema);
+        let compare = move |file: &File| {
+            let groups = groups_of(file.parts(), &file.schema).map(|group| {
+                let group = group?;
+                let passed = rows.min(group.num_rows() as u64) as usize;
+                rows -= passed as u64;
+                Ok(group.slice(passed, group.num_rows() - passed))
+            });
+            let groups = groups.filter(|it| !it.as_ref().is_ok_and(|it| it.num_rows() == 0));
+            Ok(Overlap::of(groups, None, &mut table)?.is_plain())
+        };
+        file.run(compare).await.context(CANNOT_TELL)
     }
 
     /// Sends some rows of each group of `file`, which the table lacked in the version beside them. Loads at once that

@@ -19,32 +19,21 @@ const CROWD_ROWS: u64 = 4 << 20;
 const PROBED_ROWS: u64 = 31;
 /// Sensors agree while they are idle, but hardly through so many different readings.
 const BEYOND_CHANCE: usize = 4;
+/// Among many rivals, chance makes short stretches too.
+const LONG_STRETCH: usize = 16;
+const STORED_PER_RIVAL: u64 = 8;
 
 /// Where a file has the last row of an earlier one, as a log does that has rolled over.
 #[derive(Clone, Copy)]
 pub(crate) struct Seam {
     /// How many rows it has up to that one.
-    rows: u64,
-    time: i64,
-    /// Whether those are in order of time.
-    is_in_order: bool,
-}
-
-/// What the table has of one row.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Trace {
-    Nothing,
-    Row,
-    /// It is at the [`Seam`], or is before it and has a rival. So the table has had it.
-    Changed,
-    /// It is before the [`Seam`], and may have expired or been deleted.
-    Place,
+    pub(crate) rows: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Overlap {
-    /// For each group of rows, their traces and the version that was read.
-    groups: Vec<(Vec<Trace>, u64)>,
+    /// For each group of rows, whether the table has each, and the version that was read.
+    groups: Vec<(Vec<bool>, u64)>,
     pub(crate) rows: u64,
     pub(crate) stored: u64,
     /// The position and the hash of the first that is stored, and of the last.
@@ -58,7 +47,7 @@ pub(crate) struct Overlap {
     /// How many rows have rivals, in the groups of which any is stored.
     rivals: u64,
     pub(crate) is_timed: bool,
-    seam: Option<Seam>,
+    pub(crate) seam: Option<Seam>,
 }
 
 impl Seam {
@@ -67,15 +56,14 @@ impl Seam {
         batches: impl Iterator<Item = RecordBatch>,
         earlier: &LoadRecord,
     ) -> Result<Option<Seam>> {
-        let mut seam = Seam { rows: 0, time: i64::MIN, is_in_order: true };
+        let mut seam = Seam { rows: 0 };
         for rows in batches.take_while(|_| !earlier.last_row.is_empty()) {
             let Some(times) = times_of(&rows)? else { break };
             for (row, time) in times.iter().enumerate() {
                 if seam.rows == earlier.rows {
                     return Ok(None);
                 }
-                seam.is_in_order &= time.is_none_or(|it| it >= seam.time);
-                (seam.rows, seam.time) = (seam.rows + 1, time.unwrap_or(seam.time));
+                seam.rows += 1;
                 if time.is_some() && Values::of_row(&rows, row) == earlier.last_row {
                     return Ok(Some(seam));
                 }
@@ -101,54 +89,35 @@ impl Overlap {
                 _ => table.find(&rows, &mut seen)?,
             };
             let version = table.version;
-            let traces = overlap.traces(&rows, &found, table)?;
-            overlap.groups.push((traces, version));
+            overlap.count_rivals(&rows, &found, table)?;
+            overlap.groups.push((found.iter().map(|it| *it != Found::No).collect(), version));
             overlap.add(&rows, &found)?;
         }
         Ok(overlap)
     }
 
-    fn traces(
+    fn count_rivals(
         &mut self,
         rows: &RecordBatch,
         found: &[Found],
         table: &mut Stored,
-    ) -> Result<Vec<Trace>> {
+    ) -> Result<()> {
         let is_new = BooleanArray::from_iter(found.iter().map(|it| Some(*it == Found::No)));
-        let (times, seam) = (times_of(rows)?, self.seam.filter(|it| it.rows > self.rows));
-        let mut rivals = Vec::new();
-        if times.is_some() && is_new.has_true() && (is_new.has_false() || seam.is_some()) {
-            let series = table.facts.series.clone();
-            // A text that varies though no time comes twice is a reading, and no sensor's name. But a rival before
-            // the seam has its row left out, and must be alike in every text.
-            let mut seen = BTreeSet::new();
-            let may_name_sensors =
-                seam.is_some() || !times.iter().flatten().all(|it| seen.insert(it));
-            let says_when_and_where = |it: &Field| {
-                let texts = rows.column_by_name(it.name()).and_then(|it| it.as_string_opt::<i32>());
-                let is_name = texts.is_some_and(|texts| {
-                    may_name_sensors || texts.iter().all(|it| Some(it) == texts.iter().next())
-                });
-                it.data_type().is_temporal() || is_name || series.contains(it.name())
-            };
-            rivals = table.has_like(&filter_record_batch(rows, &is_new)?, says_when_and_where)?;
-        }
-        self.rivals += rivals.iter().filter(|it| **it).count() as u64;
-        let mut rivals = rivals.into_iter();
-        let trace = |(row, found): (usize, &Found)| {
-            if *found != Found::No {
-                return Trace::Row;
-            }
-            let has_rival = rivals.next().unwrap_or(false);
-            let time = times.as_ref().filter(|it| it.is_valid(row)).map(|it| it.value(row));
-            match seam.filter(|it| self.rows + (row as u64) < it.rows && time <= Some(it.time)) {
-                Some(_) if has_rival && time.is_some() => Trace::Changed,
-                Some(seam) if self.rows + row as u64 + 1 == seam.rows => Trace::Changed,
-                Some(seam) if seam.is_in_order => Trace::Place,
-                _ => Trace::Nothing,
-            }
+        let times = times_of(rows)?.filter(|_| is_new.has_true() && is_new.has_false());
+        let Some(times) = times else { return Ok(()) };
+        // A text that varies though no time comes twice is a reading, and no sensor's name.
+        let (mut seen, series) = (BTreeSet::new(), table.facts.series.clone());
+        let repeats_times = !times.iter().all(|it| seen.insert(it));
+        let says_when_and_where = |it: &Field| {
+            let texts = rows.column_by_name(it.name()).and_then(|it| it.as_string_opt::<i32>());
+            let is_name = texts.is_some_and(|texts| {
+                repeats_times || texts.iter().all(|it| Some(it) == texts.iter().next())
+            });
+            it.data_type().is_temporal() || is_name || series.contains(it.name())
         };
-        Ok(found.iter().enumerate().map(trace).collect())
+        let rivals = table.has_like(&filter_record_batch(rows, &is_new)?, says_when_and_where)?;
+        self.rivals += rivals.iter().filter(|it| **it).count() as u64;
+        Ok(())
     }
 
     fn add(&mut self, rows: &RecordBatch, found: &[Found]) -> Result<()> {
@@ -158,8 +127,7 @@ impl Overlap {
         let readings = rows.project(&others)?;
         let last = found.iter().rposition(|it| *it != Found::No);
         for (row, found) in found.iter().enumerate() {
-            let (position, is_sought) =
-                (self.rows + row as u64, self.stretch.len() < BEYOND_CHANCE);
+            let (position, is_sought) = (self.rows + row as u64, self.stretch.len() < LONG_STRETCH);
             if *found == Found::No {
                 self.stretch.retain(|_| !is_sought);
                 continue;
@@ -193,37 +161,41 @@ impl Overlap {
         if !self.is_timed {
             return is_varied && self.is_unbroken();
         }
-        self.stretch.len() >= BEYOND_CHANCE
-            || is_varied && (self.stored > self.rivals || 2 * self.stored > last + 1 - first)
+        self.stretch.len() >= LONG_STRETCH
+            || is_varied && (self.stored > STORED_PER_RIVAL * self.rivals || 2 * self.stored > last + 1 - first)
             || self.telling > 0 && self.rivals == 0
             // The record knows rows that have since been changed, or have expired.
-            || self.seam.is_some_and(|it| self.stored == 0 || last + 1 < it.rows)
+            || self.lacks_its_seam()
     }
 
-    /// For each group, which of its rows the table has never had, and the version that was read. It has had the
-    /// `known` first rows.
+    fn are_stored(&self) -> impl Iterator<Item = bool> {
+        self.groups.iter().flat_map(|(are_stored, _)| are_stored.iter().copied())
+    }
+
+    /// Whether the table has had the row at the [`Seam`], and no longer has it as it was.
+    pub(crate) fn lacks_its_seam(&self) -> bool {
+        self.seam.is_some_and(|it| self.are_stored().nth(it.rows as usize - 1) == Some(false))
+    }
+
+    /// How many rows up to the [`Seam`] the table lacks, after the `known` first ones. It may have had them.
+    pub(crate) fn doubtful_rows(&self, known: u64) -> u64 {
+        let rows = self.are_stored().take(self.seam.map_or(0, |it| it.rows as usize));
+        rows.skip(known as usize).filter(|it| !it).count() as u64
+    }
+
+    /// For each group, which of its rows the table lacks after the `known` first ones, and the version that was read.
     pub(crate) fn new_rows(&self, known: u64) -> Vec<(BooleanArray, u64)> {
         let mut positions = 0..;
-        let mut is_new = |trace: &Trace| {
-            let position = positions.next().expect("they have no end");
-            let is_among_stored =
-                self.stored > 0 && (self.first.0..self.last.0).contains(&position);
-            // A sensor that the earlier file lacked has its rows among those of the others.
-            position >= known
-                && (*trace == Trace::Nothing || *trace == Trace::Place && is_among_stored)
-        };
+        let mut is_new = |is_stored: &bool| positions.next() >= Some(known) && !is_stored;
         let groups = self.groups.iter();
         groups
-            .map(|(traces, version)| {
-                (Vec::from_iter(traces.iter().map(&mut is_new)).into(), *version)
-            })
+            .map(|(rows, version)| (Vec::from_iter(rows.iter().map(&mut is_new)).into(), *version))
             .collect()
     }
 
     /// Whether it bears out a record by which the file's first `rows` have been loaded.
     pub(crate) fn vouches_for(&self, rows: u64) -> bool {
-        let traces = self.groups.iter().flat_map(|(traces, _)| traces);
-        traces.take_while(|it| **it == Trace::Row).count() as u64 >= rows
+        self.are_stored().take_while(|it| *it).count() as u64 >= rows
             && (self.is_timed || 2 * self.telling > self.stored)
     }
 }

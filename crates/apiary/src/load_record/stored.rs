@@ -202,6 +202,8 @@ fn literal(values: &dyn Array, row: usize) -> Option<String> {
     let quoted = text.replace('\'', "''");
     Some(match values.data_type() {
         _ if text.len() > LONGEST_VALUE_BYTES || text.contains('\0') => return None,
+        // With its sign it sorts first here, and last in SQL.
+        float if float.is_floating() && text == "NaN" => return None,
         // SQL has no year before 1 or after 9999.
         time if time.is_temporal()
             && (text.starts_with(['+', '-']) || text.starts_with("0000")) =>

@@ -160,7 +160,8 @@ class Reloads(WithFiles):
         sql("UPDATE t SET n = n + 100 WHERE n < 100")
         for text, name in [(log(0, 9, "A copy\n"), "t.copy.csv"), (log(3, 9), "t.csv")]:
             self.fail_with("of it already", "load", self.write(text, name))
-        self.succeed("load", "t.csv", "--only-new")
+        self.fail_with("row 4 ended an earlier file", "load", "t.csv", "--only-new")
+        self.load(log(7, 9))
         self.has(7, 8, *range(100, 107))
 
     def test_a_short_overlap_of_rows_without_a_time(self) -> None:
@@ -238,8 +239,38 @@ class Reloads(WithFiles):
         self.succeed("load", "t.csv", "--only-new")
         self.assertEqual(minutes(), [("a", 20, 20), ("b", 20, 20)])
         sql("UPDATE t SET n = n + 100 WHERE sensor = 'b'")
-        self.succeed("load", self.write(export(a=range(17, 30), b=range(17, 30))), "--only-new")
-        self.assertEqual(minutes(), [("a", 30, 30), ("b", 30, 30)])
+        self.fail_with("may have been changed", "load", self.write(export(a=range(17, 30), b=range(17, 30))), "--only-new")
+        self.assertEqual(minutes(), [("a", 20, 20), ("b", 20, 20)])
+
+    def test_only_new_adds_a_numbered_sensor_and_older_rows(self) -> None:
+        def export(minutes: range, *sensors: int) -> str:
+            return "ts,n\n" + "".join(f"2026-07-01 00:{at:02},{sensor * 100 + at}\n" for at in minutes for sensor in sensors)
+
+        for minutes, sensors, added in [(range(25, 35), (1, 2, 3), 20), (range(15, 32), (3,), 7)]:
+            sql("DELETE FROM t")
+            self.load(export(range(20, 30), 1, 3))
+            self.succeed("load", self.write(export(minutes, *sensors)), "--only-new")
+            self.assertEqual(sql("SELECT count(*) AS a, count(DISTINCT n) AS b FROM t"), [(20 + added,) * 2])
+
+    def test_stations_that_match_by_chance_all_count(self) -> None:
+        dice = random.Random(1)
+        for name in ("t.a.csv", "t.b.csv"):
+            rows = (f"{datetime(2026, 1, 1) + timedelta(hours=at)},{at % 24 + dice.randrange(3)}\n" for at in range(2000))
+            self.succeed("load", self.write("ts,n\n" + "".join(rows), name))
+
+    def test_a_quarter_after_two_of_its_months(self) -> None:
+        self.load(log(0, 10), "t.january.csv")
+        self.load(log(10, 20), "t.february.csv")
+        url = f"{URLS[0]}/v1/tables/t/rows?unless-loaded=quarter.csv"
+        self.assertEqual(call(url, log(0, 30).encode(), headers={"Content-Type": "text/csv"})[0], 409)
+        self.fail_with("has 20 rows of it already", "load", self.write(log(0, 30)))
+        self.succeed("load", "t.csv", "--only-new")
+        self.has(*range(30))
+
+    def test_a_negative_nan_hides_no_overlap(self) -> None:
+        sql("ALTER TABLE t ALTER COLUMN n TYPE DOUBLE")
+        self.load(log(10, 20), "t.some.csv")
+        self.fail_with("of it already", "load", self.write(log(0, 50).replace(",3\n", ",-nan\n")))
 
     def test_only_new_of_a_columnar_file(self) -> None:
         self.load("n\n3\n4\n5\n6\n")
@@ -379,7 +410,8 @@ class Reloads(WithFiles):
         rolled = log(10, 30).replace(":00,", ":00.25,")
         self.fail_with("of it already", "load", self.write(rolled, "t.week.csv"))
         sql("UPDATE t SET ts = NULL WHERE n > 11")
-        self.succeed("load", self.write(rolled), "--only-new")
+        self.fail_with("row 10 ended an earlier file", "load", self.write(rolled), "--only-new")
+        self.load(log(20, 30).replace(":00,", ":00.25,"))
         self.has(*range(30))
 
     def test_half_a_line_is_taken_back_again_after_a_restore(self) -> None:

@@ -102,16 +102,19 @@ impl Ingest {
                     false => Error::LoadedBefore(earlier.file),
                 });
             }
+            let rest = Source::Rest(body.source.clone().into(), earlier.rows as usize);
+            let is_anothers = earlier.file != name && definition.options.primary_key.is_empty();
             start = earlier.continued_by(start, &standings);
+            if is_anothers
+                && self.seems_had((table, definition), &rest, LoadRecord::default()).await?
+                && !is_committed(&loaded, &start).await?
+            {
+                return Err(Error::SeemsHad);
+            }
         } else if !again && snapshot.rows() > 0 && definition.options.primary_key.is_empty() {
             let namesake = standings.get(3).map(|it| it.own(&name).clone()).unwrap_or_default();
-            // The rows that are found may be those of an earlier sending of this upload.
             if self.seems_had((table, definition), &body.source, namesake).await?
-                && loaded
-                    .loads
-                    .committed::<LoadRecord>(&start.key_of(start.batches))
-                    .await?
-                    .is_none()
+                && !is_committed(&loaded, &start).await?
             {
                 return Err(Error::SeemsHad);
             }
@@ -241,6 +244,11 @@ impl Ingest {
         }
         Ok(survey)
     }
+}
+
+/// Whether the batch after `start` has been committed meanwhile, as by an earlier sending of the same upload.
+async fn is_committed(loaded: &Loaded, start: &LoadRecord) -> Result<bool, Error> {
+    Ok(loaded.loads.committed::<LoadRecord>(&start.key_of(start.batches)).await?.is_some())
 }
 
 fn text_of(source: &Source) -> &Bytes {
