@@ -127,4 +127,20 @@ The test is unchanged, and fails now and then. The memory that opening a wide ta
 
 `python -m checker.endurance --seed 3802` ran at a load of 20 to 300. No node died, and no request got 422. Nodes of 256 MiB peaked at 252 to 255 MiB, and their heaps were level from the twentieth minute. Those of 640 peaked at 431 and 436, and still gained 8 and 12 MiB in the last half hour.
 
-One of 26 checks failed, on 20 versions of keyed tables. The checker did not know that resent lines fill the NULLs of a deleted point (R14), nor that a point can be deleted while they are under way. With both in its model, every version of those two tables is explained. That change has had no independent review.
+One of 26 checks failed, on 20 versions of keyed tables. The checker did not know that resent lines fill the NULLs of a deleted point (R14), nor that a point can be deleted while they are under way. With both in its model, every version of those two tables is explained.
+
+That change has [since been reviewed](reviewing-the-model-of-resent-lines.md), and made stricter.
+
+## 90 minutes on `f851d74f`
+
+`python -m checker.endurance --seed 3901` ran at a load of 90 to 375. No node died, and none of 253,000 requests got 422. `aging.py` passed beside it, unchanged.
+
+| `--memory` | peak, MiB | median heap of the node and its worker, in each ten minutes |
+| --- | --- | --- |
+| 256 | **258.9** | 70, 77, 80, 81, 82, 79, 80, 83, 81 |
+| 256 | **257.7** | 72, 78, 82, 79, 82, 83, 82, 84, 82 |
+| 256 | **259.8** | 75, 79, 88, 94, 91, 86, 84, 84, 83 |
+| 640 | 453 | 155, 188, 195, 221, 233, 230, 237, 237, 240 |
+| 640 | 444 | 141, 189, 193, 218, 224, 224, 227, 223, 230 |
+
+**All three small nodes passed their limit,** so the run failed. The node's ceiling is 241 MiB, and the peak also counts the program's pages that only one of the two processes has. Those were 17 MiB once before, which would explain it, but they were not sampled here.
