@@ -363,4 +363,4 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed, but for two rare casts |
 | [Leads on SQL answers and drivers](new-leads-on-sql-answers.md) | fixed, but for the names of some keys |
 | [The Python package loses a stream's rows, and stores a number as a time in 1970](new-pythons-frames.md) | fixed |
-| [An overlap is missed, or taken to be longer than it is](new-an-overlap-is-probed-and-guessed.md) | fixed, but for two limits |
+| [An overlap is missed, or taken to be longer than it is](new-an-overlap-is-probed-and-guessed.md) | fixed, but for numbered sensors and two limits |

@@ -29,3 +29,5 @@ Large Parquet files that one command loads into an empty table are not compared 
 **Review.** A second independent test found that a reading in words, such as `storm`, passed for a sensor's name, so that a second gauge was refused (`test_gauges_that_part_ways_in_words_too_both_count`).
 An event log that shares one whole line with the table by chance is still refused, since a true overlap of one line looks the same.
 It also found that rows which were sent again after a repair were never missed if that version was lost in turn (`rows_that_were_sent_again_are_missed_when_that_version_is_lost`).
+
+**Open, and not yet attempted.** A number that names a sensor counts as a reading unless it is in the `series`, so another sensor's rows pass for rivals and hide an overlap of idle hours. Test: `test_an_overlap_of_numbered_gauges_in_dry_hours`.
