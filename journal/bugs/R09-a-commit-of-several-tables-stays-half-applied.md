@@ -38,6 +38,7 @@ While the lead's ledger is damaged, a part cannot be finished: writes that need 
 | --- | --- | --- |
 | 710000 to 710449 | f851d74f | Three stories failed, all by one fault of the model. It had a `COMMIT` refused whose table was replaced after a write that changed nothing. Postgres would have put that transaction first, so the model now allows it. |
 | 720000 to 720279 | 88c4a46e | Nothing was found. |
+| 730000 to 730479 | 85effb34 | Nothing was found. |
 
 **Cost.** A write to one table makes the same requests as before. A `COMMIT` of two tables waits for four commits in turn instead of two. Each table gains two versions instead of one, and the lead a later one that forgets all its recent commits.
 A few inserted rows take a file of their own. A query of a table that has a part also reads the lead's ledger. The upgrade from b51c7532 stops the swarm for about a minute.
