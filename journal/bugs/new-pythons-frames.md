@@ -15,5 +15,6 @@ The conversions are now in `python/apiary/_frames.py`.
 **Tests.** `test_a_stream_keeps_its_rows_when_a_table_is_made_for_it`, `test_a_number_among_times_is_refused` and `test_polars_gets_a_bare_numeric_in_38_digits`, in `tests/clients/package.py`. Each failed without the fix.
 
 **Review.** An independent test found that the look for numbers failed on an index that is named by a number. Levels are now taken by position (`test_an_index_may_be_named_by_a_number`).
+Another found that such a level was dropped in place of one without a name, as on b51c7532. Names now become text first (`test_a_level_that_is_named_by_a_number_is_kept_beside_one_without_a_name`, which failed before).
 
 **Cost.** One more pass in Python over a column of times that pandas holds as objects. Polars gets 38 digits at most.

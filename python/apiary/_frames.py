@@ -29,15 +29,15 @@ def to_arrow(rows: Any) -> pa.Table:
     library = type(rows).__module__.partition(".")[0]
     if library == "pandas":
         # A level of the index is a column if it has a name. Otherwise it only numbers the rows.
+        # Names become text first, since pandas would take a number for a name and not for a position.
+        rows = rows.rename_axis([None if name is None else str(name) for name in rows.index.names])
         unnamed = [level for level, name in enumerate(rows.index.names) if name is None]
         has_names = len(unnamed) < rows.index.nlevels
         rows = rows.droplevel(unnamed) if has_names else rows
         table = pa.Table.from_pandas(rows, preserve_index=has_names)
-        # Without their names, which pandas would take before a position if they are numbers.
-        levels = rows.index.set_names([None] * rows.index.nlevels)
         for at, field in enumerate(table.schema):
             level = at - rows.shape[1]
-            values = rows.iloc[:, at] if level < 0 else levels.get_level_values(level)
+            values = rows.iloc[:, at] if level < 0 else rows.index.get_level_values(level)
             if pa.types.is_temporal(field.type):
                 _refuse_numbers(field.name, values)
             if pa.types.is_date(field.type):

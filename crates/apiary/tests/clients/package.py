@@ -108,6 +108,12 @@ class Calls(unittest.TestCase):
         self.farm.write("numbered", frame)
         self.assertEqual(sql('SELECT "5", "0", "1" FROM numbered'), [("2026-07-01", 7, 0.5)])
 
+    def test_a_level_that_is_named_by_a_number_is_kept_beside_one_without_a_name(self):
+        frame = pd.DataFrame([[0.5, 7]]).groupby(1)[[0]].rolling(1).mean()
+        self.farm.create_table("rolled", frame)
+        self.farm.write("rolled", frame)
+        self.assertEqual(sql("SELECT * FROM rolled"), [(0.5, 7)])
+
     def test_polars_gets_a_bare_numeric_in_38_digits(self):
         rows = "VALUES ('-1234.5', '1'), ('0.000000004903', '1e37'), (NULL, NULL)"
         query = f"SELECT x::numeric AS x, y::numeric AS y, NULL::numeric AS z FROM ({rows}) t(x, y)"
