@@ -144,3 +144,5 @@ That change has [since been reviewed](reviewing-the-model-of-resent-lines.md), a
 | 640 | 444 | 141, 189, 193, 218, 224, 224, 227, 223, 230 |
 
 **All three small nodes passed their limit,** so the run failed. The node's ceiling is 241 MiB, and the peak also counts the program's pages that only one of the two processes has. Those were 17 MiB once before, which would explain it, but they were not sampled here.
+
+The checker's 26 checks passed on that run.

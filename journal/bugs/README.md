@@ -364,3 +364,11 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Leads on SQL answers and drivers](new-leads-on-sql-answers.md) | fixed, but for the names of some keys |
 | [The Python package loses a stream's rows, and stores a number as a time in 1970](new-pythons-frames.md) | fixed |
 | [An overlap is missed, or taken to be longer than it is](new-an-overlap-is-probed-and-guessed.md) | fixed, but for numbered sensors and two limits |
+| [A grown file under a new name is refused if a new line equals an old one](new-grown-copy-is-refused.md) | open |
+| [Any later repair makes `apiary load` ask again about a loss that was made good](new-later-repair-reopens-a-settled-loss.md) | open |
+| [`--only-new` adds expired rows again, and a materialized view counts them twice](new-only-new-counts-expired-rows-twice.md) | open |
+| [Exports that are sorted by sensor double an overlap of under 16 readings each](new-short-overlap-by-sensor-is-doubled.md) | open |
+| [A cancel at the first node leaves the query running on the second](new-cancel-at-the-first-node-misses-the-second.md) | open |
+| [Each read in a transaction looks all its new rows up among the expired keys](new-reads-in-a-transaction-scan-its-rows.md) | open |
+| [A resend with `RETURNING` fails for ever after a new column](new-resend-with-returning-fails-after-add-column.md) | open |
+| [Telegraf stores a flush twice after a `statement_timeout`](new-telegraf-doubles-a-flush-after-a-timeout.md) | open |
