@@ -49,3 +49,12 @@ On f851d74f, 274 of those outside `quick.txt` were played, and 273 held. `a_scri
 All six of `builds/` held. The bucket of an earlier release was tried from e253b37 and from b51c7532, and the other five with 85effb34 beside f851d74f.
 
 Not played were `three_hundred_writers_*`, all of `rescue/` and `steps/`, eight of `upkeep/`, six of `recovery/`, one of `operations/`, and `quick.txt`, which CI plays.
+
+## On 4b1a51a1, on a quiet machine
+
+| run | load | result |
+| --- | --- | --- |
+| `--nodes 8 --links rural --duration 10m --seed 5313` | under 20, beside the scripts of known bugs | **Failed:** one census took 71.6 s with the store well. Its first node said after 15 s that the swarm had too many jobs, and the next two gave no answer in 20 s. Not traced. The other 36 checks passed. |
+| `--nodes 12 --full --duration 10m --seed 5312` | up to 41 | 39 passed, 0 failed  |
+
+300 writers on `rural` were not run.
