@@ -114,7 +114,12 @@ impl Board {
 
     /// A node that has run for long has most of its program resident. Reading the code brings it in at once.
     fn bring_in_the_whole_program(&self) {
-        let process = format!("/proc/{}", self.rig.node(0).query_worker().expect("it runs"));
+        Board::bring_in(self.rig.node(0).query_worker().expect("it runs"), 0..100);
+    }
+
+    /// Has a process read those hundredths of each part of the program.
+    fn bring_in(process: u32, percents: std::ops::Range<u64>) {
+        let process = format!("/proc/{process}");
         let memory = std::fs::File::open(format!("{process}/mem")).expect("it is our child");
         let mappings = std::fs::read_to_string(format!("{process}/maps")).expect("it runs");
         let is_program = |line: &&str| line.contains(" r-") && line.ends_with("/apiary");
@@ -122,7 +127,8 @@ impl Board {
             let mut bounds =
                 mapping.split(['-', ' ']).map_while(|it| u64::from_str_radix(it, 16).ok());
             let (start, end) = (bounds.next().expect("a start"), bounds.next().expect("an end"));
-            for page in (start..end).step_by(4096) {
+            let at = |percent| start + (end - start) * percent / 100;
+            for page in (at(percents.start)..at(percents.end)).step_by(4096) {
                 memory.read_exact_at(&mut [0], page).expect("it is mapped");
             }
         }
@@ -570,6 +576,20 @@ async fn a_large_write_takes_its_room_from_a_worker_that_allocates_no_more() {
     assert!(node.log_tail(100).contains("the node needed its memory"));
     assert_eq!(answer, ["3000000"]);
     assert_eq!(board.ask("SELECT count(*) FROM small").await, ["3000000"]);
+}
+
+#[tokio::test]
+async fn pages_of_the_program_that_only_one_process_has_count_towards_the_limit() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    let node = board.rig.node(0);
+    Board::bring_in(node.pid().expect("it runs"), 0..40);
+    Board::bring_in(node.query_worker().expect("it runs"), 60..100);
+    sleep(Duration::from_secs(3)).await;
+    let endless =
+        "SELECT count(DISTINCT md5(value::VARCHAR)), array_agg(value) FROM range(50000000)";
+    assert_eq!(board.try_ask(endless).await.expect_err("it cannot fit").status(), Some(422));
+    assert_eq!(board.ask("SELECT count(*) FROM small").await, ["0"]);
+    board.assert_within_limit();
 }
 
 fn readings_csv(rows: u64) -> Bytes {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use apiary_bucket::{Env, Moment};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Definition;
+use crate::{Definition, Resident};
 
 /// The program's own code and buffers, which are much of a small node.
 const PROGRAM_BYTES: usize = 64 << 20;
@@ -110,7 +110,8 @@ impl Memory {
     pub fn used_percent(&self) -> usize {
         let Some(limit_bytes) = self.limit_bytes else { return 0 };
         let other = Resident::of(self.other_process.load(Relaxed));
-        let Resident { heap_bytes, file_bytes } = Resident::of("self").with(other);
+        let Resident { heap_bytes, file_bytes } =
+            Resident::of("self").with(other).with_unshared_pages(limit_bytes);
         let most_file_bytes = limit_bytes.saturating_sub(LEAST_HEAP_BYTES).max(limit_bytes / 4);
         self.percent(heap_bytes + file_bytes.min(most_file_bytes).saturating_sub(limit_bytes / 10))
     }
@@ -279,39 +280,4 @@ impl Definition {
 /// versions and in the statistics of files.
 pub fn open_bytes<'a>(columns: impl IntoIterator<Item = &'a str>) -> usize {
     columns.into_iter().map(|name| OPEN_BYTES_PER_COLUMN + OPEN_COPIES_OF_NAME * name.len()).sum()
-}
-
-/// The resident memory of some processes of one program.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Resident {
-    /// What only they have.
-    pub heap_bytes: usize,
-    /// What is mapped from files, which is nearly all the program's own.
-    pub file_bytes: usize,
-}
-
-impl Resident {
-    /// That of the process with this name in `/proc`, or nothing where the system does not tell.
-    pub fn of(process: impl std::fmt::Display) -> Resident {
-        let statm = std::fs::read_to_string(format!("/proc/{process}/statm"));
-        statm.ok().and_then(|statm| Resident::parse(&statm)).unwrap_or_default()
-    }
-
-    /// From the text of a process's `statm`. It allocates nothing.
-    pub fn parse(statm: &str) -> Option<Resident> {
-        let mut pages = statm.split(' ').skip(1).map(str::parse::<usize>);
-        let (resident, from_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
-        let bytes = |pages: usize| pages * rustix::param::page_size();
-        Some(Resident {
-            heap_bytes: bytes(resident.saturating_sub(from_files)),
-            file_bytes: bytes(from_files),
-        })
-    }
-
-    /// Both together. They share the pages of the program, and the kernel can drop those at any time.
-    pub fn with(self, other: Resident) -> Resident {
-        let (heap_bytes, file_bytes) =
-            (self.heap_bytes + other.heap_bytes, self.file_bytes.max(other.file_bytes));
-        Resident { heap_bytes, file_bytes }
-    }
 }

@@ -36,7 +36,7 @@ use std::sync::{OnceLock, RwLock};
 use std::time::Duration;
 
 use apiary_query::worker::Culprit;
-use apiary_table::Resident;
+use apiary_table::{ProgramPages, Resident};
 use rustix::process::{Pid, Signal, kill_process};
 
 use self::heap::Heap;
@@ -79,13 +79,15 @@ pub(crate) fn collect_thread() {
     }
 }
 
-/// Hands back the pages of threads that have ended, and what is free in the C library's heap.
+/// Hands back the pages of threads that have ended, and what is free in the C library's heap. Also counts the program's pages.
 fn sweep_for_ever() {
+    let mut pages = ProgramPages::default();
     loop {
         std::thread::sleep(SWEEP_INTERVAL);
         SWEEPS.fetch_add(1, Relaxed);
         trim();
         heap::trim_c_library();
+        pages.count(OTHER_PROCESS.load(Relaxed));
     }
 }
 
@@ -119,7 +121,7 @@ const SLACK_PERCENT: usize = 12;
 const GIVE_BACK_PERCENT: usize = 50;
 /// A worker ends rather than take the node past this. The rest is for what other threads take meanwhile.
 const CEILING_PERCENT: usize = 91;
-/// The node ends its worker rather than pass this. The rest is for pages of the program that only one of them has.
+/// The node ends its worker rather than pass this. The rest is for what has not been counted yet.
 const NODE_CEILING_PERCENT: usize = 94;
 /// A worker has this much heap after a few small statements, so ending one with less would gain nothing.
 const FRESH_WORKER_BYTES: usize = 16 << 20;
@@ -183,6 +185,7 @@ pub(crate) fn share_with_process(id: u32) {
 /// Call this before waiting for the process, after which its id may become another's.
 pub(crate) fn forget_worker() -> bool {
     let worker = OTHER_PROCESS.swap(0, Relaxed);
+    ProgramPages::forget();
     worker != 0 && ENDED_WORKER.swap(0, Relaxed) == worker
 }
 
@@ -256,7 +259,7 @@ impl Watch {
     /// Also settles whether memory is tight.
     fn percent_with(&self, old_bytes: usize, new_bytes: usize) -> usize {
         let own = read_resident(&self.statm).unwrap_or_default();
-        let node = own.with(resident_of_others());
+        let node = own.with(resident_of_others()).with_unshared_pages(self.limit_bytes);
         // The old block is held while it is copied, and the rest of the new one is written afterwards.
         let written_bytes = old_bytes.max(new_bytes - old_bytes);
         let large_bytes = LARGE_BLOCKS_BYTES.load(Relaxed);
