@@ -372,3 +372,5 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Each read in a transaction looks all its new rows up among the expired keys](new-reads-in-a-transaction-scan-its-rows.md) | open |
 | [A resend with `RETURNING` fails for ever after a new column](new-resend-with-returning-fails-after-add-column.md) | open |
 | [Telegraf stores a flush twice after a `statement_timeout`](new-telegraf-doubles-a-flush-after-a-timeout.md) | open |
+| [A busy node of 256 MiB passes its limit by the pages that only one of its processes has](new-unshared-pages-are-not-counted.md) | fixed |
+| [The upgrade step for `TIMESTAMP` changes answers, or is refused](new-the-step-for-timestamp-changes-answers.md) | fixed |

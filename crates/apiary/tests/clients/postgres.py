@@ -195,6 +195,22 @@ class Drivers(unittest.TestCase):
 
         asyncio.run(use())
 
+    def test_a_cast_lets_asyncpg_keep_aware_times_for_a_timestamp_column(self):
+        """The changelog's step, which must do beside a materialized view and in any zone."""
+        sql("CREATE TABLE aware (ts TIMESTAMP, x DOUBLE) WITH (time_column = 'ts')")
+        sql("CREATE MATERIALIZED VIEW aware_hourly AS SELECT date_trunc('hour', ts) AS h, avg(x) FROM aware GROUP BY 1")
+        noon = datetime.fromisoformat("2026-07-01T12:00+03:00")
+
+        async def use():
+            db = await asyncpg.connect(address(), server_settings={"timezone": "Europe/Madrid"})
+            instant = "$1::timestamptz AT TIME ZONE 'UTC'"
+            await db.execute(f"INSERT INTO aware VALUES ({instant}, 1)", noon)
+            rows = await db.fetch(f"SELECT ts, ts AT TIME ZONE 'UTC' FROM aware WHERE ts = {instant}", noon)
+            await db.close()
+            return [tuple(row) for row in rows]
+
+        self.assertEqual(asyncio.run(use()), [(datetime(2026, 7, 1, 9), noon)])
+
     def test_asyncpg_needs_no_casts_for_its_parameters(self):
         hour = timedelta(hours=1)
         rows = f"(SELECT value AS k, value / 4e0 AS x, TIMESTAMPTZ '{NOON}' + value * INTERVAL '1 hour' AS ts FROM range(3)) t"
