@@ -1,11 +1,13 @@
 //! The columns that a view was made with, and where those are in its tables now.
 //!
 //! A view sees each table as it was on that day: the same columns, under the same names, in the same order. It
-//! finds each by its number, which no rename changes, and failing that by its name.
+//! finds each by its number, which no rename changes, and failing that by its name. In a table that has replaced
+//! that one it goes by the mark which each column has inherited from the one of its name.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash64;
 use uuid::Uuid;
 
 use crate::definition::{Branches, FirstColumns};
@@ -18,7 +20,12 @@ pub struct ColumnNames {
     by_number: BTreeMap<u32, String>,
     #[serde(default)]
     branches: Branches,
+    #[serde(default)]
+    inherited: Marks,
 }
+
+/// By the number of a column, what stands for it in its table and in those that replace it.
+pub(crate) type Marks = BTreeMap<u32, u64>;
 
 /// One column of a table, as a view sees it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -40,7 +47,33 @@ impl ColumnNames {
     /// The present columns of `table`.
     pub fn of(table: &Definition) -> ColumnNames {
         let (origin, branches) = (table.origin(), table.branches());
-        ColumnNames { origin, branches, by_number: names_by_number(table) }
+        let inherited = table.inherited_marks();
+        ColumnNames { origin, branches, by_number: names_by_number(table), inherited }
+    }
+
+    fn mark(&self, number: u32) -> u64 {
+        self.inherited.get(&number).copied().unwrap_or_else(|| {
+            let branch = self.branches.of(number).unwrap_or_default();
+            XxHash64::oneshot(
+                number.into(),
+                &[*self.origin.as_bytes(), *branch.as_bytes()].concat(),
+            )
+        })
+    }
+
+    /// What the columns of a `successor` inherit from these.
+    pub(crate) fn marks_for(&self, successor: &Definition) -> Marks {
+        let marks = self.by_number.iter().map(|(&number, name)| (name, self.mark(number)));
+        let marks = BTreeMap::from_iter(marks);
+        let columns = successor.numbered_columns();
+        columns.filter_map(|(number, it)| Some((number, *marks.get(it.name())?))).collect()
+    }
+
+    /// For each of these that has an heir in a `table` of another origin, its number here and there.
+    fn heirs_in(&self, table: &ColumnNames) -> BTreeMap<u32, u32> {
+        let theirs = table.by_number.keys().filter(|_| self.origin != table.origin);
+        let theirs = BTreeMap::from_iter(theirs.map(|&number| (table.mark(number), number)));
+        self.by_number.keys().filter_map(|&it| Some((it, *theirs.get(&self.mark(it))?))).collect()
     }
 
     /// The numbers of the columns of `table` that mean what they did then.
@@ -80,15 +113,15 @@ impl View {
     ) -> Vec<BoundColumn> {
         let (mut kept, present) = (bound.kept_by(table), &table.by_number);
         kept.retain(|number| bound.by_number.contains_key(number));
-        let others = present.iter().filter(|(number, _)| !kept.contains(number));
+        // An older view's numbers may not be those of its table.
+        let mut found = self.time_zone.as_ref().map(|_| bound.heirs_in(table)).unwrap_or_default();
+        found.extend(kept.iter().map(|&number| (number, number)));
+        let taken = BTreeSet::from_iter(found.values());
+        let others = present.iter().filter(|(number, _)| !taken.contains(number));
         let mut others = BTreeMap::from_iter(others.map(|(&number, name)| (name, number)));
         // Each with its number then and now.
         let mut columns = Vec::from_iter(bound.by_number.iter().map(|(&number, then)| {
-            (
-                number,
-                if kept.contains(&number) { Some(number) } else { others.remove(then) },
-                then.clone(),
-            )
+            (number, found.get(&number).copied().or_else(|| others.remove(then)), then.clone())
         }));
         if let Some(first) = first {
             // It lists only the columns that it may name, and a `*` may stand for any of the others.

@@ -167,6 +167,29 @@ async fn a_view_fails_just_while_a_column_that_it_depends_on_is_missing() {
 }
 
 #[tokio::test]
+async fn a_view_follows_a_rename_before_and_after_its_table_is_replaced() {
+    let copy = "CREATE OR REPLACE TABLE north AS SELECT * FROM north";
+    let turned = "CREATE OR REPLACE TABLE north AS SELECT * EXCLUDE (id), id FROM north";
+    let (rename, add) =
+        ("ALTER TABLE north RENAME celsius TO c", "ALTER TABLE north ADD celsius INT");
+    let anew = "CREATE OR REPLACE TABLE north AS SELECT 80 AS percent, 20 AS celsius, 1 AS id";
+    for steps in [
+        &[rename, add, copy][..],
+        &[rename, copy, add, turned],
+        &[turned, rename, add, copy],
+        &[copy, copy, rename],
+        &[rename, anew],
+    ] {
+        let node = farm().await;
+        node.must("CREATE VIEW v AS SELECT * FROM north").await;
+        for step in steps {
+            node.must(step).await;
+            assert_eq!(node.must("FROM v").await, ["1 20 80"], "{step} of {steps:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn columns_that_return_to_a_restored_table_are_not_taken_for_renamed_ones() {
     let node = farm().await;
     node.must("ALTER TABLE north ADD a INT, ADD b INT").await;

@@ -2,7 +2,7 @@
 //!
 //! A view of format 2 may list only the columns that it names. It was made before any such record, and so it is
 //! bound to these for those that it reaches by a `*` or by position. A table that replaces another keeps the record
-//! of the first of its predecessors.
+//! of the first of its predecessors, and the marks of the last one's columns.
 
 use std::collections::BTreeMap;
 
@@ -10,12 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::Definition;
 use crate::ColumnNames;
+use crate::column_names::Marks;
 use crate::delta::actions::Metadata;
 
 /// Holds [`FirstColumns`] as JSON.
 const FIRST_COLUMNS: &str = "apiary-first-columns";
 /// Holds what [`Definition::first_predecessor`] returns, as JSON.
 const FIRST_PREDECESSOR: &str = "apiary-first-predecessor";
+/// Holds [`Marks`] as JSON.
+const INHERITED_MARKS: &str = "apiary-inherited-marks";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FirstColumns {
@@ -40,12 +43,22 @@ impl Definition {
         serde_json::from_str(self.metadata.configuration.get(FIRST_PREDECESSOR)?).ok()
     }
 
+    pub(crate) fn inherited_marks(&self) -> Marks {
+        let stored = self.metadata.configuration.get(INHERITED_MARKS);
+        stored.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
+    }
+
     /// This table, which replaces the `old` one.
     pub(crate) fn succeeding(mut self, old: &Definition) -> Definition {
         let first = old.first_predecessor();
         let first = first.unwrap_or_else(|| (ColumnNames::of(old), old.first_columns()));
         let json = serde_json::to_string(&first).expect("it is plain data");
         self.metadata.configuration.insert(FIRST_PREDECESSOR.to_owned(), json);
+        if self.view().is_none() {
+            let marks = ColumnNames::of(old).marks_for(&self);
+            let json = serde_json::to_string(&marks).expect("it is plain data");
+            self.metadata.configuration.insert(INHERITED_MARKS.to_owned(), json);
+        }
         self
     }
 
