@@ -360,7 +360,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Steady updates keep untouched rows from expiring](new-steady-updates-hold-up-expiry.md) | fixed |
 | [Telegraf's output for InfluxDB 1 dropped a batch of over 128 measurements](new-telegraf-drops-a-batch-of-many-measurements.md) | fixed up to 1,024 measurements |
 | [Telegraf's Postgres output drops its readings while the store is away](new-telegraf-drops-readings-in-an-outage.md) | fixed |
-| [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed, but for two rare casts |
+| [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed |
 | [Leads on SQL answers and drivers](new-leads-on-sql-answers.md) | fixed, but for the names of some keys |
 | [The Python package loses a stream's rows, and stores a number as a time in 1970](new-pythons-frames.md) | fixed |
 | [An overlap is missed, or taken to be longer than it is](new-an-overlap-is-probed-and-guessed.md) | fixed, but for numbered sensors and two limits |
@@ -374,3 +374,5 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Telegraf stores a flush twice after a `statement_timeout`](new-telegraf-doubles-a-flush-after-a-timeout.md) | open |
 | [A busy node of 256 MiB passes its limit by the pages that only one of its processes has](new-unshared-pages-are-not-counted.md) | fixed |
 | [The upgrade step for `TIMESTAMP` changes answers, or is refused](new-the-step-for-timestamp-changes-answers.md) | fixed |
+| [A view forgets a rename when its table is replaced](new-a-view-forgets-a-rename.md) | fixed |
+| [`0b100` is a zero](new-a-binary-literal-is-zero.md) | fixed |

@@ -1,6 +1,6 @@
 # A rounded quotient of decimals is a cent short
 
-**Status:** fixed, but for casts of arrays and of a recursion's columns
+**Status:** fixed
 
 An independent test of everyday use left the lead. `round(2.01 / 2, 2)` was 1.0, `floor(1.15 / 0.01)` 114, and `round(avg(x), 2)` of 1.00 and 1.01 was 1.0. Postgres has 1.01, 115 and 1.01.
 
@@ -16,5 +16,5 @@ Making quotients decimals would have changed the type that programs get.
 **Casts and columns.** `(5 / 2.0)::int` was 2 and `(1.15 / 2 * 100)::decimal(9, 0)` 57, and `INSERT` and `UPDATE` stored the same. They now round as Postgres does. A number with an exponent stays a `DOUBLE`, as the manual says.
 Tests: the same file, and `a_quotient_is_stored_as_its_digits_would_be`.
 
-**Left,** as an independent test found, and not yet attempted. A cast of an array is not looked into, and a recursion's own columns count as doubles, since their kinds are not taken from its first term.
-Tests: `a_quotient_in_an_array_is_rounded_away_from_zero` and `a_quotient_in_a_recursion_is_rounded_away_from_zero`.
+**Arrays and recursions.** An independent test found that `ARRAY[5 / 2.0]::int[]` was `{2}`, and that a recursion's own columns counted as doubles. A cast of an array now rounds its items alike,
+and a recursion's floats have the kinds of its first term. The two tests that were expected to fail became the last lines of `verdicts/decimals.txt`, with more forms. The cost was not timed.

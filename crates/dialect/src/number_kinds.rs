@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr::Alias;
@@ -77,7 +77,7 @@ impl Kind {
 
 /// The kinds of the columns that subqueries refer to. Of two with one name the wider counts, which
 /// at worst gives DuckDB's answer where Postgres has another.
-/// A parameter whose type is known is here too, under its name.
+/// A parameter whose type is known is here too, under its name, and so is each column that a recursion reads of itself.
 pub(crate) type Outer = HashMap<Column, Kind>;
 
 /// There are none unless some part of `plan` `needs_them`.
@@ -94,10 +94,18 @@ pub(crate) fn outer_kinds(plan: &LogicalPlan, needs_them: fn(&Expr) -> bool) -> 
             })
         })
     })?;
-    if !is_needed || named.is_empty() {
+    if !is_needed {
         return Ok(outer);
     }
     plan.apply_with_subqueries(|node| {
+        let widen = |column, kind: Kind, outer: &mut Outer| {
+            outer.entry(column).and_modify(|it| *it = kind.max(*it)).or_insert(kind);
+        };
+        if let LogicalPlan::RecursiveQuery(recursion) = node {
+            for (at, kind) in kinds(&recursion.static_term, &outer).into_iter().enumerate() {
+                widen(column_of_recursion(&recursion.name, at), kind, &mut outer);
+            }
+        }
         let columns = node.schema().columns();
         let makes_names = matches!(
             node,
@@ -105,12 +113,17 @@ pub(crate) fn outer_kinds(plan: &LogicalPlan, needs_them: fn(&Expr) -> bool) -> 
         );
         if makes_names && columns.iter().any(|it| named.contains(it)) {
             for (column, kind) in columns.into_iter().zip(kinds(node, &outer)) {
-                outer.entry(column).and_modify(|it| *it = kind.max(*it)).or_insert(kind);
+                widen(column, kind, &mut outer);
             }
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(outer)
+}
+
+/// By position, since the first term may have other names than the rounds that read it.
+fn column_of_recursion(name: &str, at: usize) -> Column {
+    Column::new(Some(TableReference::bare(name)), format!("#{at}"))
 }
 
 /// The columns of each input of an operator, and their kinds.
@@ -245,6 +258,13 @@ pub(crate) fn kinds(plan: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
         LogicalPlan::TableScan(scan) if has_declared_types(scan) => {
             columns.fields().iter().map(|it| Kind::of(it.data_type())).collect()
         }
+        // Only a double can stand for another kind there: an integer is divided as one in each round.
+        LogicalPlan::TableScan(scan) => (columns.fields().iter().enumerate())
+            .map(|(at, field)| {
+                let first = outer.get(&column_of_recursion(scan.table_name.table(), at));
+                first.filter(|_| field.data_type().is_floating()).copied().unwrap_or_default()
+            })
+            .collect(),
         LogicalPlan::Projection(select) => (columns.columns().iter().zip(&select.expr))
             .map(|(column, expr)| match expr {
                 Expr::Alias(_) if is_merged(column) => inputs.merged(&column.name),

@@ -18,14 +18,15 @@
 use std::sync::Arc;
 
 use apiary_table::digits::{Digits, Excess, decimal};
-use arrow::array::{Array, AsArray, Float64Array};
+use arrow::array::{ArrayRef, AsArray, Float64Array, ListArray};
 use arrow::compute::binary;
 use arrow::datatypes::DataType::{self, Decimal128, Decimal256, Float64, Int64};
 use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, Decimal256Type, Float64Type, Int64Type,
     i256,
 };
-use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::common::utils::base_type;
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
 
 use super::coercion::as_type;
@@ -139,14 +140,13 @@ pub(super) const BEFORE_ROUNDING: Own = Own::new(
     |given| Some((vec![given.first()?.clone(), Int64], given[0].clone())),
     |call| {
         let (values, places) = (call.array(0)?, call.array(1)?);
-        if *values.data_type() != Float64 {
-            return Ok(values);
-        }
-        let moved: Float64Array = binary(
-            values.as_primitive::<Float64Type>(),
-            places.as_primitive::<Int64Type>(),
-            moved,
-        )?;
+        let places = places.as_primitive::<Int64Type>();
+        let Some(doubles) = values.as_primitive_opt::<Float64Type>() else {
+            // Only a cast rounds an array, and its places are a constant.
+            let places = places.values().first().copied().unwrap_or(0);
+            return each_double(&values, &|it| moved(it, places));
+        };
+        let moved: Float64Array = binary(doubles, places, moved)?;
         Ok(Arc::new(moved))
     },
 );
@@ -166,8 +166,8 @@ fn moved(value: f64, places: i64) -> f64 {
 
 /// `value`, which in Postgres is a `numeric`, made ready to be cast `to` a type that may round it.
 pub(super) fn before_cast(value: Expr, to: &DataType) -> Expr {
-    match *to {
-        _ if to.is_integer() => NEAREST_WHOLE.call(vec![value]),
+    match base_type(to) {
+        to if to.is_integer() => NEAREST_WHOLE.call(vec![value]),
         Decimal128(_, places @ 0..) => BEFORE_ROUNDING.call(vec![value, lit(i64::from(places))]),
         _ => value,
     }
@@ -178,9 +178,17 @@ const NEAREST_WHOLE: Own = Own::new(
     "nearest_whole",
     "a number",
     |given| Some((given.to_vec(), given.first()?.clone())),
-    |call| {
-        let values = call.array(0)?;
-        let Some(doubles) = values.as_primitive_opt::<Float64Type>() else { return Ok(values) };
-        Ok(Arc::new(doubles.unary::<_, Float64Type>(|it| moved(it, 0).round())))
-    },
+    |call| each_double(&call.array(0)?, &|it| moved(it, 0).round()),
 );
+
+/// `values` with a `change` to each that is a double, in arrays too.
+fn each_double(values: &ArrayRef, change: &dyn Fn(f64) -> f64) -> Result<ArrayRef> {
+    Ok(if let Some(lists) = values.as_list_opt::<i32>() {
+        let (item, offsets, items, nulls) = lists.clone().into_parts();
+        Arc::new(ListArray::try_new(item, offsets, each_double(&items, change)?, nulls)?)
+    } else if let Some(doubles) = values.as_primitive_opt::<Float64Type>() {
+        Arc::new(doubles.unary::<_, Float64Type>(change))
+    } else {
+        Arc::clone(values)
+    })
+}

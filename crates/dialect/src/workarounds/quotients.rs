@@ -13,6 +13,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::utils::base_type;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit,
@@ -62,9 +63,9 @@ fn is_rounding(expr: &Expr) -> bool {
     let call = match expr {
         Expr::ScalarFunction(call) => call,
         Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
-            let is_to_places =
-                field.data_type().is_decimal() && field.name() != bare_numeric::UNCHOSEN;
-            return (field.data_type().is_integer() || is_to_places) && expr.as_literal().is_none();
+            let to = base_type(field.data_type());
+            let is_to_places = to.is_decimal() && field.name() != bare_numeric::UNCHOSEN;
+            return (to.is_integer() || is_to_places) && expr.as_literal().is_none();
         }
         _ => return false,
     };
@@ -82,8 +83,11 @@ fn rounded_by_digits(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Tran
     if !is_rounding(&expr) {
         return Transformed::no(expr);
     }
-    let may_be_a_double =
-        |it: &Expr| it.get_type(schema).is_ok_and(|it| it.is_floating() || it.is_integer());
+    let may_be_a_double = |it: &Expr| {
+        it.get_type(schema)
+            .map(|it| base_type(&it))
+            .is_ok_and(|it| it.is_floating() || it.is_integer())
+    };
     match &mut expr {
         Expr::ScalarFunction(call)
             if matches!(inputs.kind(&call.args[0]), Kind::Exponent | Kind::Numeric)

@@ -15,6 +15,12 @@
 //! a
 //! ```
 //!
+//! ```sql
+//! SELECT 13 & 0b100, 0o17, 0X1F, 0 b1
+//! ----
+//! 4 15 31 0
+//! ```
+//!
 //! The offset of a frame may also be written as `'1 day'::interval`. A new table may have a column called
 //! `index` or `key`, which the parser would take for one of MySQL's indexes.
 //!
@@ -84,6 +90,7 @@ pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
                 let name = Token::make_word(&tokens[at + 1].to_string().to_lowercase(), Some('"'));
                 (2, vec![first.clone(), TokenWithSpan::new(name, tokens[at + 1].span)])
             }
+            _ if let Some(number) = with_radix(&tokens[at..]) => (2, vec![made(number)]),
             _ if let Some(pair) = json_path_operator(&tokens[at..]) => (2, pair.into()),
             _ => {
                 respelled.push(first.clone());
@@ -95,6 +102,22 @@ pub fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
         (at, has_changed) = (at + taken, true);
     }
     bracket_nested_joins(&respelled).or(has_changed.then_some(respelled))
+}
+
+/// The tokenizer takes `0b100`, `0o4` and `0X4` for a zero and its alias. This gives the number.
+fn with_radix(tokens: &[TokenWithSpan]) -> Option<Token> {
+    let [zero, TokenWithSpan { token: Token::Word(word), span }, ..] = tokens else { return None };
+    let is_zero = matches!(&zero.token, Token::Number(digits, _) if digits == "0");
+    let is_one_word = is_zero && zero.span.end == span.start && word.quote_style.is_none();
+    let (radix, digits) = match word.value.split_at_checked(1).filter(|_| is_one_word)? {
+        ("b" | "B", digits) => (2, digits),
+        ("o" | "O", digits) => (8, digits),
+        ("X", digits) => (16, digits),
+        _ => return None,
+    };
+    // Wrong digits, or too many, make a number that the planner refuses.
+    let number = u128::from_str_radix(&digits.replace('_', ""), radix);
+    Some(Token::Number(number.map_or(format!("0{word}"), |it| it.to_string()), false))
 }
 
 /// The tokenizer takes the `#` of `doc#>>'{a}'` for a part of the name. This gives it to the operator if a path follows.

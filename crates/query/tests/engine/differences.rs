@@ -261,17 +261,3 @@ async fn a_bare_numeric_has_over_38_places() {
         "a known issue"
     );
 }
-
-#[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn a_quotient_in_an_array_is_rounded_away_from_zero() {
-    assert_eq!(answer("SELECT (ARRAY[5 / 2.0]::INT[])[1]").await, "3", "a known issue");
-}
-
-#[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn a_quotient_in_a_recursion_is_rounded_away_from_zero() {
-    let sql = "WITH RECURSIVE t(n, x) AS (SELECT 1, 10 / 2.0 UNION ALL SELECT n + 1, x / 2 FROM t WHERE n < 2)
-        SELECT x::INT FROM t WHERE n = 2";
-    assert_eq!(answer(sql).await, "3", "a known issue");
-}
