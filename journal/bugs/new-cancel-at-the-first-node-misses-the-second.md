@@ -1,18 +1,27 @@
-# A cancel at the first node leaves the query running on the second
+# A cancel at the first node left the query running on the second
 
-**Status:** open, with no test in the project yet
+**Status:** fixed
+
+**Found by** an independent test of an earlier fix.
 
 **Promise.** `docs/http.md`: `DELETE /v1/queries/{id}` works on any node, and whoever is waiting for the query then gets 409 `cancelled`.
 
-**Steps.** Three nodes have `--spread never`. Hold the reads of the table's files by nodes 0 and 1, so that a query lasts.
+**How it showed.** A client hung up on a query that is not spread, and waited for its id at a second node. A cancel at the first node answered `cancelled`, and the client got its rows.
+A cancel at any node was also missed during the second node's first 2 s, while it left the query to the first.
 
-1. Send a query with the id `q` to node 0, and hang up after 5 s.
-2. Send it again to node 1, and wait there.
-3. After 6 s, send `DELETE /v1/queries/q` to node 0. It answers `cancelled`.
-4. After 4 s more, let the reads go. The client gets 200 with its rows, and node 1 says `succeeded`.
+**Cause.** A node that had an attempt of its own did not read the id's note, and the note names only one attempt. A node that waited for an earlier attempt had no attempt to cancel.
 
-A cancel at node 1 or 2 gives the client 409. One at any node is also missed during node 1's first 2 s, while it leaves the query to node 0.
+**Fix.** Every node reads the note, and reports an attempt of its own only if that is running or is the later. A cancel also marks the note, which every attempt watches, so it reaches any number of them.
+A node counts as having an attempt from the moment that it waits for an earlier one.
 
-**Cause.** `local_progress` in `swarm/src/jobs/local.rs` ends only the node's own attempt if it has one, and does not read the note that names a later one. df81f39b passes a cancel on only to earlier attempts.
+**Tests.** `a_cancel_at_any_node_reaches_all_local_work_with_its_id_and_none_that_comes_later`, which failed without the fix, and `a_cancel_at_the_first_node_of_such_a_query_reaches_the_second` on real nodes.
 
-**Since.** 85effb34 does the same. It is minor, since the answer is right.
+**Cost.** Work with an id that lasts makes two GETs a second, and not one. Following it at its own node takes one more, and a cancel two more PUTs.
+
+**What is left.** The note is a hint. If the id is sent yet again within a second of the cancel, the new note can replace the mark before an earlier attempt has seen it.
+
+## Two clients that share an id
+
+A lead said that they can get their answers out of order. By reading, that happens in two ways, and neither breaks a promise.
+If both wait, each runs the query on versions from after its own sending, and the slower may end last: their requests overlap, so either order is right.
+If the first has hung up, the second may get its answer, of the versions at the id's first sending. No node can tell that from one client that sends its id again, and `docs/http.md` says that this is what an id means.

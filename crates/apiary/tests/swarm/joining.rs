@@ -221,6 +221,33 @@ async fn a_cancel_reaches_the_first_node_of_such_a_query() -> Result<()> {
     ask_afresh(&rig).await
 }
 
+/// One cancel comes while node 2 still leaves the query to node 1, and the other once it runs the query too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cancel_at_the_first_node_of_such_a_query_reaches_the_second() -> Result<()> {
+    let cancel = async |has_begun: bool| {
+        let (rig, _read) = hang_up_on_a_loner(SUM).await?;
+        let mut held = rig.proxy().trap(reads_of_data(2), Stage::BeforeStore);
+        let mut looks =
+            rig.proxy().watch(Match::any().node(2).verb(Verb::Get).key("jobs/*/working"));
+        let cancel = async {
+            looks.next_success().await;
+            if has_begun {
+                held.caught().await;
+            }
+            sleep(Duration::from_secs(1)).await;
+            let cancel = rig.node(1).client().request(reqwest::Method::DELETE, "/v1/queries/q");
+            cancel.send().await?.error_for_status().map_err(anyhow::Error::from)
+        };
+        let second = rig.node(2).client().timeout(PATIENCE / 8);
+        let (answer, cancelled) = tokio::join!(second.sql_with_id(SUM, "q"), cancel);
+        cancelled?;
+        let status = answer.err().and_then(|error| error.status());
+        ensure!(status == Some(409), "it got {status:?}, where has_begun is {has_begun}");
+        Ok(())
+    };
+    tokio::try_join!(cancel(false), cancel(true)).map(drop)
+}
+
 /// Node 1's hint lands too late, or it lands and node 1 then falls silent for so long that node 2 takes the lead.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_id_that_has_been_answered_gets_no_older_answer_from_a_node_that_was_cut_off()

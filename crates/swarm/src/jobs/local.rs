@@ -3,6 +3,9 @@
 //! Most such work is over in a moment, and leaves no trace in the bucket. The rest leaves a note, by
 //! which any node can report on it or cancel it. Nobody takes it over: if its node dies, the client
 //! asks again and it runs again.
+//!
+//! Several nodes may have work with one id, and its note names only the latest. So a cancel also marks the note,
+//! which all of them watch.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -33,14 +36,28 @@ pub(super) struct Note {
     /// Where its hints as a [long statement](long_statement) are.
     #[serde(default)]
     hints: Option<JobKey>,
+    #[serde(default)]
+    began_ms: i64,
+    /// When the id was cancelled. The time keeps a mark that lands late from ending later work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cancelled_ms: Option<i64>,
 }
 
 impl Note {
-    /// A note names only the latest attempt, and an earlier one may be going on without its client.
-    async fn pass_on_cancel(&self, bucket: &Bucket, outcome: Option<&Outcome>) {
-        if let (Some(hints), Some(Outcome::Cancelled)) = (self.hints, outcome) {
+    /// Cancels the attempt that this names, and any others with its id.
+    async fn cancel_all(&self, bucket: &Bucket) -> Result<()> {
+        let cancelled_ms = Some(bucket.store_time().timestamp_millis());
+        let (key, marked) = (JobKey::of(&self.id).note(), Note { cancelled_ms, ..self.clone() });
+        let end_key = self.end_key();
+        futures::try_join!(
+            Outcome::Cancelled.write(bucket, &end_key),
+            bucket.put_hint(&key, &marked)
+        )?;
+        // One of them may have left its answer already.
+        if let Some(hints) = self.hints {
             long_statement::disown(bucket, hints).await;
         }
+        Ok(())
     }
 
     fn end_key(&self) -> String {
@@ -59,6 +76,10 @@ impl Entry {
         self.outcome.change(|known| known.get_or_insert(outcome).clone())
     }
 
+    fn is_running(&self) -> bool {
+        self.outcome.read(Option::is_none)
+    }
+
     /// Leaves a note if the work lasts, and keeps the two ways of ending it in step.
     async fn publicise(&self, bucket: &Bucket) -> Result<()> {
         let (env, note) = (bucket.env(), &self.note);
@@ -66,14 +87,20 @@ impl Entry {
         if env.timeout(NOTE_AFTER, ended()).await.is_some() {
             return Ok(());
         }
-        bucket.put_hint(&JobKey::of(&note.id).note(), note).await?;
+        let (key, end_key) = (JobKey::of(&note.id).note(), note.end_key());
+        bucket.put_hint(&key, note).await?;
         loop {
             if let Some(outcome) = env.timeout(LOOK_FOR_CANCEL_EVERY, ended()).await {
-                return outcome.write(bucket, &note.end_key()).await.map(drop);
+                return outcome.write(bucket, &end_key).await.map(drop);
             }
-            if let Ok(Some(outcome)) = Outcome::read(bucket, &note.end_key()).await {
+            let (outcome, latest) =
+                futures::join!(Outcome::read(bucket, &end_key), bucket.get_hint::<Note>(&key));
+            if let Ok(Some(outcome)) = outcome {
                 self.end(outcome);
                 return Ok(());
+            }
+            if latest.is_ok_and(|it| it.and_then(|it| it.cancelled_ms) >= Some(note.began_ms)) {
+                self.end(Outcome::Cancelled);
             }
         }
     }
@@ -110,9 +137,13 @@ impl Drop for LocalJob {
 pub(super) struct LocalJobs(Mutex<VecDeque<Arc<Entry>>>);
 
 impl LocalJobs {
+    /// The latest first.
+    fn with_id(&self, id: &str) -> Vec<Arc<Entry>> {
+        self.0.lock().iter().filter(|entry| entry.note.id == id).cloned().collect()
+    }
+
     pub(super) fn succeed_latest(&self, id: &str) {
-        let latest = self.0.lock().iter().find(|entry| entry.note.id == id).cloned();
-        if let Some(entry) = latest {
+        if let Some(entry) = self.with_id(id).first() {
             entry.end(Outcome::Succeeded);
         }
     }
@@ -132,6 +163,8 @@ impl Worker {
             node: self.member.lease().node(),
             nonce: self.env().random_u64(),
             hints: Some(long_statement::key_of(id, statement)),
+            began_ms: self.bucket().store_time().timestamp_millis(),
+            cancelled_ms: None,
         };
         let entry = Arc::new(Entry { note, outcome: Watched::default() });
         let mut latest = self.local.0.lock();
@@ -144,27 +177,35 @@ impl Worker {
 
     /// How the local work with this id stands, on whichever node; after cancelling it, if `cancel`.
     pub(super) async fn local_progress(&self, id: &str, cancel: bool) -> Result<Option<Progress>> {
-        let ours = self.local.0.lock().iter().find(|entry| entry.note.id == id).cloned();
-        if let Some(entry) = ours {
-            let outcome = match cancel {
-                true => Some(entry.end(Outcome::Cancelled)),
-                false => entry.outcome.read(Clone::clone),
-            };
-            entry.note.pass_on_cancel(self.bucket(), outcome.as_ref().filter(|_| cancel)).await;
-            return Ok(Some(Progress::of_local(entry.note.clone(), outcome)));
+        let (bucket, ours) = (self.bucket(), self.local.with_id(id));
+        let noted = bucket.get_hint::<Note>(&JobKey::of(id).note()).await?;
+        let is_latest = |entry: &&Arc<Entry>| {
+            let ours = &entry.note;
+            noted.as_ref().is_none_or(|it| it.node == ours.node || it.began_ms <= ours.began_ms)
+        };
+        let entry = ours.iter().find(|it| it.is_running()).or(ours.first().filter(is_latest));
+        let (note, outcome) = match (entry, &noted) {
+            (Some(entry), _) if cancel => (&entry.note, Some(entry.end(Outcome::Cancelled))),
+            (Some(entry), _) => (&entry.note, entry.outcome.read(Clone::clone)),
+            (None, Some(note)) => (note, self.outcome_of(note, cancel).await?),
+            (None, None) => return Ok(None),
+        };
+        if cancel && outcome == Some(Outcome::Cancelled) {
+            ours.iter().for_each(|entry| drop(entry.end(Outcome::Cancelled)));
+            noted.as_ref().unwrap_or(note).cancel_all(bucket).await?;
         }
-        let bucket = self.bucket();
-        let Some(note) = bucket.get_hint::<Note>(&JobKey::of(id).note()).await? else {
-            return Ok(None);
-        };
+        Ok(Some(Progress::of_local(note.clone(), outcome)))
+    }
+
+    /// How another node's work has ended; after cancelling it, if `cancel`.
+    async fn outcome_of(&self, note: &Note, cancel: bool) -> Result<Option<Outcome>> {
         let outcome = match cancel {
-            true => Some(Outcome::Cancelled.write(bucket, &note.end_key()).await?),
-            false => Outcome::read(bucket, &note.end_key()).await?,
+            true => Some(Outcome::Cancelled.write(self.bucket(), &note.end_key()).await?),
+            false => Outcome::read(self.bucket(), &note.end_key()).await?,
         };
-        note.pass_on_cancel(bucket, outcome.as_ref().filter(|_| cancel)).await;
         let roster = self.member.roster();
         let is_gone = roster.node(note.node).is_some_and(|node| node.state != NodeState::Alive);
         let lost = || Outcome::Failed(Failure::Interrupted("its node has gone".into()));
-        Ok(Some(Progress::of_local(note, outcome.or(is_gone.then(lost)))))
+        Ok(outcome.or(is_gone.then(lost)))
     }
 }

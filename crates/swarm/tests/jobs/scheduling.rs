@@ -233,6 +233,19 @@ async fn a_cancel_just_after_a_refusal_counts_if_another_client_still_waits() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a refusal hides the client that still waits")]
+async fn a_job_is_not_shown_as_failed_while_another_client_still_waits() {
+    let swarm = Swarm::start(1, Profile::near(), 3).await;
+    let job = swarm.submit(0, "q", Sum::of(2, 0.1)).await;
+    swarm.wait(&job).await.unwrap();
+    let _step = job.last_step();
+    swarm.env().sleep(secs(0.3)).await;
+    swarm.node(1).jobs.note_refusal("q", "too little memory".into()).await;
+    let state = swarm.node(2).jobs.progress("q").await.unwrap().unwrap().state;
+    assert_eq!(state, JobState::Running, "a refusal hides the client that still waits");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_without_an_id_ends_when_its_client_goes() {
     let swarm = Swarm::start(1, Profile::near(), 2).await;
     let job = swarm.node(0).jobs.submit_unnamed(Sum::of(100, 5.0).spec(Kind::Query)).await;
@@ -257,6 +270,31 @@ async fn local_work_costs_nothing_if_brief_and_is_cancelled_from_afar_if_not() {
     assert_eq!((progress.state, progress.node), (JobState::Running, swarm.id(0)));
     assert_eq!(there.cancel("long").await.unwrap().unwrap().state, JobState::Cancelled);
     assert!(swarm.env().timeout(secs(2.0), long.cancelled()).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancel_at_any_node_reaches_all_local_work_with_its_id_and_none_that_comes_later() {
+    let swarm = Swarm::start(1, Profile::near(), 3).await;
+    let (env, jobs) = (swarm.env(), |node| swarm.node(node).jobs);
+    for (canceller, first_has_gone) in (0..3).flat_map(|node| [(node, false), (node, true)]) {
+        let (id, mut attempts) = (format!("{canceller} {first_has_gone}"), Vec::new());
+        for node in [0, 1, 1] {
+            attempts.push(jobs(node).start_local(&id, "sum"));
+            env.sleep(secs(3.0)).await;
+        }
+        attempts.drain(..usize::from(first_has_gone));
+        let state = jobs(canceller).progress(&id).await.unwrap().unwrap().state;
+        assert_eq!(state, JobState::Running, "{id}");
+        assert_eq!(jobs(canceller).cancel(&id).await.unwrap().unwrap().state, JobState::Cancelled);
+        let all_cancelled = join_all(attempts.iter().map(|attempt| attempt.cancelled()));
+        assert!(env.timeout(secs(2.0), all_cancelled).await.is_some(), "{id}");
+
+        let afresh = jobs(2).start_local(&id, "sum");
+        assert!(env.timeout(secs(5.0), afresh.cancelled()).await.is_none(), "{id}");
+        afresh.succeed();
+        env.sleep(secs(1.0)).await;
+        assert_eq!(jobs(0).progress(&id).await.unwrap().unwrap().state, JobState::Succeeded);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,10 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::Env;
+use apiary_bucket::{Env, Watched};
 use apiary_exec::error::{ErrorKind, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_swarm::jobs::{Earlier, LongStatement, Working};
+use apiary_swarm::jobs::{self, Earlier, LocalJob, LongStatement, Working};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -29,6 +29,8 @@ pub(crate) struct LongQuery {
     id: String,
     identity: String,
     state: Mutex<State>,
+    /// Lets the query be cancelled from the moment that it waits for an earlier attempt.
+    waiting: Watched<Option<Arc<LocalJob>>>,
 }
 
 #[derive(Default)]
@@ -48,6 +50,7 @@ impl LongQuery {
             id: request.query_id.clone()?,
             identity: request.identity().into_owned(),
             state: Mutex::default(),
+            waiting: Watched::default(),
         }))
     }
 
@@ -71,6 +74,10 @@ impl LongQuery {
         mut earlier: Option<Earlier<Kept>>,
     ) -> Option<Answer> {
         let asked = self.env().now();
+        if matches!(earlier, Some(Earlier::Running(_))) {
+            let job = Arc::new(self.swarm.jobs.start_local(&self.id, &self.identity));
+            self.waiting.change(|waiting| *waiting = Some(job));
+        }
         while matches!(earlier, Some(Earlier::Running(_))) && self.env().since(asked) < HEAD_START {
             self.env().sleep(LOOK_EVERY).await;
             earlier = self.look().await;
@@ -94,11 +101,16 @@ impl LongQuery {
         rewrites: &Rewrites,
         attempts: impl Future<Output = Result<Answer>>,
     ) -> Result<Answer> {
+        let cancelled = async { self.waiting.until(Clone::clone).await.cancelled().await };
         let outcome = tokio::select! {
             biased;
+            () = cancelled => Err(jobs::Error::Cancelled.into()),
             outcome = attempts => outcome,
             Some(answer) = self.follow_or_lead(rewrites) => Ok(answer),
         };
+        if let Some(job) = self.waiting.change(Option::take) {
+            outcome.as_ref().map_or_else(|error| job.fail(error.to_string()), |_| job.succeed());
+        }
         let is_follower = |state: &State| state.has_met_earlier && state.working.is_none();
         // The client is told to come again after these.
         let is_final = outcome.as_ref().err().is_none_or(|error| {
