@@ -27,6 +27,19 @@ async fn finished_jobs_and_old_boards_go_and_an_id_can_be_used_again() {
     swarm.run(newcomer, "new", Sum::of(8, 1.0)).await;
 }
 
+/// Other nodes then begin sweeps of their own, and only one of those that overlap can raise the floors.
+#[tokio::test(start_paused = true)]
+async fn jobs_go_though_a_sweep_takes_several_times_its_age() {
+    let swarm = Swarm::start(0, Profile::near(), 4).await;
+    for job in 0..10 {
+        swarm.run(job % 4, &job.to_string(), Sum::of(8, 0.1)).await;
+    }
+    swarm.store.set_profile(Profile { median: secs(2.0), p99: secs(3.0), ..Profile::near() });
+    let _sweeping = sweep(&swarm, 0..4);
+    swarm.env().sleep(secs(600.0)).await;
+    assert_eq!(swarm.store.contents("jobs/").len(), 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slow_job_and_its_pins_outlive_its_taker_until_it_is_abandoned() {
     let swarm = Swarm::start(0, Profile::hostile(), 4).await;
