@@ -368,7 +368,8 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Any later repair makes `apiary load` ask again about a loss that was made good](new-later-repair-reopens-a-settled-loss.md) | open |
 | [`--only-new` adds expired rows again, and a materialized view counts them twice](new-only-new-counts-expired-rows-twice.md) | open |
 | [Exports that are sorted by sensor double an overlap of under 16 readings each](new-short-overlap-by-sensor-is-doubled.md) | open |
-| [A cancel at the first node leaves the query running on the second](new-cancel-at-the-first-node-misses-the-second.md) | open |
+| [A cancel at the first node left the query running on the second](new-cancel-at-the-first-node-misses-the-second.md) | fixed |
+| [Sweeps came minutes apart on a starved store](new-sweeps-fall-behind.md) | only a cost |
 | [Each read in a transaction looks all its new rows up among the expired keys](new-reads-in-a-transaction-scan-its-rows.md) | open |
 | [A resend with `RETURNING` fails for ever after a new column](new-resend-with-returning-fails-after-add-column.md) | open |
 | [Telegraf stores a flush twice after a `statement_timeout`](new-telegraf-doubles-a-flush-after-a-timeout.md) | open |

@@ -38,3 +38,7 @@ The three tests above that were expected to fail now pass, unchanged.
 **Cost.** Such an answer's first row comes only after its last has been worked out, and all but 256 KiB of it passes through the disk. The test of the sorted window now runs its ten queries to their ends, which took four minutes on a crowded machine.
 
 **What is left,** from reading. Rows leave early if the spool is full or the node has no disk. Columns other than texts, and a window's own state, are not counted. One merge can still take the others' memory, which now costs a second try.
+
+**A window's own state** was then tried on a node of 256 MiB: `max` over 30 days, for 5,000 series and nine million rows. It broke off in two tries of three, and a count of the same rows was answered after two restarts.
+Holding back every window whose frames *could* outgrow the memory would mend it, but the ledger does not know how many rows a frame has, so every long moving average would pass through the disk. That was not built.
+`a_window_by_series_is_answered_though_its_later_frames_do_not_fit` is expected to fail.

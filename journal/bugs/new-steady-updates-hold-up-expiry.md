@@ -10,6 +10,6 @@
 
 **Fix.** In a table with a retention, such a copy keeps its original's time of upload, so its merge falls due. An `UPDATE` waits while upkeep has the right of way, which an expiry now claims too once it has lost twice.
 
-**Test.** `rows_expire_though_their_file_is_rewritten_all_the_time`, on the simulated store. It was not run without the fix, and the first case was not run again on real nodes.
+**Test.** `rows_expire_though_their_file_is_rewritten_all_the_time`, on the simulated store. It was not run without the fix. The first case was later run again on real nodes, on a crowded machine, and the untouched rows went after 56 s while the updates went on.
 
 **Cost.** One more GET before an `UPDATE` of such a table, and a wait while upkeep has its turn.

@@ -683,6 +683,26 @@ async fn a_window_by_series_is_answered_though_its_later_rows_of_shorter_texts_d
     assert_eq!(rows, Some(3_000_000), "a window by series broke off for want of memory");
 }
 
+/// The first rows are sparse, and leave their frames. The rest fit only if the series are taken one by one. A try
+/// that lacks memory before it has sent a row starts again, so there are several.
+#[tokio::test]
+#[should_panic(expected = "R42: a window over numbers broke off")]
+async fn a_window_by_series_is_answered_though_its_later_frames_do_not_fit() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    board.ask(&format!("CREATE TABLE w (ts TIMESTAMP, k INT, x DOUBLE) {BY_SERIES}")).await;
+    for file in 0..9 {
+        let time = if file == 0 { "value * 600" } else { "1000000000 + value / 10" };
+        let range = format!("range({file}000000, {}000000)", file + 1);
+        let rows = format!("SELECT to_timestamp({time}), value % 5000, value FROM {range}");
+        board.ask(&format!("INSERT INTO w {rows}")).await;
+    }
+    let frames = "PARTITION BY k ORDER BY ts RANGE INTERVAL '30 days' PRECEDING";
+    for _ in 0..6 {
+        let answer = board.client.sql(&format!("SELECT x <= max(x) OVER ({frames}) FROM w")).await;
+        assert!(answer.is_ok(), "R42: a window over numbers broke off");
+    }
+}
+
 /// Its files overlap in 330 MB of one text, which it holds once.
 async fn one_long_text_repeated() -> Board {
     let board = Board::start(512, &["--no-upkeep"]).await;
