@@ -22,6 +22,8 @@ They are exact about the refusal, and that it sends nothing. Two then load a fil
 What they no longer guard is that a corrected row is not doubled. All three change the last row of the earlier file, which is the only case that is refused.
 If any other row was corrected, deleted or has expired, `--only-new` adds it again and succeeds. No test has that case or its message, and it is not among the known issues.
 
+All three have since been put back as they were before e70dd2f7, and [pass](rows-in-doubt.md).
+
 ## The seeded test
 
 Issue 52 asks that each row be there once, unchanged, or be named in the report. **The test holds "once" without exception, and excuses more than the issue allows of the rest.**

@@ -1,6 +1,6 @@
 # An overlap is missed, or taken to be longer than it is
 
-**Status:** fixed, but for the limits below
+**Status:** fixed. [The rules have since changed.](../rows-in-doubt.md)
 
 **Found by** an independent test of the loader and the console, with no fault.
 
@@ -23,11 +23,10 @@ Three tests that had expected them to be left out now require the refusal. That 
 
 **Cost.** A new file for a table with rows and no key is read through twice more, with one query for each 4 MiB of rows, and up to two more where the table has rows in their ranges. Not timed. `--again` skips it.
 
-**Limits.** If the table has over four million rows within the ranges of such a group, 32 of its rows are probed first, since each group of a large file in no order would otherwise fetch the whole table.
-Large Parquet files that one command loads into an empty table are not compared with each other, since they are sent at once. The manual says both.
+**Limits, since removed.** Crowded ranges were only probed, and large Parquet files of one command were not compared with each other.
 
 **Review.** A second independent test found that a reading in words, such as `storm`, passed for a sensor's name, so that a second gauge was refused (`test_gauges_that_part_ways_in_words_too_both_count`).
 An event log that shares one whole line with the table by chance is still refused, since a true overlap of one line looks the same.
 It also found that rows which were sent again after a repair were never missed if that version was lost in turn (`rows_that_were_sent_again_are_missed_when_that_version_is_lost`).
 
-**Open, and not yet attempted.** A number that names a sensor counts as a reading unless it is in the `series`, so another sensor's rows pass for rivals and hide an overlap of idle hours. Test: `test_an_overlap_of_numbered_gauges_in_dry_hours`.
+**Numbered sensors** counted as readings unless they were in the `series`, so another sensor's rows hid an overlap of idle hours. That is fixed too: `test_an_overlap_of_numbered_gauges_in_dry_hours`.

@@ -1,6 +1,6 @@
 # A grown file under a new name is refused if a new line equals an old one
 
-**Status:** open, with no test in the project yet
+**Status:** fixed. Found by an independent test of the loader.
 
 A regression of e70dd2f7, in plain use. 85effb34 adds the new rows. No row is lost or doubled, and `--only-new` adds the right ones.
 
@@ -18,3 +18,7 @@ One repeated line is enough: 100 readings that all differ, and then a copy that 
 **Cause.** `has_some_after` in `cli/load_overlap.rs`, and `Source::Rest` in `server/ingest/files.rs`, compare the rest of the file without first using up the stored rows that its beginning accounts for.
 So a new line matches the file's own earlier line. The full comparison that follows finds no overlap beyond the known rows, and refuses all the same.
 Passing the first rows through `Stored::find`, with the same `Seen`, should mend both.
+
+**Fix.** As above, in `Overlap::is_plain_after`, for both doors. The known rows are fetched only if the rest alone seems to overlap. `--keep-equal` adds the rest without the known rows, which `--again` could not.
+
+**Test.** `test_a_grown_copy_may_repeat_its_own_lines`.

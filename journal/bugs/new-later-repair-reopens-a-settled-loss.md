@@ -1,6 +1,6 @@
 # Any later repair makes `apiary load` ask again about a loss that was made good
 
-**Status:** open, with no test in the project yet
+**Status:** fixed. Found by an independent test of the loader.
 
 A regression of c8c7effd. It takes two losses in one table, so it is rare.
 
@@ -18,3 +18,7 @@ The numbers agree, so the advised `--lost-rows send` looks right, and leaves 48 
 **Promise.** `cli.md`: a load asks only until the loss is settled.
 
 **Cause.** `make_good` in `cli/load_lost.rs` takes up every old loss again after any repair, in case that lost the version of a resend. It does so also if the repair lost no version, and for files that never sent anything again.
+
+**Fix.** The bookmark of a settled loss says between which versions its rows were sent again. It is taken up again only if a repair has given up one of those.
+
+**Test.** `a_later_repair_reopens_no_loss_that_was_made_good`. It costs a load one more read, on a table that has lost a data file.

@@ -1,6 +1,6 @@
 # `--only-new` adds expired rows again, and a materialized view counts them twice
 
-**Status:** open, with no test in the project yet
+**Status:** fixed. Found by an independent test of the loader.
 
 A regression of e70dd2f7, in plain use. With e7b318ea the count was right, and 85effb34 refused the file.
 
@@ -21,3 +21,8 @@ A corrected row is doubled in the same way: load minutes 0 to 199, `UPDATE` minu
 
 **Cause.** `past_overlap` in `cli/load_overlap.rs` refuses doubtful rows only if the earlier file's last row is itself missing. The oldest rows expire first, so it is not.
 Refusing doubtful rows whenever the table has had an expiry would mend the view, and still add a new sensor or a backfill elsewhere.
+
+**Fix.** `cli/load_only_new.rs` asks the table's history, as [the rules for overlaps](../rows-in-doubt.md) explain. A corrected row is left out. An expired or deleted one stops the load until `--lost-rows` settles it.
+A table whose rows have all expired into a view no longer counts as empty, which had let a rolled log pass unexamined.
+
+**Tests.** `test_expired_rows_count_once_in_a_view` and the three `test_only_new_*` in `overlaps.py`.

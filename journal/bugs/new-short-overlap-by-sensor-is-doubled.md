@@ -1,6 +1,6 @@
 # Exports that are sorted by sensor double an overlap of under 16 readings each
 
-**Status:** open, with no test in the project yet
+**Status:** fixed. Found by an independent test of the loader.
 
 In plain use. e7b318ea had fixed it, and e70dd2f7 brought it back; 85effb34 has it too.
 
@@ -20,3 +20,7 @@ It also shows with no `UPDATE`, if `s` is an `INT` and the table has a fourth se
 Such a seam at the end of a stretch of four different readings is no chance match.
 
 With `INT` sensors in order of time, an overlap of 24 hours is doubled too if the second export adds four sensors. No build has refused that. The seam would show it as well.
+
+**Fix.** Any seam now puts a file in doubt. Under another name, each sensor is judged by itself, and columns of whole numbers may name sensors (`load_record/sensors.rs`). See [the rules for overlaps](../rows-in-doubt.md).
+
+**Test.** `test_a_short_overlap_beside_other_sensors_and_corrections`, in 16 forms.

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::client::{Ack, Batch, Client, Nodes};
-use super::load_bulk::{self, BulkFile, BulkSender};
+use super::load_bulk::{self, BulkFile, BulkSender, Extent};
 use super::load_history::{History, ID_IS_USED, Known, Repeats};
 use super::load_table::{self, NewTable};
 use super::load_unsent::{File, Unsent};
@@ -91,6 +91,7 @@ struct Survey {
     /// `None` for a pipe.
     hash: Option<String>,
     is_bulk: bool,
+    extent: Extent,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -176,12 +177,13 @@ pub async fn run(options: Options) -> Result<()> {
     });
     let mut surveys = surveys.buffered(MOST_SURVEYS.min(client.node_count() + 1));
     let outcome = async {
+        let mut earlier = Vec::<(&TableName, Extent)>::new();
         for (number, source) in sources.iter().enumerate() {
             let survey = surveys.next().await.expect("each file has one")?;
             if !survey.as_ref().is_ok_and(|it| it.is_bulk) {
                 load.finish_all_but(0).await?;
             }
-            let Survey { input, hash, is_bulk } = survey?;
+            let Survey { input, hash, is_bulk, extent } = survey?;
             if input.has_left_a_line() {
                 let name = input.path.display();
                 bar.suspend(|| {
@@ -206,8 +208,13 @@ pub async fn run(options: Options) -> Result<()> {
             let is_bulk =
                 is_bulk && !history.was_begun_in_turn(&fresh(true), &fresh(false)).await?;
             let fresh = fresh(is_bulk);
-            let is_first = is_bulk || sources[..number].iter().all(|it| it.table != source.table);
-            let may_overlap = !(history.was_empty && is_first);
+            let is_apart =
+                earlier.iter().all(|it| *it.0 != source.table || it.1.is_apart_from(&extent));
+            earlier.push((&source.table, extent));
+            if !is_apart && history.compares() {
+                load.finish_all_but(0).await?;
+            }
+            let may_overlap = !(history.was_empty && is_apart);
             let loaded = load.file((file, source.bytes), history, (fresh, &id), may_overlap);
             loaded.await?;
         }
@@ -369,7 +376,8 @@ impl Source {
         let hash = split::content_hash(&input).with_context(unreadable)?;
         let file = (hash.as_deref().zip(bulk_bytes).filter(|_| self.is_large_parquet()))
             .and_then(|(hash, bytes)| BulkFile::open(path.clone(), hash, bytes).ok());
-        Ok(Survey { input, is_bulk: file.is_some_and(|it| it.is_acceptable(table)), hash })
+        let extent = file.as_ref().map(BulkFile::extent).unwrap_or_default();
+        Ok(Survey { input, is_bulk: file.is_some_and(|it| it.is_acceptable(table)), hash, extent })
     }
 
     fn new(path: &Path, options: &Options) -> Result<Source> {

@@ -7,15 +7,18 @@
 //! the rest are sent, so the table knows of the file before it has any of its rows.
 
 use std::fs::File;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, SchemaRef};
+use arrow::row::{OwnedRow, RowConverter, SortField};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
+use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::arrow::parquet_to_arrow_schema;
 use parquet::column::writer::ColumnCloseResult;
 use parquet::file::metadata::{KeyValue, ParquetMetaData};
 use parquet::file::properties::WriterProperties;
@@ -41,6 +44,20 @@ pub(super) struct BulkFile {
     batch_bytes: usize,
     /// The row groups of each batch.
     batches: Vec<Range<usize>>,
+}
+
+/// The least and the greatest value of a file in each column that has no NULL, as far as its footer says.
+#[derive(Clone, Default)]
+pub(super) struct Extent(Vec<(FieldRef, RangeInclusive<OwnedRow>)>);
+
+impl Extent {
+    /// Whether no row can be in both files.
+    pub(super) fn is_apart_from(&self, other: &Extent) -> bool {
+        let mut pairs = self.0.iter().flat_map(|it| other.0.iter().map(move |other| (it, other)));
+        pairs.any(|((column, ours), (same, theirs))| {
+            column == same && (ours.end() < theirs.start() || theirs.end() < ours.start())
+        })
+    }
 }
 
 /// What a batch may take at most, if it should take `batch_bytes`.
@@ -90,6 +107,29 @@ impl BulkFile {
         let rows = || (0..self.batches.len()).map(decode).sum::<Result<i64>>().ok();
         (0..self.batches.len()).all(fits)
             && rows() == Some(self.metadata.file_metadata().num_rows())
+    }
+
+    pub(super) fn extent(&self) -> Extent {
+        let (file, groups) = (self.metadata.file_metadata(), self.metadata.row_groups());
+        let Ok(schema) = parquet_to_arrow_schema(file.schema_descr(), None) else {
+            return Extent::default();
+        };
+        let span = |column: &FieldRef| {
+            let stats = StatisticsConverter::try_new(column.name(), &schema, file.schema_descr());
+            let stats = stats.ok()?.with_missing_null_counts_as_zero(false);
+            let nulls = stats.row_group_null_counts(groups).ok()?;
+            let (least, greatest) =
+                (stats.row_group_mins(groups).ok()?, stats.row_group_maxes(groups).ok()?);
+            // A footer's extremes leave out NaN.
+            let is_known = nulls.iter().all(|it| it == Some(0))
+                && least.null_count() + greatest.null_count() == 0
+                && !column.data_type().is_floating();
+            let order = RowConverter::new(vec![SortField::new(least.data_type().clone())]).ok()?;
+            let least = order.convert_columns(&[least]).ok()?.iter().min()?.owned();
+            let greatest = order.convert_columns(&[greatest]).ok()?.iter().max()?.owned();
+            is_known.then(|| (column.clone(), least..=greatest))
+        };
+        Extent(schema.fields().iter().filter_map(span).collect())
     }
 
     fn bytes_of(&self, batch: usize) -> u64 {

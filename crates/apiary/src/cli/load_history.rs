@@ -10,6 +10,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
 use apiary_table::LostRows;
@@ -39,7 +40,11 @@ pub(super) struct Repeats {
     #[arg(long, conflicts_with = "again")]
     pub(super) only_new: bool,
 
-    /// Whether to send a loaded file's missing rows, if a repair may have lost them or they may have been deleted.
+    /// Add a file's new rows even if the table has equal ones, as another sensor's may be.
+    #[arg(long, conflicts_with_all = ["again", "only_new"])]
+    pub(super) keep_equal: bool,
+
+    /// Whether to send rows that the table lacks and may have had: a repair may have lost them, or they were deleted.
     #[arg(long, value_name = "WHAT", conflicts_with = "again")]
     pub(super) lost_rows: Option<Choice>,
 }
@@ -51,7 +56,11 @@ pub(super) struct History {
     table_id: String,
     pub(super) facts: Facts,
     pub(super) losses: Vec<LostRows>,
-    /// The version of the table as the load began, and whether that had no rows.
+    /// See [`Standing::given_up`].
+    pub(super) given_up: Vec<RangeInclusive<u64>>,
+    /// The last version in which a load found the table empty, or 0.
+    pub(super) emptied_in: u64,
+    /// The version of the table as the load began, and whether that had no rows, nor any in a materialized view.
     pub(super) version: u64,
     pub(super) was_empty: bool,
     /// Whether `--id` was given.
@@ -86,12 +95,13 @@ impl History {
         has_chosen_id: bool,
         repeats: Repeats,
     ) -> Result<History> {
-        let emptied = client.claim_bookmark((table, EMPTIED), &LoadRecord::default()).await?;
+        let mut emptied = client.claim_bookmark((table, EMPTIED), &LoadRecord::default()).await?;
         let any_row = format!("SELECT 1 FROM \"{table}\" LIMIT 1");
         let answer = client.sql(&any_row, &client.fresh_id()).await?;
         if let Some(version) = answer.version().filter(|_| answer.rows == 0) {
             let empty = LoadRecord { version, ..LoadRecord::default() };
             client.replace_bookmark((table, EMPTIED), &empty).await?;
+            emptied = client.claim_bookmark((table, EMPTIED), &empty).await?;
         }
         Ok(History {
             client: client.clone(),
@@ -99,8 +109,10 @@ impl History {
             table_id: emptied.table,
             facts: emptied.facts,
             losses: emptied.losses,
+            given_up: emptied.given_up,
+            emptied_in: emptied.bookmark.version,
             version: answer.version().unwrap_or(0),
-            was_empty: answer.rows == 0,
+            was_empty: answer.rows == 0 && Some(emptied.bookmark.version) >= answer.version(),
             has_chosen_id,
             repeats,
         })
@@ -225,17 +237,7 @@ impl History {
                     }
                     false => None,
                 };
-            match self.longest(earlier, &bookmarks, file).await? {
-                // A quarter's file begins with January's, and has February's too.
-                Some(start)
-                    if start.file != *name
-                        && !self.has_primary_key()
-                        && self.has_some_after(start.rows, file).await? =>
-                {
-                    None
-                }
-                earlier => earlier,
-            }
+            self.longest(earlier, &bookmarks, file).await?
         };
 
         if let Some(earlier) = &earlier {
@@ -249,11 +251,22 @@ impl History {
             self.make_good(earlier, file, &mut known).await?;
         }
         known.loaded_as = earlier.as_ref().map(|it| it.file.clone());
+        let overlaps = match &earlier {
+            Some(earlier) => {
+                self.has_some_after(earlier, (file, &fresh)).await?
+                    && !self.has_gone_on(earlier, &bookmarks).await?
+            }
+            None => false,
+        };
         known.record = match earlier {
             Some(whole) if whole.is_complete => {
                 let whole = LoadRecord { contents: fresh.contents, ..whole };
                 known.record = self.note_copy(whole, &bookmarks, file).await?;
                 return Ok(known);
+            }
+            Some(earlier) if overlaps => {
+                let had = (earlier.rows, &LoadRecord::default());
+                self.past_overlap(new, file, had, &mut known).await?.tracked()
             }
             Some(earlier) => earlier.continued_by(fresh, bookmarks.iter().map(|(_, it)| it)),
             None if self.repeats.again => {
@@ -261,12 +274,13 @@ impl History {
                 let base = own.filter(|own| !own.is_bulk && !start.is_bulk);
                 start.based_on(base.unwrap_or_default())
             }
-            None if may_overlap && !self.has_primary_key() => {
-                self.past_overlap(new, file, [&alike, &namesake], &mut known).await?.tracked()
+            None if may_overlap && self.compares() => {
+                let had = (self.rows_alike(&alike, file).await?, &namesake);
+                self.past_overlap(new, file, had, &mut known).await?.tracked()
             }
             None => new.tracked(),
         };
-        if known.loaded_as.is_none() {
+        if known.loaded_as.is_none() || overlaps && known.faults.is_empty() {
             self.note_sound(&known.record).await?;
         }
         let is_astray = |it: &&Bookmark| !it.1.leads_to(&known.record);
@@ -275,6 +289,16 @@ impl History {
         known.places = bookmarks.into_iter().map(|(place, _)| place).collect();
         known.places.extend(by_id.is_none().then(|| places::of_id(id)));
         Ok(known)
+    }
+
+    /// Whether another load has meanwhile gone on from `earlier`, which one of `bookmarks` led to. This one will then
+    /// find its first key taken, and begin again.
+    async fn has_gone_on(&self, earlier: &LoadRecord, bookmarks: &[Bookmark]) -> Result<bool> {
+        let Some((place, _)) = bookmarks.iter().find(|it| it.1.last.is_at(earlier)) else {
+            return Ok(false);
+        };
+        let now = self.claim(place.clone(), earlier).await?.1.last;
+        Ok(now.key_prefix == earlier.key_prefix && now.batches > earlier.batches)
     }
 
     /// The record from which `file` goes on, if it begins with the rows of `earlier`, which was made under its name.
@@ -309,7 +333,9 @@ impl History {
         // Only the table has the values that an earlier release loaded.
         let mut table = self.stored(&file.schema);
         let overlap = file
-            .run(move |file| Overlap::of(groups_of(file.parts(), &file.schema), None, &mut table))
+            .run(move |file| {
+                Overlap::of(groups_of(file.parts(), &file.schema), (0, None), &mut table)
+            })
             .await?;
         Ok(overlap.vouches_for(earlier.rows).then_some(found))
     }
@@ -384,6 +410,7 @@ impl History {
             schema: schema.clone(),
             facts: self.facts.clone(),
             version: 0,
+            as_of: None,
         }
     }
 

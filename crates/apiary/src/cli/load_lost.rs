@@ -59,8 +59,12 @@ impl History {
         let (place, standing) = self.claim(place_of(earlier), &settled(earlier, 0)).await?;
         let mut losses = self.losses.clone();
         let is_new = |it: &LostRows| it.repaired_in.0 > standing.marked.version;
-        // A later repair may have lost the version in which rows were sent again.
-        losses.retain(|it| is_new(it) || standing.repaired_in > standing.marked.version);
+        // A later repair may have lost a version in which rows were sent again.
+        let LoadRecord { resent_after, version: settled_in, .. } = standing.marked;
+        let mut given_up = self.given_up.iter();
+        let is_reopened =
+            given_up.any(|it| (resent_after + 1).max(*it.start()) <= settled_in.min(*it.end()));
+        losses.retain(|it| is_new(it) || is_reopened);
         if losses.is_empty() {
             return Ok(());
         }
@@ -102,7 +106,7 @@ impl History {
                 known.refilled.extend(acks);
             }
         }
-        self.note(&[place], &settled(earlier, version)).await
+        self.note(&[place], &LoadRecord { version, ..settled(earlier, self.version) }).await
     }
 
     /// Notes that no earlier repair has lost any row of the `new` file.
@@ -122,7 +126,14 @@ fn place_of(record: &LoadRecord) -> String {
 /// It counts a row, so that it falls with that version.
 fn settled(record: &LoadRecord, version: u64) -> LoadRecord {
     let (key_prefix, batch_bytes) = (place_of(record), record.batch_bytes);
-    LoadRecord { key_prefix, batch_bytes, rows: 1, version, ..LoadRecord::default() }
+    LoadRecord {
+        key_prefix,
+        batch_bytes,
+        rows: 1,
+        version,
+        resent_after: version,
+        ..LoadRecord::default()
+    }
 }
 
 impl Missing {

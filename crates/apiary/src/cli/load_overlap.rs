@@ -1,9 +1,9 @@
 //! What becomes of a file that no record accounts for, if it [overlaps](Overlap) what its table has.
 //!
 //! Two sensors may also have equal rows, and those must both count. Nothing can prove which it is, so no row is left
-//! out on this evidence: a file that seems to overlap is refused until `--again` or `--only-new` settles it.
+//! out on this evidence: a file that seems to overlap is refused until `--keep-equal` or `--only-new` settles it.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
@@ -17,47 +17,41 @@ use crate::load_record::overlap::{Overlap, Seam};
 use crate::load_record::{LoadRecord, Values, places};
 
 impl History {
-    /// The record from which a `new` file goes on, if it may. `alike` is that of a file with the same first row, and
-    /// `namesake` that of one with the same name.
+    /// How many of the first rows of `file` are those of `alike`, a file with the same first row, if it begins with that.
+    pub(super) async fn rows_alike(&self, alike: &LoadRecord, file: &File) -> Result<u64> {
+        let is_alike = |it: &LoadRecord| it.rows > 0 && it.values_hash == alike.values_hash;
+        let begins_alike = file.first_rows(alike.rows, alike).await?.as_ref().is_some_and(is_alike)
+            || self.is_torn(alike, file).await?;
+        Ok(if begins_alike { alike.rows } else { 0 })
+    }
+
+    /// The record from which a `new` file goes on, if it may. The table has had its first `known_rows`, and `namesake`
+    /// is the record of a file with the same name.
     pub(super) async fn past_overlap(
         &self,
         new: LoadRecord,
         file: &File,
-        [alike, namesake]: [&LoadRecord; 2],
+        (known_rows, namesake): (u64, &LoadRecord),
         known: &mut Known,
     ) -> Result<LoadRecord> {
         let (mut table, namesake) = (self.stored(&file.schema), namesake.clone());
         let compare = move |file: &File| {
             let seam = Seam::find(readable_rows(file.parts(), &file.schema), &namesake)?;
-            Overlap::of(groups_of(file.parts(), &file.schema), seam, &mut table)
+            Overlap::of(groups_of(file.parts(), &file.schema), (known_rows, seam), &mut table)
         };
         let found = file.run(compare).await.context(CANNOT_TELL)?;
-        let is_alike = |it: &LoadRecord| it.rows > 0 && it.values_hash == alike.values_hash;
-        let begins_alike = file.first_rows(alike.rows, &new).await?.as_ref().is_some_and(is_alike)
-            || self.is_torn(alike, file).await?;
-        if !begins_alike && !self.is_in_doubt(&found, &new).await? {
-            return Ok(new);
-        }
-        let known_rows = if begins_alike { alike.rows } else { 0 };
-        let (new_rows, doubtful) = (found.new_rows(known_rows), found.doubtful_rows(known_rows));
-        let seam = found.seam.map_or(0, |it| it.rows);
-        ensure!(
-            doubtful == 0 || !found.lacks_its_seam(),
-            "{} may have had up to {} of it already, since row {seam} ended an earlier file of its name. But it lacks \
-             {doubtful} of those, which may have been changed or deleted, so nothing was sent. Take the rows that it \
-             has had out of the file, or give --again to add all",
-            self.table,
-            super::count(seam, "row"),
-        );
-        let had: u64 = new_rows.iter().map(|(it, _)| it.false_count() as u64).sum();
         if !self.repeats.only_new {
-            return Err(self.refusal(had, "--only-new"));
-        } else if doubtful > 0 {
-            let (name, rows) = (file.name(), super::count(doubtful, "row"));
-            eprintln!(
-                "{name}: adding {rows} from before row {seam}, which ended an earlier file of its name. Any that have \
-                 been changed or deleted since then come back."
-            );
+            return match known_rows > 0 || self.is_in_doubt(&found, &new).await? {
+                true => Err(self.refusal(&found, known_rows, "--only-new")),
+                false => Ok(new),
+            };
+        }
+        let (rows, uncut) =
+            (found.rows, self.refusal(&found, known_rows, "the table a primary key"));
+        let new_rows = self.new_rows(found, known_rows, file).await?;
+        let had: u64 = new_rows.iter().map(|(it, _)| it.false_count() as u64).sum();
+        if had == 0 {
+            return Ok(new);
         }
         let version = new_rows.iter().map(|(_, version)| *version).max().unwrap_or(0);
         let start = LoadRecord { version, is_bulk: false, ..new.blank() };
@@ -66,28 +60,35 @@ impl History {
             return file.first_rows(had, &start).await?.context(CANNOT_TELL);
         }
         // If this is cut short there is no record, and the next load finds fewer new rows.
-        let whole = file.first_rows(found.rows, &start).await?;
-        let whole = whole.ok_or_else(|| self.refusal(had, "the table a primary key"))?;
+        let whole = file.first_rows(rows, &start).await?.ok_or(uncut)?;
         let acks = self.send_rows(file, new_rows, &new.key_prefix).await?;
         let version = acks.iter().map(|it| it.version).fold(version, u64::max);
         known.added.extend(acks);
         Ok(LoadRecord { version, ..whole })
     }
 
-    /// Whether the table plainly has some of what follows the first `rows` of `file`.
-    pub(super) async fn has_some_after(&self, mut rows: u64, file: &File) -> Result<bool> {
-        let mut table = self.stored(&file.schema);
+    /// Whether the table plainly has some of what follows the rows of `earlier` in `file`, whose record is `fresh`.
+    /// A quarter's file begins with January's, and may have February's too.
+    pub(super) async fn has_some_after(
+        &self,
+        earlier: &LoadRecord,
+        (file, fresh): (&File, &LoadRecord),
+    ) -> Result<bool> {
+        let has_grown = earlier.file == fresh.file;
+        // A load that is only being finished has been through this.
+        if earlier.is_complete || earlier.contents == fresh.contents || !self.compares() {
+            return Ok(false);
+        }
+        let (mut table, known) = (self.stored(&file.schema), (earlier.rows, has_grown));
         let compare = move |file: &File| {
-            let groups = groups_of(file.parts(), &file.schema).map(|group| {
-                let group = group?;
-                let passed = rows.min(group.num_rows() as u64) as usize;
-                rows -= passed as u64;
-                Ok(group.slice(passed, group.num_rows() - passed))
-            });
-            let groups = groups.filter(|it| !it.as_ref().is_ok_and(|it| it.num_rows() == 0));
-            Ok(Overlap::of(groups, None, &mut table)?.is_plain())
+            Overlap::is_plain_after(|| Ok(groups_of(file.parts(), &file.schema)), known, &mut table)
         };
         file.run(compare).await.context(CANNOT_TELL)
+    }
+
+    /// Whether new rows are looked for in the table.
+    pub(super) fn compares(&self) -> bool {
+        !self.repeats.again && !self.repeats.keep_equal && !self.has_primary_key()
     }
 
     /// Sends some rows of each group of `file`, which the table lacked in the version beside them. Loads at once that
@@ -138,15 +139,15 @@ impl History {
         schema: &SchemaRef,
         new: &LoadRecord,
     ) -> Result<()> {
-        if self.repeats.again || self.was_empty || self.has_primary_key() {
+        if self.was_empty || !self.compares() {
             return Ok(());
         }
         let (mut table, schema) = (self.stored(schema), schema.clone());
         let compare =
-            move || Overlap::of(groups_of([Ok(part)].into_iter(), &schema), None, &mut table);
+            move || Overlap::of(groups_of([Ok(part)].into_iter(), &schema), (0, None), &mut table);
         let found = tokio::task::spawn_blocking(compare).await?.context(CANNOT_TELL)?;
         match self.is_in_doubt(&found, new).await? {
-            true => Err(self.refusal(found.stored, "the table a primary key")),
+            true => Err(self.refusal(&found, 0, "the table a primary key")),
             false => Ok(()),
         }
     }
@@ -169,15 +170,26 @@ impl History {
             && (*first == 0 || self.claim(first_row.clone(), &unused).await?.1.last.has_begun()))
     }
 
-    fn refusal(&self, stored: u64, advice: &str) -> anyhow::Error {
+    fn refusal(&self, found: &Overlap, known_rows: u64, advice: &str) -> anyhow::Error {
+        let (rows, first) = (super::count(known_rows + found.stored, "row"), found.first.0 + 1);
+        let what = match (known_rows, found.stored, found.seam) {
+            (0, 0, Some(seam)) => format!(
+                "may have had some of it already, since row {} ended an earlier file of its name",
+                seam.rows
+            ),
+            (_, 0, _) => format!("has {rows} of it already, or equal ones, from row 1"),
+            (0, ..) => format!("has {rows} of it already, or equal ones, from row {first}"),
+            _ => format!(
+                "has {rows} of it already, or equal ones: the first {known_rows}, and more from row {first}"
+            ),
+        };
         anyhow::anyhow!(
-            "{} has {} of it already, or equal ones, so nothing was sent. Give --again to add all its rows, \
-             or give {advice} to add only the others",
-            self.table,
-            super::count(stored, "row")
+            "{} {what}. So nothing was sent. Give {advice} to add only the others, --keep-equal if the equal ones \
+             are another sensor's, or --again to add all its rows",
+            self.table
         )
     }
 }
 
-const CANNOT_TELL: &str =
-    "cannot tell whether the table has its rows already (--again adds them regardless)";
+pub(super) const CANNOT_TELL: &str =
+    "cannot tell whether the table has its rows already (--keep-equal adds them regardless)";

@@ -12,6 +12,7 @@ mod load_gaps;
 mod load_half_line;
 mod load_history;
 mod load_lost;
+mod load_only_new;
 mod load_overlap;
 mod load_snapshot;
 mod load_table;

@@ -9,8 +9,11 @@
 
 pub(crate) mod overlap;
 pub(crate) mod places;
+mod sensors;
 pub(crate) mod stored;
 mod values;
+
+use std::ops::RangeInclusive;
 
 use apiary_table::{Definition, LostRows};
 use serde::{Deserialize, Serialize};
@@ -59,6 +62,10 @@ pub(crate) struct LoadRecord {
     /// A version of the table that has those rows.
     #[serde(default)]
     pub(crate) version: u64,
+    /// In the bookmark of a trail's [losses](places::of_losses): lost rows were sent again after this version, and
+    /// up to that one.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(crate) resent_after: u64,
     /// Whether those are all.
     pub(crate) is_complete: bool,
     /// Whether they had numbers like 1.234, which for want of a decimal mark were read with a point.
@@ -90,8 +97,9 @@ pub(crate) struct Standing {
     pub(crate) facts: Facts,
     /// What repairs have lost with the table's data files. Only the bookmark at [`places::EMPTIED`] is told.
     pub(crate) losses: Vec<LostRows>,
-    /// The version of the last repair that has lost anything, or 0.
-    pub(crate) repaired_in: u64,
+    /// The versions that repairs have lost, or may have, if there are such `losses`.
+    #[serde(default)]
+    pub(crate) given_up: Vec<RangeInclusive<u64>>,
     /// Tells the table from others that have had its name.
     pub(crate) table: String,
 }
@@ -160,7 +168,7 @@ impl LoadRecord {
         LoadRecord { key_prefix, batches, first_batch, base, ..self }
     }
 
-    fn is_at(&self, other: &LoadRecord) -> bool {
+    pub(crate) fn is_at(&self, other: &LoadRecord) -> bool {
         (&self.key_prefix, self.batches) == (&other.key_prefix, other.batches)
     }
 

@@ -3,20 +3,17 @@
 //! Two parts of one log agree wherever both have rows. Two sensors may have equal rows too, but they part ways: the table
 //! then has *rivals* of the file's rows, which are other readings of the same time and sensor.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
-use arrow::array::{Array, AsArray, BooleanArray, Int64Array, RecordBatch, UInt64Array};
-use arrow::compute::{cast, filter_record_batch, take_record_batch};
-use arrow::datatypes::{DataType, Field, Int64Type};
+use arrow::array::{Array, AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::compute::{cast, filter_record_batch};
+use arrow::datatypes::{DataType, Int64Type};
 
+use super::sensors::Sensors;
 use super::stored::{Found, Seen, Stored};
 use super::{LoadRecord, Values};
 
-/// If the table has more than so many rows within the ranges of a group, they are fetched only if it has one of
-/// [`PROBED_ROWS`]. Otherwise each group of a large file in no order would fetch all of the table.
-const CROWD_ROWS: u64 = 4 << 20;
-const PROBED_ROWS: u64 = 31;
 /// Sensors agree while they are idle, but hardly through so many different readings.
 const BEYOND_CHANCE: usize = 4;
 /// Among many rivals, chance makes short stretches too.
@@ -35,6 +32,8 @@ pub(crate) struct Overlap {
     /// For each group of rows, whether the table has each, and the version that was read.
     groups: Vec<(Vec<bool>, u64)>,
     pub(crate) rows: u64,
+    /// How many of the first a record accounts for. What follows is said of the others.
+    known: u64,
     pub(crate) stored: u64,
     /// The position and the hash of the first that is stored, and of the last.
     pub(crate) first: (u64, String),
@@ -46,6 +45,9 @@ pub(crate) struct Overlap {
     stretch: BTreeSet<String>,
     /// How many rows have rivals, in the groups of which any is stored.
     rivals: u64,
+    /// Whether any sensor has both rivals and stored rows, and whether one has no rival but varied readings stored.
+    has_parted: bool,
+    has_sound_sensor: bool,
     pub(crate) is_timed: bool,
     pub(crate) seam: Option<Seam>,
 }
@@ -74,26 +76,58 @@ impl Seam {
 }
 
 impl Overlap {
-    /// That of a file whose rows come in these `groups`.
+    /// That of a file whose rows come in these `groups`. Its `known` first rows only use up the table's equal ones.
     pub(crate) fn of(
         groups: impl Iterator<Item = Result<RecordBatch>>,
-        seam: Option<Seam>,
+        (known, seam): (u64, Option<Seam>),
         table: &mut Stored,
     ) -> Result<Overlap> {
-        let (mut overlap, mut seen) = (Overlap { seam, ..Overlap::default() }, Seen::new());
+        let (mut overlap, mut seen) = (Overlap { known, seam, ..Overlap::default() }, Seen::new());
         for rows in groups {
             let rows = rows?;
             let found = match table.count_within(&rows)? {
                 0 => vec![Found::No; rows.num_rows()],
-                CROWD_ROWS.. if !has_any(&rows, table)? => vec![Found::No; rows.num_rows()],
                 _ => table.find(&rows, &mut seen)?,
             };
-            let version = table.version;
-            overlap.count_rivals(&rows, &found, table)?;
-            overlap.groups.push((found.iter().map(|it| *it != Found::No).collect(), version));
-            overlap.add(&rows, &found)?;
+            overlap.groups.push((found.iter().map(|it| *it != Found::No).collect(), table.version));
+            let passed = found.len().min(known.saturating_sub(overlap.rows) as usize);
+            let (rows, found) = (rows.slice(passed, found.len() - passed), &found[passed..]);
+            overlap.rows += passed as u64;
+            overlap.count_rivals(&rows, found, table)?;
+            overlap.add(&rows, found)?;
         }
         Ok(overlap)
+    }
+
+    /// Whether the table plainly has some of what follows the `known` first rows of a file, which was loaded under its
+    /// own name if it `has_grown`.
+    pub(crate) fn is_plain_after<Groups: Iterator<Item = Result<RecordBatch>>>(
+        groups: impl Fn() -> Result<Groups>,
+        (known, has_grown): (u64, bool),
+        table: &mut Stored,
+    ) -> Result<bool> {
+        // The table mostly has none of the rest, and its known rows are then not fetched.
+        let (mut left, mut last_known) = (known, None);
+        let rest = groups()?.map(|rows| {
+            let rows = rows?;
+            let passed = left.min(rows.num_rows() as u64) as usize;
+            left -= passed as u64;
+            last_known = (passed > 0).then(|| rows.slice(0, passed)).or(last_known.take());
+            // Without times, the lines of one log are no evidence against those of another.
+            let is_compared = !has_grown || times_of(&rows)?.is_some();
+            Ok(rows.slice(passed, if is_compared { rows.num_rows() - passed } else { 0 }))
+        });
+        let rest = rest.filter(|it| !it.as_ref().is_ok_and(|it| it.num_rows() == 0));
+        if !Overlap::of(rest, (0, None), table)?.is_plain() {
+            return Ok(false);
+        }
+        // A log that has run beside another, from which no column tells it, goes on doing so.
+        if let Some(rows) = last_known.filter(|_| has_grown)
+            && table.has_more_like(&rows, &Sensors::of(&rows, &table.facts.series)?.columns())?
+        {
+            return Ok(false);
+        }
+        Ok(Overlap::of(groups()?, (known, None), table)?.is_plain())
     }
 
     fn count_rivals(
@@ -102,29 +136,33 @@ impl Overlap {
         found: &[Found],
         table: &mut Stored,
     ) -> Result<()> {
-        let is_new = BooleanArray::from_iter(found.iter().map(|it| Some(*it == Found::No)));
-        let times = times_of(rows)?.filter(|_| is_new.has_true() && is_new.has_false());
-        let Some(times) = times else { return Ok(()) };
-        // A text that varies though no time comes twice is a reading, and no sensor's name.
-        let (mut seen, series) = (BTreeSet::new(), table.facts.series.clone());
-        let repeats_times = !times.iter().all(|it| seen.insert(it));
-        let says_when_and_where = |it: &Field| {
-            let texts = rows.column_by_name(it.name()).and_then(|it| it.as_string_opt::<i32>());
-            let is_name = texts.is_some_and(|texts| {
-                repeats_times || texts.iter().all(|it| Some(it) == texts.iter().next())
-            });
-            it.data_type().is_temporal() || is_name || series.contains(it.name())
-        };
-        let rivals = table.has_like(&filter_record_batch(rows, &is_new)?, says_when_and_where)?;
+        let are_new = BooleanArray::from_iter(found.iter().map(|it| Some(*it == Found::No)));
+        if !are_new.has_true() || !are_new.has_false() || times_of(rows)?.is_none() {
+            return Ok(());
+        }
+        let sensors = Sensors::of(rows, &table.facts.series)?;
+        let (rivals, names) = (rivals_of(rows, &are_new, &sensors, table)?, sensors.of_each(rows)?);
         self.rivals += rivals.iter().filter(|it| **it).count() as u64;
+        let (readings, mut each) = (readings_of(rows)?, HashMap::<_, (bool, BTreeSet<_>)>::new());
+        for (row, name) in names.iter().enumerate() {
+            if rivals[row] || found[row] == Found::Yes {
+                let (has_rival, stored) = each.entry(name).or_default();
+                *has_rival |= rivals[row];
+                if !rivals[row] && stored.len() < BEYOND_CHANCE {
+                    stored.insert(Values::of_row(&readings, row));
+                }
+            }
+        }
+        for (has_rival, stored) in each.into_values() {
+            self.has_parted |= has_rival && !(sensors.is_key && stored.is_empty());
+            self.has_sound_sensor |= !has_rival && stored.len() == BEYOND_CHANCE;
+        }
         Ok(())
     }
 
     fn add(&mut self, rows: &RecordBatch, found: &[Found]) -> Result<()> {
-        let is_time = |at: &usize| rows.column(*at).data_type().is_temporal();
-        let (times, others): (Vec<_>, Vec<_>) = (0..rows.num_columns()).partition(is_time);
-        self.is_timed |= times.iter().any(|at| rows.column(*at).null_count() < rows.num_rows());
-        let readings = rows.project(&others)?;
+        self.is_timed |= times_of(rows)?.is_some();
+        let readings = readings_of(rows)?;
         let last = found.iter().rposition(|it| *it != Found::No);
         for (row, found) in found.iter().enumerate() {
             let (position, is_sought) = (self.rows + row as u64, self.stretch.len() < LONG_STRETCH);
@@ -159,38 +197,29 @@ impl Overlap {
         let is_varied = self.readings.len() >= BEYOND_CHANCE;
         let (last, first) = (self.last.0, self.first.0);
         if !self.is_timed {
-            return is_varied && self.is_unbroken();
+            let is_at_an_end = first == self.known || last + 1 == self.rows;
+            // A file of one row may be written anew for each reading.
+            let is_telling = self.telling == self.stored && self.stored > 0 && self.rows > 1;
+            return self.is_unbroken() && (is_varied || is_telling && is_at_an_end);
         }
-        self.stretch.len() >= LONG_STRETCH
-            || is_varied && (self.stored > STORED_PER_RIVAL * self.rivals || 2 * self.stored > last + 1 - first)
+        self.seam.is_some()
             || self.telling > 0 && self.rivals == 0
-            // The record knows rows that have since been changed, or have expired.
-            || self.lacks_its_seam()
+            || self.stretch.len() >= LONG_STRETCH
+            || self.has_sound_sensor
+            || is_varied
+                && (!self.has_parted
+                    || self.stored > STORED_PER_RIVAL * self.rivals
+                    || 2 * self.stored > last + 1 - first)
     }
 
-    fn are_stored(&self) -> impl Iterator<Item = bool> {
+    /// Whether the table has each row, the known ones among them.
+    pub(crate) fn are_stored(&self) -> impl Iterator<Item = bool> {
         self.groups.iter().flat_map(|(are_stored, _)| are_stored.iter().copied())
     }
 
-    /// Whether the table has had the row at the [`Seam`], and no longer has it as it was.
-    pub(crate) fn lacks_its_seam(&self) -> bool {
-        self.seam.is_some_and(|it| self.are_stored().nth(it.rows as usize - 1) == Some(false))
-    }
-
-    /// How many rows up to the [`Seam`] the table lacks, after the `known` first ones. It may have had them.
-    pub(crate) fn doubtful_rows(&self, known: u64) -> u64 {
-        let rows = self.are_stored().take(self.seam.map_or(0, |it| it.rows as usize));
-        rows.skip(known as usize).filter(|it| !it).count() as u64
-    }
-
-    /// For each group, which of its rows the table lacks after the `known` first ones, and the version that was read.
-    pub(crate) fn new_rows(&self, known: u64) -> Vec<(BooleanArray, u64)> {
-        let mut positions = 0..;
-        let mut is_new = |is_stored: &bool| positions.next() >= Some(known) && !is_stored;
-        let groups = self.groups.iter();
-        groups
-            .map(|(rows, version)| (Vec::from_iter(rows.iter().map(&mut is_new)).into(), *version))
-            .collect()
+    /// How many rows each group has, and the version with which it was compared.
+    pub(crate) fn groups(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.groups.iter().map(|(rows, version)| (rows.len(), *version))
     }
 
     /// Whether it bears out a record by which the file's first `rows` have been loaded.
@@ -201,17 +230,38 @@ impl Overlap {
 }
 
 /// The first column of times that has any.
-fn times_of(rows: &RecordBatch) -> Result<Option<Int64Array>> {
+pub(crate) fn times_of(rows: &RecordBatch) -> Result<Option<Int64Array>> {
     let mut columns = rows.columns().iter();
     let times = columns.find(|it| it.data_type().is_temporal() && it.null_count() < it.len());
     let times = times.map(|it| cast(it, &DataType::Int64)).transpose()?;
     Ok(times.map(|it| it.as_primitive::<Int64Type>().clone()))
 }
 
-/// Whether the table has any of a few of `rows`, the first and the last among them.
-fn has_any(rows: &RecordBatch, table: &mut Stored) -> Result<bool> {
-    let last = rows.num_rows() as u64 - 1;
-    let few = UInt64Array::from_iter_values((0..=PROBED_ROWS).map(|nth| last * nth / PROBED_ROWS));
-    let found = table.find(&take_record_batch(rows, &few)?, &mut Seen::new())?;
-    Ok(found.iter().any(|it| *it != Found::No))
+fn readings_of(rows: &RecordBatch) -> Result<RecordBatch> {
+    let columns = (0..rows.num_columns()).filter(|at| !rows.column(*at).data_type().is_temporal());
+    Ok(rows.project(&Vec::from_iter(columns))?)
+}
+
+/// For each of `rows`, whether it is among those that `are_new` and has a rival.
+pub(crate) fn has_rivals(
+    rows: &RecordBatch,
+    are_new: &BooleanArray,
+    table: &mut Stored,
+) -> Result<Vec<bool>> {
+    match are_new.has_true() && times_of(rows)?.is_some() {
+        true => rivals_of(rows, are_new, &Sensors::of(rows, &table.facts.series)?, table),
+        false => Ok(vec![false; rows.num_rows()]),
+    }
+}
+
+fn rivals_of(
+    rows: &RecordBatch,
+    are_new: &BooleanArray,
+    sensors: &Sensors,
+    table: &mut Stored,
+) -> Result<Vec<bool>> {
+    let key = rows.schema_ref().project(&sensors.columns())?;
+    let new = filter_record_batch(rows, are_new)?;
+    let mut rivals = table.has_like(&new, |it| key.index_of(it.name()).is_ok())?.into_iter();
+    Ok(are_new.values().iter().map(|it| it && rivals.next() == Some(true)).collect())
 }

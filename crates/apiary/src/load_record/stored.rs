@@ -3,9 +3,10 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
+use apiary_query::sql_type;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{cast, concat_batches, sort};
-use arrow::datatypes::{DataType, Field, Int64Type, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, SchemaRef};
 use arrow::row::{RowConverter, Rows, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 
@@ -29,6 +30,8 @@ pub(crate) struct Stored {
     pub(crate) facts: Facts,
     /// The newest version that has been read.
     pub(crate) version: u64,
+    /// What is read in its place, once it has [gone back](Stored::go_back_to).
+    pub(crate) as_of: Option<String>,
 }
 
 /// How often each of some rows has come in their file so far.
@@ -75,6 +78,30 @@ impl Stored {
             Vec::from_iter((0..rows.num_columns()).filter(|at| count(self.schema.field(*at))));
         let (_, theirs) = self.count(&self.rounded(rows)?.project(&columns)?)?;
         Ok(theirs.into_iter().map(|it| it > 0).collect())
+    }
+
+    /// Whether the table has more rows like any of `rows` than those, in some `columns`.
+    pub(crate) fn has_more_like(&mut self, rows: &RecordBatch, columns: &[usize]) -> Result<bool> {
+        let (ours, theirs) = self.count(&self.rounded(rows)?.project(columns)?)?;
+        let mut counts = HashMap::<_, u64>::new();
+        ours.iter().for_each(|row| *counts.entry(row).or_default() += 1);
+        Ok(ours.iter().zip(theirs).any(|(row, theirs)| theirs > counts[&row]))
+    }
+
+    /// From now on it reads the table as it was in `version`. Columns that have been added since are NULL.
+    pub(crate) fn go_back_to(&mut self, version: u64) -> Result<()> {
+        let (table, mut then) = (format!("\"{}\" VERSION AS OF {version}", self.table), None);
+        (self.ask)(&format!("SELECT * FROM {table} LIMIT 1"), &mut |rows| {
+            then = Some(rows.schema());
+            Ok(())
+        })?;
+        let column = |it: &FieldRef| match &then {
+            Some(then) if then.index_of(it.name()).is_ok() => quoted(it),
+            _ => format!("CAST(NULL AS {}) AS {}", sql_type(it.data_type()), quoted(it)),
+        };
+        let columns = Vec::from_iter(self.schema.fields().iter().map(column)).join(", ");
+        self.as_of = Some(format!("(SELECT {columns} FROM {table}) AS earlier"));
+        Ok(())
     }
 
     /// `rows`, as the table would store them.
@@ -133,7 +160,8 @@ impl Stored {
         rows: &RecordBatch,
         read: &mut dyn FnMut(RecordBatch) -> Result<()>,
     ) -> Result<()> {
-        let start = format!("SELECT {what} FROM \"{}\" WHERE true", self.table);
+        let table = self.as_of.clone().unwrap_or_else(|| format!("\"{}\"", self.table));
+        let start = format!("SELECT {what} FROM {table} WHERE true");
         let conditions = conditions(rows).into_iter().flatten().take(MOST_CONDITIONS);
         let sql = conditions.fold(start, |sql, it| format!("{sql} AND ({it})"));
         self.version = self.version.max((self.ask)(&sql, read)?);
@@ -212,6 +240,6 @@ fn literal(values: &dyn Array, row: usize) -> Option<String> {
         }
         DataType::Binary => format!("X'{text}'"),
         DataType::Utf8 | DataType::Timestamp(..) => format!("'{quoted}'"),
-        other => format!("CAST('{quoted}' AS {})", apiary_query::sql_type(other)),
+        other => format!("CAST('{quoted}' AS {})", sql_type(other)),
     })
 }

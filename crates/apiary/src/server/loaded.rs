@@ -51,7 +51,8 @@ impl Loaded {
             Claim::Lost(found) => checksum::decode(&key, &found.bytes)?,
         };
         let losses = if place == EMPTIED { self.loads.losses().await? } else { Vec::new() };
-        Ok(Standing { losses, ..self.standing(bookmark).await? })
+        let given_up = if losses.is_empty() { Vec::new() } else { self.loads.given_up().await? };
+        Ok(Standing { losses, given_up, ..self.standing(bookmark).await? })
     }
 
     /// Replaces the bookmark at `place`.
@@ -74,7 +75,6 @@ impl Loaded {
 
     pub(super) async fn standing(&self, bookmark: LoadRecord) -> Result<Standing> {
         let (table, facts) = (self.loads.place(""), Facts::of(self.loads.definition()));
-        let repaired_in = self.loads.repaired_in().map_or(0, |it| it.0);
         if bookmark.is_bulk {
             let last = self.sent_in_bulk(&bookmark).await?;
             return Ok(Standing {
@@ -84,7 +84,7 @@ impl Loaded {
                 gaps: Vec::new(),
                 facts,
                 losses: Vec::new(),
-                repaired_in,
+                given_up: Vec::new(),
                 table,
             });
         }
@@ -112,7 +112,7 @@ impl Loaded {
             gaps: self.gaps(&marked).await?,
             facts,
             losses: Vec::new(),
-            repaired_in,
+            given_up: Vec::new(),
             marked,
             last,
             table,

@@ -151,6 +151,11 @@ async fn a_file_adds_only_the_rows_that_its_table_lacks() {
 }
 
 #[tokio::test]
+async fn no_row_in_doubt_is_dropped_or_doubled() {
+    run(&start(1, Profile::DIRECT, &[]).await, "overlaps").await;
+}
+
+#[tokio::test]
 async fn a_random_table_is_stored_alike_in_any_spelling_by_any_door() {
     run(&start(1, Profile::DIRECT, &[]).await, "spellings").await;
 }

@@ -5,7 +5,6 @@ import random
 import subprocess
 import threading
 import time
-import unittest
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
@@ -160,8 +159,7 @@ class Reloads(WithFiles):
         sql("UPDATE t SET n = n + 100 WHERE n < 100")
         for text, name in [(log(0, 9, "A copy\n"), "t.copy.csv"), (log(3, 9), "t.csv")]:
             self.fail_with("of it already", "load", self.write(text, name))
-        self.fail_with("row 4 ended an earlier file", "load", "t.csv", "--only-new")
-        self.load(log(7, 9))
+        self.succeed("load", "t.csv", "--only-new")
         self.has(7, 8, *range(100, 107))
 
     def test_a_short_overlap_of_rows_without_a_time(self) -> None:
@@ -190,7 +188,6 @@ class Reloads(WithFiles):
         self.succeed("load", self.write(log(13, 19)), "--only-new")
         self.has(*range(10, 19))
 
-    @unittest.expectedFailure
     def test_a_short_overlap_without_times_with_rows_from_another_door(self) -> None:
         post("t", b"n\n1\n2\n3\n", "text/csv")
         self.apiary("load", self.write("n\n3\n4\n"))
@@ -239,8 +236,8 @@ class Reloads(WithFiles):
         self.succeed("load", "t.csv", "--only-new")
         self.assertEqual(minutes(), [("a", 20, 20), ("b", 20, 20)])
         sql("UPDATE t SET n = n + 100 WHERE sensor = 'b'")
-        self.fail_with("may have been changed", "load", self.write(export(a=range(17, 30), b=range(17, 30))), "--only-new")
-        self.assertEqual(minutes(), [("a", 20, 20), ("b", 20, 20)])
+        self.succeed("load", self.write(export(a=range(17, 30), b=range(17, 30))), "--only-new")
+        self.assertEqual(minutes(), [("a", 30, 30), ("b", 30, 30)])
 
     def test_only_new_adds_a_numbered_sensor_and_older_rows(self) -> None:
         def export(minutes: range, *sensors: int) -> str:
@@ -267,7 +264,6 @@ class Reloads(WithFiles):
         self.succeed("load", "t.csv", "--only-new")
         self.has(*range(30))
 
-    @unittest.expectedFailure
     def test_an_overlap_of_numbered_gauges_in_dry_hours(self) -> None:
         sql("ALTER TABLE t ADD COLUMN gauge INT")
         for name, minutes, gauges in [("t.other.csv", range(50), [9]), ("t.a.csv", range(20), [1, 2]), ("t.b.csv", range(10, 40), [1, 2])]:
@@ -417,8 +413,7 @@ class Reloads(WithFiles):
         rolled = log(10, 30).replace(":00,", ":00.25,")
         self.fail_with("of it already", "load", self.write(rolled, "t.week.csv"))
         sql("UPDATE t SET ts = NULL WHERE n > 11")
-        self.fail_with("row 10 ended an earlier file", "load", self.write(rolled), "--only-new")
-        self.load(log(20, 30).replace(":00,", ":00.25,"))
+        self.succeed("load", self.write(rolled), "--only-new")
         self.has(*range(30))
 
     def test_half_a_line_is_taken_back_again_after_a_restore(self) -> None:

@@ -164,3 +164,31 @@ async fn rows_that_were_sent_again_are_missed_when_that_version_is_lost() {
     run(command(&rig, &again).arg(&file)).await.unwrap();
     assert_eq!(counts(&client).await, "7,5");
 }
+
+#[tokio::test]
+async fn a_later_repair_reopens_no_loss_that_was_made_good() {
+    let rig = start(1, node_config().args(["--no-upkeep"])).await;
+    let (client, data) = (rig.client(), async || keys(&rig, "tables/t/data/").await);
+    let load = async |sensor: &str| {
+        let rows: String = (1..=3).map(|it| format!("2026-07-0{it},{sensor},{it}\n")).collect();
+        let file = rig.dir().join(format!("t.{sensor}.csv"));
+        std::fs::write(&file, format!("ts,sensor,v\n{rows}")).unwrap();
+        run(command(&rig, &format!("load --url {}", rig.node(0).url())).arg(file)).await.unwrap();
+    };
+    let sql = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines().concat();
+    let lose = async |key: &str| {
+        sql("INSERT INTO t (ts) VALUES ('2018-01-01')").await;
+        rig.bucket().delete(&key.into()).await.unwrap();
+        run(&mut command(&rig, "repair --yes")).await.unwrap();
+        load("north").await;
+        load("south").await;
+    };
+    sql("CREATE TABLE t (ts TIMESTAMP, sensor TEXT, v INT)").await;
+    load("north").await;
+    lose(&data().await[0]).await;
+    sql("UPDATE t SET v = v + 100 WHERE v > 0").await;
+    let before = data().await;
+    sql("INSERT INTO t (ts) VALUES ('2019-01-01')").await;
+    lose(data().await.iter().find(|it| !before.contains(it)).unwrap()).await;
+    assert_eq!(sql("SELECT count(v), min(v) FROM t").await, "6,101");
+}

@@ -19,6 +19,7 @@ use uuid::Uuid;
 use super::{IdempotencyKey, Key, UsedKey};
 use crate::ledger::Ledger;
 use crate::recovery::bulk::unless_damaged;
+use crate::recovery::repair::given_up::{Loss, RecordId};
 use crate::table::Table;
 use crate::{Ack, Bound, Definition, Error, LOADS, Result, TableName, Tables, Version};
 
@@ -32,7 +33,7 @@ const LOSSES: &str = "ffffffffffffffffffffffffffffffffffffffffffffffffffffffffff
 pub struct Loads {
     table: Arc<Table>,
     definition: Arc<Definition>,
-    repaired_in: Option<Version>,
+    given_up: Option<RecordId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,12 +69,8 @@ impl Tables {
     /// The loads of the table that now has `name`.
     pub async fn loads(&self, name: &TableName) -> Result<Loads> {
         let snapshot = self.snapshot_for_definition(name).await?;
-        let repaired_in = snapshot.state().given_up.map(|it| it.version);
-        Ok(Loads {
-            table: self.table(name),
-            definition: snapshot.definition().clone(),
-            repaired_in,
-        })
+        let given_up = snapshot.state().given_up;
+        Ok(Loads { table: self.table(name), definition: snapshot.definition().clone(), given_up })
     }
 }
 
@@ -85,7 +82,18 @@ impl Loads {
 
     /// The version of the last repair, if repairs have lost anything. The keys of lost batches are forgotten.
     pub fn repaired_in(&self) -> Option<Version> {
-        self.repaired_in
+        self.given_up.map(|it| it.version)
+    }
+
+    /// The versions that repairs have lost, or may have. If their record is damaged, that is all before the last.
+    pub async fn given_up(&self) -> Result<Vec<RangeInclusive<u64>>> {
+        let Some(record) = self.given_up else { return Ok(Vec::new()) };
+        let Ledger { bucket, table, .. } = &*self.table.ledger;
+        let losses = unless_damaged(read::<Vec<Loss>>(bucket, &table.given_up_key(record)).await)?;
+        Ok(match losses.flatten() {
+            Some(losses) => losses.iter().flat_map(Loss::versions_in_doubt).collect(),
+            None => vec![0..=record.version.0 - 1],
+        })
     }
 
     /// Where in the bucket it keeps whatever is found by `hash`.

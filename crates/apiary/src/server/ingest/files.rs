@@ -31,6 +31,14 @@ struct Survey {
     values: Values,
 }
 
+/// What the records say that a table has had of a file.
+enum Had {
+    /// Its first rows, under its own name if it has grown.
+    Beginning { rows: u64, has_grown: bool },
+    /// Only another file of its name, if even that.
+    Namesake(Box<LoadRecord>),
+}
+
 impl Ingest {
     /// Commits a batch of `apiary load`.
     pub(super) async fn write_step(
@@ -102,18 +110,22 @@ impl Ingest {
                     false => Error::LoadedBefore(earlier.file),
                 });
             }
-            let rest = Source::Rest(body.source.clone().into(), earlier.rows as usize);
-            let is_anothers = earlier.file != name && definition.options.primary_key.is_empty();
+            let had = Had::Beginning { rows: earlier.rows, has_grown: earlier.file == name };
             start = earlier.continued_by(start, &standings);
-            if is_anothers
-                && self.seems_had((table, definition), &rest, LoadRecord::default()).await?
+            if definition.options.primary_key.is_empty()
+                && self.seems_had((table, definition), &body.source, had).await?
                 && !is_committed(&loaded, &start).await?
             {
                 return Err(Error::SeemsHad);
             }
-        } else if !again && snapshot.rows() > 0 && definition.options.primary_key.is_empty() {
+        } else if !again
+            && (snapshot.rows() > 0 || definition.last_expiry() > 0)
+            && definition.options.primary_key.is_empty()
+        {
             let namesake = standings.get(3).map(|it| it.own(&name).clone()).unwrap_or_default();
-            if self.seems_had((table, definition), &body.source, namesake).await?
+            if self
+                .seems_had((table, definition), &body.source, Had::Namesake(namesake.into()))
+                .await?
                 && !is_committed(&loaded, &start).await?
             {
                 return Err(Error::SeemsHad);
@@ -177,12 +189,12 @@ impl Ingest {
         Ok(None)
     }
 
-    /// Whether a file that no record accounts for [plainly](Overlap::is_plain) overlaps the rows of its table.
+    /// Whether the rows of a file that no record accounts for [plainly](Overlap::is_plain) overlap those of its table.
     async fn seems_had(
         &self,
         (name, table): (&TableName, &Arc<Definition>),
         source: &Source,
-        namesake: LoadRecord,
+        had: Had,
     ) -> Result<bool, Error> {
         let (engine, runtime) = (self.engine.clone(), Handle::current());
         let ask = move |sql: &str, read: &mut dyn FnMut(RecordBatch) -> anyhow::Result<()>| {
@@ -194,8 +206,14 @@ impl Ingest {
             Ok(0)
         };
         let (schema, facts) = (table.schema.clone(), Facts::of(table));
-        let mut stored =
-            Stored { ask: Box::new(ask), table: name.to_string(), schema, facts, version: 0 };
+        let mut stored = Stored {
+            ask: Box::new(ask),
+            table: name.to_string(),
+            schema,
+            facts,
+            version: 0,
+            as_of: None,
+        };
         let (limits, source, table) = (self.limits_for(source), source.clone(), table.clone());
         let (needed_bytes, source) =
             self.run(move || (source.clone().memory_needed(limits), source)).await;
@@ -205,8 +223,16 @@ impl Ingest {
             let _workspace = workspace;
             // It has been read through, so it has no bad row.
             let rows = || source.clone().decoder(&table, limits).map(|it| it.map_while(Result::ok));
-            let seam = Seam::find(rows()?, &namesake)?;
-            anyhow::Ok(Overlap::of(in_groups(rows()?, GROUP_BYTES), seam, &mut stored)?.is_plain())
+            let groups = || anyhow::Ok(in_groups(rows()?, GROUP_BYTES));
+            match had {
+                Had::Beginning { rows, has_grown } => {
+                    Overlap::is_plain_after(groups, (rows, has_grown), &mut stored)
+                }
+                Had::Namesake(record) => {
+                    let seam = Seam::find(rows()?, &record)?;
+                    Ok(Overlap::of(groups()?, (0, seam), &mut stored)?.is_plain())
+                }
+            }
         };
         // It waits for queries, and so takes no turn from those who decode.
         let compared = Task::from(self.compute.handle().spawn_blocking(compare)).await;

@@ -136,6 +136,12 @@ pub(crate) async fn spare(bucket: &Bucket, state: &State, keys: &mut Vec<String>
 }
 
 impl Loss {
+    /// The versions that it has lost, and those that may have been missing after the ledger's end.
+    pub(crate) fn versions_in_doubt(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        let lost = self.versions.iter().map(|it| it.start().0..=it.end().0);
+        lost.chain([self.end.0 + 1..=self.repaired_in.0.saturating_sub(1)])
+    }
+
     /// Whether the version, data file or summary at `key` may be needed to take something back.
     pub(super) fn awaits(&self, table: &TableName, key: &str) -> bool {
         let Some(version) = leading_version(key).filter(|&it| it < self.repaired_in) else {

@@ -1,0 +1,149 @@
+"""No load succeeds having dropped or doubled a row that was in doubt, and a file that is plainly new needs no option."""
+
+import itertools
+import random
+from datetime import datetime, timedelta
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from cluster import URLS, call, eventually, sql
+from values import WithFiles, column, post
+
+
+def export(hours, sensors=(0, 1, 2), by_sensor=False, year=2026):
+    rows = sorted(itertools.product(hours, sensors), key=lambda it: it[::-1] if by_sensor else it)
+    return "ts,s,v\n" + "".join(f"{datetime(year, 1, 1) + timedelta(hours=at)},{s},{(at * 7919 + s * 131) % 10007}\n" for at, s in rows)
+
+
+def upload(name, text):
+    return call(f"{URLS[0]}/v1/tables/t/rows?unless-loaded={name}", text.encode(), headers={"Content-Type": "text/csv"})[0]
+
+
+class Overlaps(WithFiles):
+    def setUp(self):
+        super().setUp()
+        self.create()
+
+    def create(self, sensor="INT"):
+        sql("DROP TABLE IF EXISTS t")
+        sql(f"CREATE TABLE t (ts TIMESTAMP, s {sensor}, v INT)")
+
+    def write(self, text, name="t.csv"):
+        (self.folder / name).write_text(text)
+        return name
+
+    def load(self, text, name="t.csv", *options):
+        self.succeed("load", self.write(text, name), *options)
+
+    def has_once(self, rows):
+        self.assertEqual(sql("SELECT count(*) AS a, count(DISTINCT (ts, s)) AS b FROM t"), [(rows, rows)])
+
+    def test_a_short_overlap_beside_other_sensors_and_corrections(self):
+        others = {
+            "another sensor": lambda: post("t", export([it for it in range(80) if it != 38], [9]).encode(), "text/csv"),
+            "corrections": lambda: sql("UPDATE t SET v = v + 1 WHERE s <> '0'"),
+        }
+        for case in itertools.product(["INT", "TEXT"], [False, True], others, ["t.csv", "t.next.csv"]):
+            with self.subTest(case):
+                sensor, by_sensor, other, name = case
+                self.create(sensor)
+                self.load(export(range(40), by_sensor=by_sensor))
+                others[other]()
+                text = export(range(34, 80), range(7), by_sensor)
+                self.assertEqual(upload(name, text), 409)
+                self.fail_with("from row 1.", "load", self.write(text, name))
+                self.succeed("load", name, "--only-new")
+                self.has_once(3 * 80 + 4 * 46 + 79 * (other == "another sensor"))
+
+    def test_other_sensors_and_other_times_need_no_option(self):
+        self.load(export(range(40)))
+        sql("DELETE FROM t WHERE v < 3000")
+        [left] = column("SELECT count(*) FROM t")
+        for hours, sensors in [(range(40), [3, 4]), (range(40, 50), range(5)), (range(-10, 0), [1])]:
+            self.load(export(hours, sensors))
+        self.has_once(left + 80 + 50 + 10)
+
+    def test_only_new_leaves_out_corrected_rows_and_adds_late_ones(self):
+        for name, corrected in itertools.product(["t.csv", "t.next.csv"], ["ts = '2026-01-01 15:00'", "true"]):
+            with self.subTest((name, corrected)):
+                self.create()
+                self.load(export([it for it in range(20) if it != 12]))
+                sql(f"UPDATE t SET v = -1 WHERE {corrected}")
+                self.load(export(range(10, 30)), name, "--only-new")
+                self.has_once(90)
+
+    def test_only_new_asks_about_deleted_rows(self):
+        for choice, rows in [("leave", 87), ("send", 90)]:
+            self.create()
+            self.load(export(range(20)))
+            sql("DELETE FROM t WHERE ts = '2026-01-01 15:00'")
+            load = ["load", self.write(export(range(10, 30)), "t.next.csv"), "--only-new"]
+            self.fail_with("lacks 3 rows of it that it may have had, from row 16 to row 18", *load)
+            self.has_once(57)
+            self.succeed(*load, "--lost-rows", choice)
+            self.has_once(rows)
+
+    def test_only_new_asks_about_rows_that_the_history_does_not_explain(self):
+        self.load(export(range(20)))
+        sql("CREATE OR REPLACE TABLE t AS SELECT ts, s, CASE WHEN ts < '2026-01-01 18:00' THEN v END AS v FROM t WHERE v <> 7617")
+        self.has_once(59)
+        load = ["load", self.write(export(range(5, 30)), "t.next.csv"), "--only-new"]
+        self.fail_with("lacks 7 rows", *load)
+        self.succeed(*load, "--lost-rows=leave")
+        self.has_once(89)
+
+    def test_expired_rows_count_once_in_a_view(self):
+        sql("CREATE TABLE rain (ts TIMESTAMP, s INT, v INT) WITH (time_column = 'ts')")
+        sql("CREATE MATERIALIZED VIEW rain_total AS SELECT count(*) FROM rain")
+        self.load(export(range(10), year=2020), "rain.csv")
+        sql("ALTER TABLE rain SET (retention = '1s')")
+        eventually(lambda: column("SELECT count(*) FROM rain") == [0])
+        sql("ALTER TABLE rain SET (retention = '36500 days')")
+        self.fail_with("row 15 ended an earlier file", "load", self.write(export(range(5, 30), year=2020), "rain.csv"))
+        self.load(export(range(20), year=2020), "rain.csv")
+        load = ["load", self.write(export(range(5, 30), year=2020), "rain.csv"), "--only-new"]
+        self.fail_with("lacks 15 rows", *load)
+        self.succeed(*load, "--lost-rows=leave")
+        self.assertEqual(column("SELECT * FROM rain_total"), [90])
+
+    def test_a_grown_copy_may_repeat_its_own_lines(self):
+        dice = random.Random(1)
+        lines = ["ts,s,v\n", *(f"2026-01-{1 + it // 40:02},{dice.randrange(5)},{dice.randrange(3)}\n" for it in range(300))]
+        self.load("".join(lines[:101]), "t.monday.csv")
+        self.load("".join(lines[:181]), "t.tuesday.csv")
+        self.assertEqual(upload("t.wednesday.csv", "".join(lines)), 200)
+        self.load("".join(lines + lines[-1:]), "t.wednesday.csv")
+        self.assertEqual(column("SELECT count(*) FROM t"), [301])
+
+    def test_a_file_that_grows_over_anothers_rows(self):
+        for option, rows in [("--only-new", 90), ("--keep-equal", 120)]:
+            self.create()
+            self.load(export(range(10)))
+            self.load(export(range(10, 20)), "t.february.csv")
+            self.assertEqual(upload("t.csv", export(range(30))), 409)
+            self.fail_with("the first 30, and more from row 31", "load", self.write(export(range(30))))
+            self.succeed("load", "t.csv", option)
+            self.load(export(range(31)))
+            self.assertEqual(column("SELECT count(*) FROM t"), [rows + 3])
+
+    def test_two_idle_gauges_go_on_growing(self):
+        for hours in (3, 6, 9):
+            for gauge, first in [("t.north.csv", 1), ("t.south.csv", 2)]:
+                self.load("ts,v\n" + "".join(f"2026-07-01 0{at}:00,{first * (at == 0)}\n" for at in range(hours)), gauge)
+        self.assertEqual(column("SELECT count(*) FROM t"), [18])
+
+    def test_one_row_among_millions_is_found(self):
+        sql("INSERT INTO t (ts, v) SELECT to_timestamp(2 * value), 0 FROM range(4300000)")
+        seconds = sorted([1000, *range(1, 8_600_000, 50_000)])
+        text = "ts,v\n" + "".join(f"{datetime(1970, 1, 1) + timedelta(seconds=it)},0\n" for it in seconds)
+        self.fail_with("has 1 row of it already", "load", self.write(text))
+
+    def test_large_parquet_files_of_one_command_are_compared(self):
+        sql("ALTER TABLE t ADD COLUMN x DOUBLE")
+        dice = random.Random(1)
+        rows = pa.table({"v": pa.array(range(2_200_000), pa.int32()), "x": [dice.random() for _ in range(2_200_000)]})
+        for name, part in [("t.a.parquet", rows), ("t.b.parquet", rows.slice(1000))]:
+            pq.write_table(part, self.folder / name)
+        self.fail_with("has 2,199,000 rows of it already", "load", "t.a.parquet", "t.b.parquet")
+        self.assertEqual(column("SELECT count(*) FROM t"), [len(rows)])

@@ -1,0 +1,38 @@
+# Rows in doubt
+
+**The problem.** Without a primary key, nothing proves whether a file's row is one that the table has had. The loader's rules for that changed three times, and each change traded a silent loss for a silent doubling, or the reverse.
+Each had guessed what a missing row was. The principle now is that a load does not succeed having dropped or doubled a row that was in doubt, and that a file which is plainly new or has plainly grown needs no option.
+
+## What `--only-new` does with a row that the table lacks
+
+| option | why not, or why |
+| --- | --- |
+| Leave it out if it comes before the earlier file's last row. | Tried in e7b318ea. It dropped a new sensor and a backfill. |
+| Add it. | Tried in e70dd2f7. It doubled corrected and expired rows. |
+| Keep a hash of each loaded row. | Exact, but as large as the data. A bounded tail would serve only short overlaps under one name. Not built. |
+| Always refuse. | Safe, but it asks about a new sensor in a table that has never lost a row. |
+| **Ask the history, and refuse where that ends.** | It stores nothing, and serves any name and any door. |
+
+The file is compared with the table as it was just before each `UPDATE`, `DELETE` and expiry. A row that was there before an `UPDATE` is left out. One that was deleted or has expired is in doubt, since people also delete rows in order to load them again.
+If the history reaches an empty table, every other row is new. It is a day by default, so on an older table the missing rows within the overlap are in doubt, and `--lost-rows` settles them. Later rows never are, unless the table has another reading of their time and sensor.
+
+`--only-new` also no longer depends on whether an overlap was noticed. It had added all of a file whose overlap had been corrected.
+
+## When a plain load refuses
+
+This is still a judgement, since two gauges without a name column must both count. It errs towards refusing, and the new `--keep-equal` is a way out that doubles nothing which a record knows.
+
+| what was doubled in silence | the rule | test in `overlaps.py` or `reloads.py` |
+| --- | --- | --- |
+| A short overlap beside a corrected sensor | The last row of an earlier file of that name is always enough. Otherwise each sensor is judged by itself. | `test_a_short_overlap_beside_other_sensors_and_corrections` |
+| An overlap of numbered sensors | Whole numbers name a sensor if they never vary, or if one or two of them tell the rows of each time apart. | `test_an_overlap_of_numbered_gauges_in_dry_hours` |
+| A file that grows over another's rows | Its new rows are compared too, unless they have no time, or its last known rows already had another sensor's beside them. | `test_a_file_that_grows_over_anothers_rows`, `test_two_idle_gauges_go_on_growing` |
+| A few rows without times | A stretch at either end of the file is enough, if the table has each row only as often as the file. | `test_a_short_overlap_without_times_with_rows_from_another_door` |
+| A few rows among over four million | The sampling is gone. | `test_one_row_among_millions_is_found` |
+| Large Parquet files of one command | Each waits for the earlier ones and is compared, unless their footers show a column in which they are apart. | `test_large_parquet_files_of_one_command_are_compared` |
+| A file that b51c7532 loaded, corrected since and saved anew | Its record knows no row, so another reading of the same time and sensor is enough. Found by an independent test of upgrades. | `test_a_corrected_file_of_format_2_is_not_added_again` |
+
+**What no evidence shows.** A file under a new name, all of whose overlap has been changed or removed, is the same as another gauge's file or a backfill. A plain load adds it.
+
+**Cost,** not timed. A grown file is read once more, with a query for each 4 MiB of its new rows. A large file in no order now fetches the table's rows in its ranges for each 4 MiB, where it used to scan them twice.
+Large Parquet files whose ranges overlap in every column are sent one after another.
