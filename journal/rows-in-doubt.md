@@ -30,7 +30,7 @@ This is still a judgement, since two gauges without a name column must both coun
 | A few rows without times | A stretch at either end of the file is enough, if the table has each row only as often as the file. | `test_a_short_overlap_without_times_with_rows_from_another_door` |
 | A few rows among over four million | The sampling is gone. | `test_one_row_among_millions_is_found` |
 | Large Parquet files of one command | Each waits for the earlier ones and is compared, unless their footers show a column in which they are apart. | `test_large_parquet_files_of_one_command_are_compared` |
-| A file that b51c7532 loaded, corrected since and saved anew | Its record knows no row, so another reading of the same time and sensor is enough. Found by an independent test of upgrades. | `test_a_corrected_file_of_format_2_is_not_added_again` |
+| A file that b51c7532 loaded, corrected since and saved anew | Its record is sought with the other line ends too. It knows no row, so another reading of the same time and sensor is enough. With another title or delimiter nothing leads to it. Found by an independent test of upgrades. | `test_a_corrected_file_of_format_2_is_not_added_again` |
 
 **What no evidence shows.** A file under a new name, all of whose overlap has been changed or removed, is the same as another gauge's file or a backfill. A plain load adds it.
 

@@ -363,11 +363,12 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed |
 | [Leads on SQL answers and drivers](new-leads-on-sql-answers.md) | fixed, but for the names of some keys |
 | [The Python package loses a stream's rows, and stores a number as a time in 1970](new-pythons-frames.md) | fixed |
-| [An overlap is missed, or taken to be longer than it is](new-an-overlap-is-probed-and-guessed.md) | fixed, but for numbered sensors and two limits |
-| [A grown file under a new name is refused if a new line equals an old one](new-grown-copy-is-refused.md) | open |
-| [Any later repair makes `apiary load` ask again about a loss that was made good](new-later-repair-reopens-a-settled-loss.md) | open |
-| [`--only-new` adds expired rows again, and a materialized view counts them twice](new-only-new-counts-expired-rows-twice.md) | open |
-| [Exports that are sorted by sensor double an overlap of under 16 readings each](new-short-overlap-by-sensor-is-doubled.md) | open |
+| [An overlap is missed, or taken to be longer than it is](new-an-overlap-is-probed-and-guessed.md) | fixed |
+| [A grown file under a new name is refused if a new line equals an old one](new-grown-copy-is-refused.md) | fixed |
+| [Any later repair makes `apiary load` ask again about a loss that was made good](new-later-repair-reopens-a-settled-loss.md) | fixed |
+| [`--only-new` adds expired rows again, and a materialized view counts them twice](new-only-new-counts-expired-rows-twice.md) | fixed |
+| [Exports that are sorted by sensor double an overlap of under 16 readings each](new-short-overlap-by-sensor-is-doubled.md) | fixed |
+| [Dotted dates, a marker of gaps, an index of pandas, and two smaller faults](new-files-of-the-last-tests.md) | fixed |
 | [A cancel at the first node left the query running on the second](new-cancel-at-the-first-node-misses-the-second.md) | fixed |
 | [Sweeps came minutes apart on a starved store](new-sweeps-fall-behind.md) | only a cost |
 | [Each read in a transaction looks all its new rows up among the expired keys](new-reads-in-a-transaction-scan-its-rows.md) | open |

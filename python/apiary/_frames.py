@@ -56,15 +56,28 @@ def sql_types(rows: Any) -> dict[str, str]:
     return {field.name: _sql_type(field) for field in to_arrow(rows).schema}
 
 
+def _narrowed(values: pa.Array) -> pa.Array:
+    """`values`, with decimals of 38 digits for any wider ones, also within lists and structs."""
+    kind = values.type
+    if pa.types.is_struct(kind):
+        return pa.StructArray.from_arrays([_narrowed(it) for it in values.flatten()], [it.name for it in kind], mask=values.is_null())
+    if pa.types.is_list(kind) or pa.types.is_large_list(kind) or pa.types.is_fixed_size_list(kind):
+        lengths = pc.fill_null(pc.list_value_length(values), 0).cast(pa.int64())
+        offsets = pa.concat_arrays([pa.array([0]), pc.cumulative_sum(lengths)])
+        return pa.LargeListArray.from_arrays(offsets, _narrowed(values.flatten()), mask=values.is_null())
+    if not pa.types.is_decimal256(kind):
+        return values
+    largest = pc.max(pc.abs(values)).as_py() or Decimal(0)
+    whole_digits = Context(prec=POLARS_DIGITS).plus(largest).adjusted() + 1
+    places = min(kind.scale, max(0, POLARS_DIGITS - max(0, whole_digits)))
+    return pc.round(values, places, "half_towards_infinity").cast(pa.decimal128(POLARS_DIGITS, places))
+
+
 def for_polars(table: pa.Table) -> pa.Table:
     """Polars has no wider decimals than 38 digits, so each column keeps the places that its largest value leaves."""
     for at, field in enumerate(table.schema):
-        if pa.types.is_decimal256(field.type):
-            largest = pc.max(pc.abs(table.column(at))).as_py() or Decimal(0)
-            whole_digits = Context(prec=POLARS_DIGITS).plus(largest).adjusted() + 1
-            places = min(field.type.scale, max(0, POLARS_DIGITS - max(0, whole_digits)))
-            rounded = pc.round(table.column(at), places, "half_towards_infinity")
-            table = table.set_column(at, field.name, rounded.cast(pa.decimal128(POLARS_DIGITS, places)))
+        if "decimal256" in str(field.type):
+            table = table.set_column(at, field.name, _narrowed(table.column(at).combine_chunks()))
     return table
 
 

@@ -29,7 +29,8 @@ use super::client::{Ack, Batch, Client};
 use super::load_history::History;
 use crate::formats::decode::child::open_parquet;
 use crate::formats::decode::{
-    CsvOptions, Decoder, Format, LEAST_DECODER_BYTES, Limits, most_decoded_bytes,
+    CsvOptions, Decoder, Format, LEAST_DECODER_BYTES, Limits, check_pandas_index,
+    most_decoded_bytes, with_pandas_notes,
 };
 use crate::load_record::LoadRecord;
 
@@ -40,6 +41,7 @@ pub(super) const LEAST_FILE_BYTES: u64 = 16 << 20;
 pub(super) struct BulkFile {
     path: PathBuf,
     metadata: Arc<ParquetMetaData>,
+    schema: SchemaRef,
     hash: String,
     batch_bytes: usize,
     /// The row groups of each batch.
@@ -86,10 +88,11 @@ fn cut(sizes: &[usize], batch_bytes: usize) -> Vec<Range<usize>> {
 impl BulkFile {
     /// The file at `path`, whose contents have this `hash`.
     pub(super) fn open(path: PathBuf, hash: &str, batch_bytes: usize) -> Result<BulkFile> {
-        let metadata = open_parquet(File::open(&path)?)?.metadata().clone();
+        let reader = open_parquet(File::open(&path)?)?;
+        let (metadata, schema) = (reader.metadata().clone(), reader.schema().clone());
         let sizes = metadata.row_groups().iter().map(|it| it.compressed_size().try_into());
         let batches = cut(&sizes.collect::<Result<Vec<usize>, _>>()?, batch_bytes);
-        Ok(BulkFile { path, metadata, hash: hash.to_owned(), batch_bytes, batches })
+        Ok(BulkFile { path, metadata, schema, hash: hash.to_owned(), batch_bytes, batches })
     }
 
     /// Whether even the smallest node would take every batch for `table`.
@@ -105,7 +108,10 @@ impl BulkFile {
             anyhow::Ok(rows.try_fold(0, |count, rows| rows.map(|it| count + it.num_rows() as i64))?)
         };
         let rows = || (0..self.batches.len()).map(decode).sum::<Result<i64>>().ok();
+        // No batch has the notes of pandas.
+        let sent = with_pandas_notes(&self.schema, &self.metadata);
         (0..self.batches.len()).all(fits)
+            && check_pandas_index(&sent, table).is_ok()
             && rows() == Some(self.metadata.file_metadata().num_rows())
     }
 

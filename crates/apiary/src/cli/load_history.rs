@@ -203,7 +203,10 @@ impl History {
         };
         let own = [&own_by_bytes, &own_by_values].map(|(_, it)| it.own(name));
         let own = own.into_iter().filter(|it| it.has_begun()).max_by_key(|it| it.version).cloned();
-        let (alike, namesake) = (by_values.1.last.clone(), by_name.1.own(name).clone());
+        let (alike, mut namesake) = (by_values.1.last.clone(), by_name.1.own(name).clone());
+        if own.is_none() && !namesake.has_begun() && may_overlap && self.compares() {
+            namesake = self.with_other_line_ends(file, &new).await?.unwrap_or(namesake);
+        }
         let mut bookmarks = vec![own_by_bytes, own_by_values, by_name, by_bytes, by_values];
         bookmarks.extend([Some(by_contents), by_id.clone()].into_iter().flatten());
 
@@ -289,6 +292,20 @@ impl History {
         known.places = bookmarks.into_iter().map(|(place, _)| place).collect();
         known.places.extend(by_id.is_none().then(|| places::of_id(id)));
         Ok(known)
+    }
+
+    /// The record that an earlier release left of a `new` file before it was saved anew. It left none under a name alone.
+    async fn with_other_line_ends(
+        &self,
+        file: &File,
+        new: &LoadRecord,
+    ) -> Result<Option<LoadRecord>> {
+        let Some(opening) = file.run(|file| Ok(file.other_opening())).await? else {
+            return Ok(None);
+        };
+        let unused = LoadRecord { key_prefix: self.client.fresh_id(), ..new.blank() };
+        let (_, standing) = self.claim(places::named(&opening, &new.file), &unused).await?;
+        Ok(Some(standing.own(&new.file).clone()).filter(LoadRecord::has_begun))
     }
 
     /// Whether another load has meanwhile gone on from `earlier`, which one of `bookmarks` led to. This one will then

@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 
 use super::client::{Ack, Batch};
 use super::load_history::{History, Known};
-use super::load_unsent::{File, groups_of, readable_rows};
+use super::load_unsent::{File, groups_of};
 use super::split::Part;
 use crate::load_record::overlap::{Overlap, Seam};
 use crate::load_record::{LoadRecord, Values, places};
@@ -36,7 +36,7 @@ impl History {
     ) -> Result<LoadRecord> {
         let (mut table, namesake) = (self.stored(&file.schema), namesake.clone());
         let compare = move |file: &File| {
-            let seam = Seam::find(readable_rows(file.parts(), &file.schema), &namesake)?;
+            let seam = Seam::find(groups_of(file.parts(), &file.schema), &namesake, &mut table)?;
             Overlap::of(groups_of(file.parts(), &file.schema), (known_rows, seam), &mut table)
         };
         let found = file.run(compare).await.context(CANNOT_TELL)?;

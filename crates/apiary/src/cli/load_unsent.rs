@@ -17,6 +17,7 @@ use crate::load_record::{LoadRecord, Values};
 /// A file that is only looked at is read in parts of this size.
 const LOOKING_BYTES: usize = 1 << 20;
 const GROUP_BYTES: usize = 4 << 20;
+const OPENING: &str = "the opening of a file";
 
 /// A file, and the columns that it is read for.
 #[derive(Clone)]
@@ -114,14 +115,10 @@ impl File {
     /// The hash of its bytes up to the end of the first row, and that of the values of that row. If it has no row or
     /// cannot be read, they are hashes of nothing.
     pub(super) fn openings(&self) -> [String; 2] {
-        let parts = split::parts(&self.input, &self.schema, 1, &ProgressBar::hidden());
-        // The first part of a CSV is then its header, which the second repeats.
-        let opening =
-            parts.into_iter().flatten().nth(usize::from(self.input.format == Format::Csv));
-        let mut bytes = blake3::Hasher::new_derive_key("the opening of a file");
+        let (opening, mut bytes) = (self.opening(), blake3::Hasher::new_derive_key(OPENING));
         match opening {
             // Even the smallest part of a columnar file has many rows.
-            Some(Ok(Part { format: Format::Arrow, body, .. })) => {
+            Some(Part { format: Format::Arrow, body, .. }) => {
                 for rows in
                     StreamReader::try_new(&body[..], None).into_iter().flatten().take(1).flatten()
                 {
@@ -131,12 +128,27 @@ impl File {
                     }
                 }
             }
-            Some(Ok(text)) => drop(bytes.update(text.body.trim_ascii_end())),
-            _ => {}
+            Some(text) => drop(bytes.update(text.body.trim_ascii_end())),
+            None => {}
         }
         let values = readable_rows(self.parts(), &self.schema).next();
         let values = values.map_or_else(|| Values::default().hash(), |it| Values::of_row(&it, 0));
         [bytes.finalize().to_string(), values]
+    }
+
+    /// The first of those hashes, as it was if this CSV has since been saved with the other line ends.
+    pub(super) fn other_opening(&self) -> Option<String> {
+        let part = self.opening().filter(|it| it.format == Format::Csv)?;
+        let text = str::from_utf8(&part.body).ok()?.trim_start_matches('\u{feff}').trim_ascii_end();
+        let (theirs, other) = if text.contains("\r\n") { ("\r\n", "\n") } else { ("\n", "\r\n") };
+        let mut bytes = blake3::Hasher::new_derive_key(OPENING);
+        Some(bytes.update(text.replace(theirs, other).as_bytes()).finalize().to_string())
+    }
+
+    fn opening(&self) -> Option<Part> {
+        let mut parts = split::parts(&self.input, &self.schema, 1, &ProgressBar::hidden()).ok()?;
+        // The first part of a CSV is then its header, which the second repeats.
+        parts.nth(usize::from(self.input.format == Format::Csv))?.ok()
     }
 
     /// Whether it begins with the very bytes that `record` counts as sent.

@@ -20,6 +20,7 @@ use crate::formats::decode::{
     self, CsvOptions, Decoder, Evidence, Flaw, Format, HEADER_SEARCH_BYTES, Header, Limits,
     MAX_BODY_BYTES, Syntax,
 };
+use crate::formats::decode::{check_pandas_index, with_pandas_notes};
 use crate::formats::encode::{self, Encoder};
 
 /// Rows are added to an Arrow body this many at a time.
@@ -160,7 +161,7 @@ pub(super) fn parts_cut_at(
 ) -> Result<Parts> {
     let (path, format) = (&file.path, file.format);
     if format == Format::Parquet {
-        return parquet_parts(File::open(path)?, part_bytes, bar.clone());
+        return parquet_parts(File::open(path)?, table, part_bytes, bar.clone());
     }
     let mut input = BufReader::new(file.open(bar)?);
     if format != Format::Arrow {
@@ -169,10 +170,12 @@ pub(super) fn parts_cut_at(
     }
     if input.fill_buf()?.starts_with(b"ARROW1") {
         let reader = FileReader::try_new_buffered(bar.wrap_read(File::open(path)?), None)?;
+        check_pandas_index(&reader.schema(), table)?;
         return Ok(arrow_parts(reader.schema(), reader, part_bytes));
     }
     let mut reader = StreamReader::try_new(MustGoOn(input), None)?;
     let schema = reader.schema();
+    check_pandas_index(&schema, table)?;
     let batches = std::iter::from_fn(move || {
         reader.next().or_else(|| match reader.get_mut().0.fill_buf() {
             Ok([]) => None,
@@ -359,9 +362,15 @@ impl<R: Read> Text<R> {
     }
 }
 
-fn parquet_parts(file: File, part_bytes: usize, bar: ProgressBar) -> Result<Parts> {
+fn parquet_parts(
+    file: File,
+    table: &SchemaRef,
+    part_bytes: usize,
+    bar: ProgressBar,
+) -> Result<Parts> {
     let file_bytes = file.metadata()?.len();
     let builder = open_parquet(file)?;
+    check_pandas_index(&with_pandas_notes(builder.schema(), builder.metadata()), table)?;
     let row_bytes = file_bytes as f64 / builder.metadata().file_metadata().num_rows() as f64;
     let reader = builder.with_batch_size(SLICE_ROWS).build()?;
     let schema = reader.schema();

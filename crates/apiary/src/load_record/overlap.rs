@@ -53,13 +53,24 @@ pub(crate) struct Overlap {
 }
 
 impl Seam {
-    /// That of the `batches` of a file, if they have the last row of `earlier` among as many as that has, with a time.
+    /// That of the `groups` of a file, if they have the last row of `earlier` among as many as that has, with a time.
+    /// Earlier releases recorded no row. The last of the first group that has a rival then stands for it.
     pub(crate) fn find(
-        batches: impl Iterator<Item = RecordBatch>,
+        groups: impl Iterator<Item = Result<RecordBatch>>,
         earlier: &LoadRecord,
+        table: &mut Stored,
     ) -> Result<Option<Seam>> {
         let mut seam = Seam { rows: 0 };
-        for rows in batches.take_while(|_| !earlier.last_row.is_empty()) {
+        for rows in groups.take_while(|_| earlier.rows > 0 && !earlier.is_bulk) {
+            let rows = rows?;
+            if earlier.last_row.is_empty() {
+                let rows = rows.slice(0, rows.num_rows().min(earlier.rows as usize));
+                let rivals = has_rivals(&rows, &vec![true; rows.num_rows()].into(), table)?;
+                return Ok(rivals
+                    .iter()
+                    .rposition(|it| *it)
+                    .map(|at| Seam { rows: at as u64 + 1 }));
+            }
             let Some(times) = times_of(&rows)? else { break };
             for (row, time) in times.iter().enumerate() {
                 if seam.rows == earlier.rows {

@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import urlencode
 
+import pandas as pd
 import polars as pl
 
 from cluster import CLUSTER, URLS, call, sql
@@ -45,6 +46,19 @@ class Files(unittest.TestCase):
             self.assertEqual((status, words in answer), (400, True), answer)
         self.assertEqual(call(url + urlencode(OPTIONS), EXCEL.encode("cp1252"), headers=kind)[0], 200)
         self.assertEqual(sql("SELECT * FROM posted ORDER BY ts"), ROWS)
+
+    def test_an_index_that_pandas_has_left_out_is_not_stored_as_null(self) -> None:
+        frame = pd.DataFrame({"depth": [1.5, 2.5]}, index=pd.RangeIndex(1, 3, name="sensor"))
+        frame.to_parquet(FOLDER / "wells.parquet")
+        self.assertIn("reset_index", load("wells.parquet", None, "--create")[1])
+        sql("CREATE TABLE wells (sensor INT, depth DOUBLE)")
+        self.assertIn("reset_index", load("wells.parquet", None)[1])
+        kind = {"Content-Type": "application/vnd.apache.parquet"}
+        self.assertIn(b"reset_index", call(f"{URLS[0]}/v1/tables/wells/rows", frame.to_parquet(), headers=kind)[1])
+        self.loads("wells.parquet", frame.reset_index().to_parquet())
+        self.assertEqual(sql("SELECT * FROM wells ORDER BY 1"), [(1, 1.5), (2, 2.5)])
+        sql("CREATE TABLE depths (depth DOUBLE)")
+        self.loads("depths.parquet", frame.to_parquet())
 
     def test_a_load_makes_the_table_and_shows_what_it_understood(self) -> None:
         flags = [f"--{name}={value}" for name, value in (OPTIONS | {"encoding": "utf-16"}).items()]

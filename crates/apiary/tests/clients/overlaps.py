@@ -1,6 +1,7 @@
 """No load succeeds having dropped or doubled a row that was in doubt, and a file that is plainly new needs no option."""
 
 import itertools
+import json
 import random
 from datetime import datetime, timedelta
 
@@ -106,6 +107,22 @@ class Overlaps(WithFiles):
         self.fail_with("lacks 15 rows", *load)
         self.succeed(*load, "--lost-rows=leave")
         self.assertEqual(column("SELECT * FROM rain_total"), [90])
+
+    def test_a_corrected_file_of_format_2_is_not_added_again(self):
+        post("t", export(range(10)).encode(), "text/csv")
+        # The bookmark that such a load left under the opening and the name of t.csv.
+        record = {"file": "t.csv", "key_prefix": "load-old-0", "batch_bytes": 1 << 24, "batches": 1, "rows": 30, "is_complete": True}
+        record["version"] = column("SELECT max(version) FROM t$history")[0]
+        url = f"{URLS[0]}/v1/tables/t/loads/44a89360a8a42bbd8bbfad1e0babdced7f9af99d586f25dd6c6bc22284300af5"
+        self.assertEqual(call(url, json.dumps(record).encode(), headers={"Content-Type": "application/json"})[0], 200)
+        sql("UPDATE t SET v = v + 1")
+        self.fail_with("row 30 ended an earlier file", "load", self.write(export(range(20)).replace("\n", "\r\n")))
+        self.succeed("load", "t.csv", "--only-new")
+        self.has_once(60)
+
+    def test_an_upload_without_rows_adds_none(self):
+        self.assertEqual([upload("t.csv", export(range(hours))) for hours in (0, 2, 0, 3)], [200] * 4)
+        self.has_once(9)
 
     def test_a_grown_copy_may_repeat_its_own_lines(self):
         dice = random.Random(1)

@@ -122,6 +122,13 @@ class Calls(unittest.TestCase):
         long = self.farm.sql(f"SELECT '{'9' * 2}.{'9' * 38}'::numeric, '1.{'6' * 38}'::numeric AS b").to_polars()
         self.assertEqual(long.rows(), [(100, Decimal(f"1.{'6' * 36}7"))])
 
+    def test_polars_gets_bare_numerics_in_lists_and_structs(self):
+        rows = "FROM (VALUES (1, '1.5'), (2, NULL), (3, '-2')) t(n, x)"
+        columns = "CASE WHEN n < 3 THEN ARRAY[x::numeric] END AS a, named_struct('x', ARRAY[ARRAY[x::numeric]]) AS b"
+        expected = [([1.5], {"x": [[1.5]]}), ([None], {"x": [[None]]}), (None, {"x": [[-2]]})]
+        self.assertEqual(self.farm.sql(f"SELECT {columns} {rows} ORDER BY n").to_polars().rows(), expected)
+        self.assertEqual(self.farm.sql(f"SELECT {columns} {rows} WHERE n > 3").to_polars().rows(), [])
+
     def test_a_refusal_says_why(self):
         with self.assertRaisesRegex(apiary.Refused, "nowhere does not exist") as caught:
             self.farm.sql("SELECT * FROM nowhere")

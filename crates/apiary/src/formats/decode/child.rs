@@ -151,7 +151,8 @@ fn transcode(file_bytes: usize, working_bytes: usize) -> anyhow::Result<()> {
 
     // The standard handle would search all the rows for line ends.
     let pipe = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    let mut output = StreamWriter::try_new(BufWriter::new(pipe), builder.schema())?;
+    let schema = super::with_pandas_notes(builder.schema(), builder.metadata());
+    let mut output = StreamWriter::try_new(BufWriter::new(pipe), &schema)?;
     let mut rows = 0;
     for batch in builder.with_batch_size(batch_rows).build()? {
         let batch = batch?;

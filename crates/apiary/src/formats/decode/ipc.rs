@@ -112,6 +112,7 @@ impl<S: Source> Ipc<S> {
                 return Err(damaged("it is big-endian"));
             }
             let schema = ipc::convert::fb_to_schema(schema);
+            super::check_pandas_index(&schema, &self.table)?;
             let conformer = Conformer::new(&schema, self.table.clone())?;
             self.schema = Some((Arc::new(with_unchecked_views(&schema)), conformer));
             return Ok(());

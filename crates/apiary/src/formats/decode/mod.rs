@@ -25,6 +25,7 @@ mod ipc;
 pub mod lines;
 mod ndjson;
 mod page_checksums;
+mod pandas_index;
 mod sample;
 mod scalar;
 #[cfg(test)]
@@ -45,6 +46,7 @@ pub use self::csv::syntax::Syntax;
 pub use self::csv::{CsvOptions, Evidence, HEADER_SEARCH_BYTES, Header, Inference, infer};
 pub use self::inflate::Encoding;
 pub use self::ndjson::sample_json;
+pub use self::pandas_index::{check_pandas_index, with_pandas_notes};
 pub use self::sample::Sample;
 use crate::media;
 

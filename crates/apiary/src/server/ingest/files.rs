@@ -75,6 +75,9 @@ impl Ingest {
         }
         let (definition, sent_bytes) = (loaded.loads.definition(), body.source.bytes() as u64);
         let Survey { first_row, values } = self.survey(&body.source, definition, u64::MAX).await?;
+        if values.rows == 0 {
+            return self.write_rows(table, body, None, reservation).await;
+        }
         let contents = self.hash_of_first(sent_bytes, &body.source).await;
         let named = places::named(&first_row, &name);
         let mut bookmarks = vec![contents.clone(), first_row, named];
@@ -229,7 +232,7 @@ impl Ingest {
                     Overlap::is_plain_after(groups, (rows, has_grown), &mut stored)
                 }
                 Had::Namesake(record) => {
-                    let seam = Seam::find(rows()?, &record)?;
+                    let seam = Seam::find(groups()?, &record, &mut stored)?;
                     Ok(Overlap::of(groups()?, (0, seam), &mut stored)?.is_plain())
                 }
             }

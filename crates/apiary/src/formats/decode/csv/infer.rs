@@ -146,7 +146,7 @@ fn in_words(top: &[u8], header: Header, notation: &Notation, options: &CsvOption
     }
     words += match notation.times.order {
         Some(Order::DayFirst) => ", days before months",
-        Some(Order::MonthFirst) => ", months before days",
+        Some(Order::MonthFirst | Order::MonthFirstButForDots) => ", months before days",
         None => "",
     };
     format!("{words}, and times in {} unless they have an offset", options.zone_name())

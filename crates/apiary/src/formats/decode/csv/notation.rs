@@ -117,6 +117,16 @@ impl Evidence {
             if !is_number || self.mark.is_some() || !text.contains(['.', ',']) {
                 continue;
             }
+            // A logger writes its gaps, such as -9999.0, in a way of its own.
+            let value = |it: &str| Numbers::default().value(it);
+            if self
+                .options
+                .missing
+                .iter()
+                .any(|it| value(it).is_some() && value(it) == value(&text))
+            {
+                continue;
+            }
             self.mark = Mark::shown_by(&text);
             is_doubtful |=
                 self.syntax.delimiter != b';' && text.contains('.') && is_ambiguous(&text);

@@ -174,6 +174,7 @@ impl CsvOptions {
         let order = |it: &str| match it {
             "day" => Some(Order::DayFirst),
             "month" => Some(Order::MonthFirst),
+            "slashed-month" => Some(Order::MonthFirstButForDots),
             _ => None,
         };
         let epoch = |it: &str| {
@@ -203,7 +204,7 @@ impl CsvOptions {
     /// These options, with a `mark` and an `order` where they give none.
     pub(super) fn or(mut self, mark: Option<Mark>, order: Option<Order>) -> CsvOptions {
         let mark = mark.map(|it| if it == Mark::Point { "point" } else { "comma" });
-        let order = order.map(|it| if it == Order::DayFirst { "day" } else { "month" });
+        let order = order.map(|it| if it == Order::DayFirst { "day" } else { "slashed-month" });
         self.decimal = self.decimal.or(mark.map(str::to_owned));
         self.date_order = self.date_order.or(order.map(str::to_owned));
         self

@@ -243,3 +243,17 @@ fn a_type_that_is_chosen_loses_no_digit() {
         assert_eq!(types(&format!("x\n{values}"), key), format!("x {chosen}"), "{values}");
     }
 }
+
+#[test]
+fn a_missing_number_shows_no_decimal_mark() {
+    for (gap, reading) in [("-9999.0", "1,234"), ("-9999,0", "1.234")] {
+        let body = format!("ts;moisture\n2026-07-01;{gap}\n2026-07-01;{reading}");
+        assert!(read(body, "missing=-9999").contains("option decimal"));
+    }
+}
+
+#[test]
+fn the_month_comes_first_between_dots_only_if_the_sender_says_so() {
+    assert_eq!(read("ts\n07.01.2026", "date-order=month"), "2026-07-01T00:00:00Z,,,");
+    assert!(read("ts\n07/13/2026\n01.07.2026", "").ends_with("2026-07-01T00:00:00Z,,,"));
+}

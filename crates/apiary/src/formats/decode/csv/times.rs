@@ -14,15 +14,17 @@ const HOUR_MICROS: i64 = 3_600_000_000;
 pub(super) enum Order {
     DayFirst,
     MonthFirst,
+    /// The same, but not between dots. Dates with slashes show nothing of those.
+    MonthFirstButForDots,
 }
 
 impl Order {
     /// The order of `text`, if it begins with a date in that order and not in the other.
     pub(super) fn shown_by(text: &str) -> Option<Order> {
         let fits = |order| leading_date(text.trim(), Some(order)).is_some();
-        match [Order::DayFirst, Order::MonthFirst].map(fits) {
+        match [Order::DayFirst, Order::MonthFirstButForDots].map(fits) {
             [true, false] => Some(Order::DayFirst),
-            [false, true] => Some(Order::MonthFirst),
+            [false, true] => Some(Order::MonthFirstButForDots),
             _ => None,
         }
     }
@@ -30,7 +32,7 @@ impl Order {
     /// Whether `text` begins with a date that cannot be read without an order.
     pub(super) fn is_needed_for(text: &str) -> bool {
         let fits = |order| leading_date(text.trim(), order).is_some();
-        !fits(None) && (fits(Some(Order::DayFirst)) || fits(Some(Order::MonthFirst)))
+        !fits(None) && (fits(Some(Order::DayFirst)) || fits(Some(Order::MonthFirstButForDots)))
     }
 }
 
@@ -232,8 +234,11 @@ fn leading_date(text: &str, order: Option<Order>) -> Option<(NaiveDate, &str)> {
     let [year, month, day] = match parts {
         [year, ..] if year.len() == 4 && named(year).is_none() => parts,
         [month, day, year] if named(month).is_some() => [year, month, day],
-        // Nobody puts the month first between dots.
-        [day, month, year] if named(month).is_some() || text[day.len()..].starts_with('.') => {
+        [day, month, year] if named(month).is_some() => [year, month, day],
+        // Between dots the month comes first only if the sender says so.
+        [day, month, year]
+            if text[day.len()..].starts_with('.') && order != Some(Order::MonthFirst) =>
+        {
             [year, month, day]
         }
         [day, month, year] if order? == Order::DayFirst => [year, month, day],
