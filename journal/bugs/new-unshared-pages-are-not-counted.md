@@ -16,3 +16,6 @@ Lowering only the ceilings would have put them below the size at which a query i
 **Test.** `pages_of_the_program_that_only_one_process_has_count_towards_the_limit` in `crates/apiary/tests/memory.rs`. The node grew to 258 MiB before, and to 251 with the fix.
 
 **Cost.** A busy node of 256 MiB has about 14 MiB less for work, and one of 640 MiB about 2 less. The count was not timed.
+
+**A fault of the first version.** It read the page table from the program's first mapping to its last. Printing a backtrace maps the program a second time, far away, so one panic in a worker made its node ask for 48 GB.
+The tests of drivers showed that before it was released. Each mapping is now read by itself: `a_backtrace_leaves_the_program_about_its_size`.

@@ -92,11 +92,28 @@ fn program_pages(process: u32) -> Option<Vec<bool>> {
         let page = |hex| Some(usize::from_str_radix(hex, 16).ok()? / rustix::param::page_size());
         Some((page(start)?, page(end)?, fields.nth(3).filter(|&inode| inode != "0")?))
     });
-    let (start, _, program) = mappings.clone().next()?;
-    let (_, end, _) = mappings.take_while(|it| it.2 == program).last()?;
-    let mut entries = vec![0; size_of::<u64>() * (end - start)];
-    let pagemap = File::open(format!("/proc/{process}/pagemap")).ok()?;
-    pagemap.read_exact_at(&mut entries, (size_of::<u64>() * start) as u64).ok()?;
-    let flags = entries.as_chunks().0.iter().map(|entry| u64::from_ne_bytes(*entry));
-    Some(flags.map(|it| it & PRESENT_AND_OF_A_FILE == PRESENT_AND_OF_A_FILE).collect())
+    let (.., program) = mappings.clone().next()?;
+    let (pagemap, mut pages) = (File::open(format!("/proc/{process}/pagemap")).ok()?, Vec::new());
+    // One by one, since a backtrace maps the program again, terabytes away.
+    for (start, end, _) in mappings.take_while(|it| it.2 == program) {
+        let mut entries = vec![0; size_of::<u64>() * (end - start)];
+        pagemap.read_exact_at(&mut entries, (size_of::<u64>() * start) as u64).ok()?;
+        let flags = entries.as_chunks().0.iter().map(|entry| u64::from_ne_bytes(*entry));
+        pages.extend(flags.map(|it| it & PRESENT_AND_OF_A_FILE == PRESENT_AND_OF_A_FILE));
+    }
+    Some(pages)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backtrace_leaves_the_program_about_its_size() {
+        let pages = || program_pages(std::process::id()).unwrap();
+        let before = pages();
+        assert!(before.contains(&true));
+        assert!(!std::backtrace::Backtrace::force_capture().to_string().is_empty());
+        assert!(pages().len() < 10 * before.len());
+    }
 }
