@@ -378,3 +378,5 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [The upgrade step for `TIMESTAMP` changes answers, or is refused](new-the-step-for-timestamp-changes-answers.md) | fixed |
 | [A view forgets a rename when its table is replaced](new-a-view-forgets-a-rename.md) | fixed |
 | [`0b100` is a zero](new-a-binary-literal-is-zero.md) | fixed |
+| [`to_regclass` finds no table, and other wrong answers of the catalog](new-to-regclass-finds-no-table.md) | fixed, but a bare `regclass` is a number |
+| [A column called `float`, a row that `IS NULL`, a zone in minutes, and quoted settings](new-four-words-are-misread.md) | fixed |

@@ -195,6 +195,29 @@ class Drivers(unittest.TestCase):
 
         asyncio.run(use())
 
+    def test_the_catalog_knows_tables_by_name_and_oid(self):
+        sql("CREATE TABLE known (k INT PRIMARY KEY, v DOUBLE)")
+        sql("INSERT INTO known VALUES (1, 1)")
+        keys = "SELECT count(*) FROM information_schema.key_column_usage k WHERE k.table_name = c.table_name"
+        for query, rows in [
+            ("SELECT to_regclass('public.known') IS NULL, to_regclass('unknown') IS NULL", [(False, True)]),
+            ("SELECT to_regclass('known')::text, 'known'::regclass::text", [("known", "known")]),
+            ("SELECT oid::regclass::text FROM pg_class WHERE relname = 'known'", [("known",)]),
+            ("SELECT pg_total_relation_size('known') > 0, pg_table_size('known'::regclass) > 0", [(True, True)]),
+            ("SELECT pg_relation_size(oid) > 0 FROM pg_class WHERE relname = 'known'", [(True,)]),
+            (
+                "SELECT atttypid::regtype::text FROM pg_attribute WHERE attrelid = 'known'::regclass ORDER BY attnum",
+                [("integer",), ("double precision",)],
+            ),
+            (
+                f"SELECT ({keys} AND k.column_name = c.column_name) FROM information_schema.columns c"
+                " WHERE table_name = 'known' ORDER BY column_name",
+                [(1,), (0,)],
+            ),
+        ]:
+            with self.subTest(query):
+                self.assertEqual(self.db.execute(query).fetchall(), rows)
+
     def test_a_cast_lets_asyncpg_keep_aware_times_for_a_timestamp_column(self):
         """The changelog's step, which must do beside a materialized view and in any zone."""
         sql("CREATE TABLE aware (ts TIMESTAMP, x DOUBLE) WITH (time_column = 'ts')")

@@ -87,6 +87,9 @@ async fn an_upgraded_board_takes_no_token_in_the_clear_unless_it_is_told_to() ->
         ("#APIARY_TLS_CERT=/etc/apiary/node.pem", "127.0.0.1"),
         ("APIARY_TLS_CERT=/etc/apiary/node.pem", "0.0.0.0"),
         ("ALLOW_PLAIN_HTTP=yes", "0.0.0.0"),
+        ("ALLOW_PLAIN_HTTP=\"yes\"", "0.0.0.0"),
+        ("APIARY_NO_AUTH='true'", "0.0.0.0"),
+        ("APIARY_TLS_CERT=\"\"\r", "127.0.0.1"),
     ] {
         let listening_on =
             |host| format!("APIARY_LISTEN={host}:8470\nAPIARY_PG_LISTEN=\"{host}:5432\"\n{line}\n");

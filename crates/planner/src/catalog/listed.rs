@@ -23,6 +23,8 @@ pub struct Listed {
     /// The names of those that Postgres clients know as `timestamptz`.
     pub with_time_zone: Vec<String>,
     pub primary_key: Vec<String>,
+    /// That of its files.
+    pub size_bytes: u64,
     pub create_statement: Box<str>,
     /// Its query, if it is a view.
     pub view: Option<Box<str>>,
@@ -47,6 +49,7 @@ impl Listed {
             columns: Columns(columns),
             view: snapshot.definition().view().map(|view| view.query.as_str().into()),
             primary_key: snapshot.definition().options.primary_key.clone(),
+            size_bytes: snapshot.size_bytes(),
             create_statement: create_statement(&snapshot).into(),
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use apiary_dialect::session::{CATALOG, SCHEMA};
-use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
+use arrow::array::{ArrayRef, AsArray, Int32Array, Int64Array, StringArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType::{Int32, Int64, Utf8};
 use arrow::datatypes::{Int32Type, Int64Type};
@@ -21,6 +21,8 @@ const MAX_QUOTED_BYTES: usize = 512;
 /// Telegraf takes this lock to make a table or a column. Without it, one of two that race fails and tries again.
 pub(super) const LOCK_OF_TELEGRAF: i64 = 5_705_450_890_675_909_945;
 pub(super) const LOCK_FUNCTION: &str = "pg_advisory_xact_lock";
+/// Each gives the bytes of a table's files, since there are no indexes.
+const SIZES: [&str; 3] = ["pg_relation_size", "pg_table_size", "pg_total_relation_size"];
 
 /// Whether `name` is that of a function which only an inspection has.
 pub(super) fn is_only_here(name: &str, is_call: bool) -> bool {
@@ -30,6 +32,12 @@ pub(super) fn is_only_here(name: &str, is_call: bool) -> bool {
         | "parse_ident" | "quote_ident" | "to_regclass" | "to_regtype" | "version" => is_call,
         _ => is_call && name.starts_with("pg_"),
     }
+}
+
+/// Whether `sql` may call one of the [functions](register_definitions) that need the tables, even if it reads no catalog.
+pub(super) fn may_look_up_a_table(sql: &str) -> bool {
+    let sql = sql.to_lowercase();
+    ["regclass", "pg_get_"].iter().chain(&SIZES).any(|it| sql.contains(it))
 }
 
 pub(super) fn register(context: &SessionContext, database: Arc<Database>) {
@@ -89,11 +97,7 @@ pub(super) fn register(context: &SessionContext, database: Arc<Database>) {
 fn register_definitions(context: &SessionContext, database: &Arc<Database>) {
     let known = Arc::clone(database);
     let to_regclass = move |arguments: &[ColumnarValue]| {
-        let oid = |name: &str| {
-            let table = TableReference::from(name).resolve(CATALOG, SCHEMA);
-            let is_it = |it: &&Relation| *table.schema == *SCHEMA && *it.name() == *table.table;
-            name.parse().ok().or_else(|| Some(known.relations.iter().find(is_it)?.oid))
-        };
+        let oid = |name: &str| name.parse().ok().or_else(|| Some(relation(&known, name)?.oid));
         let names = arguments[0].to_array(1)?;
         let oids = Int32Array::from_iter(names.as_string::<i32>().iter().map(|it| oid(it?)));
         Ok(ColumnarValue::Array(Arc::new(oids)))
@@ -105,6 +109,22 @@ fn register_definitions(context: &SessionContext, database: &Arc<Database>) {
         Volatility::Stable,
         Arc::new(to_regclass),
     ));
+    let known = Arc::clone(database);
+    context.register_udf(of_text("regclassout", move |oid| {
+        Ok(Some(relation(&known, oid).map_or(oid.to_owned(), |it| quoted(it.name()))))
+    }));
+    for name in SIZES {
+        let known = Arc::clone(database);
+        let size = move |arguments: &[ColumnarValue]| {
+            let tables = cast(&arguments[0].to_array(1)?, &Utf8)?;
+            let size = |name| i64::try_from(relation(&known, name)?.table.size_bytes).ok();
+            let sizes = tables.as_string::<i32>().iter().map(|it| size(it?));
+            Ok(ColumnarValue::Array(Arc::new(Int64Array::from_iter(sizes))))
+        };
+        let signature = Signature::any(1, Volatility::Stable);
+        let function = SimpleScalarUDF::new_with_signature(name, signature, Int64, Arc::new(size));
+        context.register_udf(function.into());
+    }
     context.register_udf(of_key("pg_get_constraintdef", database, |table, _| {
         Some(format!("PRIMARY KEY ({})", table.key_columns().join(", ")))
     }));
@@ -118,6 +138,13 @@ fn register_definitions(context: &SessionContext, database: &Arc<Database>) {
             )),
         }
     }));
+}
+
+/// The one with this name, or with this oid in digits.
+fn relation<'a>(database: &'a Database, name: &str) -> Option<&'a Relation> {
+    let (table, oid) = (TableReference::from(name).resolve(CATALOG, SCHEMA), name.parse().ok());
+    let is_named = |it: &Relation| *table.schema == *SCHEMA && *it.name() == *table.table;
+    database.relations.iter().find(|it| Some(it.oid) == oid || is_named(it))
 }
 
 /// A function of a key's oid, and of a number that is 0 unless it is given.

@@ -317,7 +317,9 @@ impl Call for ParseInspection {
     type Reply = Source;
 
     async fn run(self, cx: Context) -> Result<Source> {
-        let source = cx.run(async move { parse_inspection(&self.0) }).await?;
+        let names_a_table = functions::may_look_up_a_table(&self.0);
+        let mut source = cx.run(async move { parse_inspection(&self.0) }).await?;
+        source.needs.information_schema |= names_a_table;
         if !source.needs.tables.is_empty() || !source.needs.past.is_empty() {
             return Err(reads_a_table());
         }

@@ -19,8 +19,8 @@ const FUNCTION_COLUMNS: [&str; 4] = ["typinput", "typoutput", "typreceive", "typ
 /// Postgres counts the items of these from 0.
 const VECTORS: [&str; 4] = ["indkey", "indoption", "indclass", "indcollation"];
 
-/// The tables that describe what Apiary has.
-const DESCRIPTIONS: [&str; 9] = [
+/// Beside the [`STANDARD_VIEWS`], the tables that describe what Apiary has.
+const DESCRIPTIONS: [&str; 10] = [
     "pg_attribute",
     "pg_class",
     "pg_constraint",
@@ -28,8 +28,9 @@ const DESCRIPTIONS: [&str; 9] = [
     "pg_namespace",
     "pg_tables",
     "pg_type",
-    "columns",
+    "pg_views",
     "tables",
+    "views",
 ];
 
 pub(super) fn respell(statement: &mut Statement) {
@@ -43,10 +44,12 @@ pub(super) fn is_standard_view(schema: &str, table: &str) -> bool {
 }
 
 fn reads_only_descriptions(subquery: &Expr) -> bool {
-    let other = visit_relations(subquery, |table| match DESCRIPTIONS.contains(&last_part(table)) {
-        true => ControlFlow::Continue(()),
-        false => ControlFlow::Break(()),
-    });
+    let describes = |name| DESCRIPTIONS.iter().chain(&STANDARD_VIEWS).any(|it| *it == name);
+    let other =
+        visit_relations(subquery, |table| match describes(last_part(table).to_lowercase()) {
+            true => ControlFlow::Continue(()),
+            false => ControlFlow::Break(()),
+        });
     other.is_continue()
 }
 
@@ -107,6 +110,7 @@ fn meaning(expr: &Expr) -> Option<Expr> {
         Expr::Cast { expr, data_type, .. } => {
             match unqualified(&data_type.to_string().to_lowercase()) {
                 "regclass" => ("to_regclass(CAST($1 AS VARCHAR))", &**expr),
+                "text" | "varchar" | "name" => return name_of_oid(expr),
                 "regproc" if matches!(**expr, Expr::Value(_)) => {
                     ("replace($1, 'pg_catalog.', '')", &**expr)
                 }
@@ -146,6 +150,25 @@ fn meaning(expr: &Expr) -> Option<Expr> {
         }
     };
     written_out(meaning, &[argument]).ok()
+}
+
+/// The text of `expr`, if that casts an oid to a type which shows it by name.
+fn name_of_oid(expr: &Expr) -> Option<Expr> {
+    let meaning = match expr {
+        Expr::Nested(inner) => return name_of_oid(inner),
+        Expr::Cast { data_type, expr: oid, .. } => {
+            match unqualified(&data_type.to_string().to_lowercase()) {
+                "regclass" => ("regclassout(CAST($1 AS VARCHAR))", &**oid),
+                "regtype" if column_name(oid).is_some() => ("format_type($1, -1)", &**oid),
+                _ => return None,
+            }
+        }
+        _ if plain_call(expr).is_some_and(|(name, _)| unqualified(&name) == "to_regclass") => {
+            ("regclassout(CAST(CAST($1 AS INT) AS VARCHAR))", expr)
+        }
+        _ => return None,
+    };
+    written_out(meaning.0, &[meaning.1]).ok()
 }
 
 const SUBSCRIPTS: &str = "unnest(generate_series(1, CAST(cardinality($1) AS BIGINT)))";

@@ -17,7 +17,7 @@
 //! ```
 //!
 //! Before a list it compares rows as structs, in which NULL is a value like any other. So it
-//! does on either side of `=` or `<`. These are written out a column at a time.
+//! does on either side of `=` or `<`, and to it no row `IS NULL`. These are written out a column at a time.
 //!
 //! ```sql
 //! SELECT (a, b) < (3, 20) FROM (VALUES (3, 10), (3, NULL)) t(a, b)
@@ -141,6 +141,8 @@ fn comparison(test: &Expr) -> Result<Option<Expr>> {
             let not = if matches!(test, Expr::IsDistinctFrom(..)) { "" } else { "NOT" };
             return Ok(any_distinct(left, right).map(|it| filled(&format!("({not} ($1))"), &[it])));
         }
+        Expr::IsNull(row) => return Ok(true_of_each(row, "($1) IS NULL")),
+        Expr::IsNotNull(row) => return Ok(true_of_each(row, "($1) IS NOT NULL")),
         _ => return Ok(None),
     };
     let Some(left) = row_of(left) else { return Ok(None) };
@@ -150,6 +152,12 @@ fn comparison(test: &Expr) -> Result<Option<Expr>> {
     }
     let parts = rights.into_iter().map(|(op, right)| compared(&left, op, &row_of(right)?));
     Ok(parts.collect::<Option<Vec<_>>>().map(|parts| filled(template, &parts)))
+}
+
+/// Whether each value of `row` passes the `test`, if that is a row.
+fn true_of_each(row: &Expr, test: &str) -> Option<Expr> {
+    let tests = Vec::from_iter(row_of(row)?.into_iter().map(|it| filled(test, &[it])));
+    Some(filled("($1)", &[joined("($1) AND ($2)", &tests)?]))
 }
 
 /// Whether `left` and `right` differ in some column, if they are rows of one length.

@@ -183,7 +183,14 @@ fn about_connection(words: &[&str]) -> Result<Option<Command>> {
             Command::Needless("SET")
         }
         ["set", "time", "zone", "interval", length, fields @ ..] => {
-            let unit = if fields == ["hour"] && !length.contains(':') { " hours" } else { "" };
+            let unit = match (fields, length.parse::<f64>()) {
+                (["hour"], Ok(_)) => " hours",
+                (["hour", "to", "minute"], Ok(_)) => " minutes",
+                ([] | ["hour"] | ["hour", "to", "minute"], _) => "",
+                _ => {
+                    return Err(Error::unsupported("a zone's interval is HOUR, or HOUR TO MINUTE"));
+                }
+            };
             set("timezone", &["interval '", length, unit, "'"], term)
         }
         ["reset", "time", "zone"] => Command::Set("timezone".to_owned(), None, term),

@@ -136,7 +136,7 @@ impl Statement {
             let (before, from_here) = tokens.split_at(index);
             lists.pass(before, &word.token);
             let parameter = parameter(&word.token)?;
-            let (text, length) = match respell(from_here) {
+            let (text, length) = match respell(before, from_here) {
                 Some(respelt) => respelt,
                 None if parameter.is_some() => (String::new(), 1),
                 None => continue,
@@ -265,7 +265,7 @@ fn parameter(token: &Token) -> Result<Option<usize>> {
 
 /// If `tokens` begin with what DataFusion would silently take for something else: how it spells
 /// that, and for how many tokens.
-fn respell(tokens: &[&Token]) -> Option<(String, usize)> {
+fn respell(before: &[&Token], tokens: &[&Token]) -> Option<(String, usize)> {
     let double = || "DOUBLE PRECISION".to_owned();
     match tokens {
         // Its FLOAT has four bytes.
@@ -274,7 +274,9 @@ fn respell(tokens: &[&Token]) -> Option<(String, usize)> {
         {
             bits.parse().is_ok_and(|bits: u8| bits > 24).then(|| (double(), 4))
         }
-        [float, ..] if keyword(float) == Keyword::FLOAT => Some((double(), 1)),
+        [float, after @ ..] if keyword(float) == Keyword::FLOAT => {
+            is_place_of_a_type(before, after).then(|| (double(), 1))
+        }
         // It would take the characters for the bytes.
         [Token::SingleQuotedString(text), Token::DoubleColon, bytea, ..]
             if keyword(bytea) == Keyword::BYTEA =>
@@ -283,6 +285,30 @@ fn respell(tokens: &[&Token]) -> Option<(String, usize)> {
             hex.bytes().all(|it| it.is_ascii_hexdigit()).then(|| (format!(" X'{hex}'"), 3))
         }
         _ => None,
+    }
+}
+
+/// Whether a word between these tokens is a type, and not a name.
+fn is_place_of_a_type(before: &[&Token], after: &[&Token]) -> bool {
+    use Keyword::{ADD, ALTER, ARRAY, AS, COLUMN, CREATE, EXISTS, SELECT, TYPE};
+    let defines_columns = || {
+        before.first().is_some_and(|it| matches!(keyword(it), CREATE | ALTER))
+            && !before.iter().any(|it| keyword(it) == SELECT)
+    };
+    match (before, after) {
+        ([.., Token::DoubleColon], _) | (_, [Token::SingleQuotedString(_), ..]) => true,
+        ([.., array, Token::Lt], _) => keyword(array) == ARRAY,
+        ([.., word], [next, ..]) if keyword(word) == AS => {
+            matches!(next, Token::RParen | Token::LBracket) || keyword(next) == ARRAY
+        }
+        ([.., opener, name @ Token::Word(_)], _) if defines_columns() => {
+            let is_listed = matches!(opener, Token::LParen | Token::Comma);
+            let is_first_of_a_clause = is_listed && keyword(before[0]) == ALTER
+                || keyword(opener) == ADD && keyword(name) == COLUMN;
+            let is_after_a_name = is_listed || matches!(keyword(opener), ADD | COLUMN | EXISTS);
+            keyword(name) == TYPE || is_after_a_name && !is_first_of_a_clause
+        }
+        _ => false,
     }
 }
 
@@ -326,6 +352,24 @@ mod tests {
         assert!(is_one_row("INSERT INTO t (ts, n) VALUES ($1::TIMESTAMP WITH TIME ZONE, $2)"));
         assert!(!is_one_row("INSERT INTO t VALUES ((WITH w AS (SELECT $1) TABLE w))"));
         assert!(!is_one_row("INSERT INTO t WITH w AS (VALUES ($1)) VALUES ($1)"));
+    }
+
+    #[test]
+    fn float_is_a_type_only_where_one_can_stand() {
+        for sql in [
+            "select float, t.float, 1 as float, f(float), -float from float where float > 1 order by float",
+            "select cast(float as FLOAT), cast(a as FLOAT[]), FLOAT '1.5', float::FLOAT",
+            "create table float (float FLOAT, level FLOAT not null, type FLOAT, \"x\" FLOAT, primary key (float))",
+            "create table if not exists float (a FLOAT)",
+            "create table t as select a, not float, (float) from u",
+            "alter table t add float FLOAT, add column level FLOAT, add column float FLOAT",
+            "alter table if exists float add column if not exists x FLOAT, add value FLOAT, drop float",
+            "alter table t alter float type FLOAT, alter column x set data type FLOAT",
+            "alter table t rename column float to x, rename y to float",
+            "insert into t (a, float) values (1, 2) on conflict (a) do update set float = excluded.float",
+        ] {
+            assert_eq!(filled(sql), [sql.replace("FLOAT", "DOUBLE PRECISION")]);
+        }
     }
 
     #[test]
