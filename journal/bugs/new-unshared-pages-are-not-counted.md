@@ -17,5 +17,5 @@ Lowering only the ceilings would have put them below the size at which a query i
 
 **Cost.** A busy node of 256 MiB has about 14 MiB less for work, and one of 640 MiB about 2 less. The count was not timed.
 
-**A fault of the first version.** It read the page table from the program's first mapping to its last. Printing a backtrace maps the program a second time, far away, so one panic in a worker made its node ask for 48 GB.
-The tests of drivers showed that before it was released. Each mapping is now read by itself: `a_backtrace_leaves_the_program_about_its_size`.
+**A fault of the first version.** It read the page table from the program's first mapping to its last. Printing a backtrace maps the program a second time, far away, so that could span terabytes. In the tests of drivers a node grew to 48 GB.
+Each mapping is now read by itself, and those tests pass. `a_backtrace_leaves_the_program_about_its_size` guards it, but was not run on the first version.
