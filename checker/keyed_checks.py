@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 
 from . import keyed
 from .keyed import Row, Step
-from .keyed_history import REMOVALS_SEARCHED, UNCOMMITTED, KeyedHistory, Write
+from .keyed_history import UNCOMMITTED, KeyedHistory, Write
 from .model import Model
 from .record import Attempt, Op, Record
 
@@ -123,8 +123,7 @@ def _is_left_in_part(history: KeyedHistory, line: Step, key: int, during: tuple[
     later = [rows.versions[number] for number in range(deleted + 1, last + 1)]
     is_forgotten = (
         len(later) >= _VERSIONS_SEARCHED
-        or rows.removals(deleted + 1, last) >= REMOVALS_SEARCHED
-        or any(version.number in history.restores for version in later)  # It may have undone the deletion.
+        or any(target < deleted and rows.at(target, key) for target, _ in history.restores_within(deleted, last))
         or later[0].committed < kept_since + _STORE_TICK
     )
     return not (deleted and is_forgotten) and not any(

@@ -15,7 +15,6 @@ from .keyed import Row, Step
 from .record import CLOCK_GAP, Attempt, Op, Version
 
 UNCOMMITTED = ("rollback", "hang-up", "error", "savepoint")
-REMOVALS_SEARCHED = 64  # A node sees no blanking of a field that is further back (docs/known-issues.md).
 _MOST_ORDERS = 200_000  # Of the writes that may share one version. Their number grows as a factorial.
 Outcomes = dict[int, frozenset[Row | None]]  # For each key, the rows that it may have.
 
@@ -112,15 +111,6 @@ class Rows:
         had = {name for row in life for name in "ab" if getattr(row, name, None)}
         return {name for name in had if life[-1] and not getattr(life[-1], name)}
 
-    def last_blanked(self, version: int, key: int) -> int:
-        """The oldest version since which it has lacked a field that it had before, or else the version itself."""
-        changes = [number for number, _ in self._history.get(key, []) if number <= version]
-        return min(itertools.takewhile(lambda number: self.blanked(number, key), reversed(changes)), default=version)
-
-    def removals(self, first: int, last: int) -> int:
-        versions = (self.versions[number] for number in range(first, last + 1))
-        return sum(version.rewrites or version.operation == "DELETE" for version in versions)
-
     def all_at(self, version: int, span: list[int] | None) -> dict[int, Row]:
         keys = range(span[0], span[1] + 1) if span else self._history
         return {key: row for key in keys if (row := self.at(version, key))}
@@ -170,6 +160,10 @@ class KeyedHistory:
             return self.rows.last
         index = bisect.bisect_right(self._read, (attempt.done, math.inf))
         return min(self.rows.newest_by(attempt.done), self._read[index][1] if self._read[index:] else self.rows.last)
+
+    def restores_within(self, after: int, last: int) -> list[tuple[int, int]]:
+        """For each RESTORE among those versions, the version that it brought back and its own."""
+        return [(op.as_of or 0, number) for number, op in self.restores.items() if after < number <= last]
 
     def new_stamps(self, version: int, keys: Iterable[int]) -> set[int]:
         stamps: set[int] = set()
@@ -274,11 +268,11 @@ class KeyedHistory:
             return {_merged(None, steps), None} if any(met) else {_merged(None, steps)}
         if not self._has_been_deleted(write, key, version):
             return {row}
-        is_restored = any(self.rows.last_made(start, key)[0] < number < version for number in self.restores)
-        is_remote = self.rows.removals(self.rows.last_blanked(start, key), version) >= REMOVALS_SEARCHED
+        restores = self.restores_within(self.rows.last_made(start, key)[0], version - 1)
+        is_undone = any(len(self.rows.between(target, number, key)) > 1 for target, number in restores)
         filled = set()
         for seen in [start, *(number for number in range(start + 1, version) if key in self.rows.changed[number])]:
-            blanked = set() if is_restored or is_remote else self.rows.blanked(seen, key)  # Nodes may not see it then.
+            blanked = set() if is_undone else self.rows.blanked(seen, key)  # What has been undone does not count.
             unblanked = [step for step in steps if not blanked & set(step.fields)]
             agreeing = [step for step in unblanked if step.would_fill(self.rows.at(seen, key) or Row())]
             filled |= {_merged(row, unblanked), _merged(row, agreeing)}

@@ -307,6 +307,10 @@ class PutBackInPart(Case):
         self.write("rows", Step("replace", [key], stamp, "a"), attempts=[self.told(1)])
         self.commit({key: Row(stamp)})
 
+    def restore(self, target, rows):
+        self.ops.append(Op("alter", TABLE, keyed.RESTORE, as_of=target, attempts=[self.told(0)]))
+        self.commit(rows, operation="RESTORE")
+
     def test_the_second_fills_its_field(self):
         self.resend(self.other)
         self.commit({3: Row(2, 3)})
@@ -326,15 +330,38 @@ class PutBackInPart(Case):
         self.resend(self.other)
         self.fails(PUT_BACK)
 
-    def test_only_the_last_64_removals_need_be_searched(self):
-        for stamp in range(10, 73):
+    def test_only_the_last_512_versions_need_be_searched(self):
+        self.history = 10_000
+        for stamp in range(10, 520):
             self.replace(1, stamp)
         self.resend(self.other)
+        self.versions.append(Version(TABLE, len(self.versions), committed=10 * len(self.versions) + 9))
         self.fails(PUT_BACK)
         self.other.attempts.pop()
-        self.replace(1, 73)
         self.resend(self.other)
         self.passes()
+
+    def test_a_restore_that_leaves_the_deletion_is_no_excuse(self):
+        self.replace(1, 10)
+        self.restore(5, {1: FIRST})
+        self.resend(self.other)
+        self.fails(PUT_BACK)
+
+    def test_a_restore_that_undoes_the_deletion_may_leave_half_a_point(self):
+        self.restore(2, {})
+        self.resend(self.other)
+        self.passes()
+
+    def test_a_restore_of_another_point_is_no_excuse_for_filling_a_null(self):
+        self.resend(self.other)
+        self.commit({3: Row(2, 3)})
+        self.replace(3, 4)
+        self.replace(1, 10)
+        self.restore(7, {1: FIRST})
+        self.resend(self.other)
+        self.passes()
+        self.commit({3: Row(4, 3)})
+        self.fails(WHOLE)
 
     def test_a_field_is_filled_though_its_lines_have_not_come_again(self):
         self.commit({3: Row(2, 3)})
@@ -408,7 +435,6 @@ class PutBackInPart(Case):
         self.commit({3: Row(4, 3)})
         self.fails(WHOLE)
 
-    @unittest.expectedFailure  # Nodes do this, as docs/known-issues.md says, and so the checker excuses it.
     def test_so_is_one_that_64_removals_have_followed(self):
         self.resend(self.other)
         self.commit({3: Row(2, 3)})

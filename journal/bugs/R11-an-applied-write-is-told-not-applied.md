@@ -32,7 +32,7 @@ Tests: `a_resend_is_told_returned_rows_of_any_size`, which was expected to fail,
 Using those first would also keep the types of a widened column. But the driver keeps the description for later writes, and would send 0 for 0.25. Test: `test_a_driver_that_asks_for_types_is_told_those_of_the_first_attempt`.
 
 That was tried, with such a statement stale under any other id. An independent test showed that a program which is run again from its start then never gets past its old batches, since no driver prepares again within a transaction (`test_a_program_is_run_again_from_its_start_after_a_new_column`).
-So it was undone, and after a `REAL` or a `DATE` has been widened, such a resend still gets 55000. `test_the_types_of_a_first_attempt_serve_its_resends_and_no_other_write` is expected to fail.
+So it was undone, and then [done again with a narrower rule](new-resend-with-returning-fails-after-add-column.md).
 
 **Limits.** A program can get 55000 if it went on without a statement that met an outage, or without a `COPY` whose data could not be decoded. b51c7532 kept no transcript, and a transaction that is given its id after its writes keeps no pages.
 

@@ -14,8 +14,9 @@ Filling every NULL would have been one line, but a late retry would then undo `U
 The history is now walked back through deletions and updates, and a NULL is filled only if the point is found absent before its field is found with a value (`a_resend_leaves_a_null_in_a_point_that_was_once_deleted`).
 The history checker found that a point can also go in a version that is called `UPDATE`, so the table is searched on both sides of each (`a_resend_fills_a_point_that_went_in_an_update_or_before_a_change_of_columns`). Versions that a `RESTORE` has undone do not count.
 Recording each putting back under a key would cost less, but misses a point that other lines put back. The walk ends after 512 versions; past that, the line is [counted and kept](R15-lines-are-kept-nowhere.md).
-At first it also ended after 64 deletions and updates. But each fill is an update, so an independent test got back only 64 of 70 points whole. It now goes on through eight more deletions (`many_corrections_do_not_hide_a_deletion_from_a_resend`).
-An `UPDATE` that is so far back is not seen, and `many_corrections_do_not_hide_a_blanking_from_a_resend` is expected to fail. The cure for that, and for the cost of up to 136 searches, is to record in a version that only lines made it.
+At first it also ended after 64 deletions and updates. But each fill is an update, so an independent test got back only 64 of 70 points whole. Going on through eight more deletions mended that (`many_corrections_do_not_hide_a_deletion_from_a_resend`), but passed over the updates between, and a blanked field came back.
+Now no removal among those 512 versions is passed over (`many_corrections_do_not_hide_a_blanking_from_a_resend`). The walk still ends at the first deletion or blanking that it meets, so only a remote one costs more: up to 513 searches, where it was 136.
+A line that was bad at first is filled in only if the walk reaches its first version, since a blanking could lie beyond. The checker no longer excuses anything after 64 removals, and excuses a `RESTORE` only if that undid something of the point.
 
 The comparison with InfluxDB 3's parser now passes over texts with a tab, or with a backslash that the two read differently.
 

@@ -48,4 +48,5 @@ The tests are in `materialized_views::expired_keys`.
 A transaction could also drop a table under its own view, or one that was made meanwhile. It now looks at both, and again at its commit (`no_transaction_drops_a_table_under_a_newer_view`).
 
 **Still open.** After `DROP COLUMN`, a repeat is refused as a correction, since the one hash of its values includes the dropped one. `a_repeat_is_known_after_a_column_has_been_dropped` is expected to fail.
-A second hash, of the columns that views read, would cure it for four more bytes a row.
+Nothing that is stored can tell the two apart. The hash is a sum of 32 bits over the columns, so for nearly any corrected row, some value of the dropped column gives the stored sum.
+A second hash, of the columns that views read, was designed and not built. It would take a correction of any other column, or a late field of a point, for a repeat, and acknowledge what it drops. Only a hash for each column is exact, which is as large as the row.

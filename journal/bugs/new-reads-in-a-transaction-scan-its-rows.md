@@ -1,6 +1,8 @@
 # Each read in a transaction looks all its new rows up among the expired keys
 
-**Status:** open, with no test in the project yet
+**Status:** fixed
+
+**Found by** an independent test of the fixes before it.
 
 This costs only time, and breaks no promise of answers.
 
@@ -13,6 +15,8 @@ This costs only time, and breaks no promise of answers.
 Each look-up takes 570 ms of a processor. It takes 7 ms if no row has expired, and 7 ms on 85effb34: this is a regression of 44e8501b.
 By reading, it needs a key without a time, or new rows among the times that have expired, as in a backfill.
 
-**Cause.** `checked_for_reading` in `table/src/transaction/keys.rs` calls `has_expired_rows` on all the transaction's files at every read. The check beside it remembers what it has seen.
+**Cause.** `checked_for_reading` in `table/src/transaction/keys.rs` called `has_expired_rows` on all the transaction's files at every read. The check beside it remembers what it has seen.
 
-**A way to mend it.** Look again only if the table's `last_expiry` has changed since the last look. Each statement has checked its own rows.
+**Fix.** The transaction remembers which of its files it has looked at, and looks at them again only once the table's definition has changed, as it does with each expiry. The commit still looks at all.
+
+**Test.** `a_transactions_rows_are_looked_for_among_the_expired_keys_only_once`. **Cost.** None.

@@ -1,6 +1,8 @@
 # Telegraf stores a flush twice after a `statement_timeout`
 
-**Status:** open, with no test in the project yet
+**Status:** fixed
+
+**Found by** an independent test of the fixes before it.
 
 **Promises.** P87: a write that fails with anything but 40003 was not applied. `docs/postgres.md` says that Telegraf's commit fails with 53000 "only if nothing was applied".
 
@@ -12,7 +14,12 @@
 
 Without the `statement_timeout` it has 28. So it has on 85effb34, with the timeout: this is a regression of b8c3f143.
 
-**Cause.** `for_telegraf` in `postgres/error.rs` now turns every unknown outcome into 53000, though only that of a change of a table is safe to send again. The timeout cuts `commit_for_certain` short.
+**Cause.** `for_telegraf` in `postgres/error.rs` turned every unknown outcome into 53000, though only that of a change of a table is safe to send again. The timeout cut `commit_for_certain` short.
 With several connections Telegraf sends a lone `COPY`, and goes by its code. By reading, damage that is met during the commit takes the same path.
 
-**A way to mend it.** Give 53000 only for a statement that ran in `write_outside_transaction`, or let no timeout interrupt Telegraf's commit.
+**Fix.** Both halves were needed, since Telegraf sends a flush again after any error of a `COMMIT`, 40003 included. No timeout or cancel stops its commit, as none stops one in Postgres.
+And an unknown outcome is 53000 only while its block is still open, which is so for a change of a table and for its tags.
+
+**Tests.** `test_no_timeout_has_telegraf_send_a_stored_flush_again` and `telegraf_is_not_told_to_send_rows_again_that_may_have_been_committed`.
+
+**Cost.** In an outage its commit outlasts its `statement_timeout`.

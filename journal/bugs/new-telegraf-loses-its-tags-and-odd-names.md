@@ -1,6 +1,6 @@
 # Telegraf's Postgres output lost its tags, and readings with a dot or a space in a name
 
-**Status:** fixed, but for fields that differ only in case
+**Status:** fixed
 
 **Found by** an independent test of clients, and shown with a real Telegraf. Postgres keeps all of these.
 
@@ -16,6 +16,7 @@
 
 The names that lines get would be nicer, but `soil.temp` and `soil_temp` would share a table with no column to tell them apart.
 
-**Still open.** Which of `mW` and `MW` needs another name depends on the table, and names are replaced before any table is read. `test_telegraf_keeps_fields_that_differ_only_in_case` is expected to fail.
+**Fields that differ only in case** were still left out after that. Which of `mW` and `MW` needs another name depends on the table, so its columns are now read first, and the later spelling gets a plain name (`test_telegraf_keeps_fields_that_differ_only_in_case`).
+Giving one to every name with a capital would need no table, but would part the readings of existing columns.
 
-**Cost.** One more commit for a flush with new tags. Telegraf never finds a column under the name that it asked for, so at each flush it tries to add those that were renamed.
+**Cost.** Each of its statements that names columns reads the table's ledger once more. One more commit for a flush with new tags. Telegraf never finds a column under the name that it asked for, so at each flush it tries to add those that were renamed.

@@ -2,6 +2,8 @@
 
 import asyncio
 import unittest
+from datetime import UTC, date, datetime
+from decimal import Decimal
 
 import asyncpg
 from psycopg import errors
@@ -15,6 +17,25 @@ def begin(node, query_id):
     db = connect(node, autocommit=False)
     db.execute(f"SET LOCAL apiary.query_id = '{query_id}'")
     return db
+
+
+async def send_batch(db, query_id, statement, *values):
+    async with db.transaction():
+        await db.execute(f"SET LOCAL apiary.query_id = '{query_id}'")
+        return [dict(row) for row in await db.fetch(statement, *values)]
+
+
+def send_batches(statement, *batches):
+    """Sends each id with its values, all on one new connection. Returns the rows of each."""
+
+    async def send():
+        db = await asyncpg.connect(address())
+        try:
+            return [await send_batch(db, query_id, statement, *values) for query_id, *values in batches]
+        finally:
+            db.terminate()
+
+    return asyncio.run(send())
 
 
 class Resending(Case):
@@ -71,7 +92,6 @@ class Resending(Case):
             sql(f"ALTER TABLE described {change}")
         self.assertEqual((values("described"), values("beside")), ([1, 2], [1]))
 
-    @unittest.expectedFailure
     def test_the_types_of_a_first_attempt_serve_its_resends_and_no_other_write(self):
         async def send(*writes):
             db = await asyncpg.connect(address())
@@ -86,6 +106,95 @@ class Resending(Case):
             sql(f"ALTER TABLE widened ALTER COLUMN {column} TYPE DOUBLE")
         asyncio.run(send(("narrow", 1, 0.1), ("wide", 2.25, 0.1)))
         self.assertEqual(values("widened"), [1, 2.25])
+
+    def test_a_resend_is_told_what_it_was_told_whatever_has_become_of_its_columns(self):
+        changes = [("INT", 2, change) for change in ["ADD note TEXT", "DROP b", "RENAME b TO c"]]
+        for before, value, types in [
+            ("INT", 2, ["BIGINT", "DOUBLE", "REAL", "NUMERIC", "TEXT"]),
+            ("BIGINT", -2, ["INT", "DOUBLE"]),
+            ("REAL", 0.1, ["DOUBLE", "NUMERIC"]),
+            ("DOUBLE", 2.0, ["INT", "NUMERIC"]),
+            ("NUMERIC(5, 2)", Decimal("1.50"), ["DOUBLE"]),
+            ("DATE", date(2026, 7, 1), ["TIMESTAMP"]),
+            ("TIMESTAMP", datetime(2026, 7, 1), ["TIMESTAMPTZ"]),
+            ("TIMESTAMPTZ", datetime(2026, 7, 1, tzinfo=UTC), ["TIMESTAMP"]),
+        ]:
+            changes += [(before, value, f"ALTER b TYPE {after}") for after in types]
+        for number, (before, value, change) in enumerate(changes):
+            with self.subTest(before=before, change=change):
+                table = f"changed_{number}"
+                sql(f"CREATE TABLE {table} (a INT, b {before})")
+                insert = f"INSERT INTO {table} (a, b) VALUES ($1, $2)"
+                writes = [(insert + rest, (table + rest, 1, value)) for rest in ["", " RETURNING b", " RETURNING *"]]
+                told = [send_batches(*write) for write in writes]
+                sql(f"ALTER TABLE {table} {change}")
+                self.assertEqual([send_batches(*write) for write in writes], told)
+                self.assertEqual(sql(f"SELECT count(*) FROM {table}"), [(3,)])
+
+    def test_a_program_is_run_again_from_its_start_after_a_widening(self):
+        sql("CREATE TABLE roomier (n INT, x INT, r REAL)")
+        insert, old, new = "INSERT INTO roomier VALUES ($1, $2, $3)", ("slim", 1, 1, 0.1), ("ample", 2**40, 2.25, 0.1)
+        send_batches(insert, old)
+        sql("ALTER TABLE roomier ALTER n TYPE BIGINT, ALTER x TYPE DOUBLE, ALTER r TYPE DOUBLE")
+        send_batches(insert, old, new, old)
+        send_batches(insert, new, old, new)
+        with self.assertRaises(asyncpg.ObjectNotInPrerequisiteStateError):
+            send_batches(insert, ("slim", 1, 2, 0.1))
+        self.assertEqual(sql("SELECT * FROM roomier ORDER BY x")[1:], [new[1:]])
+
+    def test_the_types_of_a_resend_round_no_later_write(self):
+        async def send():
+            db = await asyncpg.connect(address())
+            await send_batch(db, "whole", insert, 1)
+            with self.assertRaises(asyncpg.InvalidCachedStatementError):
+                await send_batch(db, "fraction", insert, 2.25)
+            await send_batch(db, "fraction", insert, 2.25)
+            await db.execute("SET apiary.query_id = 'whole'")
+            await db.execute(insert, 1)
+            await db.execute("RESET apiary.query_id")
+            await db.execute(insert, 3.5)
+            await db.close()
+
+        sql("CREATE TABLE finer (x INT)")
+        insert = "INSERT INTO finer VALUES ($1)"
+        send_batches(insert, ("whole", 1))
+        sql("ALTER TABLE finer ALTER x TYPE REAL")
+        asyncio.run(send())
+        self.assertEqual(values("finer"), [1, 2.25, 3.5])
+
+    def test_a_resend_that_was_prepared_for_other_columns_is_not_called_unapplied(self):
+        for name, change, rest in ("longer", "ADD note TEXT", "RETURNING *"), ("retyped", "ALTER x TYPE REAL", ""):
+            sql(f"CREATE TABLE {name} (x INT)")
+            insert, old, new = f"INSERT INTO {name} (x) VALUES ($1) {rest}", (f"{name} 1", 1), (f"{name} 2", 2)
+            told = send_batches(insert, old)
+            sql(f"ALTER TABLE {name} {change}")
+            for batches in (new, old), (old, new):
+                with self.assertRaises((asyncpg.PostgresError, asyncpg.InterfaceError)) as raised:
+                    send_batches(insert, *batches)
+                self.assertIn(getattr(raised.exception, "sqlstate", "08003"), ["40003", "08003"])
+            self.assertEqual((send_batches(insert, old), values(name)), (told, [1, 2]))
+
+    @unittest.expectedFailure
+    def test_a_program_that_returns_all_columns_is_run_again_from_its_start_after_a_new_one(self):
+        sql("CREATE TABLE stalled (x INT)")
+        insert = "INSERT INTO stalled (x) VALUES ($1) RETURNING *"
+        send_batches(insert, ("stalled 1", 1))
+        sql("ALTER TABLE stalled ADD note TEXT")
+        send_batches(insert, ("stalled 1", 1), ("stalled 2", 2))
+
+    @unittest.expectedFailure
+    def test_a_write_that_was_prepared_before_a_widening_is_known_on_a_new_connection(self):
+        async def send():
+            db = await asyncpg.connect(address())
+            await send_batch(db, "outlived 1", insert, 1)
+            sql("ALTER TABLE outlived ALTER x TYPE DOUBLE")
+            await send_batch(db, "outlived 2", insert, 2)
+            await db.close()
+
+        sql("CREATE TABLE outlived (x INT)")
+        insert = "INSERT INTO outlived VALUES ($1)"
+        asyncio.run(send())
+        send_batches(insert, ("outlived 2", 2))
 
     def test_a_program_is_run_again_from_its_start_after_a_new_column(self):
         async def send(batches):

@@ -1,5 +1,6 @@
 """The everyday jobs of pandas, Polars, ADBC, SQLAlchemy, R, JDBC, psql, Telegraf and Home Assistant, with their defaults."""
 
+import contextlib
 import json
 import os
 import re
@@ -169,7 +170,7 @@ class Agents(unittest.TestCase):
         uplinks = first_rows("uplinks", 'time, "deviceInfo_deviceName", "object_BatV", "object_water_SOIL"')
         self.assertEqual(uplinks, [("2026-07-01T12:00:00.500Z", "Gewächshaus 7", 3.3, "23.10")])
 
-    def send_by_telegraf(self, *flushes: str, options: str = "", is_clean: bool = True) -> None:
+    def send_by_telegraf(self, *flushes: str, options: str = "") -> None:
         lines, config = Path(CLUSTER["dir"]) / "lines", Path(CLUSTER["dir"]) / "telegraf.conf"
         config.write_text(f"""
             agent = {{ omit_hostname = true }}
@@ -183,7 +184,7 @@ class Agents(unittest.TestCase):
         for flush in flushes:
             lines.write_text("".join(f"{line} 1782907200000000000\n" for line in flush.splitlines()))
             done = subprocess.run([os.environ["TELEGRAF"], "--once", "--config", config], capture_output=True, text=True, check=False)
-            self.assertEqual(" E! " not in done.stderr, is_clean, done.stderr)
+            self.assertNotIn(" E! ", done.stderr)
 
     def test_telegraf_keeps_readings_whose_names_no_table_can_have(self) -> None:
         flushes = r"bed.temp,my\ probe=a air\ temp=1,air_temp=2", "bed.temp,my\\ probe=b air\\ temp=3,t(max)=4\nbed_temp v=5"
@@ -195,12 +196,28 @@ class Agents(unittest.TestCase):
 
     def test_fields_that_differ_only_in_case_do_not_hold_up_telegrafs_others(self) -> None:
         self.send_by_telegraf("grid mW=1")
-        self.send_by_telegraf("grid mW=2,MW=3", is_clean=False)
+        self.send_by_telegraf("grid mW=2,MW=3")
         self.assertEqual(sql('SELECT sum("mW") FROM grid'), [(3,)])
 
-    @unittest.expectedFailure
     def test_telegraf_keeps_fields_that_differ_only_in_case(self) -> None:
-        self.send_by_telegraf("mains mW=1,MW=2")
+        self.send_by_telegraf("mains mW=1,MW=2", "mains MW=20", "mains mw=300,mW=10", "mains Time=4,Public=5")
+        sums = [sum(filter(None, column)) for column in list(zip(*sql("FROM mains")))[1:]]
+        self.assertEqual(sorted(sums), [4, 5, 11, 22, 300])
+        self.send_by_telegraf("feeder,L=a,l=b v=1", "feeder,l=c v=2", options="tags_as_foreign_keys = true")
+        rows = sql("SELECT v, feeder_tag.* FROM feeder JOIN feeder_tag USING (tag_id) ORDER BY v")
+        self.assertEqual([row[2:] for row in rows], [("a", "b"), (None, "c")])
+
+    def test_no_timeout_has_telegraf_send_a_stored_flush_again(self) -> None:
+        sql("CREATE TABLE hurried (a INT)")
+        stored = []
+        for millis in range(1, 21):
+            with connect() as db:
+                db.execute("SET application_name = telegraf; BEGIN")
+                db.execute(f"INSERT INTO hurried VALUES ({millis}); SET statement_timeout = {millis}")
+                with contextlib.suppress(errors.QueryCanceled, errors.InsufficientResources):
+                    db.execute("COMMIT")
+                    stored.append((millis,))
+        self.assertEqual(sql("SELECT a FROM hurried ORDER BY a"), stored)
 
     def test_telegraf_keeps_its_tags_in_a_table_of_their_own(self) -> None:
         flushes = "leaf,tree=a wet=1\nbark,tree=a dry=5", "leaf,tree=a wet=2\nleaf,tree=b,side=n wet=3"

@@ -157,7 +157,7 @@ async fn a_resend_fills_a_point_that_went_in_an_update_or_before_a_change_of_col
     }
 }
 
-/// `b` of a deleted point, after `statements`, more corrections than are searched, and a resend.
+/// `b` of a deleted point, after `statements`, many corrections, and a resend.
 async fn after_many_corrections(statements: &[&str]) -> Vec<String> {
     let rig = start(1, Profile::DIRECT).await;
     let client = rig.client();
@@ -180,7 +180,6 @@ async fn many_corrections_do_not_hide_a_deletion_from_a_resend() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field is back")]
 async fn many_corrections_do_not_hide_a_blanking_from_a_resend() {
     let blank = ["INSERT INTO air VALUES (to_timestamp(100), 1, 2)", "UPDATE air SET b = NULL"];
     assert_eq!(after_many_corrections(&blank).await, ["0"], "the field is back");
@@ -195,6 +194,20 @@ async fn a_resend_does_not_refill_a_dropped_column_of_a_point_that_was_once_dele
         client.sql_patiently(sql).await.unwrap();
     }
     assert_eq!(post(&client, "/api/v2/write", "air a=1,b=2 100").await, (204, 1));
+}
+
+#[tokio::test]
+async fn a_resend_does_not_refill_a_dropped_column_of_a_point_that_lacked_another() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    send(&client, "ns", "air a=1,b=2,c=3 100").await;
+    ask("DELETE FROM air").await;
+    send(&client, "ns", "air b=2,c=3 100").await;
+    ask("ALTER TABLE air DROP COLUMN b").await;
+    send(&client, "ns", "air a=1 100").await;
+    assert_eq!(post(&client, "/api/v2/write", "air a=1,b=2,c=3 100").await, (204, 1));
+    assert_eq!(ask("SELECT count(b) FROM air").await, ["0"], "the field is back");
 }
 
 #[tokio::test]

@@ -1,6 +1,8 @@
 //! Hashes of rows that stay the same when columns are added, renamed or given another type. They are stored, so they
 //! must never change.
 
+use std::collections::BTreeSet;
+
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type,
@@ -13,21 +15,28 @@ use crate::Definition;
 const MICROS_PER_DAY: i128 = 86_400_000_000;
 
 /// One for each of `rows`, from those columns of `table` that are `chosen`. A NULL adds nothing.
+///
+/// A number that a `REAL` could hold counts as what that prints as, unless its column's number is among the `exact`.
 pub(crate) fn lasting_hashes(
     rows: &RecordBatch,
     table: &Definition,
     chosen: impl Fn(&String) -> bool,
+    exact: &BTreeSet<u32>,
 ) -> Vec<u64> {
     let mut hashes = vec![0_u64; rows.num_rows()];
     for (number, field) in table.numbered_columns().filter(|it| chosen(it.1.name())) {
         let Some(column) = rows.column_by_name(field.name()) else { continue };
+        let is_exact = exact.contains(&number);
         for (row, hash) in hashes.iter_mut().enumerate().filter(|it| column.is_valid(it.0)) {
             let seed = u64::from(number) << 2;
             *hash = hash.wrapping_add(match value_of(column, row) {
                 Value::Decimal(digits, scale) => {
                     XxHash64::oneshot(seed | u64::from(scale) << 40, &digits.to_le_bytes())
                 }
-                Value::Float(it) => XxHash64::oneshot(seed | 1, &it.to_le_bytes()),
+                Value::Float(it) => {
+                    let it = if is_exact { it } else { as_a_real_prints(it) };
+                    XxHash64::oneshot(seed | 1, &it.to_le_bytes())
+                }
                 Value::Bytes(it) => XxHash64::oneshot(seed | 2, it),
             });
         }
@@ -78,11 +87,16 @@ fn value_of(column: &dyn Array, row: usize) -> Value<'_> {
 fn float<'a>(number: f64) -> Value<'a> {
     if number.fract() == 0.0 && number.abs() < 1e38 {
         whole(number as i128)
-    } else if f64::from(number as f32) == number {
-        // A `REAL` becomes the double of its value, but the decimal that it prints as.
-        Value::Float(format!("{:e}", number as f32).parse().expect("it is a number"))
     } else {
         Value::Float(if number.is_nan() { f64::NAN } else { number })
+    }
+}
+
+/// A `REAL` becomes the double of its value, but the decimal that it prints as.
+fn as_a_real_prints(number: f64) -> f64 {
+    match f64::from(number as f32) == number {
+        true => format!("{:e}", number as f32).parse().expect("it is a number"),
+        false => number,
     }
 }
 

@@ -100,6 +100,17 @@ impl Definition {
         (0..).filter(move |number| !dropped.contains(number)).zip(self.schema.fields())
     }
 
+    /// For each column of a `later` definition, where this has the same column, or else one of its name.
+    pub fn places_of(&self, later: &Definition) -> Vec<Option<usize>> {
+        let is_same_table = self.first_id() == later.first_id();
+        let numbers = Vec::from_iter(self.numbered_columns().map(|it| it.0));
+        let place = |(number, column): (u32, &FieldRef)| {
+            let same = numbers.binary_search(&number).ok().filter(|_| is_same_table);
+            same.or_else(|| self.schema.index_of(column.name()).ok())
+        };
+        later.numbered_columns().map(place).collect()
+    }
+
     pub(crate) fn branches(&self) -> Branches {
         self.lineage().branches
     }

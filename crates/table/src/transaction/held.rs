@@ -54,6 +54,8 @@ pub(super) struct Held {
     /// Committed files with which the inserted rows are known to share no primary key. `None` if somebody
     /// has added the key since, so that even those rows may share one.
     pub(super) checked_files: Option<Files>,
+    /// Those of `added` that have been found to have no expired key, and the table as it was then.
+    pub(super) unexpired: Option<(Vector<Add>, Arc<Definition>)>,
     /// What the last try at the commit found, so that the next is quick.
     pub(super) searched: Option<Arc<Searched>>,
     /// The committed files from which rows have been deleted, by path.
@@ -94,6 +96,7 @@ impl Held {
             has_updates: false,
             redo_log: None,
             checked_files: Some(state.files.clone()),
+            unexpired: None,
             searched: None,
             replaced: OrdMap::new(),
             added: Vector::new(),

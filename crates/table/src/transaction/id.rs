@@ -17,7 +17,7 @@ use super::held::Held;
 use super::transcript::{Place, Reply, Transcript};
 use super::{Savepoint, Transaction, completion, pages};
 use crate::idempotency::Key;
-use crate::ledger::Outcome;
+use crate::ledger::{Outcome, State};
 use crate::{Error, IdempotencyKey, Result, Snapshot, Standing, TableName, Tables};
 
 /// A transaction's id, and what it knows of the attempts that have been made under it.
@@ -315,13 +315,20 @@ impl Transaction {
 
 impl Tables {
     /// A transaction that sees the columns which the tables had once the write with this `id` was committed, if it
-    /// has been. It is only for describing statements.
+    /// has been and some are no longer so. It is only for describing statements.
     pub async fn as_committed_under(&self, id: &str) -> Result<Option<Transaction>> {
         let Some((lead, key, transcript)) = self.first_attempt(id).await? else { return Ok(None) };
         let then = self.transaction();
+        let columns = |state: &State| {
+            let table = state.definition.as_ref()?;
+            let zones = table.schema.fields().iter().map(|it| table.has_time_zone(it.name()));
+            Some((table.schema.clone(), Vec::from_iter(zones)))
+        };
         for name in [lead].into_iter().chain(transcript.into_iter().flat_map(|it| it.others)) {
-            if let Some(ack) = self.table(&name).ack_of(key).await?
-                && let Some(state) = self.table(&name).ledger.state_at(ack.version).await?
+            let table = self.table(&name);
+            if let Some(ack) = table.ack_of(key).await?
+                && let Some(state) = table.ledger.state_at(ack.version).await?
+                && columns(&state) != columns(&*table.partial_latest().await?)
             {
                 then.keep(Held::of(&state))?;
             }

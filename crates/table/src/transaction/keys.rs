@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use arrow::compute::concat_batches;
+use foldhash::HashSet;
 use imbl::Vector;
 
 use super::Transaction;
@@ -100,7 +101,12 @@ impl Transaction {
         let view = held.applied_to(latest)?;
         let file = |path: &str| view.file(&held.name.file_key(path)).cloned();
         let ours = Vec::from_iter(held.added.iter().filter_map(|it| file(&it.path)));
-        if Box::pin(self.0.tables.has_expired_rows(&searcher, &ours)).await? {
+        let known = held.unexpired.replace((held.added.clone(), searcher.definition.clone()));
+        let known =
+            known.filter(|it| it.1 == searcher.definition).map(|it| it.0).unwrap_or_default();
+        let known = HashSet::from_iter(known.iter().map(|it| &*it.path));
+        let unknown = Vec::from_iter(ours.iter().filter(|it| !known.contains(it.path())).cloned());
+        if Box::pin(self.0.tables.has_expired_rows(&searcher, &unknown)).await? {
             return Err(Error::RowsChanged(held.name));
         }
         let is_new = |path: &&str| checked.as_ref().is_none_or(|it| !it.contains_key(path));

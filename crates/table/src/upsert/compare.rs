@@ -29,6 +29,13 @@ pub struct Removal {
     pub is_update: bool,
 }
 
+impl Removal {
+    /// Whether the search of the history of `snapshot` reaches back to the version `since`.
+    pub fn are_all_found(snapshot: &Snapshot, since: Version) -> bool {
+        snapshot.version().0 <= since.0 + MOST_VERSIONS_SEARCHED
+    }
+}
+
 /// Tells one point of a table from the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct PointId(KeyHash, i16);
@@ -74,7 +81,7 @@ impl Tables {
     }
 
     /// The versions after `since` that may have taken a point or a value from the table, from the newest back.
-    /// Those that a `RESTORE` has undone are left out.
+    /// Those that a `RESTORE` has undone are left out, and so are [remote](Removal::are_all_found) ones.
     pub async fn removals(&self, snapshot: &Snapshot, since: Version) -> Result<Vec<Removal>> {
         let (name, newest) = (snapshot.name(), snapshot.version());
         let since = since.max(Version(newest.0.saturating_sub(MOST_VERSIONS_SEARCHED)));

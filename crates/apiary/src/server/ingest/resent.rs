@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use apiary_table::{
-    Append, AsOf, Definition, Error as TableError, Likeness, OnMatch, Pin, PointId, Snapshot,
-    TableName, Version,
+    Append, AsOf, Definition, Error as TableError, Likeness, OnMatch, Pin, PointId, Removal,
+    Snapshot, TableName, Version,
 };
 use arrow::array::{Array, RecordBatch};
 use parking_lot::Mutex;
@@ -24,10 +24,6 @@ const REASON: &str = "these lines have been sent before, and this one's point ha
     to change it back, send it with a new Idempotency-Key";
 /// Past so many points that differ, a line counts as differing even if a later one replaces its values.
 const MOST_FOLLOWED_POINTS: usize = 20_000;
-/// So many of the newest deletions and updates are looked at, since each takes a search of the table.
-const MOST_REMOVALS_SEARCHED: usize = 64;
-/// And so many deletions before those. Each line that fills a field is an update, and would soon hide them.
-const MOST_OLDER_DELETIONS: usize = 8;
 
 /// How a line stands to its point.
 #[derive(Clone, Copy, PartialEq)]
@@ -100,11 +96,9 @@ impl Ingest {
         }
         let was_bad = self.were_bad(points, now, first).await?;
         let removals = self.tables.removals(now, first).await?;
-        let is_all = removals.len() <= MOST_REMOVALS_SEARCHED;
-        let (newest, older) = removals.split_at(removals.len().min(MOST_REMOVALS_SEARCHED));
-        let telling = newest
+        let is_all = Removal::are_all_found(now, first);
+        let telling = removals
             .iter()
-            .chain(older.iter().filter(|it| !it.is_update).take(MOST_OLDER_DELETIONS))
             .flat_map(|it| [Some(it.version), it.version.previous().filter(|_| it.is_update)]);
         let mut telling = Vec::from_iter(telling.flatten());
         telling.dedup();
@@ -118,28 +112,23 @@ impl Ingest {
             let Some((then, _pin)) = self.as_of(now, version).await? else {
                 return Ok(never_blanked);
             };
-            let has_other_columns = then.definition().id != columns.id;
-            if has_other_columns {
+            let later = columns.clone();
+            if then.definition().id != columns.id {
                 columns = then.definition().clone();
                 let fits = self.fit(points, &columns).await;
                 never_blanked.extend(open.keys().filter(|&&line| !fits[line] && was_bad[line]));
                 open.retain(|&line, _| fits[line]);
             }
-            let lines = Vec::from_iter(open.keys().copied());
+            let (lines, places) = (Vec::from_iter(open.keys().copied()), columns.places_of(&later));
             for (line, lacked) in self.lacked(points, &lines, (&then, &columns)).await? {
-                let before = open[&line].as_deref().unwrap_or_default();
-                match &lacked {
-                    // A column that has been dropped since had its value here.
-                    Some(it) if has_other_columns && it.len() >= before.len() => {
-                        drop(open.insert(line, lacked))
-                    }
-                    Some(it)
-                        if !has_other_columns
-                            && before.iter().all(|column| it.contains(column)) => {}
-                    _ => {
-                        never_blanked.extend(lacked.is_none().then_some(line));
-                        open.remove(&line);
-                    }
+                let to_fill = open.remove(&line).flatten().unwrap_or_default();
+                let Some(lacked) = lacked else {
+                    never_blanked.push(line);
+                    continue;
+                };
+                let if_lacked = |it: usize| places[it].filter(|it| lacked.contains(it));
+                if let all @ Some(_) = to_fill.into_iter().map(if_lacked).collect() {
+                    open.insert(line, all);
                 }
             }
         }

@@ -120,6 +120,15 @@ impl Error {
         Error { routine: Some("RevalidateCachedQuery"), ..error }
     }
 
+    /// The same for a write that has been committed under its id.
+    pub(super) fn stale_resend() -> Error {
+        Error::fatal(
+            State::STATEMENT_COMPLETION_UNKNOWN,
+            "this transaction has been committed, but its statement was prepared for other columns; \
+             send it again on a new connection to be told its replies",
+        )
+    }
+
     /// This error, if it cut a write short. Most say that nothing was applied; these cannot.
     pub(super) fn during_write(self) -> Error {
         match self.leaves_a_write_open() {
@@ -138,10 +147,11 @@ impl Error {
     }
 
     /// It drops its readings on the usual codes for a lost race, which it never meets in Postgres.
-    /// So it does if a change of its table has an unknown outcome, though that can safely be sent again.
-    pub(super) fn for_telegraf(self) -> Error {
+    /// So it does on an unknown outcome. While its block `is_open`, that is of a table or of tags, which can safely
+    /// be sent again.
+    pub(super) fn for_telegraf(self, is_open: bool) -> Error {
         let is_passing = self.state == State::SERIALIZATION_FAILURE
-            || self.is_of_unknown_outcome()
+            || self.is_of_unknown_outcome() && is_open
             || self.state == State::NOT_IN_PREREQUISITE_STATE
                 && self.message.contains("was dropped before");
         if is_passing { Error { state: State::INSUFFICIENT_RESOURCES, ..self } } else { self }
@@ -155,6 +165,11 @@ impl Error {
                 | State::INTERNAL_ERROR
                 | State::DATA_CORRUPTED
         )
+    }
+
+    /// Whether the statement does not fit the tables that it was planned with.
+    pub(super) fn is_of_statement(&self) -> bool {
+        ["0A", "22", "42"].contains(&&self.state.0[..2])
     }
 
     /// Whether it leaves open what became of a write.
@@ -282,6 +297,12 @@ mod tests {
     #[test]
     fn telegraf_is_told_to_try_again_if_an_outage_cuts_its_change_of_a_table_short() {
         let outage = Error::new(State::CANNOT_CONNECT_NOW, "no answer").during_write();
-        assert_eq!(outage.for_telegraf().state, State::INSUFFICIENT_RESOURCES);
+        assert_eq!(outage.for_telegraf(true).state, State::INSUFFICIENT_RESOURCES);
+    }
+
+    #[test]
+    fn telegraf_is_not_told_to_send_rows_again_that_may_have_been_committed() {
+        let damage = Error::new(State::DATA_CORRUPTED, "it is garbled").during_write();
+        assert!(damage.for_telegraf(false).is_of_unknown_outcome());
     }
 }

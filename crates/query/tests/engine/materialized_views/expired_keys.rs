@@ -1,5 +1,6 @@
 //! Rows that are sent again after they have expired.
 
+use apiary_bucket::sim::Event;
 use apiary_query::Request;
 use apiary_table::TableName;
 use apiary_table::repair::{Repair, Report};
@@ -157,6 +158,30 @@ async fn an_expired_row_keeps_the_key_that_it_had() {
 }
 
 #[tokio::test]
+async fn keys_that_only_a_real_would_confuse_stay_apart_once_expired() {
+    let (depths, fine) = (["0.1", "0.10000000149011612"], "DECIMAL(38, 20)");
+    for (kind, later) in [("DOUBLE", fine), (fine, "DOUBLE"), ("DOUBLE", "REAL")] {
+        for expired in depths {
+            let node = Node::start(&store());
+            node.must(&format!("CREATE TABLE r (ts TIMESTAMP, d {kind}, PRIMARY KEY (d, ts))"))
+                .await;
+            node.must("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r").await;
+            let send = |depth| format!("INSERT INTO r VALUES ('1970-01-01', {depth}) {IGNORE}");
+            node.must(&send(expired)).await;
+            node.expire_all().await;
+            for depth in depths {
+                node.must(&send(depth)).await;
+            }
+            assert_eq!(node.must("FROM v").await, ["2"], "{expired} as {kind}");
+            node.must("DELETE FROM r").await;
+            node.must(&format!("ALTER TABLE r ALTER d TYPE {later}")).await;
+            node.must(&send(expired)).await;
+            assert_eq!(node.must("FROM v").await, ["1"], "{expired} from {kind} to {later}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_row_that_may_be_new_only_by_a_wider_key_is_refused_and_not_left_out() {
     let node = with_expired_rows().await;
     node.must("ALTER TABLE r DROP PRIMARY KEY").await;
@@ -290,6 +315,30 @@ async fn a_transaction_does_not_see_its_row_beside_a_rivals_that_has_expired() {
     node.must(&insert("1, 2", 1, "")).await;
     node.expire_all().await;
     assert!(ask("FROM v".into()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_transactions_rows_are_looked_for_among_the_expired_keys_only_once() {
+    let node = with_expired_rows().await;
+    let (keys, transaction) = (companion(&node).await, Some(node.tables.transaction()));
+    let ask = async |sql| {
+        let request = Request { sql, transaction: transaction.clone(), ..Request::default() };
+        node.engine.execute(request).await.unwrap();
+    };
+    ask(insert("1, 4, 2", 1, "")).await;
+    ask("FROM r".into()).await;
+    let (sender, looks) = std::sync::mpsc::channel();
+    node.store.set_witness(move |event| {
+        if matches!(event, Event::Looked(key) if key.contains(keys.as_str())) {
+            sender.send(()).ok();
+        }
+    });
+    ask("FROM r".into()).await;
+    assert_eq!(looks.try_iter().count(), 0);
+    ask(insert("9, 10", 1, "")).await;
+    ask("UPDATE r SET ts = '1970-01-01 00:00:01.5' WHERE ts > '1970-01-01 00:00:05'".into()).await;
+    ask("FROM r".into()).await;
+    assert_ne!(looks.try_iter().count(), 0);
 }
 
 #[tokio::test]

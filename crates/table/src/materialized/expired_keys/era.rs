@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
 use crate::Definition;
@@ -14,6 +15,9 @@ pub(super) struct Era {
     /// It lasts from this expiry to the first of the next era.
     pub(super) first: u64,
     pub(super) series: BTreeSet<u32>,
+    /// Those of `series` whose fractions are finer than a `REAL`'s, and are hashed exactly.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) exact: BTreeSet<u32>,
     pub(super) time: Option<u32>,
     pub(super) is_primary: bool,
     /// Its rows are NULL in the columns from this one on.
@@ -30,6 +34,10 @@ fn name_of(table: &Definition, number: u32) -> Option<String> {
     table.numbered_columns().find(|it| it.0 == number).map(|it| it.1.name().clone())
 }
 
+fn numbers_of(table: &Definition, has_type: impl Fn(&DataType) -> bool) -> BTreeSet<u32> {
+    table.numbered_columns().filter(|it| has_type(it.1.data_type())).map(|it| it.0).collect()
+}
+
 impl Era {
     /// The era of the expiry `number` from a `table` with this `key`. If that is the last of `eras`, it is taken out.
     pub(super) fn next(eras: &mut Vec<Era>, table: &Definition, key: &RowKey, number: u64) -> Era {
@@ -37,6 +45,7 @@ impl Era {
         let goes_on = |old: &mut Era| {
             (old.series_beside(&new), old.time, old.is_primary)
                 == (new.series.clone(), new.time, new.is_primary)
+                && old.exact.iter().eq(new.exact.range(..old.columns))
         };
         match eras.pop_if(goes_on) {
             Some(Era { first, times, .. }) => Era { first, times, ..new },
@@ -45,14 +54,23 @@ impl Era {
     }
 
     fn of(table: &Definition, key: &RowKey, first: u64) -> Era {
+        let series = BTreeSet::from_iter(key.series.iter().filter_map(|it| number_of(table, it)));
+        let is_fine = |it: &DataType| matches!(it, DataType::Float64 | DataType::Decimal128(..));
         Era {
             first,
-            series: key.series.iter().filter_map(|name| number_of(table, name)).collect(),
+            exact: &series & &numbers_of(table, is_fine),
+            series,
             time: key.time.as_ref().and_then(|name| number_of(table, name)),
             is_primary: key.is_primary,
             columns: table.next_column_number(),
             times: Times::default(),
         }
+    }
+
+    /// If an exact column has become a `REAL` in `table`, its value may have been what that prints as. This era finds it.
+    pub(super) fn for_narrowed(&self, table: &Definition) -> Option<Era> {
+        let exact = &self.exact - &numbers_of(table, |it| *it == DataType::Float32);
+        (exact != self.exact).then(|| Era { exact, ..self.clone() })
     }
 
     /// A NULL adds nothing to a hash, so newer columns of a `later` key can count as part of this one.

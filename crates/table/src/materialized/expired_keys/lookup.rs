@@ -127,7 +127,7 @@ impl ExpiredKeys {
             }
         };
         let mut novelties =
-            Vec::from_iter(self.find(rows, &key, expiries).await?.into_iter().map(novelty));
+            Vec::from_iter(self.find(rows, (&key, era), expiries).await?.into_iter().map(novelty));
 
         // A line of any bucket may repeat a row from before buckets were recorded.
         if let Some(older) = &key.older {
@@ -136,7 +136,7 @@ impl ExpiredKeys {
                 bare.schema().index_of(name).map(|place| bare.remove_column(place)).ok();
             }
             for (novelty, found) in
-                novelties.iter_mut().zip(self.find(&bare, &key, expiries).await?)
+                novelties.iter_mut().zip(self.find(&bare, (&key, era), expiries).await?)
             {
                 let Found { micros, ours: (nanos, values), theirs } = found;
                 if nanos.is_some()
@@ -150,18 +150,19 @@ impl ExpiredKeys {
         Ok(novelties)
     }
 
-    /// Looks for each of `rows` by this `key`, among what these `expiries` have added.
+    /// Looks for each of `rows` by this `key` of an `era`, among what these `expiries` have added.
     async fn find(
         &self,
         rows: &RecordBatch,
-        key: &RowKey,
+        (key, era): (&RowKey, &Era),
         expiries: &RangeInclusive<u64>,
     ) -> Result<Vec<Found>> {
         let Searcher { ledger, definition: companion, key: by, .. } = &self.searcher;
         let (rows, table, key, searcher) =
             (rows.clone(), self.table.clone(), key.clone(), self.searcher.clone());
+        let exact = era.exact.clone();
         let prepare = move || {
-            let ours = entries(&rows, (&table, &key), &searcher.definition, 0)?;
+            let ours = entries(&rows, (&table, &key, &exact), &searcher.definition, 0)?;
             Result::Ok((Arc::new(Sought::new(searcher.key.hashes(&ours))), ours))
         };
         let (sought, ours) = ledger.bucket.env().compute(prepare).await?;
@@ -213,6 +214,7 @@ impl Tables {
         let (mut eras, mut last) = (Vec::new(), remembered.last.min(table.last_expiry()));
         for era in remembered.eras.iter().rev() {
             let expiries = Some(first.max(era.first)..=last).filter(|it| !it.is_empty());
+            eras.extend(era.for_narrowed(table).zip(expiries.clone()));
             eras.extend(expiries.map(|it| (era.clone(), it)));
             last = last.min(era.first - 1);
         }

@@ -12,7 +12,7 @@
 mod era;
 mod lookup;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{
@@ -135,12 +135,13 @@ impl KeyCheck {
 /// What the companion has for each of `rows`, which have the stored columns of `table`.
 fn entries(
     rows: &RecordBatch,
-    (table, key): (&Definition, &RowKey),
+    (table, key, exact): (&Definition, &RowKey, &BTreeSet<u32>),
     companion: &Definition,
     expiry: u64,
 ) -> Result<RecordBatch> {
-    let series = lasting_hashes(rows, table, |name| key.series.contains(name));
-    let (unit, values) = (table.unit_of(key), lasting_hashes(rows, table, |_| true));
+    let series = lasting_hashes(rows, table, |name| key.series.contains(name), exact);
+    let (unit, values) =
+        (table.unit_of(key), lasting_hashes(rows, table, |_| true, &BTreeSet::new()));
     let times = key.hashes(rows).into_iter().map(|(_, time)| time.saturating_mul(unit));
     let mut nanos = vec![None; rows.num_rows()];
     identified(key, rows).into_iter().for_each(|(row, it)| nanos[row] = Some(it));
@@ -230,8 +231,9 @@ impl Tables {
         let mut chunks = searcher.chunks(&files, table.stored_schema(), CHUNK_BYTES);
         while let Some(chunk) = chunks.next().await? {
             let (Searcher { definition, key, .. }, stored) = (searcher.clone(), stored.clone());
+            let exact = era.exact.clone();
             let hash = move || {
-                let added = entries(&chunk, (&definition, &key), &stored, number)?;
+                let added = entries(&chunk, (&definition, &key, &exact), &stored, number)?;
                 let own = Times::covering(read(&added).map(|((_, time), _)| (time, time)));
                 Result::Ok((added, Times::union([&times, &own].into_iter())))
             };

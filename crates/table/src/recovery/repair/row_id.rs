@@ -19,7 +19,15 @@ impl RowId {
     /// That of each of `rows`, which have the stored columns of `table`.
     pub(super) fn of_each(rows: &RecordBatch, table: &Definition) -> Vec<RowId> {
         let keys = table.row_key().map(|key| {
-            (key.is_primary, lasting_hashes(rows, table, |name| key.columns().any(|it| it == name)))
+            (
+                key.is_primary,
+                lasting_hashes(
+                    rows,
+                    table,
+                    |name| key.columns().any(|it| it == name),
+                    &Default::default(),
+                ),
+            )
         });
         // Without a primary key only lines that had a timestamp have a key, and only those have nanoseconds.
         let nanos = rows.column_by_name(NANOS_COLUMN).map(|it| it.as_primitive::<Int16Type>());
@@ -29,7 +37,8 @@ impl RowId {
                 if *is_primary { 0 } else { nanos.filter(|it| it.is_valid(row))?.value(row) };
             Some(RowId::Key(keys[row].wrapping_add_signed(nanos.into())))
         };
-        let values = lasting_hashes(rows, table, |_| true).into_iter().enumerate();
+        let values =
+            lasting_hashes(rows, table, |_| true, &Default::default()).into_iter().enumerate();
         values.map(|(row, hash)| key_of(row).unwrap_or(RowId::Values(hash))).collect()
     }
 

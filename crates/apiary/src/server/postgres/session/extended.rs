@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_query::{ErrorKind, TablesSeen};
+use apiary_query::{ErrorKind, Inspector, TablesSeen};
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::utils::base_type;
@@ -15,6 +15,7 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_STATEMENT,
 };
 
+use super::resend::Fit;
 use super::run::Portal;
 use super::{Session, asyncpg};
 use crate::server::memory::Reservation;
@@ -30,9 +31,12 @@ const MAX_PREPARED_BYTES: usize = 2 << 20;
 const SHORT_BIND_BYTES: usize = 4 << 10;
 
 pub(super) struct Prepared {
-    statement: Arc<Statement>,
+    pub(super) statement: Arc<Statement>,
     /// Of each parameter, if the client has said or been told.
-    types: Vec<Option<Type>>,
+    pub(super) types: Vec<Option<Type>>,
+    /// Those that the client has said.
+    pub(super) declared: Vec<Option<Type>>,
+    pub(super) fit: Fit,
     /// Of each that has no type, whether it would be a `timestamp`, if that has mattered.
     are_wall_clocks: Vec<Option<bool>>,
     /// Its columns, if the client has been told. It will decode and name values by these.
@@ -74,7 +78,7 @@ impl Session {
         let mut types: Vec<_> = parse.type_oids.iter().map(known).collect();
         types.resize(types.len().max(statement.parameters()), None);
 
-        let bytes = name.len() + statement.size_bytes() + size_of_val(&types[..]) + types.len();
+        let bytes = name.len() + statement.size_bytes() + 3 * size_of_val(&types[..]) + types.len();
         let are_wall_clocks = vec![None; types.len()];
         let held_bytes: usize = self.statements.values().map(|it| it.held.bytes()).sum();
         if !name.is_empty()
@@ -87,7 +91,9 @@ impl Session {
             name,
             Prepared {
                 statement,
+                declared: types.clone(),
                 types,
+                fit: Fit::default(),
                 are_wall_clocks,
                 promised: None,
                 last_described: None,
@@ -121,10 +127,15 @@ impl Session {
         let Prepared { statement, promised, last_described, .. } = self.prepared(&name)?;
         let (statement, promised) =
             (statement.clone(), promised.clone().or_else(|| last_described.clone()));
-        let sql = self.written_in(&name, values, formats.clone()).await?;
+        let types = self.prepared(&name)?.types.clone();
+        let (sent, to_run) = match self.as_first_sent(&name, &values, &formats).await? {
+            Some((first, sent)) => ((first.into_iter().map(Some).collect(), sent), Some(values)),
+            None => ((types.clone(), values), without_offsets),
+        };
+        let sql = self.written_in(&statement, sent, formats.clone()).await?;
         let mut portal = self.portal(&statement, sql)?;
-        if let Some(values) = without_offsets {
-            portal.respell(self.written_in(&name, values, formats).await?)?;
+        if let Some(values) = to_run {
+            portal.respell(self.written_in(&statement, (types, values), formats).await?)?;
         }
         (portal.formats, portal.promised) = (Formats(bind.result_column_format_codes), promised);
         portal.source = Arc::downgrade(&statement);
@@ -133,15 +144,14 @@ impl Session {
         Ok(())
     }
 
-    /// The text of a prepared statement, with `values` for its parameters.
+    /// The text of a prepared statement, with `values` of these `types` for its parameters.
     async fn written_in(
         &mut self,
-        name: &str,
-        values: Vec<Option<Bytes>>,
+        statement: &Arc<Statement>,
+        (types, values): (Vec<Option<Type>>, Vec<Option<Bytes>>),
         formats: Formats,
     ) -> Result<String> {
-        let Prepared { statement, types, .. } = self.prepared(name)?;
-        let (statement, types) = (statement.clone(), types.clone());
+        let statement = statement.clone();
         let value_bytes = |hole: &Hole| values[hole.parameter].as_ref().map_or(0, |it| it.len());
         // A number of a few bytes can have a hundred thousand digits.
         let may_swell = |hole: &Hole| {
@@ -204,14 +214,25 @@ impl Session {
 
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Columns>> {
         let seen = TablesSeen::default();
-        let types = self.infer_types(name, &seen).await?;
-        let statement = self.prepared(name)?.statement.clone();
+        let is_typed = self.prepared(name)?.types.iter().all(Option::is_some);
+        self.infer_types(name, &seen).await?;
+        let committed = Box::pin(self.as_committed(name)).await?;
+        if let Some(committed) = committed.as_ref().filter(|_| !is_typed) {
+            self.take_types_of(name, committed)?;
+        }
+        let Prepared { statement, types, .. } = self.prepared(name)?;
+        let (statement, types) =
+            (statement.clone(), Vec::from_iter(types.iter().flatten().cloned()));
         let schema = match &statement.command {
             command if *command == Command::Query || statement.returns_rows => {
+                let (mut inspector, types, seen) = match committed {
+                    Some(it) => (it.inspector, it.types, TablesSeen::default()),
+                    None => (self.inspector().clone(), types.clone(), seen),
+                };
                 let sql = statement.sql(|hole| Ok(specimen(&types[hole.parameter])))?;
                 self.admit().await?;
                 let inspection = self.inspection(&statement);
-                Some(statement.names.apply(self.inspector().columns(sql, inspection, &seen).await?))
+                Some(statement.names.apply(inspector.columns(sql, inspection, &seen).await?))
             }
             command => self.columns_of(command)?,
         };
@@ -223,10 +244,25 @@ impl Session {
         Ok(columns)
     }
 
-    /// Settles the types that the client left open: as the planner sees fit, or else as text.
-    async fn infer_types(&mut self, name: &str, seen: &TablesSeen) -> Result<Vec<Type>> {
-        let Prepared { statement, types, .. } = self.prepared(name)?;
-        let (statement, mut types) = (statement.clone(), types.clone());
+    /// Settles the types that the client left open.
+    async fn infer_types(&mut self, name: &str, seen: &TablesSeen) -> Result<()> {
+        if self.prepared(name)?.types.contains(&None) {
+            let inspector = self.inspector().clone();
+            let types = self.types_by(name, inspector, seen).await?;
+            self.prepared(name)?.types = types.into_iter().map(Some).collect();
+        }
+        Ok(())
+    }
+
+    /// Each type that the client left open is as `inspector` sees fit, or else text.
+    pub(super) async fn types_by(
+        &mut self,
+        name: &str,
+        mut inspector: Inspector,
+        seen: &TablesSeen,
+    ) -> Result<Vec<Type>> {
+        let Prepared { statement, declared, .. } = self.prepared(name)?;
+        let (statement, mut types) = (statement.clone(), declared.clone());
         if statement.holes.iter().any(|hole| types[hole.parameter].is_none()) {
             let sql = statement.sql(|hole| {
                 let open = || placeholder(hole.parameter);
@@ -234,16 +270,14 @@ impl Session {
             })?;
             self.admit().await?;
             let inspection = self.inspection(&statement);
-            let inferred = self.inspector().parameters(sql, inspection, seen).await?;
+            let inferred = inspector.parameters(sql, inspection, seen).await?;
             for hole in &statement.holes {
                 let inferred = inferred.get(&placeholder(hole.parameter));
                 let inferred = inferred.map(parameter_type).transpose()?;
                 types[hole.parameter].get_or_insert(inferred.unwrap_or_else(|| untyped(hole)));
             }
         }
-        let types: Vec<_> = types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT)).collect();
-        self.prepared(name)?.types = types.iter().cloned().map(Some).collect();
-        Ok(types)
+        Ok(types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT)).collect())
     }
 
     /// Takes the offset from each time among `values` that has no type and stands for a `timestamp`, as Postgres
@@ -307,7 +341,7 @@ impl Session {
         self.statements.values_mut().find(|it| Arc::as_ptr(&it.statement) == portal.source.as_ptr())
     }
 
-    fn prepared(&mut self, name: &str) -> Result<&mut Prepared> {
+    pub(super) fn prepared(&mut self, name: &str) -> Result<&mut Prepared> {
         let unknown =
             || Error::new(State::INVALID_STATEMENT_NAME, format!("no statement {name:?}"));
         self.statements.get_mut(name).ok_or_else(unknown)

@@ -9,6 +9,7 @@ mod batch;
 mod copy_in;
 mod copy_out;
 mod extended;
+mod resend;
 mod run;
 mod write;
 
@@ -77,6 +78,8 @@ pub(super) struct Session {
     is_last: bool,
     /// Whether that statement has been committed, so that only its answer remains to be sent.
     has_committed: Arc<AtomicBool>,
+    /// Whether a commit is under way whose client must be told its outcome, so that no timeout or cancel stops it.
+    needs_outcome: Arc<AtomicBool>,
     batch: Option<Batch>,
     /// How the statement in hand asks for the data of a `COPY`.
     demands: mpsc::UnboundedSender<Demand>,
@@ -106,6 +109,7 @@ impl Session {
             portals: HashMap::new(),
             is_last: false,
             has_committed: Arc::default(),
+            needs_outcome: Arc::default(),
             batch: None,
             demands: mpsc::unbounded().0,
             is_committing: false,
@@ -176,7 +180,10 @@ impl Session {
                     if !self.transaction.is_open() {
                         self.login.settings.end_implicit(false);
                     }
-                    let error = if self.is_telegraf() { error.for_telegraf() } else { error };
+                    let error = match self.is_telegraf() {
+                        true => error.for_telegraf(self.transaction.is_open()),
+                        false => error,
+                    };
                     self.outbox.push(error.into_message());
                     is_skipping = !is_idle;
                     if is_skipping {
@@ -240,7 +247,8 @@ impl Session {
         (self.demands, demands) = mpsc::unbounded();
         let hung_up =
             async { (copy_in::supply(inbox, demands).await, drop(uninterrupted.lock().await)).0 };
-        let has_committed = self.has_committed.clone();
+        let (has_committed, needs_outcome) =
+            (self.has_committed.clone(), self.needs_outcome.clone());
         let stopped = async {
             let why = tokio::select! {
                 biased;
@@ -250,7 +258,7 @@ impl Session {
                 }
             };
             // It is too late to undo the write, and its rows could not be had again.
-            if has_committed.load(Relaxed) {
+            if has_committed.load(Relaxed) || needs_outcome.load(Relaxed) {
                 std::future::pending().await
             }
             Error::new(State::QUERY_CANCELED, why)
@@ -348,13 +356,28 @@ impl Session {
 
     /// At least one statement, which may be empty.
     async fn split(&mut self, sql: String) -> Result<Vec<Statement>> {
-        let (bytes, is_telegraf) = (bytes_to_split(&sql), self.is_telegraf());
-        let split = move || match is_telegraf {
-            true => Statement::split(&telegraf::with_plain_names(&sql)?),
-            false => Statement::split(&sql),
-        };
-        let statements = self.compute(bytes, split).await?;
+        let sql =
+            if self.is_telegraf() { Box::pin(self.with_plain_names(sql)).await? } else { sql };
+        let statements = self.compute(bytes_to_split(&sql), move || Statement::split(&sql)).await?;
         Ok(if statements.is_empty() { vec![Statement::empty()] } else { statements })
+    }
+
+    /// Telegraf's `sql`, with names that its table can have.
+    async fn with_plain_names(&mut self, sql: String) -> Result<String> {
+        let bytes = bytes_to_split(&sql);
+        let find = move || Ok((telegraf::table_of_columns(&sql)?, sql));
+        let ((table, sql), mut columns) = (self.compute(bytes, find).await?, Vec::new());
+        if let Some(table) = table {
+            let view = match self.transaction.held().filter(|it| it.written().contains(&table)) {
+                Some(held) => held.view_of_columns(&table).await,
+                None => self.login.node.tables.snapshot_for_definition(&table).await,
+            };
+            if !matches!(view, Err(apiary_table::Error::NotFound(_))) {
+                columns
+                    .extend(view?.definition().schema.fields().iter().map(|it| it.name().clone()));
+            }
+        }
+        self.compute(bytes, move || telegraf::with_plain_names(&sql, columns)).await
     }
 
     /// Keeps work whose size the client chooses off the threads that send heartbeats, and starts it only if

@@ -31,8 +31,8 @@ pub(super) struct Portal {
     /// Once it has been carried out, it is [`Command::Empty`].
     command: Command,
     sql: String,
-    /// Its text with the parameters as they were sent, if some have lost their offsets since.
-    with_offsets: Option<String>,
+    /// Its text with the parameters as they were first sent, if that is not what is run.
+    first_sent: Option<String>,
     inspection: Option<Inspection>,
     names: Arc<Names>,
     row_offset: Option<usize>,
@@ -55,13 +55,13 @@ impl Portal {
 
     /// The text to which an id is bound. It depends on no table.
     pub(super) fn as_sent(&self) -> String {
-        self.with_offsets.as_ref().unwrap_or(&self.sql).clone()
+        self.first_sent.as_ref().unwrap_or(&self.sql).clone()
     }
 
     /// Has it run `sql` in place of the text that it was made with.
     pub(super) fn respell(&mut self, sql: String) -> Result<()> {
         self.held.resize(self.held.bytes() + sql.len())?;
-        self.with_offsets = Some(std::mem::replace(&mut self.sql, sql));
+        self.first_sent = Some(std::mem::replace(&mut self.sql, sql));
         Ok(())
     }
 
@@ -126,7 +126,7 @@ impl Session {
             source: Weak::new(),
             promised: None,
             cursor: None,
-            with_offsets: None,
+            first_sent: None,
             held: self.hold(sql.len() + statement.size_bytes())?,
             sql,
         })
@@ -205,8 +205,9 @@ impl Session {
             };
         }
         if let Some((_, schema @ None)) = &mut portal.returning {
+            let texts = (&*portal.sql, portal.first_sent.as_deref().unwrap_or(&portal.sql));
             let columns =
-                Box::pin(self.returned_columns(&portal.sql, portal.names.has_wildcard())).await?;
+                Box::pin(self.returned_columns(texts, portal.names.has_wildcard())).await?;
             *schema = Some(portal.names.apply(columns));
         }
         let schema = match (&portal.cursor, &portal.returning) {
@@ -218,7 +219,10 @@ impl Session {
         if let Some(told) = &portal.promised
             && !columns.as_ref().is_some_and(|columns| columns.shape().is_as(told))
         {
-            return Err(Error::stale_statement());
+            return Err(match portal.returning {
+                Some(_) => self.stale_write().await?,
+                None => Error::stale_statement(),
+            });
         }
         Ok(columns)
     }

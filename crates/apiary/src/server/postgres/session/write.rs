@@ -70,10 +70,10 @@ impl Session {
     /// The columns of the `RETURNING` of `sql`. If it has been committed under its id, they are those that it had then.
     pub(super) async fn returned_columns(
         &mut self,
-        sql: &str,
+        (sql, as_sent): (&str, &str),
         has_wildcard: bool,
     ) -> Result<SchemaRef> {
-        if let Some(before) = self.columns_returned_before(sql).await? {
+        if let Some(before) = self.columns_returned_before(as_sent).await? {
             return Ok(before);
         }
         if let Some(held) = self.transaction.held().filter(|_| has_wildcard) {
@@ -82,7 +82,7 @@ impl Session {
         match self.inspector().columns(sql.to_owned(), None, &Default::default()).await {
             Err(error) => {
                 self.transaction.held().inspect(|held| held.ask_again());
-                Ok(self.columns_returned_before(sql).await?.ok_or(error)?)
+                Ok(self.columns_returned_before(as_sent).await?.ok_or(error)?)
             }
             columns => Ok(columns?),
         }
@@ -142,7 +142,12 @@ impl Session {
         let _until_the_last_table = (tables.len() > 1).then(|| uninterrupted.try_lock());
         writes.loss = Some("the COMMIT failed or was interrupted; they may have been committed");
         match self.is_telegraf() {
-            true => Box::pin(held.commit_for_certain()).await?,
+            true => {
+                self.needs_outcome.store(true, Relaxed);
+                let outcome = Box::pin(held.commit_for_certain()).await;
+                self.needs_outcome.store(false, Relaxed);
+                outcome?
+            }
             false => held.commit().await?,
         }
         (self.is_committing, writes.loss) = (false, None);
