@@ -1,6 +1,6 @@
 # A resend with `RETURNING` fails for ever after a new column
 
-**Status:** fixed, but for two cases on a connection that has prepared the statement already
+**Status:** fixed, but for a statement that was prepared before the change
 
 **Found by** an independent test of the fixes before it.
 
@@ -41,5 +41,6 @@ A resend whose statement is stale gets 40003 within a block, since 0A000 would s
   Leaving the new column out of its rows would be a wrong answer. `test_a_program_that_returns_all_columns_is_run_again_from_its_start_after_a_new_one` is expected to fail.
 - A connection that prepared its statement before a change of type writes with the old types after it, and nothing records those. A resend through a newer connection gets 55000.
   Making such a statement stale would fail running programs at every widening, which Postgres does not. `test_a_write_that_was_prepared_before_a_widening_is_known_on_a_new_connection` is expected to fail.
+  An independent test of upgrades met the same with a write that b51c7532 had applied, since that described a `TIMESTAMP` as a `timestamptz`. Other types have changed too, so knowing such a write would take that release's planner. The changelog says to finish them first.
 
 **Cost.** A write whose types the node has chosen takes one more request for each id.

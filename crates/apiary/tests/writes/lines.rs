@@ -314,3 +314,61 @@ async fn a_table_that_is_replaced_by_its_own_rows_keeps_buckets_apart() {
     let rows = ask("SELECT coalesce(_bucket, 'north'), mm FROM rain ORDER BY 1").await;
     assert_eq!(rows, ["north,1.0", "south,5.0"]);
 }
+
+#[tokio::test]
+async fn two_fields_of_a_line_that_differ_do_not_share_a_renamed_column() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    for (table, both) in [("soil", "old=4,wet=500"), ("bed", "wet=500,old=4")] {
+        send(&client, "s", &format!("{table} old=1 1")).await;
+        ask(&format!("ALTER TABLE {table} RENAME COLUMN old TO wet")).await;
+        for (time, fields) in (2..).zip(["wet=2", "old=3,wet=3", both, "old=5", "wet=600"]) {
+            let line = format!("{table} {fields} {time}000");
+            assert_eq!(post(&client, "/api/v2/write", &line).await, (204, 0));
+        }
+        assert_eq!(
+            ask(&format!("SELECT sum(wet), sum(wet_2) FROM {table}")).await,
+            ["15.0,1100.0"]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_table_that_is_replaced_by_its_own_rows_knows_their_requests() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    let (path, line) = ("/api/v2/write", "air a=1,b=2 100");
+    for sql in ["DELETE FROM air", "CREATE OR REPLACE TABLE air AS SELECT time, a FROM air"] {
+        post(&client, path, line).await;
+        ask(sql).await;
+    }
+    assert_eq!(post(&client, path, line).await, (204, 1), "the field is back");
+    ask("CREATE OR REPLACE TABLE air AS SELECT time, a * 2 AS a FROM air").await;
+    assert_eq!(post(&client, path, line).await, (204, 1));
+    assert_eq!(ask("SELECT a FROM air").await, ["2.0"]);
+
+    let send = async || {
+        let request = client.request(Method::POST, path).header("Idempotency-Key", "k");
+        request.body("untimed v=1").send().await.unwrap().error_for_status().unwrap();
+        ask("SELECT count(*) FROM untimed").await
+    };
+    for condition in ["true", "false", "true"] {
+        assert_eq!(send().await, ["1"]);
+        ask(&format!("CREATE OR REPLACE TABLE untimed AS SELECT * FROM untimed WHERE {condition}"))
+            .await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the point has two rows")]
+async fn a_point_with_a_text_is_still_one_after_its_table_has_been_replaced() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    send(&client, "s", "air v=1,state=\"ok\" 100").await;
+    ask("CREATE OR REPLACE TABLE air AS FROM air").await;
+    send(&client, "s", "air v=2 100").await;
+    assert_eq!(ask("SELECT count(*) FROM air").await, ["1"], "the point has two rows");
+}

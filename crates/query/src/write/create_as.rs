@@ -174,7 +174,12 @@ impl Engine {
             .boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         report.versions = versions;
-        Ok(transaction.insert(&table, append).await)
+        Ok(match transaction.insert(&table, append).await {
+            Ok(rows) => {
+                transaction.end_creation(name, reads_itself && rows > 0).await.map(|()| rows)
+            }
+            failure => failure,
+        })
     }
 
     pub(super) async fn drop_view(

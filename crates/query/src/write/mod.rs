@@ -79,14 +79,20 @@ impl Engine {
                 | Write::Restore { .. }
                 | Write::CreateAs(CreateAs { what: Created::Table { .. }, .. })
         );
-        let returns_rows = returns_rows(&write);
+        let (returns_rows, copies_rows) = (returns_rows(&write), copies_present_rows(&write));
         let run = Box::pin(self.run_write(request, rewrites, write, permit));
         let Report { count, versions, returned } = match &request.transaction {
             Some(transaction) => {
                 let texts = request.identities();
                 let texts = Vec::from_iter(texts.iter().map(|text| &**text));
                 let run = async { unless_columns_are_new(Some(transaction), run.await).await };
-                hold::hold(transaction, &table, &texts, returns_rows, run).await?
+                let report = hold::hold(transaction, &table, &texts, returns_rows, run).await?;
+                for (name, &version) in report.versions.iter().filter(|_| copies_rows) {
+                    if let Some(name) = TableName::parse(name).ok().filter(|it| *it != table) {
+                        transaction.note_copy_of(name, Version(version));
+                    }
+                }
+                report
             }
             None => run.await?,
         };
@@ -229,6 +235,12 @@ fn returns_rows(write: &Write) -> bool {
         | Write::Delete { source, .. } => source.returning.is_some(),
         _ => false,
     }
+}
+
+/// Whether it stores the rows of a query that names no earlier version.
+fn copies_present_rows(write: &Write) -> bool {
+    matches!(write, Write::Insert { source, .. } | Write::CreateAs(CreateAs { source, .. })
+        if source.needs.past.is_empty())
 }
 
 /// The table that a statement writes.

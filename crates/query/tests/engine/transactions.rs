@@ -537,6 +537,54 @@ async fn a_table_can_be_replaced_by_an_earlier_version_of_itself() {
 }
 
 #[tokio::test]
+async fn a_table_that_is_rebuilt_from_a_copy_of_itself_loses_no_write() {
+    let copies = [
+        &["CREATE TABLE s AS FROM t"][..],
+        &["CREATE TABLE s (x INT)", "INSERT INTO s SELECT x FROM t"],
+    ];
+    let rebuilds = [
+        &["CREATE OR REPLACE TABLE t AS FROM s"][..],
+        &["DROP TABLE t", "CREATE TABLE t AS FROM s"],
+    ];
+    for (copy, rebuild) in copies.into_iter().zip(rebuilds) {
+        let node = Node::start(&store());
+        node.run(&["CREATE TABLE t (x INT)", "INSERT INTO t VALUES (1)"]).await;
+        let statements = [copy, rebuild, &["DROP TABLE s"]].concat();
+        let transaction = node.begin(&statements).await;
+        node.run(&["INSERT INTO t VALUES (2)"]).await;
+        assert!(matches!(transaction.commit().await, Err(TableError::RowsChanged(_))));
+        node.begin(&statements).await.commit().await.unwrap();
+        assert_eq!(node.ask("FROM t ORDER BY x").await.unwrap(), ["1", "2"]);
+    }
+}
+
+#[tokio::test]
+async fn returning_has_the_right_columns_of_a_join_that_merges_some() {
+    let node = Node::start(&store());
+    node.run(&[
+        "CREATE TABLE t AS SELECT 1 AS sensor, 20 AS v",
+        "CREATE TABLE sensors AS SELECT 1 AS sensor, 7 AS site",
+        "CREATE TABLE sites AS SELECT 7 AS site, 300 AS height, 55 AS owner",
+    ])
+    .await;
+    for write in ["UPDATE t SET v = 20 FROM", "DELETE FROM t USING"] {
+        for join in ["JOIN sites USING (site)", "NATURAL LEFT JOIN sites"] {
+            for site in ["site", "sites.site"] {
+                for (items, row) in
+                    [("site, v, height, owner", "7 20 300 55"), ("*", "1 20 7 1 300 55")]
+                {
+                    let sql = format!(
+                        "{write} sensors {join} WHERE t.sensor = sensors.sensor AND {site} = 7 RETURNING {items}"
+                    );
+                    let rows = node.ask_in(&node.tables.transaction(), &sql).await;
+                    assert_eq!(rows.unwrap(), [row], "{sql}");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_transaction_cannot_add_two_primary_keys() {
     let node = Node::start(&store());
     node.run(&["CREATE TABLE t (x INT, y INT)"]).await;

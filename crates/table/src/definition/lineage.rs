@@ -25,7 +25,7 @@ pub(super) struct Lineage {
     origin: Uuid,
     /// The ids that the table has had since it last came to exist: the first, and the most recent.
     earlier_ids: Vec<Uuid>,
-    /// The first id of each dropped table whose rows a `RESTORE` has handed down to it, and their version.
+    /// The first id of each dropped table whose rows a `RESTORE` or a query has handed down to it, and their version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     restored_from: Vec<(Uuid, Version)>,
     /// Columns are numbered in order from 0, leaving out these.
@@ -124,11 +124,24 @@ impl Definition {
         self.lineage().restored_from
     }
 
+    /// What [`Definition::restored_from`] is for a table that takes the rows of this one's `version`.
+    fn handed_down(&self, version: Version) -> Vec<(Uuid, Version)> {
+        let all = [(self.first_id(), version)].into_iter().chain(self.restored_from());
+        all.take(MOST_EARLIER_IDS).collect()
+    }
+
+    /// This table, whose rows have been made of those that the `old` one had in `version`.
+    pub(crate) fn with_keys_of(&self, old: &Definition, version: Version) -> Result<Definition> {
+        let mut metadata = self.metadata();
+        Lineage { restored_from: old.handed_down(version), ..self.lineage() }
+            .record_in(&mut metadata);
+        Definition::try_from(metadata)
+    }
+
     /// Another table that is defined alike, for the rows that this one had in `version`.
     pub(crate) fn anew(&self, version: Version, env: &Env) -> Result<Definition> {
         let mut metadata = Metadata { id: new_id(env), ..self.metadata() };
-        let restored_from = [(self.first_id(), version)].into_iter().chain(self.restored_from());
-        let restored_from = restored_from.take(MOST_EARLIER_IDS).collect();
+        let restored_from = self.handed_down(version);
         let mut lineage = Lineage { earlier_ids: Vec::new(), restored_from, ..self.lineage() };
         lineage.branches.0.insert(self.next_column_number(), metadata.id);
         lineage.record_in(&mut metadata);

@@ -58,7 +58,7 @@ use crate::upsert::plan::Plan;
 use crate::upsert::write::{Copies, Proposed, Write};
 use crate::{
     Alteration, Append, AttemptError, Condition, Definition, Error, ErrorKind, OnMatch, Pin,
-    Result, Snapshot, TableKind, TableName, Tables,
+    Result, Snapshot, TableKind, TableName, Tables, Version,
 };
 
 /// The most that a transaction keeps in memory. It is nearly all descriptions of files, and those of
@@ -87,6 +87,8 @@ pub struct Savepoint {
     statements: u64,
     /// Stands for the texts of those statements.
     text: Option<Arc<str>>,
+    /// The first version of each table from which they have taken rows for another.
+    copied: imbl::OrdMap<TableName, Version>,
 }
 
 /// The files that a transaction has uploaded for one table. Those that it has replaced again stay

@@ -42,6 +42,30 @@ impl Transaction {
         self.keep_write(held)
     }
 
+    /// Notes that a write has taken rows for another table from this `version` of the table `name`.
+    pub fn note_copy_of(&self, name: TableName, version: Version) {
+        self.0.held.lock().copied.entry(name).or_insert(version);
+    }
+
+    /// Ends the making of a table from a query. If it `has_own_rows` from the table that it replaces, it takes their
+    /// idempotency keys. Those rows may also have come by way of a [copy](Transaction::note_copy_of), so after
+    /// one the commit fails too if others have written since.
+    pub async fn end_creation(&self, name: &TableName, has_own_rows: bool) -> Result<()> {
+        let mut held = Held::clone(&*self.written_to(name)?);
+        if held.found.is_nil() {
+            return Ok(());
+        }
+        if let Some((new, read)) = held.definition.as_ref().zip(held.rows_read_at)
+            && has_own_rows
+            && let Some(old) = &self.latest(name).await?.definition
+        {
+            held.definition = Some(Arc::new(new.with_keys_of(old, read)?));
+        }
+        let copied = self.savepoint().copied.get(name).map(|&it| it.min(held.first_read));
+        held.rows_read_at = held.rows_read_at.into_iter().chain(copied).min();
+        self.keep(held)
+    }
+
     /// Holds the creation of a view or an alert.
     pub async fn create_view(&self, name: &TableName, view: &View, or_replace: bool) -> Result<()> {
         self.fix_order_of_columns();

@@ -16,9 +16,9 @@ use crate::{Commit, Definition, Error, NANOS_COLUMN, Result, Snapshot, Tables, V
 
 /// The history is searched this far back, since each version costs a request.
 const MOST_VERSIONS_SEARCHED: u64 = 512;
-const DELETING_OPERATIONS: [&str; 3] = ["DELETE", "RESTORE", "CREATE TABLE"];
+const DELETING_OPERATIONS: [&str; 2] = ["DELETE", "RESTORE"];
 /// These can delete a point too: with its tag or its time, or beside a `DELETE` that shares the version.
-const UPDATING_OPERATIONS: [&str; 2] = ["UPDATE", "ALTER TABLE"];
+const UPDATING_OPERATIONS: [&str; 3] = ["UPDATE", "ALTER TABLE", "CREATE TABLE"];
 
 /// A version that may have deleted a point.
 #[derive(Debug, Clone, Copy)]

@@ -6,6 +6,7 @@
 //!
 //! There are two exceptions, both so that a sensor's readings go on to the column that has its earlier ones. A renamed
 //! column takes a key for each name that it has had. A text column that format 1 made takes every spelling, as it did then.
+//! But a field gets a column of its own once a line shows that it differs from the one with which it shares.
 
 use std::collections::BTreeMap;
 
@@ -48,6 +49,8 @@ pub struct Layout {
     /// Those of them that were made for tags.
     older_tags: Vec<String>,
     primary_key: Vec<String>,
+    /// Whether some column may take several keys.
+    has_aliases: bool,
     lacks_tags: bool,
     /// Whether the times go to a column such as `"Time"`, which the table has to be told.
     lacks_time_option: bool,
@@ -110,6 +113,7 @@ impl Layout {
             older_tags: of_format_1.map(|it| it.options.series.clone()).unwrap_or_default(),
             lacks_tags: table.is_none_or(|table| table.tags().is_none()),
             lacks_time_option: false,
+            has_aliases: !names.aliases.is_empty(),
             primary_key,
         };
         for (column, key) in names.aliases.into_iter().chain(names.columns) {
@@ -246,10 +250,30 @@ impl Layout {
                 }
             });
         }
+        if self.has_aliases || !self.by_former_name.is_empty() {
+            self.part_fields(line, &mut places.fields)?;
+        }
         places.origins = [
             self.place_origin(LineKey::Bucket, BUCKET_COLUMN, bucket)?,
             self.place_origin(LineKey::Measurement, MEASUREMENT_COLUMN, Some(&line.measurement))?,
         ];
+        Ok(())
+    }
+
+    /// Moves each field of `line` that would lose its value to another's, or the reverse, unless it owns the column.
+    fn part_fields(&mut self, line: &Line, places: &mut [usize]) -> Result<(), Flaw> {
+        for (at, (key, value)) in line.fields.iter().enumerate() {
+            let column = places[at];
+            let is_owner = matches!(&self.owners[column], Some(LineKey::Field(it)) if it == key);
+            let mut beside = line.fields.iter().zip(&*places).filter(|it| *it.1 == column);
+            if !is_owner && beside.any(|((other, its), _)| other != key && its != value) {
+                let name = self.unused_name(&column_name(key))?;
+                let own = self.add_column(Field::new(name, type_of(value), true))?;
+                self.give(own, LineKey::Field(key.to_string()));
+                let repeats = places.iter_mut().zip(&line.fields).filter(|it| it.1.0 == *key);
+                repeats.for_each(|(place, _)| *place = own);
+            }
+        }
         Ok(())
     }
 
