@@ -338,7 +338,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Replacing a table by a query of itself lost a new column](new-a-replacement-forgets-a-new-column.md) | fixed |
 | [A time splits a commit of several tables](new-a-time-splits-a-joint-commit.md) | fixed |
 | [A slow commit of several tables never gets through](new-a-slow-joint-commit-starves.md) | fixed |
-| [Telegraf's Postgres output lost its tags, and readings with odd names](new-telegraf-loses-its-tags-and-odd-names.md) | **fixed, but for fields that differ only in case** |
+| [Telegraf's Postgres output lost its tags, and readings with odd names](new-telegraf-loses-its-tags-and-odd-names.md) | fixed |
 | [A repair leaves two rows for one point of line protocol](new-a-repair-doubles-points.md) | fixed |
 | [A repair ignores a backup that has every row](new-a-repair-ignores-the-newest-backup.md) | fixed |
 | [`--adopt-files` keeps both the old and the new row of a lost UPDATE](new-adopting-a-lost-update.md) | fixed, for files that this release writes |
@@ -371,9 +371,15 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Dotted dates, a marker of gaps, an index of pandas, and two smaller faults](new-files-of-the-last-tests.md) | fixed |
 | [A cancel at the first node left the query running on the second](new-cancel-at-the-first-node-misses-the-second.md) | fixed |
 | [Sweeps came minutes apart on a starved store](new-sweeps-fall-behind.md) | only a cost |
-| [Each read in a transaction looks all its new rows up among the expired keys](new-reads-in-a-transaction-scan-its-rows.md) | open |
-| [A resend with `RETURNING` fails for ever after a new column](new-resend-with-returning-fails-after-add-column.md) | open |
-| [Telegraf stores a flush twice after a `statement_timeout`](new-telegraf-doubles-a-flush-after-a-timeout.md) | open |
+| [Each read in a transaction looks all its new rows up among the expired keys](new-reads-in-a-transaction-scan-its-rows.md) | fixed |
+| [A resend with `RETURNING` fails for ever after a new column](new-resend-with-returning-fails-after-add-column.md) | **fixed, but for a statement that was prepared before the change** |
+| [Telegraf stores a flush twice after a `statement_timeout`](new-telegraf-doubles-a-flush-after-a-timeout.md) | fixed |
+| [A resend of lines refilled a column that had been dropped](new-a-resend-refills-a-dropped-column.md) | fixed |
+| [Two doubles were one key once a row had expired](new-two-doubles-are-one-expired-key.md) | fixed, for rows that expire from now on |
+| [Two fields of one line shared a renamed column, and one was lost](new-two-fields-share-a-renamed-column.md) | fixed |
+| [A table that was replaced by its own rows forgot their keys](new-a-replacement-forgets-its-keys.md) | **fixed, but for the marks of points** |
+| [A table that was rebuilt through a copy lost acknowledged rows](new-a-staged-replacement-loses-a-write.md) | fixed |
+| [`RETURNING` gave a neighbour's values beside `JOIN ... USING`](new-returning-shifts-the-columns-of-a-join.md) | fixed |
 | [A busy node of 256 MiB passes its limit by the pages that only one of its processes has](new-unshared-pages-are-not-counted.md) | fixed |
 | [The upgrade step for `TIMESTAMP` changes answers, or is refused](new-the-step-for-timestamp-changes-answers.md) | fixed |
 | [A view forgets a rename when its table is replaced](new-a-view-forgets-a-rename.md) | fixed |
