@@ -213,8 +213,9 @@ impl Round<'_> {
     async fn delete_before(&self, at_floor: Arc<State>) -> Result<()> {
         let Ledger { bucket, table, .. } = self.ledger;
         let Some(floor) = at_floor.next.previous() else { return Ok(()) };
-        // A repair may have ended since the head was read.
-        let newest = if at_floor.next > self.head.next { &at_floor } else { &self.head };
+        // A repair may have ended since the head was read. And a `RESTORE` would undo a drop, with the record.
+        let is_by_floor = at_floor.next > self.head.next || self.head.given_up.is_none();
+        let newest = if is_by_floor { &at_floor } else { &self.head };
         let mut log = self.list(&table.log_prefix(), Version(0), floor).await?;
         let mut files = self.files_given_up_by(&at_floor).await?;
         given_up::spare(bucket, newest, &mut log).await?;

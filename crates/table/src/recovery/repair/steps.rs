@@ -115,7 +115,13 @@ impl Plan {
     pub(super) async fn old_log(&self) -> Result<Vec<String>> {
         let Log { ledger, versions, checkpoints, rebased_at, floor, .. } = &self.log;
         let end = rebased_at.min(floor);
-        let losses = unless_damaged(given_up::read(&ledger.bucket, &self.state).await)?;
+        // A drop ends the record of a loss, but a `RESTORE` names it again.
+        let mut at_floor = None;
+        if self.state.given_up.is_none() && versions.range(..end).next().is_some() {
+            at_floor = self.log.checkpoint(*floor).await?.ok();
+        }
+        let state = at_floor.as_deref().unwrap_or(&self.state);
+        let losses = unless_damaged(given_up::read(&ledger.bucket, state).await)?;
         let Some(losses) = losses else { return Ok(Vec::new()) };
         let mut keys =
             Vec::from_iter(checkpoints.range(..end).map(|&it| ledger.table.checkpoint_key(it)));
