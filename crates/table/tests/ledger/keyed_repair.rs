@@ -1,6 +1,7 @@
 //! Repairs of a table whose rows have a key.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::backup::Archive;
@@ -63,6 +64,27 @@ async fn a_row_whose_deletion_was_lost_gives_way_to_the_later_row_with_its_key()
     let report = repair_with(&bucket, Options::default()).await?;
     assert_eq!((report.rows, report.superseded_rows), (2, 1));
     assert_eq!(nodes[0].rows().await?, [row("a", 1, 2), row("b", 1, 1)]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_reads_each_of_many_small_files_only_a_few_times() -> Result<()> {
+    const FILES: usize = 60;
+    let (store, nodes) = farm(Profile::near(), 1, &[("primary_key", "sensor")]).await;
+    let mut versions = Vec::new();
+    for sensor in 0..FILES {
+        versions.push(nodes[0].put(&[row(sensor, 1, 1)]).await?.version.0);
+    }
+    let ((bucket, link), reads) = (store.connect(), Arc::new(AtomicUsize::new(0)));
+    let lost = format!("tables/readings/_delta_log/{:020}.json", versions[FILES - 2]);
+    bucket.delete(&[lost]).await?;
+    let counter = reads.clone();
+    link.garble_reads(move |key, _| {
+        counter.fetch_add(usize::from(key.contains("/data/")), Ordering::Relaxed);
+    });
+
+    assert_eq!(repair_with(&bucket, Options::default()).await?.rows, FILES as u64 - 1);
+    assert!(reads.load(Ordering::Relaxed) < 20 * FILES, "{reads:?} reads");
     Ok(())
 }
 

@@ -4,7 +4,7 @@
 //! then live beside the new one. It was not merged with anything after that loss, so of two rows with one key,
 //! the later is in the file with the later base version.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_swarm::NodeId;
@@ -108,37 +108,41 @@ async fn superseded(
     let whole = key.with_nanos();
     let columns = stored.fields().iter().filter(|it| whole.columns().any(|name| name == it.name()));
     let schema = Arc::new(Schema::new(Vec::from_iter(columns.cloned())));
-    let mut kept = BTreeMap::new();
-    for later in usize::from(are_exact.is_none())..files.len() {
-        let searched = &files[..later + usize::from(are_exact.is_some())];
-        let is_peer = |&it: &usize| are_exact.is_some_and(|exact| it == later || exact[it]);
-        let peers = BTreeSet::from_iter((0..=later).filter(is_peer).map(|it| &files[it].key));
-        let mut chunks = searcher.chunks(&files[later..=later], &schema, CHUNK_BYTES);
-        while let Some(rows) = chunks.next().await? {
-            let (sought, keys) = (Arc::new(Sought::new(key.hashes(&rows))), whole.values(&rows)?);
-            let hits = searcher.find(searched, &sought, &schema).await?;
-            // A row without nanoseconds is no point, and may have twins.
-            let has_key =
-                |&row: &usize| rows.column_by_name(NANOS_COLUMN).is_none_or(|it| it.is_valid(row));
-            let keys: foldhash::HashSet<_> =
-                (0..rows.num_rows()).filter(has_key).map(|row| keys.row(row)).collect();
-            let mut among_peers = 0;
-            for hits in hits {
-                let is_peer = peers.contains(&hits.file.key);
-                for (found, position) in whole.values(&hits.rows)?.iter().zip(hits.positions) {
-                    if is_peer {
-                        among_peers += usize::from(keys.contains(&found));
-                    } else if keys.contains(&found) {
-                        let all = || vec![true; hits.file.rows as usize];
-                        kept.entry(hits.file.path().to_owned()).or_insert_with(all)[position] =
-                            false;
-                    }
+    let places = BTreeMap::from_iter(files.iter().zip(0..).map(|(file, at)| (&file.key, at)));
+    let ends = Vec::from_iter(files.iter().scan(0, |end, file| {
+        *end += file.rows as usize;
+        Some(*end)
+    }));
+    let (mut kept, mut done) = (BTreeMap::new(), 0);
+    // Each chunk takes one search, so it has the keys of as many files as fit.
+    let mut chunks = searcher.chunks(files, &schema, CHUNK_BYTES);
+    while let Some(rows) = chunks.next().await? {
+        let file_of = |row: usize| ends.partition_point(|&end| end <= done + row);
+        let last = file_of(rows.num_rows().saturating_sub(1)) + usize::from(are_exact.is_some());
+        let (sought, keys) = (Arc::new(Sought::new(key.hashes(&rows))), whole.values(&rows)?);
+        let hits = searcher.find(&files[..last.min(files.len())], &sought, &schema).await?;
+        // A row without nanoseconds is no point, and may have twins.
+        let has_key =
+            |&row: &usize| rows.column_by_name(NANOS_COLUMN).is_none_or(|it| it.is_valid(row));
+        let keyed = (0..rows.num_rows()).filter(has_key);
+        let latest = foldhash::HashMap::from_iter(keyed.map(|it| (keys.row(it), file_of(it))));
+        let mut met = foldhash::HashSet::default();
+        for hits in hits {
+            let (at, found): (usize, _) = (places[&hits.file.key], whole.values(&hits.rows)?);
+            for (found, position) in found.iter().zip(hits.positions) {
+                let Some(&later) = latest.get(&found) else { continue };
+                if are_exact
+                    .is_some_and(|it| it[at] && at < later || !met.insert((at, found.owned())))
+                {
+                    return Ok(None);
+                }
+                if at < later {
+                    let all = || vec![true; hits.file.rows as usize];
+                    kept.entry(hits.file.path().to_owned()).or_insert_with(all)[position] = false;
                 }
             }
-            if among_peers > keys.len() {
-                return Ok(None);
-            }
         }
+        done += rows.num_rows();
     }
     Ok(Some(kept))
 }
