@@ -1,12 +1,13 @@
 # A repair doubles or loses rows after several losses
 
-**Status:** fixed, but for two cases of `--adopt-files`
+**Status:** fixed
 
 **Found by** an independent test of repairs (the first four rows), and by the seeded test once it lost several objects at a time.
 That test, in `crates/query/tests/engine/repairs/several.rs`, loses up to five objects, with or without hints and `--adopt-files`, and returns them together or one by one.
 It failed on 6 of its first 18 seeds, and after the first fixes on 9 of 47, then on 4 of 21 and 5 of 19. Three of those were the test asking too much.
 
-The last two lots failed on 2 of 15 each. Seed 407 still fails, as below, and no long run has been clean, so new seeds are likely to find more, above all beside lost changes of columns.
+The next two lots failed on 2 of 15 each. It was then made strict: a row may differ only if a report names the version that last changed it, or a file that has it as it should be.
+Once all is back, only the reports of the returns count. It reads the versions and files itself (`repairs/named.rs`). So it failed on 10 of the seeds 500 to 599, and the second table has what that and later lots showed.
 
 **Common cause.** The first repair judged each file by itself, and the second knew too little of what the first had decided.
 Now an update is adopted or refused as a whole (`repair/updates.rs`), and the record of the loss says which files are out of date, which did not fit, and where the table was made anew.
@@ -30,15 +31,34 @@ Now an update is adopted or refused as a whole (`repair/updates.rs`), and the re
 | An `UPDATE` after a lost `DROP COLUMN` was adopted beside the old rows. | It named the converted copy, which was not adopted, and matched no row of the table. | Such a copy is refused, with all that was made from it. |
 | A file that returned before the widening that it needs was never taken back. | It was judged once. | Each later return tries it again. |
 
+| seed | how it showed | cause | fix |
+| --- | --- | --- | --- |
+| 532, 552 | An upsert was adopted beside its old row. | The key was lost with the definition, or with its `ADD PRIMARY KEY`, and an upsert's file has no mark. | Each file of a table with a key names the key's columns in its footer. If the table has none, strays are compared by theirs. |
+| 554 | The old row was then taken back beside the adopted one. | The same. | A stray whose key a newer, adopted one has is recorded as outdated. |
+| 407 | An append was adopted beside its copy without the last column. | Such a copy was compared only with the table's files. | It is compared with older and wider strays too. |
+| 517 | An update that returned left its old row in the table. | That row had been taken back under other columns, so it was not found, and nothing noticed. | If no client has removed rows and an old row is not found, the versions are applied again with no change going by row, and are reported as undone. |
+| 517, shortened | A file from before a `DROP COLUMN` was taken back beside its adopted copy. | Its last column was taken for one that a lost version had added. | Beside adopted files, only a file from after the last known definition may add columns. The originals of adopted copies count as adopted. |
+| 535, 777 | Rows vanished when a `RESTORE` to other columns returned. | They were struck out as copies of rows that the table had let go. | The second repair begins at that `RESTORE`, as at a change of columns. |
+| 547 | A `RESTORE` doubled rows that had expired. | The expiry before it is not applied, since no view counts its figures. | The `RESTORE` takes out that expiry's files too. |
+| 501 | An update was taken back beside the adopted copy of a later `RESTORE`. | The table had been made anew twice. | If it is known to be new and has adopted files, a version waits for all later ones. |
+| 501, without adoption | So it was beside rows that had been taken back. | A change of columns was taken to bring all the rows of a new table. | Not once earlier versions of that table are back. |
+| 805 | Restored rows were adopted beside their later values. | The `RESTORE`'s copy was known by its bytes only if it fitted the table, and a lost `DROP COLUMN` had converted it. | It is known under earlier columns too, and bars what was made from it. |
+| 568 | A lost file was taken back beside the adopted merge of it. | Only the files of returned versions were checked for that. | Returned files are too. |
+| 576 | A row vanished when an adopted upsert returned. | Its old rows were first looked for in a later file. | Files are searched in order of age. |
+| 581 | Rows of a replaced table stayed. | They were added between two lost versions, and had been converted since. | The loss records those files, and the version that ends their table takes their rows out. |
+| 605 | The repair failed, and called a sound file damaged. | The file was for a definition that was lost altogether. | It is set aside. |
+| 626, 658, 672 | With everything back, a `DELETE` after a merge stayed undone, and all updates after it were lost. | A `DELETE` never went by row. | It does if no client has removed rows since, and all its old rows are found. |
+| 632 | Updates stayed lost, though the merged file that they had replaced came back. | Nothing awaited it. | The loss does. |
+
+Two failures were the test's. A lost `CREATE OR REPLACE` or `RESTORE` names the rows that it copied (621). And while a `RESTORE` is lost, a view rightly counts the expiry that it had undone (675, 723).
+
 **Tests.** Those in `several.rs`, and `a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored`.
 
-**Cost.** `--adopt-files` sets aside a few more files, and names them. A repair reads each refused file, and each that it replaced, once more.
+**Cost.** `--adopt-files` sets aside a few more files, and names them. A repair reads each refused file, and each that it replaced, once more. A second repair may read the table up to three times.
+The footer of a file with a key has some 40 bytes more.
 
-**What is left.**
+**What is left.** The report names each of these.
 
-- If the table's definition is lost altogether, the files of a lost upsert are adopted beside the old rows. An upsert's file is written before its matches are known, so it has no mark, and without the key its rows look new.
-  Marking every file of a keyed table, or refusing all of them, would keep plain appends from being adopted too. `an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost` is expected to fail.
-- If an append and a later drop of the last column are both lost, and no definition follows, the file and its converted copy are both adopted. Such a copy is known by its statistics, which mended the case of an `UPDATE` above, but it is compared only with the table's files.
-  Comparing it with the other strays too has not been tried. `an_append_is_not_adopted_beside_its_copy_without_the_last_column` is expected to fail.
-- If twins were merged into a file that a left-out `DELETE` read, they look like a row that was deleted and written again. The key then stays, and the earlier twin's file is set aside and named.
-- If versions return in turns, a `DELETE` that returns after its rows have moved is reported as undone, and the updates after it as lost.
+- Files of earlier releases have neither a mark nor a key in their footers. Nothing in them tells a lost update from an append, so `--adopt-files` takes them for appends.
+- If twins were merged into a file that a left-out `DELETE` read, they look like a row that was deleted and written again. The key then stays, and the earlier twin's file is set aside.
+- If clients have removed rows since the first repair, a `DELETE` that returns after its rows have moved is reported as undone, and the updates after it as lost.

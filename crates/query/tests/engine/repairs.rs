@@ -1,6 +1,7 @@
 //! A table goes through every kind of change. Then each of its objects is lost or damaged in turn, and later comes back.
-//! After either repair each row must be there once, with a value that it has had, or the report must name a loss.
+//! After either repair each row must be there once, unchanged, or be [named] in the report.
 
+mod named;
 mod several;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,19 +58,23 @@ type Rows = BTreeMap<u32, String>;
 
 struct History {
     steps: Vec<Step>,
-    /// Whether it was created with a primary key.
-    has_key: bool,
     objects: BTreeMap<String, Bytes>,
     rows: Rows,
     past_rows: BTreeSet<(u32, String)>,
     /// The ids that the materialized view has the figures of, if there is one.
     expired: Option<BTreeSet<u32>>,
+    /// By the version of each `RESTORE`, what those were just before it.
+    expired_before_restores: BTreeMap<u64, BTreeSet<u32>>,
     /// The last version that accounts for every file of the table.
     whole_since: u64,
 }
 
 fn name(table: &str) -> TableName {
     TableName::parse(table).unwrap()
+}
+
+fn version_key(version: u64) -> String {
+    format!("tables/r/_delta_log/{version:020}.json")
 }
 
 async fn run(node: &Node, sql: &str) -> Vec<String> {
@@ -117,6 +122,7 @@ impl History {
         }
         let version = async || node.tables.snapshot(&name("r")).await.unwrap().version().0;
         let (mut past, mut past_rows, mut whole_since) = (Vec::new(), BTreeSet::new(), 0);
+        let mut expired_before_restores = BTreeMap::new();
         for (at, &step) in steps.iter().enumerate() {
             past.push((version().await, expired.clone()));
             let (before, names) = (rows(node, "").await, columns(node).await);
@@ -199,6 +205,9 @@ impl History {
                 continue;
             }
             past_rows.extend(rows(node, "").await);
+            if let (Restore(_), Some(before)) = (step, &past[at].1) {
+                expired_before_restores.insert(version().await, before.clone());
+            }
             if matches!(step, Replace | Recompute | Restore(_) | DropAndRestore)
                 || matches!(step, Rename | RenameKey | DropColumn) && !before.is_empty()
             {
@@ -209,11 +218,11 @@ impl History {
         node.tables.member().leave().await;
         History {
             steps: steps.into(),
-            has_key,
             objects: node.store.contents(""),
             rows,
             past_rows,
             expired,
+            expired_before_restores,
             whole_since,
         }
     }
@@ -250,7 +259,8 @@ impl History {
             }
         }
         store.damage(key, way.harm.done_to(&self.objects[key]));
-        let context = format!("after {:?} and the loss of {key}, {way:?}", self.steps);
+        let context =
+            format!("after {:?} and the loss of {key}, {way:?}{}", self.steps, self.story());
         let first = self.repair(&store, way.adopts_files, &context).await;
         let log = "tables/r/_delta_log/";
         if key.starts_with(log) && *key < *format!("{log}{:020}", self.whole_since) {
@@ -295,26 +305,28 @@ impl History {
             let damage = check::table(&bucket, &table, Depth::Contents).await.unwrap().damage;
             assert!(damage.is_empty(), "{damage:?} {context}");
         }
-        let (node, context) = (Node::start(store), format!("{context}: {reports:#?}"));
+        let gists = String::from_iter(earlier.iter().chain(&reports[..1]).map(named::gist));
+        let (node, context) = (Node::start(store), format!("{context}{gists}"));
         let rows = rows(&node, &context).await;
         assert_eq!(rows.len() as u64, reports[0].rows, "{context}");
         assert!(
             rows.clone().into_iter().all(|it| self.past_rows.contains(&it)),
             "{rows:?} {context}"
         );
-        // An expiry that is wholly undone only has to happen again.
-        let is_wanted =
-            |(id, _): &(&u32, _)| self.expired.as_ref().is_none_or(|it| !it.contains(id));
-        assert!(
-            rows.iter().filter(is_wanted).eq(&self.rows) || reports[0].has_losses() || is_told,
-            "{rows:?}, not {:?} {context}",
-            self.rows
-        );
+        let told = Vec::from_iter(earlier.iter().chain(&reports[..1]));
+        self.check_is_named(store, &rows, &told, &context);
         if let Some(expired) = &self.expired {
             match node.ask("SELECT * FROM total").await {
                 Ok(count) => {
-                    let ids = BTreeSet::from_iter(expired.iter().chain(rows.keys()));
-                    assert_eq!(count, [ids.len().to_string()], "the view miscounts {context}");
+                    // While a `RESTORE` is lost, the expiries that it had undone stand.
+                    let lost = named::versions_in(&told);
+                    let restores = self.expired_before_restores.iter();
+                    let standing = restores.filter(|it| lost.contains(it.0)).map(|it| it.1);
+                    let is_right = standing.chain([expired]).any(|expired| {
+                        let ids = BTreeSet::from_iter(expired.iter().chain(rows.keys()));
+                        count == [ids.len().to_string()]
+                    });
+                    assert!(is_right, "the view miscounts: {count:?} {context}");
                 }
                 Err(error) => {
                     assert!(is_told || reports.iter().any(Report::has_losses), "{error} {context}")
@@ -580,6 +592,42 @@ async fn a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored
     node.must("DROP TABLE r").await;
     node.must(&format!("RESTORE TABLE r TO VERSION {version}")).await;
     store.connect().0.put(&keys[1], bytes).await.unwrap();
+    repair_without(&store, &[], false).await;
+    assert_eq!(Node::start(&store).must("FROM r").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_version_that_returns_while_its_table_is_dropped_outlasts_a_repair() {
+    let store = store();
+    let keys =
+        run_and_leave(&store, &["CREATE TABLE r (id INT)", "INSERT INTO r VALUES (1)"]).await;
+    let bytes = repair_without(&store, &keys[1..], false).await.remove(0);
+    let node = Node::start(&store);
+    let version = node.tables.snapshot(&name("r")).await.unwrap().version();
+    node.must("DROP TABLE r").await;
+    store.connect().0.put(&keys[1], bytes).await.unwrap();
+    repair_without(&store, &[], false).await;
+    assert!(!store.contents(&keys[1]).is_empty(), "the repair has deleted it");
+    node.must(&format!("RESTORE TABLE r TO VERSION {version}")).await;
+    repair_without(&store, &[], false).await;
+    assert_eq!(Node::start(&store).must("FROM r").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_version_that_returns_while_its_table_is_dropped_outlasts_the_collector() {
+    let store = store();
+    let keys =
+        run_and_leave(&store, &["CREATE TABLE r (id INT)", "INSERT INTO r VALUES (1)"]).await;
+    let bytes = repair_without(&store, &keys[1..], false).await.remove(0);
+    let node = Node::start(&store);
+    let version = node.tables.snapshot(&name("r")).await.unwrap().version();
+    node.must("DROP TABLE r").await;
+    store.connect().0.put(&keys[1], bytes).await.unwrap();
+    // A round is due at once.
+    store.damage("hints/r/collected", None);
+    node.tables.collect(&name("r")).await.unwrap();
+    assert!(!store.contents(&keys[1]).is_empty(), "the collector has deleted it");
+    node.must(&format!("RESTORE TABLE r TO VERSION {version}")).await;
     repair_without(&store, &[], false).await;
     assert_eq!(Node::start(&store).must("FROM r").await, ["1"]);
 }

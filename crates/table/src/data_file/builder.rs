@@ -209,6 +209,7 @@ impl FileBuilder {
             let encoded = key_ranges::encode(key, ranges);
             let start = parquet.embed(&encoded).map_err(Error::internal)?;
             tags.extend([key_ranges::tag(start, &encoded)]);
+            parquet.add_to_footer(super::replacing::key_entry(key));
         }
         let bytes = parquet.seal().map_err(Error::internal)?;
         tags.extend([checksums::file_tag(&bytes)]);

@@ -38,7 +38,7 @@ pub use self::incompressible::Incompressible;
 pub(crate) use self::lasting_hash::lasting_hashes;
 pub use self::long_values::ValueSizes;
 pub use self::page_filters::{PageFilters, ValueFilter};
-pub(crate) use self::replacing::Replacing;
+pub(crate) use self::replacing::{Replacing, key_of};
 pub(crate) use self::row_groups::RowGroups;
 pub(crate) use self::row_hash::{row_hashes, value_hashes};
 pub use self::sorted_layout::SortedLayout;

@@ -3,9 +3,14 @@
 
 use bytes::Bytes;
 use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::upsert::key::RowKey;
+
 const FOOTER_KEY: &str = "apiary.replaces";
+/// An upsert's file is written before its matches are known. So each file of a table with a key names that instead.
+const KEY_FOOTER_KEY: &str = "apiary.key";
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(untagged)]
@@ -29,9 +34,22 @@ impl Replacing {
     }
 
     pub(crate) fn of(file: &Bytes) -> Option<Replacing> {
-        let footer = ParquetMetaDataReader::new().parse_and_finish(file).ok()?;
-        let mut entries = footer.file_metadata().key_value_metadata()?.iter();
-        let paths = entries.find(|entry| entry.key == FOOTER_KEY)?.value.as_ref()?;
-        serde_json::from_str(paths).ok()
+        read_entry(file, FOOTER_KEY)
     }
+}
+
+pub(super) fn key_entry(key: &RowKey) -> KeyValue {
+    let names = serde_json::to_string(&Vec::from_iter(key.columns())).expect("it is plain data");
+    KeyValue::new(KEY_FOOTER_KEY.into(), names)
+}
+
+/// The columns of the key that its table had when `file` was written. Earlier releases did not record them.
+pub(crate) fn key_of(file: &Bytes) -> Vec<String> {
+    read_entry(file, KEY_FOOTER_KEY).unwrap_or_default()
+}
+
+fn read_entry<T: DeserializeOwned>(file: &Bytes, name: &str) -> Option<T> {
+    let footer = ParquetMetaDataReader::new().parse_and_finish(file).ok()?;
+    let mut entries = footer.file_metadata().key_value_metadata()?.iter();
+    serde_json::from_str(entries.find(|entry| entry.key == name)?.value.as_ref()?).ok()
 }

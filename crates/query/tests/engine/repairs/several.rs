@@ -4,10 +4,7 @@ use std::panic::AssertUnwindSafe;
 
 use apiary_bucket::Env;
 use apiary_table::repair::Overlap;
-use arrow::array::AsArray;
-use arrow::datatypes::Int64Type;
 use futures::FutureExt;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 
 use super::*;
 
@@ -35,20 +32,10 @@ impl History {
         lost.sort();
         lost.dedup();
         lost.sort_by_cached_key(|_| env.random_u64());
-        // See `an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost`.
-        let is_undefined = lost.contains(&&objects[0]) && self.has_key;
         let together = if below(3) == 0 { 1 } else { lost.len() };
         let lost = lost.chunks(together).map(|it| it.iter().copied().cloned().collect()).collect();
         let (has_hints, adopts_files) = (below(2) == 0, below(3) > 0);
-        Trial { lost, has_hints: has_hints || is_undefined, adopts_files }
-    }
-
-    fn ids_in(&self, key: &str) -> Vec<u32> {
-        let Some(file) = self.objects.get(key) else { return Vec::new() };
-        let rows = ParquetRecordBatchReader::try_new(file.clone(), 1 << 10).unwrap();
-        let ids =
-            rows.flat_map(|it| it.unwrap().column(0).as_primitive::<Int64Type>().values().to_vec());
-        ids.map(|it| it as u32).collect()
+        Trial { lost, has_hints, adopts_files }
     }
 
     async fn lose_several(&self, trial: &Trial) {
@@ -59,45 +46,35 @@ impl History {
                 bucket.put(key, bytes.clone()).await.unwrap();
             }
         }
-        let context = format!("after {:?} and {trial:?}", self.steps);
+        let context = format!("after {:?} and {trial:?}{}", self.steps, self.story());
         let (mut rows, report) = self.repair_after(&[], &store, trial.adopts_files, &context).await;
-        if lost.iter().all(|it| it.contains("_delta_log")) {
-            self.check_is_named(&rows, &report, &context);
-        }
         let mut reports = vec![report];
-        for (turn, keys) in trial.lost.iter().enumerate() {
+        for keys in &trial.lost {
             for key in keys {
                 bucket.put(key, self.objects[key].clone()).await.unwrap();
             }
-            let context = format!("{context}, at return {turn}, after {reports:#?}");
             let earlier = if trial.lost.len() > 1 { &reports[..] } else { &[] };
+            let first = if earlier.is_empty() { named::gist(&reports[0]) } else { String::new() };
+            let context = format!("{context}{first}");
             let (later, report) = self.repair_after(earlier, &store, false, &context).await;
             rows = later;
             reports.push(report);
         }
+        // All is back, so what the first report named is no excuse any more.
+        let gists = String::from_iter(reports.iter().map(named::gist));
+        let returns = Vec::from_iter(&reports[1..]);
+        self.check_is_named(&store, &rows, &returns, &format!("in the end, {context}{gists}"));
+        // Nor is a name enough for a row that is missing, unless the returns came in turns and undid a write, or
+        // its file needs a change of columns that could not be applied.
         let last = &reports[reports.len() - 1];
-        // Rows that are taken back move to new files, where a `DELETE` that returns later does not look for them.
         let is_given_up = reports.len() > 2 && !last.undone_writes.is_empty();
-        // They may need a change of columns that could not be applied.
         let unfit = last.set_aside.iter().filter(|it| it.overlap == Overlap::Unknown);
-        let mut unfit = BTreeSet::from_iter(unfit.flat_map(|it| self.ids_in(&it.file.key)));
+        let unfit = unfit.filter_map(|it| self.objects.get(&it.file.key)).flat_map(named::rows_in);
+        let mut unfit = BTreeSet::from_iter(unfit.map(|(id, _)| id));
         unfit.retain(|_| reports.iter().any(|it| !it.undone_alterations.is_empty()));
         assert!(
             self.rows.keys().all(|id| rows.contains_key(id) || unfit.contains(id)) || is_given_up,
-            "all is back, yet the rows are {rows:?}, not {:?} {context}: {reports:#?}",
-            self.rows
-        );
-    }
-
-    /// Each row that the table lacks must be in a file of which the report does not say that nothing is lost with it.
-    fn check_is_named(&self, rows: &Rows, report: &Report, context: &str) {
-        let named = report.set_aside.iter().filter(|it| it.overlap != Overlap::All);
-        let named = BTreeSet::from_iter(named.flat_map(|it| self.ids_in(&it.file.key)));
-        assert!(
-            self.rows.keys().all(|id| rows.contains_key(id) || named.contains(id))
-                || !report.undone_writes.is_empty(),
-            "rows are missing and not named: {rows:?}, not {:?} {context}: {report:#?}",
-            self.rows
+            "all is back, yet the rows are {rows:?} {context}{gists}"
         );
     }
 }
@@ -165,13 +142,60 @@ async fn updated_rows_are_not_adopted_beside_the_old_ones_after_a_change_of_colu
 }
 
 #[tokio::test]
-#[should_panic(expected = "is there twice")]
 async fn an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost() {
     let history = History::of(&[Insert, Upsert, Insert], true).await;
     let lost = [0, 2].map(|version| format!("tables/r/_delta_log/{version:020}.json"));
     history
         .lose_several(&Trial { lost: vec![lost.into()], has_hints: false, adopts_files: true })
         .await;
+}
+
+#[tokio::test]
+async fn the_losses_that_other_seeds_found_cost_no_row_and_double_none() {
+    let cases: [(&[Step], bool, &[&[u64]]); 11] = [
+        (
+            &[Insert, DropAndRestore, Rename, UpdateAll, Restore(3), Insert],
+            false,
+            &[&[2], &[3], &[5], &[4], &[6]],
+        ),
+        (
+            &[Insert, UpdateAll, ToggleKey, DropColumn, AddColumn, Update, Insert],
+            true,
+            &[&[4], &[1], &[2], &[3], &[0]],
+        ),
+        (&[Insert, Widen, Compact, Restore(2), Update, Insert], false, &[&[3, 4, 5]]),
+        (&[Insert, Expire, Restore(1), Update, Insert], false, &[&[8, 9]]),
+        (&[Insert, CompactSome, Delete, Upsert, Insert], true, &[&[0, 1, 2, 3, 4]]),
+        (&[Insert, ToggleKey, Upsert, Insert], false, &[&[2, 3]]),
+        (&[Insert, UpdateAll, Restore(1), DropColumn, AddColumn, Insert], false, &[&[3, 4]]),
+        (&[Insert, Compact, Delete, Mixture, Insert], false, &[&[1]]),
+        (&[Insert, Insert, Restore(3), Widen, Insert], true, &[&[0, 1, 3]]),
+        (&[Insert, Compact, Upsert, Upsert, Insert], true, &[&[1], &[3], &[2]]),
+        (&[Insert, Replace, Insert, Recompute, DropColumn, Insert], false, &[&[5], &[4], &[2]]),
+    ];
+    for (steps, has_key, versions) in cases {
+        let history = History::of(steps, has_key).await;
+        for (has_hints, adopts_files) in [(true, true), (false, true), (true, false)] {
+            let lost = versions.iter().map(|it| it.iter().copied().map(version_key).collect());
+            history.lose_several(&Trial { lost: lost.collect(), has_hints, adopts_files }).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_not_taken_back_beside_the_adopted_one_that_it_was_merged_into() {
+    let history = History::of(&[Insert, Compact, UpdateAll, Insert], false).await;
+    let file = history.losable().into_iter().find(|it| it.contains("/data/")).unwrap();
+    let lost = vec![vec![file.clone(), version_key(2)]];
+    history.lose_several(&Trial { lost, has_hints: true, adopts_files: true }).await;
+}
+
+#[tokio::test]
+async fn an_update_is_applied_once_the_merged_file_that_it_replaced_is_back() {
+    let history = History::of(&[Insert, Update, Compact, UpdateAll, Insert], false).await;
+    let merged = history.losable().into_iter().find(|it| it.contains(&format!("/data/{:020}", 3)));
+    let lost = vec![vec![version_key(2)], vec![merged.unwrap().clone()]];
+    history.lose_several(&Trial { lost, has_hints: true, adopts_files: false }).await;
 }
 
 #[tokio::test]
@@ -265,7 +289,6 @@ async fn a_view_counts_rightly_or_refuses_when_versions_before_an_expiry_return_
 }
 
 #[tokio::test]
-#[should_panic(expected = "is there twice")]
 async fn an_append_is_not_adopted_beside_its_copy_without_the_last_column() {
     let history = History::of(&[Insert, Insert, DropColumn, Insert], false).await;
     let lost = [2, 3].map(|version| format!("tables/r/_delta_log/{version:020}.json"));

@@ -97,6 +97,9 @@ pub(crate) struct RowChange {
     /// Whether its outputs may have rows that its inputs lack, as those of an update or an upsert do.
     #[serde(default)]
     pub(crate) has_new_rows: bool,
+    /// Whether it is a `RESTORE` that left the table no file but its outputs.
+    #[serde(default)]
+    pub(crate) restores_all: bool,
     pub(crate) inputs: Vec<String>,
     pub(crate) outputs: Vec<Add>,
 }
@@ -136,6 +139,7 @@ impl RowChange {
             kind: Some(rewrite.kind),
             is_delete,
             has_new_rows: has_new_rows && !rewrite.outputs.is_empty(),
+            restores_all: rewrite.restores_all,
             inputs: rewrite.inputs.iter().map(|&path| path.to_owned()).collect(),
             outputs: rewrite.outputs.iter().map(|&add| add.clone()).collect(),
         }
@@ -157,6 +161,7 @@ pub(super) struct Rewrite<'a> {
     pub(super) outputs: Vec<&'a Add>,
     /// False for a compaction.
     pub(super) changes_rows: bool,
+    restores_all: bool,
 }
 
 impl<'a> Rewrite<'a> {
@@ -164,14 +169,17 @@ impl<'a> Rewrite<'a> {
     /// requests. They are told apart by that order, by `dataChange`, and by who wrote the files.
     pub(super) fn all_in(entry: &'a Entry) -> Vec<Rewrite<'a>> {
         let (version, kind) = (entry.version, Kind::of(entry));
+        let is_one_request = matches!(kind, Kind::Restore | Kind::ColumnChange);
+        let keeps_none = entry.kept.as_ref().map_or(gives_a_new_id(entry), |it| it.is_empty());
+        let restores_all = kind == Kind::Restore && keeps_none;
         let begin = |changes_rows| Rewrite {
             version,
             kind,
             inputs: Vec::new(),
             outputs: Vec::new(),
             changes_rows,
+            restores_all,
         };
-        let is_one_request = matches!(kind, Kind::Restore | Kind::ColumnChange);
         let (mut all, mut open) = (Vec::new(), is_one_request.then(|| begin(true)));
         for change in &entry.changes {
             all.extend(open.take_if(|open| !is_one_request && !open.goes_on_with(change)));

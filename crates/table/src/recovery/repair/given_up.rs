@@ -47,9 +47,15 @@ pub(crate) struct Loss {
     pub(super) files: Vec<Add>,
     /// What readable versions did to rows that the table lacked, and was therefore left out.
     pub(super) left_out: Vec<RowChange>,
+    /// The expiries that are back and were not applied. A later `RESTORE` may add their rows again.
+    #[serde(default)]
+    pub(super) unexpired: Vec<RowChange>,
     /// The missing files without which some of that cannot be applied.
     #[serde(default)]
     pub(super) outputs: Vec<Add>,
+    /// The paths of the missing files that it replaced, whose rows are to be taken out of the table.
+    #[serde(default)]
+    pub(super) inputs: BTreeSet<String>,
     /// A hash of the path of each file that is accounted for.
     pub(super) seen: BTreeSet<u64>,
     /// Whether files were adopted, so that the table may have some of the lost rows after all.
@@ -66,6 +72,9 @@ pub(crate) struct Loss {
     /// Whether the repair knew that one of them had made the table anew.
     #[serde(default)]
     pub(super) is_anew: bool,
+    /// If so, the paths of the files from between two lost versions, which may be from before that.
+    #[serde(default)]
+    pub(super) in_between: BTreeSet<String>,
     /// The version with the change of columns that it had inferred, once that is back.
     #[serde(default)]
     pub(super) converted_in: Version,
@@ -98,13 +107,16 @@ pub(crate) struct Returned {
     pub(super) files: Vec<Add>,
     pub(super) outputs: Vec<Add>,
     pub(super) unnamed: Vec<Listed>,
+    /// The keys of those of its [`Loss::inputs`].
+    inputs: Vec<String>,
 }
 
 impl Returned {
     pub(crate) fn keys(&self, table: &TableName) -> impl Iterator<Item = String> {
         let versions = self.versions.iter().map(|entry| table.version_key(entry.version));
         let files = self.files.iter().chain(&self.outputs).map(|file| table.file_key(&file.path));
-        versions.chain(files).chain(self.unnamed.iter().map(|line| line.key.clone()))
+        let others = self.unnamed.iter().map(|line| &line.key).chain(&self.inputs);
+        versions.chain(files).chain(others.cloned())
     }
 }
 
@@ -158,6 +170,7 @@ impl Loss {
             };
             !self.seen.contains(&path_hash(&path))
                 || self.files.iter().any(|it| it.path == path)
+                || self.inputs.contains(&path)
                 || self.left_out.iter().any(needs_it)
         })
     }
@@ -190,11 +203,18 @@ impl Loss {
         !self.versions.iter().flat_map(within).map(Version).all(is_back)
     }
 
-    /// Whether `version` may be of an earlier table, for all that those which have `returned` show.
+    /// Whether `version` may be of an earlier table, for all that those which have `returned` show. Nor do they show
+    /// of which table an adopted file is.
     pub(super) fn may_be_of_another_table(&self, version: Version, returned: &Returned) -> bool {
         self.is_anew
-            && self.anew_in == Version(0)
+            && (self.anew_in == Version(0) || self.has_adopted)
             && self.lacks_any_in(version.0..u64::MAX, returned)
+    }
+
+    /// Whether a table that was made anew may have been given rows of the versions from there up to `version`.
+    pub(super) fn has_taken_back_rows_before(&self, version: Version) -> bool {
+        self.anew_in > Version(0)
+            && self.taken_back.iter().any(|it| (self.anew_in..version).contains(it))
     }
 
     /// Whether all that was known to be lost has been taken back.
@@ -204,6 +224,7 @@ impl Loss {
         };
         self.files.is_empty()
             && self.outputs.is_empty()
+            && self.inputs.is_empty()
             && self.unnamed_up_to.is_none()
             && self.versions.iter().all(is_back)
     }
@@ -248,7 +269,9 @@ impl Loss {
                     .is_some_and(|base_version| Some(base_version) <= self.unnamed_up_to)
                 && TableName::file_path_of(&line.key).is_some_and(is_unseen)
         };
+        let inputs = self.inputs.iter().map(|path| table.file_key(path));
         Ok(Returned {
+            inputs: inputs.filter(|key| listed.contains(key)).collect(),
             versions: versions.into_iter().flatten().collect(),
             files: files.into_iter().flatten().collect(),
             outputs: outputs.into_iter().flatten().collect(),

@@ -27,6 +27,10 @@ impl OldRows {
         Ok(())
     }
 
+    pub(super) fn are_all_found(&self) -> bool {
+        self.counts.is_empty()
+    }
+
     pub(super) fn may_be_in(&self, file: &DataFile, table: &Definition) -> bool {
         let own = LostFile::of(file, Some(table));
         !self.counts.is_empty() && self.files.iter().any(|input| own.may_overlap(input))

@@ -205,7 +205,11 @@ impl Plan {
         let named = replay.named.keys().map(|path| &**path).chain(replaced).map(path_hash);
         let adopted = self.report.adopted.iter();
         let outputs = replay.left_out.iter().flat_map(|change| &change.outputs);
+        let originals = self.converted.values().map(|(_, key)| TableName::file_path(key));
+        let live = replay.state.files.keys().chain(originals);
+        let in_between = live.filter(|it| replay.is_anew && replay.between_losses.contains(*it));
         self.loss = Loss {
+            in_between: in_between.map(str::to_owned).collect(),
             outputs: outputs.filter(|add| unwanted.contains(add.path.as_str())).cloned().collect(),
             versions: versions.filter(|lost| !lost.is_empty()).collect(),
             end: replay.state.next,

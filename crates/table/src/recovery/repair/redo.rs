@@ -8,12 +8,21 @@ use super::{LostFile, Overlap, Report, SetAside, strays};
 use crate::delta::actions::Add;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Change, Entry, State};
+use crate::name::leading_version;
 use crate::recovery::check::effect::{Kind, RowChange, compactions_in, definition_in};
 use crate::recovery::check::log::Log;
 use crate::{DataFile, Definition, Result, Version};
 
 /// Updates are applied [row by row](super::old_rows) only if the files that they replaced have no more rows than this.
 const MOST_OLD_ROWS: u64 = 32 << 20;
+
+/// Which changes are applied row by row if their inputs have moved, besides expiries.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ByRow {
+    None,
+    Updates,
+    AlsoDeletes,
+}
 
 /// What is left to do once whole files have been dealt with.
 #[derive(Default)]
@@ -35,6 +44,7 @@ struct Redo<'a> {
     returned: &'a Returned,
     state: &'a mut State,
     report: &'a mut Report,
+    by_row: ByRow,
     done: Redone,
     /// The versions of which some effect is still missing.
     incomplete: BTreeSet<Version>,
@@ -51,10 +61,13 @@ pub(super) async fn apply(
     returned: &Returned,
     state: &mut State,
     report: &mut Report,
+    by_row: ByRow,
 ) -> Result<Redone> {
     let (done, incomplete, newly_awaited, unfit) = Default::default();
     let mut redo =
-        Redo { log, loss, returned, state, report, done, incomplete, newly_awaited, unfit };
+        Redo { log, loss, returned, state, report, by_row, done, incomplete, newly_awaited, unfit };
+    let mut moved = redo.loss.in_between.clone();
+    moved.retain(|path| !redo.is_in_place(path));
     let entries = redo.leave_earlier_tables();
     // The table has had the rows of whatever an adopted file was merged from.
     for (inputs, outputs) in entries.iter().rev().flat_map(compactions_in) {
@@ -68,14 +81,17 @@ pub(super) async fn apply(
 
     let mut files = [returned.files.clone(), std::mem::take(&mut redo.loss.unfit)].concat();
     let missing = redo.look_for(&files).await?;
-    files.retain(|add| !missing.contains(add));
+    files.retain(|add| !missing.contains(add) && !redo.loss.has_adopted_file(&add.path));
     redo.done.files = files;
-    redo.loss.files.retain(|add| !returned.files.contains(add));
+    let Loss { files: awaited, adopted, .. } = &mut *redo.loss;
+    awaited.retain(|add| !returned.files.contains(add) && !adopted.contains(&path_hash(&add.path)));
     redo.loss.outputs.clear();
+    redo.loss.inputs.clear();
     redo.begin_at_conversion(&mut changes).await?;
     for change in changes {
         redo.apply(change).await?;
     }
+    redo.take_out_earlier_files(&moved).await?;
     redo.finish(entries)
 }
 
@@ -105,17 +121,41 @@ impl<'a> Redo<'a> {
     /// It lacks the rows that the `changes` before that replaced, so those cannot be applied by row.
     async fn begin_at_conversion(&mut self, changes: &mut Vec<RowChange>) -> Result<()> {
         let is_wanted = self.loss.is_anew && self.loss.converted_in == Version(0);
-        let first = changes.iter_mut().find(|it| it.kind == Some(Kind::ColumnChange));
+        // A `RESTORE` serves as well, unless the table has some of the rows that it undid.
+        let has_none = self.loss.anew_in == Version(0) && !self.loss.has_adopted;
+        let converts =
+            |it: &RowChange| it.restores_all && has_none || it.kind == Some(Kind::ColumnChange);
+        let first = changes.iter_mut().find(|it| converts(it));
         if let Some(change) = first.filter(|_| is_wanted)
             && !self.loss.may_be_of_another_table(change.version, self.returned)
+            && !self.loss.has_taken_back_rows_before(change.version)
             && self.look_for(&change.outputs).await?.is_empty()
             && !change.outputs.iter().any(|it| self.unfit.contains(it))
         {
             change.inputs.retain(|path| self.is_in_place(path));
             self.loss.left_out.retain(|it| it.version > change.version);
+            self.loss.unexpired.retain(|it| it.version > change.version);
             self.loss.converted_in = change.version;
         }
         changes.retain(|change| change.version >= self.loss.converted_in);
+        Ok(())
+    }
+
+    /// Takes out the rows that the table has kept from before a version that accounts for every file. Some of their
+    /// files have `moved`.
+    async fn take_out_earlier_files(&mut self, moved: &BTreeSet<String>) -> Result<()> {
+        let end = Some(self.loss.anew_in.max(self.loss.converted_in));
+        let earlier = self.loss.in_between.extract_if(.., |path| leading_version(path) < end);
+        for path in Vec::from_iter(earlier) {
+            self.state.files.remove(path.as_str());
+            if moved.contains(&path)
+                && let Some(file) = strays::describe(self.log, &self.loss.columns, &path).await?
+                && self.look_for(&[file.add()]).await?.is_empty()
+                && !self.unfit.contains(&file.add())
+            {
+                self.done.moved_inputs.push(file);
+            }
+        }
         Ok(())
     }
 
@@ -150,6 +190,7 @@ impl<'a> Redo<'a> {
             Kind::Expiry if is_news => {
                 // Unless the table has let go of them.
                 self.done.doubts_figures |= self.loss.is_anew;
+                self.loss.unexpired.extend(changes);
                 return Ok(Vec::new());
             }
             Kind::Restore => {
@@ -176,7 +217,13 @@ impl<'a> Redo<'a> {
                 missing.push(add.clone());
                 continue;
             };
-            self.loss.columns.widen(table, &contents);
+            // The columns that a file has beyond a later definition were dropped, and an adopted copy would lack them.
+            let since = self.loss.undefined_since;
+            if self.loss.adopted.is_empty()
+                || since.is_some() && since <= leading_version(&add.path)
+            {
+                self.loss.columns.widen(table, &contents);
+            }
             if self.loss.columns.fit(contents, table, ledger).is_none() {
                 self.unfit.push(add.clone());
             }
@@ -206,10 +253,17 @@ impl<'a> Redo<'a> {
             return Ok(has_its_past || !needs_its_past);
         }
         let mut found = Vec::new();
-        // A `DELETE` may have been run again since, and the same rows loaded anew.
-        let is_by_row = change.has_new_rows || change.kind == Some(Kind::Expiry);
-        for path in moved.iter().filter(|_| is_by_row && has_its_past) {
+        let is_by_row = match change.kind {
+            _ if change.has_new_rows => self.by_row >= ByRow::Updates,
+            Some(Kind::Deletion) => self.by_row == ByRow::AlsoDeletes,
+            kind => kind == Some(Kind::Expiry),
+        };
+        for &path in moved.iter().filter(|_| is_by_row && has_its_past) {
             found.extend(strays::describe(self.log, &self.loss.columns, path).await?);
+            let key = self.state.table.file_key(path);
+            if !self.log.files.iter().any(|line| line.key == key) {
+                self.loss.inputs.insert(path.clone());
+            }
         }
         let adds = Vec::from_iter(found.iter().map(|file| file.add()));
         self.look_for(&adds).await?;
@@ -229,7 +283,19 @@ impl<'a> Redo<'a> {
         }
     }
 
+    /// Has a `RESTORE` take out the rows that earlier expiries have left in the table, since it may have copies of them.
+    fn with_unexpired(&mut self, mut change: RowChange) -> RowChange {
+        if change.kind == Some(Kind::Restore) && change.has_new_rows {
+            let place = self.loss.left_out.iter().position(|it| *it == change);
+            let earlier = self.loss.unexpired.extract_if(.., |it| it.version < change.version);
+            change.inputs.extend(earlier.flat_map(|it| it.inputs));
+            place.into_iter().for_each(|it| self.loss.left_out[it] = change.clone());
+        }
+        change
+    }
+
     async fn apply(&mut self, change: RowChange) -> Result<()> {
+        let change = self.with_unexpired(change);
         if self.loss.may_be_of_another_table(change.version, self.returned) {
             for add in change.outputs.iter().filter(|it| !self.loss.has_adopted_file(&it.path)) {
                 let file = DataFile::new(&self.state.table, add.clone())?;
@@ -268,8 +334,11 @@ impl<'a> Redo<'a> {
             self.done.absorbing.extend(adopted);
             self.loss.files.extend(missing.iter().cloned());
             self.newly_awaited.extend(missing.into_iter().map(|add| (change.version, add)));
-        } else if change.kind != Some(Kind::ColumnChange) || !self.loss.let_go.is_empty() {
-            // Any other change of columns has only copies of rows that the table has kept.
+        } else if change.kind == Some(Kind::ColumnChange) && self.loss.let_go.is_empty() {
+            // It has only copies of rows that the table has kept, or has adopted.
+            let originals = adopted.iter().flat_map(|add| change.sources_of(add));
+            self.loss.adopted.extend(originals.map(|path| path_hash(path)));
+        } else {
             if change.has_new_rows {
                 self.report.undone_writes.push(change.version);
             } else if change.is_delete {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use apiary_bucket::Env;
 use apiary_swarm::NodeId;
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 
 use super::files::Inspector;
@@ -87,8 +87,7 @@ impl Plan {
         inspector: &Inspector,
         replay: &mut Replay,
     ) -> Result<()> {
-        let table = replay.state.definition.clone();
-        let Some(table) = table.filter(|_| replay.columns.have_changed()) else { return Ok(()) };
+        let Some(table) = replay.state.definition.clone() else { return Ok(()) };
         let ledger = Ledger::new(inspector.bucket.clone(), replay.state.table.clone());
         let shared = Arc::new((replay.columns.clone(), ledger));
         let ((columns, ledger), env) = (&*shared, inspector.bucket.env());
@@ -100,6 +99,13 @@ impl Plan {
         let suspects = replay.state.files.values().filter(|file| is_suspect(file.path()));
         for original in Vec::from_iter(suspects.cloned()) {
             let Some(contents) = inspector.contents(&original).await? else { continue };
+            // With only one definition known, a file is for that or for one that is lost.
+            let is_alike = |stored: SchemaRef| begin_alike(&stored, &table.schema);
+            if !columns.have_changed()
+                && visible_schema(contents.bytes().clone()).is_some_and(is_alike)
+            {
+                continue;
+            }
             match columns.fit(contents, &table, ledger) {
                 Some(same) if Arc::ptr_eq(&same.file, &original) => continue,
                 Some(copy) => {

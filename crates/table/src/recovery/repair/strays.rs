@@ -8,13 +8,14 @@
 //! after it. So the output of a rewrite is preferred to its inputs.
 //!
 //! Where rows have a key, a stray may hold an earlier or a later version of a row. So its keys are looked for too.
+//! That goes also for a key that the table has lost, and that only the strays' footers tell of.
 //! Without a key, only its [mark](updates) shows that a file has new values for the rows of others.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use apiary_bucket::Listed;
+use apiary_bucket::{Listed, Object};
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 
@@ -22,14 +23,14 @@ use super::files::Inspector;
 use super::search::{Hashes, Search, key_columns};
 use super::{LostFile, Overlap, updates};
 use crate::data_file::checksums::FILE_TAG;
-use crate::data_file::{Replacing, checksums};
+use crate::data_file::{Replacing, checksums, key_of};
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::ledger::State;
 use crate::name::leading_version;
 use crate::recovery::bulk::map_within_memory;
 use crate::recovery::check::log::Log;
-use crate::recovery::check::replay::{Named, Replay};
+use crate::recovery::check::replay::Replay;
 use crate::recovery::columns::{Columns, begin_alike, visible_schema};
 use crate::{Contents, DataFile, Definition, Error, Result, TableName, Version};
 
@@ -47,6 +48,10 @@ pub(super) struct Stray {
     /// Whether a stray that can be adopted has replaced some of its rows.
     pub(super) is_outdated: bool,
     pub(super) mark: Option<Replacing>,
+    /// How many columns it was written with.
+    width: usize,
+    /// The places of the columns that were the key then.
+    key: Vec<usize>,
 }
 
 impl Stray {
@@ -98,28 +103,43 @@ pub(super) fn candidates<'a>(log: &'a Log, replay: &Replay) -> Vec<&'a Listed> {
 /// Whether one of the lost versions could have added `stray` for the sake of new rows.
 pub(super) fn may_have_been_appended(stray: &DataFile, replay: &Replay) -> bool {
     let base_version = leading_version(&stray.key).unwrap_or(Version(u64::MAX));
-    // A `RESTORE` makes such a copy, and takes out what has become of the rows since.
-    let has_its_bytes = |named: &Named| {
-        named.removed_in.is_some_and(|it| it <= replay.last_transformation)
-            && named.file.size_bytes == stray.size_bytes
-            && named.file.tags().get(FILE_TAG) == stray.tags().get(FILE_TAG)
-    };
     let schema = replay.state.definition.as_ref().map(|table| &table.schema);
-    let is_its_original = |file: &Arc<DataFile>| {
-        file.rows == stray.rows && schema.is_some_and(|it| lacks_only_last_columns(stray, file, it))
-    };
+    let is_its_original =
+        |file: &Arc<DataFile>| schema.is_some_and(|it| lacks_only_last_columns(stray, file, it));
     replay.last_unknown_adder().is_some_and(|last| base_version <= last)
         // Whatever is older has been accounted for, unless its upload was slow.
         && (replay.whole_since == Version(0) || base_version > replay.whole_since)
-        && !replay.named.values().any(has_its_bytes)
+        && !is_restored(stray, replay)
         && !replay.state.files.values().any(is_its_original)
+}
+
+/// Whether `stray` has the bytes of a replaced file. A `RESTORE` makes such a copy, and takes out what has become of
+/// the rows since.
+pub(super) fn is_restored(stray: &DataFile, replay: &Replay) -> bool {
+    replay.named.values().any(|named| {
+        named.removed_in.is_some_and(|it| it <= replay.last_transformation)
+            && named.file.size_bytes == stray.size_bytes
+            && named.file.tags().get(FILE_TAG) == stray.tags().get(FILE_TAG)
+    })
+}
+
+/// The strays that a lost `DROP COLUMN` has made of older strays. They fit the table, but equal none of its rows.
+pub(super) fn narrowed_copies(strays: &[Stray], schema: &SchemaRef) -> BTreeSet<usize> {
+    let is_copy_of = |copy: &Stray, original: &Stray| {
+        copy.width < original.width
+            && copy.base_version() > original.base_version()
+            && (copy.file.as_ref().zip(original.file.as_ref()))
+                .is_some_and(|(copy, original)| lacks_only_last_columns(copy, original, schema))
+    };
+    (0..strays.len()).filter(|&at| strays.iter().any(|it| is_copy_of(&strays[at], it))).collect()
 }
 
 /// Whether the statistics of `copy` are what dropping its last columns would leave of those of `original`.
 fn lacks_only_last_columns(copy: &DataFile, original: &DataFile, schema: &SchemaRef) -> bool {
     let is_alike = |&it: &usize| copy.column_stats(schema, it) == original.column_stats(schema, it);
     let mut rest = (0..schema.fields().len()).skip_while(is_alike).peekable();
-    rest.peek().is_some_and(|&first| first > 0)
+    copy.rows == original.rows
+        && rest.peek().is_some_and(|&first| first > 0)
         && rest.all(|column| copy.column_stats(schema, column).null_count == Some(copy.rows))
 }
 
@@ -150,8 +170,62 @@ pub(super) async fn describe(
     let Some((line, object)) = line.zip(log.ledger.bucket.get(&key).await?) else {
         return Ok(None);
     };
-    let read = |it: &Arc<Definition>| read_stray(&log.ledger.table, line, it, object.bytes.clone());
+    let read =
+        |it: &Arc<Definition>| read_stray(&log.ledger.table, line, it, &[], object.bytes.clone());
     Ok(columns.candidates(path).find_map(read).map(|(file, _)| file))
+}
+
+/// Reads each stray, and takes a sample of its rows and of their values in the columns of `key`.
+async fn sample(
+    inspector: &Inspector,
+    state: &State,
+    lines: &[&Listed],
+    key: Vec<usize>,
+) -> Result<(Vec<Stray>, Search)> {
+    let bucket = &inspector.bucket;
+    let samples = lines.len().max(1) * if key.is_empty() { 1 } else { 2 };
+    let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / samples);
+    let sample = async |&line: &&Listed| {
+        let Some(Object { bytes, .. }) = bucket.get(&line.key).await? else { return Ok(None) };
+        let (table, line, definition, key) =
+            (state.table.clone(), line.clone(), state.definition.clone(), key.clone());
+        let read = move || {
+            let mut stray = Stray {
+                file: None,
+                description: LostFile { key: line.key.clone(), rows: 0, times: None },
+                overlap: Overlap::Unknown,
+                is_outdated: false,
+                mark: Replacing::of(&bytes),
+                width: 0,
+                key: Vec::new(),
+            };
+            let read = |it: &Arc<Definition>| read_stray(&table, &line, it, &key, bytes.clone());
+            let Some(((file, mut hashes), stored)) =
+                definition.as_ref().and_then(read).zip(visible_schema(bytes.clone()))
+            else {
+                return (stray, Hashes::default());
+            };
+            for hashes in [&mut hashes.rows, &mut hashes.keys] {
+                hashes.sort_unstable();
+                hashes.dedup();
+                hashes.truncate(sample_rows);
+                hashes.shrink_to_fit();
+            }
+            stray.description = LostFile::of(&file, definition.as_deref());
+            stray.key = key_of(&bytes).iter().flat_map(|name| stored.index_of(name)).collect();
+            (stray.file, stray.overlap) = (Some(file), Overlap::None);
+            stray.width = stored.fields().len();
+            (stray, hashes)
+        };
+        Ok(Some(bucket.env().compute(read).await))
+    };
+    let samples = map_within_memory(lines, |line| line.size_bytes, sample).await?;
+    let (mut strays, mut sought) = (Vec::new(), Search::by(key));
+    for (stray, sample) in samples.into_iter().flatten() {
+        sought.add(sample);
+        strays.push(stray);
+    }
+    Ok((strays, sought))
 }
 
 /// Looks for the rows of each of `strays` in the files of `state`. `replay` is what has lost their versions, unless
@@ -163,56 +237,12 @@ pub(super) async fn judge(
     replay: Option<&Replay>,
     lines: &[&Listed],
 ) -> Result<Vec<Stray>> {
-    let bucket = &inspector.bucket;
     let key = state.definition.as_deref().map(key_columns).unwrap_or_default();
-    let samples = lines.len().max(1) * if key.is_empty() { 1 } else { 2 };
-    let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / samples);
-    let (mut strays, mut sought) = (Vec::new(), Search::by(key));
-    let sample = async |&line: &&Listed| {
-        let Some(object) = bucket.get(&line.key).await? else { return Ok(None) };
-        let (table, line, definition) =
-            (state.table.clone(), line.clone(), state.definition.clone());
-        let read = move || {
-            let mark = Replacing::of(&object.bytes);
-            let read =
-                definition.as_ref().and_then(|it| read_stray(&table, &line, it, object.bytes));
-            let Some((file, mut hashes)) = read else {
-                let description = LostFile { key: line.key, rows: 0, times: None };
-                return (
-                    Stray {
-                        file: None,
-                        description,
-                        overlap: Overlap::Unknown,
-                        is_outdated: false,
-                        mark,
-                    },
-                    Hashes::default(),
-                );
-            };
-            for hashes in [&mut hashes.rows, &mut hashes.keys] {
-                hashes.sort_unstable();
-                hashes.dedup();
-                hashes.truncate(sample_rows);
-                hashes.shrink_to_fit();
-            }
-            let description = LostFile::of(&file, definition.as_deref());
-            (
-                Stray {
-                    file: Some(file),
-                    description,
-                    overlap: Overlap::None,
-                    is_outdated: false,
-                    mark,
-                },
-                hashes,
-            )
-        };
-        Ok(Some(bucket.env().compute(read).await))
-    };
-    let samples = map_within_memory(lines, |line| line.size_bytes, sample).await?;
-    for (stray, sample) in samples.into_iter().flatten() {
-        sought.add(sample);
-        strays.push(stray);
+    let (mut strays, mut sought) = sample(inspector, state, lines, key.clone()).await?;
+    let lost_key = strays.iter().find(|it| key.is_empty() && !it.key.is_empty());
+    let has_lost_its_key = lost_key.is_some();
+    if let Some(key) = lost_key.map(|it| it.key.clone()) {
+        (strays, sought) = sample(inspector, state, lines, key).await?;
     }
     let Some(definition) = &state.definition else { return Ok(strays) };
     sought.sort();
@@ -231,20 +261,24 @@ pub(super) async fn judge(
     let mut replaced = barred.replaced_by_the_others(&strays);
     let mut order = Vec::from_iter(0..strays.len());
     order.sort_by_key(|&index| barred.has(index));
+    // Without its key the table could not tell their rows from new ones, if they were taken back.
+    let mut upserted = BTreeSet::new();
     for index in order {
-        let is_outdated = replaced.contains(&index) && !barred.has(index);
+        let overlap = sought.overlap(index);
+        let is_upserted = upserted.contains(&index) && overlap == Overlap::Some;
+        let is_outdated = (replaced.contains(&index) || is_upserted) && !barred.has(index);
         strays[index].is_outdated = is_outdated;
         let Some(file) = &strays[index].file else { continue };
-        let overlap = sought.overlap(index);
         if (is_outdated || overlap == Overlap::None && !barred.has(index))
             && let Some(contents) = inspector.contents(file).await?
         {
-            if is_outdated {
-                // So is whatever it was made from.
+            if is_outdated || has_lost_its_key {
                 let sharers = sought.sharers(contents.clone(), &definition.schema)?;
                 let is_older =
                     |&it: &usize| strays[it].base_version() < strays[index].base_version();
-                replaced.extend(sharers.into_iter().filter(is_older));
+                // Whatever an outdated file was made from is outdated too.
+                let older = if is_outdated { &mut replaced } else { &mut upserted };
+                older.extend(sharers.into_iter().filter(is_older));
             }
             sought.look_in(contents, &definition.schema)?;
         }
@@ -272,6 +306,7 @@ fn read_stray(
     table: &TableName,
     line: &Listed,
     definition: &Definition,
+    key: &[usize],
     bytes: Bytes,
 ) -> Option<(Arc<DataFile>, Hashes)> {
     let schema = &definition.schema;
@@ -292,11 +327,11 @@ fn read_stray(
     };
     let read = || {
         let unread = Arc::new(DataFile::new(table, add.clone())?);
-        let (mut hashes, key) = (Hashes::default(), key_columns(definition));
+        let mut hashes = Hashes::default();
         for batch in Contents::check(unread, bytes)?.batches(schema.clone())? {
             let batch = batch?;
             stats.push(&batch);
-            hashes.push(&batch, &key)?;
+            hashes.push(&batch, key)?;
         }
         add.stats = stats.finish();
         Ok::<_, Error>((Arc::new(DataFile::new(table, add)?), hashes))

@@ -16,7 +16,7 @@ use super::files::Inspector;
 use super::given_up::{self, Loss, Returned, path_hash};
 use super::old_rows::OldRows;
 use super::plan::Plan;
-use super::redo::Redone;
+use super::redo::{ByRow, Redone};
 use super::removed::{Note, Removal};
 use super::row_id::RowId;
 use super::{LostFile, Overlap, Report, SetAside, redefine, redo, strays};
@@ -91,15 +91,10 @@ impl Plan {
             {
                 (self.report.begins_anew, plan.has_returns) = (true, true);
                 loss.columns.allow_for(replay.columns.all());
+                let Redone { files, keys, doubts_figures, .. } = self
+                    .redo(inspector, &mut plan, (&mut loss, &returned), replay, converts)
+                    .await?;
                 let (log, report) = (&self.log, &mut self.report);
-                let redone =
-                    redo::apply(log, &mut loss, &returned, &mut replay.state, report).await?;
-                if converts {
-                    self.plan_conversions(inspector, replay).await?;
-                }
-                let (log, report) = (&self.log, &mut self.report);
-                plan.strike_out_old_rows(inspector, log, &loss, &redone, &replay.state).await?;
-                let Redone { files, keys, doubts_figures, .. } = redone;
                 plan.keys.extend(keys);
                 let lacks_an_expiry = loss.left_out.iter().any(|it| it.kind == Some(Kind::Expiry));
                 replay.doubts_figures |=
@@ -128,6 +123,47 @@ impl Plan {
         Ok(())
     }
 
+    /// Applies what has `returned` of `loss`, by row as far as that is safe.
+    ///
+    /// If clients have removed rows since, a `DELETE` may have been run again and the same rows loaded anew. If they
+    /// have not, each old row must be found. Otherwise the table may have it in another form, and would keep it.
+    async fn redo(
+        &mut self,
+        inspector: &Inspector,
+        plan: &mut TakeBack,
+        (loss, returned): (&mut Loss, &Returned),
+        replay: &mut Replay,
+        converts: bool,
+    ) -> Result<Redone> {
+        let mut removed_in = (plan.noted.rows.iter().map(|it| it.0))
+            .chain(plan.removals.iter().map(|it| it.version));
+        let has_key =
+            replay.state.definition.as_ref().is_some_and(|it| !it.options.primary_key.is_empty());
+        let choices = match !plan.noted.has_gaps && removed_in.all(|it| it < loss.repaired_in) {
+            false => &[ByRow::Updates][..],
+            // No row is taken back beside one that has its key.
+            true if has_key => &[ByRow::AlsoDeletes, ByRow::Updates],
+            true => &[ByRow::AlsoDeletes, ByRow::Updates, ByRow::None],
+        };
+        let mut choices = choices.iter().peekable();
+        loop {
+            let by_row = *choices.next().expect("the last choice is kept");
+            let own = (self.report.clone(), self.converted.clone());
+            let before = (own, plan.is_kept.clone(), loss.clone(), replay.state.clone());
+            let (state, report) = (&mut replay.state, &mut self.report);
+            let redone = redo::apply(&self.log, loss, returned, state, report, by_row).await?;
+            if converts {
+                self.plan_conversions(inspector, replay).await?;
+            }
+            if plan.strike_out_old_rows(inspector, &self.log, loss, &redone, &replay.state).await?
+                || choices.peek().is_none()
+            {
+                return Ok(redone);
+            }
+            ((self.report, self.converted), plan.is_kept, *loss, replay.state) = before;
+        }
+    }
+
     fn has_new_files(&self) -> bool {
         !(self.converted.is_empty() && self.partly_lost.is_empty())
     }
@@ -135,6 +171,7 @@ impl Plan {
 
 impl TakeBack {
     /// Finds each row of the moved inputs among the returned files, or else in the table, and has it left out.
+    /// Returns whether it has found them all.
     async fn strike_out_old_rows(
         &mut self,
         inspector: &Inspector,
@@ -142,7 +179,7 @@ impl TakeBack {
         loss: &Loss,
         Redone { moved_inputs, files, absorbing, .. }: &Redone,
         state: &State,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let table = state.definition.as_ref().expect("a table that has losses exists");
         let mut old_rows = OldRows::default();
         for input in moved_inputs {
@@ -150,8 +187,11 @@ impl TakeBack {
         }
         let live = Vec::from_iter(state.files.adds());
         let absorbing = absorbing.iter().map(|it| (it, false));
-        let all = files.iter().map(|it| (it, true)).chain(absorbing);
-        for (add, counts) in Vec::from_iter(all.chain(live.iter().map(|it| (it, true)))) {
+        let mut all = Vec::from_iter(files.iter().map(|it| (it, true)).chain(absorbing));
+        // A file that was made from an adopted one has no old rows of the change that wrote that.
+        all.sort_by_key(|(add, _)| leading_version(&add.path));
+        all.extend(live.iter().map(|it| (it, true)));
+        for (add, counts) in all {
             if old_rows.may_be_in(&DataFile::new(&ledger.table, add.clone())?, table) {
                 let contents = match state.files.get(&add.path) {
                     Some(live) => {
@@ -168,7 +208,7 @@ impl TakeBack {
                 }
             }
         }
-        Ok(())
+        Ok(old_rows.are_all_found())
     }
 
     /// Decides which rows of `files` the table does not have yet. A row of the table stands for one equal row, or for all

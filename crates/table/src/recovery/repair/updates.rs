@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::files::Inspector;
 use super::given_up::path_hash;
 use super::search::Search;
-use super::strays::{Stray, may_have_been_appended};
+use super::strays::{Stray, describe, is_restored, may_have_been_appended, narrowed_copies};
 use super::{LostFile, Overlap};
 use crate::data_file::Replacing;
 use crate::ledger::State;
@@ -70,6 +70,16 @@ pub(super) async fn barred(
     let oldest_live = oldest_live.chain(replay.and_then(|it| it.oldest_converted)).min();
     let readable = strays.iter().filter(|it| it.file.is_some());
     let oldest_stray = readable.filter_map(Stray::base_version).min().filter(|_| has_base);
+    let mut copies = narrowed_copies(strays, &table.schema);
+    // One that a `RESTORE` wrote for earlier columns may have been converted since.
+    for (index, stray) in strays.iter().enumerate().filter(|it| it.1.file.is_none()) {
+        if let Some(replay) = replay.filter(|it| it.columns.have_changed())
+            && let Some(file) = describe(log, &replay.columns, stray.path()).await?
+            && is_restored(&file, replay)
+        {
+            copies.insert(index);
+        }
+    }
     let is_refused = |all: &Barred, index: usize| {
         let stray = &strays[index];
         if replay.is_some_and(|it| has_base && it.has_left_out(stray.path())) {
@@ -80,7 +90,7 @@ pub(super) async fn barred(
             let is_old_enough = stray.base_version() <= replay.last_unknown_adder();
             (is_old_enough || stray.mark.is_some()) && !may_have_been_appended(file, replay)
         });
-        if is_unwanted {
+        if is_unwanted || copies.contains(&index) {
             return true;
         }
         let Some(paths) = stray.mark.as_ref().map(Replacing::paths) else { return false };
