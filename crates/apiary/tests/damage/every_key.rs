@@ -6,6 +6,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use apiary_lab::peers::ask_by_postgres;
+use apiary_lab::rig::Node;
 use apiary_lab::{Client, ClientError, Match, NodeConfig, Rig, RigConfig, Stage, Verb};
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
@@ -13,7 +15,8 @@ use reqwest::Method;
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{
-    BY_COPY, BY_PARTIALS, BY_SUMMARIES, Fixture, IN_DOUBT, JOB, JOB_ID, STATEMENT, keys_like,
+    BY_COPY, BY_PARTIALS, BY_SUMMARIES, Fixture, IN_DOUBT, JOB, JOB_ID, STATEMENT, TRANSACTION,
+    TRANSACTION_ROWS, keys_like,
 };
 use crate::kinds::{Choice, KINDS, Kind, Verdict};
 use crate::repair::{self, Loss};
@@ -108,7 +111,8 @@ async fn run_case(fixture: &Fixture, original: &Path, kinds: &[Kind], harm: Harm
     let head_hint = Match::any().verb(Verb::Get).key("hints/t/outline");
     let head_hint = (must_fail && keys[0].starts_with("floors/t/"))
         .then(|| rig.proxy().trap(head_hint, Stage::BeforeStore));
-    let cold = rig.launch_node(idle_node())?;
+    let is_page = keys[0].ends_with(".replies");
+    let cold = rig.launch_node(NodeConfig { postgres: is_page, ..idle_node() })?;
     let started = cold.ready().await;
     if started.is_ok() && head_hint.is_some() {
         session.read_rows(&cold.client()).await.context("on the cold node")?;
@@ -117,6 +121,9 @@ async fn run_case(fixture: &Fixture, original: &Path, kinds: &[Kind], harm: Harm
     match started {
         Ok(()) => session.work(&cold.client()).await.context("on the cold node")?,
         Err(refusal) => session.blame(&refusal.to_string())?,
+    }
+    if is_page {
+        session.resend_transaction(&cold).await.context("on the cold node")?;
     }
     ensure!(
         session.has_blamed || !must_fail || harm == FIRST_BYTE,
@@ -129,14 +136,17 @@ async fn run_case(fixture: &Fixture, original: &Path, kinds: &[Kind], harm: Harm
         ensure!(keys_like(&rig, key).await.is_empty(), "{key} was written again");
     }
 
-    // One flipped bit can always be put back. A statement's slot that is gone for good cannot, and
-    // nothing tells a repair that an output is lost, so those two ids may go on failing.
+    // One flipped bit can always be put back. A statement's slot or page that is gone for good cannot,
+    // and nothing tells a repair that an output is lost, so those ids may go on failing.
     let destroyed = if matches!(harm, Harm::Flip(_)) { &[] } else { &keys[..] };
     let loss = repair::repair(&rig, fixture, destroyed).await?;
     session.may_blame.retain(|key| {
         harm == Harm::Empty && key.starts_with("statements/")
-            || harm == Harm::Delete && key.contains("/out/")
+            || harm == Harm::Delete && (is_page || key.contains("/out/"))
     });
+    if is_page {
+        session.resend_transaction(&cold).await.context("after the repair")?;
+    }
     session.work_after(&warm, &loss).await.context("on the warm node, after the repair")?;
     let newcomer = rig.add_node(idle_node()).await?.client();
     session.read_rows(&newcomer).await.context("on a new node, after the repair")
@@ -208,6 +218,17 @@ impl<'a> Session<'a> {
         let create = format!("CREATE TABLE new_{n} (n BIGINT)");
         self.judge(insist(async || client.sql_with_id(&create, &create).await).await)?;
         self.read_rows(client).await
+    }
+
+    /// It is told its first reply or the damage, and adds no row either way.
+    async fn resend_transaction(&mut self, node: &Node) -> Result<()> {
+        let address = node.postgres_address().context("the node serves no Postgres clients")?;
+        match ask_by_postgres(address, TRANSACTION).await {
+            Ok(reply) => ensure!(reply.num_rows() == TRANSACTION_ROWS, "the reply is cut"),
+            Err(error) => self.blame(&error.to_string())?,
+        }
+        let count = "SELECT count(*) FROM copied WHERE sensor = 100";
+        self.expect(&node.client(), count, None, &[TRANSACTION_ROWS.to_string()]).await
     }
 
     /// The table has lost exactly what the repair said, and takes every kind of request again.

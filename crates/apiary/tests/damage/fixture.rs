@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use apiary_lab::{Ack, Batch, Client, Match, Rig, RigConfig, Stage, Verb};
+use apiary_lab::peers::ask_by_postgres;
+use apiary_lab::{Ack, Batch, Client, Match, NodeConfig, Rig, RigConfig, Stage, Verb};
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use wildmatch::WildMatch;
@@ -24,6 +25,10 @@ pub(crate) const JOB_ID: &str = "shuffle";
 pub(crate) const JOB: &str = "SELECT x, y FROM readings WHERE x < 40000000 ORDER BY x, y";
 
 pub(crate) const STATEMENT: &str = "ALTER TABLE t SET (key_retention = '3 days')";
+/// Its reply is too long for the slot of its id.
+pub(crate) const TRANSACTION: &str = "BEGIN; SET LOCAL apiary.query_id = 'long reply'; \
+    INSERT INTO copied SELECT 100, n FROM generate_series(1, 20000) t(n) RETURNING md5(x::TEXT); COMMIT";
+pub(crate) const TRANSACTION_ROWS: usize = 20_000;
 
 /// A node with the least memory cuts these into enough files for a pack.
 const BATCHES: u64 = 15;
@@ -50,7 +55,8 @@ impl Fixture {
         tending.exited().await.unwrap();
 
         let keeping = node_config().args(["--no-upkeep", "--keep-partials", "always"]);
-        let keeping = rig.add_node(keeping).await.unwrap();
+        let keeping = rig.add_node(NodeConfig { postgres: true, ..keeping }).await.unwrap();
+        ask_by_postgres(keeping.postgres_address().unwrap(), TRANSACTION).await.unwrap();
         keeping.client().sql_patiently(BY_PARTIALS).await.unwrap();
         until_there(rig, "partials/*").await;
         keeping.terminate();

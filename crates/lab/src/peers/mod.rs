@@ -13,8 +13,7 @@ use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use parquet::arrow::ArrowWriter;
 
-pub use self::postgres::Postgres;
-pub(crate) use self::postgres::ask_by_postgres;
+pub use self::postgres::{Postgres, ask_by_postgres};
 pub use self::rows::{Cell, Rows};
 use crate::bench::duckdb::{self, quote};
 use crate::bench::sql_server::SqlServer;

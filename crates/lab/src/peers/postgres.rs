@@ -158,8 +158,8 @@ impl Drop for Postgres {
     }
 }
 
-/// The rows that the node at `address` gives for `sql`, as [text](postgres_text::column).
-pub(crate) async fn ask_by_postgres(address: SocketAddr, sql: &str) -> Result<RecordBatch> {
+/// The rows that the node at `address` gives for `sql`, as text.
+pub async fn ask_by_postgres(address: SocketAddr, sql: &str) -> Result<RecordBatch> {
     let (socket, mut request) = (TcpStream::connect(address).await?, BytesMut::new());
     socket.set_nodelay(true)?;
     frontend::query(sql, &mut request)?;
