@@ -172,7 +172,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A query whose last step was refused is shown as succeeded](new-a-refused-last-step-is-called-succeeded.md) | fixed |
 | [A repair gives up sound rows if its reads are garbled on their way](new-a-repair-believes-a-garbled-read.md) | fixed |
 | [A repair of many lost summaries takes very long](new-a-repair-of-many-summaries-is-slow.md) | fixed |
-| [A repair of a live bucket's plain copy takes minutes](new-a-repair-of-a-live-copy-is-slow.md) | open |
+| [A repair of a live bucket's plain copy takes minutes](new-a-repair-of-a-live-copy-is-slow.md) | fixed |
 | [A repair stops at a hole that no listing or hint shows](new-a-repair-stops-at-a-hole-that-nothing-shows.md) | fixed |
 | [A repair takes the table of another bucket from its backup](new-a-repair-takes-another-buckets-backup.md) | fixed |
 | [New: a column whose name was a repeat is taken for one of the outer query](new-a-repeated-name-hides-no-outer-column.md) | fixed |
@@ -345,7 +345,8 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
 | [A backup has half of a COMMIT of several tables](new-a-backup-has-half-of-a-commit.md) | **fixed, but for commits since the copy that stands in for a damaged table** |
-| [A repair doubles or loses rows after several losses](new-a-repair-after-several-losses.md) | **fixed, but for two cases of `--adopt-files`** |
+| [A repair doubles or loses rows after several losses](new-a-repair-after-several-losses.md) | fixed |
+| [A version that returns while its table is dropped is deleted](new-a-version-that-returns-to-a-dropped-table-is-deleted.md) | fixed |
 | [`--adopt-files` leaves out the newest file](new-the-newest-file-is-not-adopted.md) | fixed |
 | [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | fixed |
 | [New: a request's files were not counted as memory](new-a-requests-files-are-not-counted.md) | fixed |
