@@ -152,7 +152,8 @@ async fn an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost() {
 
 #[tokio::test]
 async fn the_losses_that_other_seeds_found_cost_no_row_and_double_none() {
-    let cases: [(&[Step], bool, &[&[u64]]); 11] = [
+    type Returns<'a> = &'a [&'a [u64]];
+    let cases: [(&[Step], bool, Returns); 11] = [
         (
             &[Insert, DropAndRestore, Rename, UpdateAll, Restore(3), Insert],
             false,
