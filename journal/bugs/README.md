@@ -372,6 +372,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Dotted dates, a marker of gaps, an index of pandas, and two smaller faults](new-files-of-the-last-tests.md) | fixed |
 | [A cancel at the first node left the query running on the second](new-cancel-at-the-first-node-misses-the-second.md) | fixed |
 | [Sweeps came minutes apart on a starved store](new-sweeps-fall-behind.md) | only a cost |
+| [During an upgrade, older nodes called a sound table damaged](new-an-upgrade-has-older-nodes-report-damage.md) | fixed |
 | [Each read in a transaction looks all its new rows up among the expired keys](new-reads-in-a-transaction-scan-its-rows.md) | fixed |
 | [A resend with `RETURNING` fails for ever after a new column](new-resend-with-returning-fails-after-add-column.md) | **fixed, but for a statement that was prepared before the change** |
 | [Telegraf stores a flush twice after a `statement_timeout`](new-telegraf-doubles-a-flush-after-a-timeout.md) | fixed |

@@ -11,7 +11,8 @@
 //! its own clock bears the heartbeat's dates out. The node still gets a whole grace.
 //!
 //! A node of an older format is fenced whether or not it is silent. It is only given the time to hear
-//! that the format has been raised, and to exit.
+//! that the format has been raised, and to exit. All of them get that time before the first is fenced,
+//! since a fence can commit a version that the rest would take for damage.
 //!
 //! Every step of a fencing can be repeated, and the chain says which step is next, so whoever
 //! watches next finishes what a dead fencer began. A fence in a deleted slot stops nothing, so no
@@ -24,17 +25,20 @@ use std::time::Duration;
 use apiary_bucket::{Bucket, Claim, Error, FORMAT, Result, Slot};
 use async_trait::async_trait;
 use chrono::{DateTime, Utc};
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::floors::{ENDED, FloorChain};
 use crate::membership::lease::{self, Beat, Entry, LONGEST_REST, ROUND_TRIPS};
 use crate::membership::pace::{FASTEST_IDLE, FASTEST_URGENT};
 use crate::membership::silence::Silence;
-use crate::{Holding, NodeId, NodeState};
+use crate::{Holding, NodeId, NodeState, keys};
 
 /// A node may hold thousands of tables, and each takes memory while it is being closed.
 const CLOSED_AT_ONCE: usize = 64;
+const READ_AT_ONCE: usize = 64;
 const FIRST_POLL: Duration = Duration::from_millis(250);
 /// How far two nodes' estimates of the store's time may differ. They only steer the polling.
 const CLOCK_ERROR: Duration = Duration::from_secs(2);
@@ -92,12 +96,14 @@ pub(crate) struct Fencer {
     cursors: Mutex<BTreeMap<NodeId, Slot>>,
     /// The nodes that it has lately seen expire, which the roster may not show yet.
     expired: Mutex<BTreeSet<NodeId>>,
+    /// The nodes of an older format that have had their notice together.
+    notified: OnceCell<BTreeSet<NodeId>>,
 }
 
 impl Fencer {
     pub(crate) fn new(bucket: Bucket, floors: Arc<FloorChain>) -> Fencer {
-        let (closers, cursors, expired) = Default::default();
-        Fencer { bucket, floors, closers, cursors, expired }
+        let (closers, cursors, expired, notified) = Default::default();
+        Fencer { bucket, floors, closers, cursors, expired, notified }
     }
 
     pub(crate) fn has_seen_expire(&self, node: NodeId) -> bool {
@@ -195,7 +201,10 @@ impl Fencer {
             }
             let ours = match entry {
                 Entry::Beat(beat) if beat.format < FORMAT => {
-                    if !std::mem::replace(&mut has_had_notice, true) {
+                    let notified = self.notified.get_or_init(|| self.give_notice_to_all().boxed());
+                    if !notified.await.contains(&node)
+                        && !std::mem::replace(&mut has_had_notice, true)
+                    {
                         self.give_notice(node, next, &beat).await?;
                     }
                     Entry::Fence { holdings: beat.holdings, floors_read: beat.floors_read }
@@ -236,6 +245,24 @@ impl Fencer {
             self.remember(node, next);
             next = next.next();
         }
+    }
+
+    /// Gives notice to every older node that it can find, and returns those.
+    async fn give_notice_to_all(&self) -> BTreeSet<NodeId> {
+        let listed = self.bucket.list(keys::LEASES).await.unwrap_or_default();
+        let nodes = listed.iter().filter_map(|line| Some(keys::parse_lease(&line.key)?.0));
+        let nodes = BTreeSet::from_iter(nodes);
+        let read = |node| async move { Some((node, self.head(node).await.ok()??.1?)) };
+        let heads: Vec<_> = stream::iter(nodes).map(read).buffered(READ_AT_ONCE).collect().await;
+        let notices = heads.into_iter().flatten().map(|(node, (slot, entry))| async move {
+            match entry {
+                Entry::Beat(beat) if beat.format < FORMAT => {
+                    self.give_notice(node, slot.next(), &beat).await.ok().map(|()| node)
+                }
+                _ => None,
+            }
+        });
+        join_all(notices).await.into_iter().flatten().collect()
     }
 
     /// Waits until an older node has written the beat in `next`, with which it hears of the new format,
