@@ -382,6 +382,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A table that was replaced by its own rows forgot their keys](new-a-replacement-forgets-its-keys.md) | **fixed, but for the marks of points** |
 | [A table that was rebuilt through a copy lost acknowledged rows](new-a-staged-replacement-loses-a-write.md) | fixed |
 | [`RETURNING` gave a neighbour's values beside `JOIN ... USING`](new-returning-shifts-the-columns-of-a-join.md) | fixed |
+| [A line with the wrong precision was stored in the year 58468](new-a-line-of-the-year-58468-is-stored.md) | fixed |
 | [A busy node of 256 MiB passes its limit by the pages that only one of its processes has](new-unshared-pages-are-not-counted.md) | fixed |
 | [The upgrade step for `TIMESTAMP` changes answers, or is refused](new-the-step-for-timestamp-changes-answers.md) | fixed |
 | [A view forgets a rename when its table is replaced](new-a-view-forgets-a-rename.md) | fixed |

@@ -372,3 +372,14 @@ async fn a_point_with_a_text_is_still_one_after_its_table_has_been_replaced() {
     send(&client, "s", "air v=2 100").await;
     assert_eq!(ask("SELECT count(*) FROM air").await, ["1"], "the point has two rows");
 }
+
+#[tokio::test]
+async fn a_line_beyond_the_years_of_influxdb_is_rejected() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    let lines = "far v=1 9223372036\nfar v=2 -9223372036\nfar v=4 9223372037\nfar v=8 -9223372037";
+    post(&client, "/api/v2/write?precision=s", lines).await;
+    assert_eq!(ask("SELECT sum(v) FROM far").await, ["3.0"]);
+    assert_eq!(ask("SELECT count(*) FROM apiary_rejected_lines").await, ["2"]);
+}

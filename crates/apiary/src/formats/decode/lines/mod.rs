@@ -72,7 +72,9 @@ impl Envelope {
             Precision::Hour => 3_600_000_000,
         };
         let too_far = || Flaw::new("the timestamp is out of range; is `precision` right?");
-        Ok((ticks.checked_mul(micros_per_tick).ok_or_else(too_far)?, Some(0)))
+        // As in InfluxDB, its nanoseconds must fit in 64 bits.
+        let nanos = ticks.checked_mul(micros_per_tick * 1_000).ok_or_else(too_far)?;
+        Ok((nanos / 1_000, Some(0)))
     }
 }
 
