@@ -42,6 +42,14 @@ enum Change {
     SetType(Columns),
 }
 
+/// A column's type after some of the changes.
+struct TypeSoFar {
+    data_type: DataType,
+    lacks_scale: bool,
+    /// Present if it is a timestamp that has been declared anew.
+    has_time_zone: Option<bool>,
+}
+
 /// What an `ALTER TABLE` comes to.
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct TableChanges {
@@ -157,8 +165,10 @@ impl AlterTable {
     /// What it changes in the table `now`.
     pub async fn changes(self, now: &Definition, state: SessionState) -> Result<TableChanges> {
         let TableChanges { mut columns, mut alteration } = TableChanges::default();
-        let types =
-            now.schema.fields().iter().map(|it| (it.name().clone(), it.data_type().clone()));
+        let types = now.schema.fields().iter().map(|it| {
+            let (data_type, lacks_scale) = (it.data_type().clone(), now.lacks_scale(it.name()));
+            (it.name().clone(), TypeSoFar { data_type, lacks_scale, has_time_zone: None })
+        });
         let mut types = BTreeMap::from_iter(types);
         for change in self.changes {
             match change {
@@ -174,22 +184,33 @@ impl AlterTable {
                 Change::SetType(column) => {
                     let column = column.schema(state.clone()).await?.field(0).clone();
                     let (name, new) = (column.name(), column.data_type());
-                    match (types.insert(name.clone(), new.clone()), new) {
+                    let lacks_scale = apiary_table::lacks_scale(&column);
+                    let mut next =
+                        TypeSoFar { data_type: new.clone(), lacks_scale, has_time_zone: None };
+                    let old = types.remove(name);
+                    match (old.as_ref().map(|it| &it.data_type), new) {
                         (Some(DataType::Timestamp(..)), DataType::Timestamp(_, zone)) => {
-                            alteration = alteration.set_has_time_zone(name, zone.is_some());
+                            next.has_time_zone = Some(zone.is_some());
                         }
                         (Some(DataType::Date32), DataType::Timestamp(_, Some(_))) => {
                             return Err(Error::unsupported(
                                 "a DATE can become a TIMESTAMP, at midnight in UTC",
                             ));
                         }
-                        _ if now.lacks_scale(name) != apiary_table::lacks_scale(&column) => {
+                        _ if old.as_ref().is_some_and(|it| it.lacks_scale != lacks_scale) => {
                             columns.push(ColumnChange::set_type(&column)?)
                         }
-                        (Some(old), _) if old == *new || old.is_string() && new.is_string() => {}
+                        (Some(old), _) if old == new || old.is_string() && new.is_string() => {}
                         _ => columns.push(ColumnChange::set_type(&column)?),
                     }
+                    types.insert(name.clone(), next);
                 }
+            }
+        }
+        // An alteration is made after the changes of columns, and so goes by their last names.
+        for (name, so_far) in &types {
+            if let Some(has_time_zone) = so_far.has_time_zone {
+                alteration = alteration.set_has_time_zone(name, has_time_zone);
             }
         }
         for (column, if_not_exists) in self.columns {

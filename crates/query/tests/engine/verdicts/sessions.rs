@@ -128,6 +128,11 @@ async fn a_column_can_be_declared_anew_and_keeps_its_instants() {
         shown.contains(r#"("a" TIMESTAMPTZ, "b" TIMESTAMP, "n" INT, "c" TIMESTAMPTZ)"#),
         "{shown}"
     );
+    run("CREATE TABLE u (a TIMESTAMP, b TIMESTAMP, x NUMERIC)").await;
+    let swap = "RENAME a TO c, RENAME b TO a, RENAME c TO b";
+    run(&format!("ALTER TABLE u ALTER a TYPE TIMESTAMPTZ, {swap}, RENAME x TO y, ALTER y TYPE NUMERIC(38, 10)")).await;
+    let shown = run("SHOW CREATE TABLE u").await;
+    assert!(shown.contains(r#"("b" TIMESTAMPTZ, "a" TIMESTAMP, "y" DECIMAL(38, 10))"#), "{shown}");
     for refused in [
         "n TYPE TIMESTAMPTZ",
         "x TYPE TIMESTAMP",
