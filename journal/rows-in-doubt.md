@@ -14,7 +14,7 @@ Each had guessed what a missing row was. The principle now is that a load does n
 | **Ask the history, and refuse where that ends.** | It stores nothing, and serves any name and any door. |
 
 The file is compared with the table as it was just before each `UPDATE`, `DELETE` and expiry. A row that was there before an `UPDATE` is left out. One that was deleted or has expired is in doubt, since people also delete rows in order to load them again.
-If the history reaches an empty table, every other row is new. It is a day by default, so on an older table the missing rows within the overlap are in doubt, and `--lost-rows` settles them. Later rows never are, unless the table has another reading of their time and sensor.
+If the history reaches an empty table, every other row is new. It is a day by default, so on an older table the missing rows within the overlap are in doubt, and `--lost-rows` settles them. Later rows are not. A row for whose time and sensor the table has other values always is.
 
 `--only-new` also no longer depends on whether an overlap was noticed. It had added all of a file whose overlap had been corrected.
 
@@ -31,6 +31,11 @@ This is still a judgement, since two gauges without a name column must both coun
 | A few rows among over four million | The sampling is gone. | `test_one_row_among_millions_is_found` |
 | Large Parquet files of one command | Each waits for the earlier ones and is compared, unless their footers show a column in which they are apart. | `test_large_parquet_files_of_one_command_are_compared` |
 | A file that b51c7532 loaded, corrected since and saved anew | Its record is sought with the other line ends too. It knows no row, so another reading of the same time and sensor is enough. With another title or delimiter nothing leads to it. Found by an independent test of upgrades. | `test_a_corrected_file_of_format_2_is_not_added_again` |
+| A file saved anew with `""` for NULL or with another column, or an export after a `REAL` was widened | No row is equal then. After a file of the same name, other values for one time and sensor are enough. Found by an independent test of the clients, like the next. | `test_a_file_of_the_same_name_with_other_values_for_its_readings` |
+| Half of a first line, after a rotation or another folder's file of that name | The rows that halves of the line would make are looked for, and the bookmark of such a row leads to the record. | `test_half_of_a_first_line_is_taken_back` |
+
+That test also found that a keyed file whose first row was edited and then set back kept the edit. Sending all of a file again after any other of its name would undo corrections for two folders' `data.csv`.
+So it is sent again only if the stored row of its first key is how a later file of that name began (`test_a_first_row_that_is_set_back_under_its_key`).
 
 **What no evidence shows.** A file under a new name, all of whose overlap has been changed or removed, is the same as another gauge's file or a backfill. A plain load adds it.
 

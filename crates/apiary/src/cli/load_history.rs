@@ -23,11 +23,11 @@ use super::client::{Ack, Batch, Client};
 use super::count;
 use super::load::MOST_BATCH_BYTES;
 use super::load_lost::Choice;
-use super::load_unsent::{File, groups_of};
+use super::load_unsent::{File, groups_of, readable_rows};
 use crate::load_record::overlap::Overlap;
 use crate::load_record::places::{self, EMPTIED};
 use crate::load_record::stored::Stored;
-use crate::load_record::{Facts, LoadRecord, Standing, Step};
+use crate::load_record::{Facts, LoadRecord, Standing, Step, Values};
 
 /// What becomes of rows that the table has had.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -203,9 +203,16 @@ impl History {
         };
         let own = [&own_by_bytes, &own_by_values].map(|(_, it)| it.own(name));
         let own = own.into_iter().filter(|it| it.has_begun()).max_by_key(|it| it.version).cloned();
-        let (alike, mut namesake) = (by_values.1.last.clone(), by_name.1.own(name).clone());
-        if own.is_none() && !namesake.has_begun() && may_overlap && self.compares() {
-            namesake = self.with_other_line_ends(file, &new).await?.unwrap_or(namesake);
+        let (mut alike, mut namesake) = (by_values.1.last.clone(), by_name.1.own(name).clone());
+        if own.is_none() && same.is_none() && may_overlap && self.compares() {
+            if !alike.has_begun()
+                && let Some(torn) = self.torn_in_first_line(file, &new).await?
+            {
+                let lead = if torn.file == *name { &mut namesake } else { &mut alike };
+                *lead = torn;
+            } else if !namesake.has_begun() {
+                namesake = self.with_other_line_ends(file, &new).await?.unwrap_or(namesake);
+            }
         }
         let mut bookmarks = vec![own_by_bytes, own_by_values, by_name, by_bytes, by_values];
         bookmarks.extend([Some(by_contents), by_id.clone()].into_iter().flatten());
@@ -216,7 +223,7 @@ impl History {
         } else if let Some(under_id) = under_id.filter(|it| it.has_begun()) {
             let earlier = self.follow(under_id, file, &mut known).await?.context(ID_IS_USED)?;
             Some(self.longest(Some(earlier.clone()), &bookmarks, file).await?.unwrap_or(earlier))
-        } else if self.repeats.again {
+        } else if self.repeats.again || self.is_set_back(own.as_ref(), &namesake, file).await? {
             None
         } else if let Some(own) = &own {
             match self.follow(own, file, &mut known).await? {
@@ -230,16 +237,15 @@ impl History {
                 ),
             }
         } else {
-            // Half of a first line has another opening, and earlier releases knew none by its values.
-            let earlier =
-                match namesake.rows == 1 || namesake.rows > 0 && namesake.values_hash.is_empty() {
-                    true => self.follow(&namesake, file, &mut known).await?,
-                    // It has been renamed since half of its last line was loaded.
-                    false if self.repeats.only_new && self.is_torn(&alike, file).await? => {
-                        self.follow(&alike, file, &mut known).await?
-                    }
-                    false => None,
-                };
+            let earlier = if self.repeats.only_new && self.is_torn(&alike, file).await? {
+                // It has been renamed since half of its last line was loaded.
+                self.follow(&alike, file, &mut known).await?
+            } else if namesake.rows == 1 || namesake.rows > 0 && namesake.values_hash.is_empty() {
+                // Half of a first line has another opening, and earlier releases knew none by its values.
+                self.follow(&namesake, file, &mut known).await?
+            } else {
+                None
+            };
             self.longest(earlier, &bookmarks, file).await?
         };
 
@@ -306,6 +312,35 @@ impl History {
         let unused = LoadRecord { key_prefix: self.client.fresh_id(), ..new.blank() };
         let (_, standing) = self.claim(places::named(&opening, &new.file), &unused).await?;
         Ok(Some(standing.own(&new.file).clone()).filter(LoadRecord::has_begun))
+    }
+
+    /// Whether the first row of `file` has been edited since its `own` record, loaded so under its key, and set back.
+    /// That record then no longer says what the table has. `namesake` is the last of its name, which may be another file's.
+    async fn is_set_back(
+        &self,
+        own: Option<&LoadRecord>,
+        namesake: &LoadRecord,
+        file: &File,
+    ) -> Result<bool> {
+        let Some(own) = own.filter(|it| self.has_primary_key() && it.version < namesake.version)
+        else {
+            return Ok(false);
+        };
+        let (table, version) = (self.stored(&file.schema), self.version.max(namesake.version));
+        let stored_row = move |file: &File| {
+            let Some(rows) = readable_rows(file.parts(), &file.schema).next() else {
+                return Ok(None);
+            };
+            let key = table.facts.primary_key.iter().map(|it| file.schema.index_of(it));
+            let key =
+                table.rounded(&rows.slice(0, 1))?.project(&key.collect::<Result<Vec<_>, _>>()?)?;
+            let row = table.row_as_of(version, &key).ok().flatten();
+            Ok(row.map(|it| Values::of_row(&it, 0)).filter(|it| *it != Values::of_row(&rows, 0)))
+        };
+        let Some(row) = file.run(stored_row).await? else { return Ok(false) };
+        let unused = LoadRecord { key_prefix: self.client.fresh_id(), ..own.blank() };
+        let (_, edited) = self.claim(places::named(&row, &own.file), &unused).await?;
+        Ok(edited.last.has_begun() && edited.last.version > own.version)
     }
 
     /// Whether another load has meanwhile gone on from `earlier`, which one of `bookmarks` led to. This one will then

@@ -2,7 +2,7 @@
 //!
 //! A row that the table lacks may be new, or it may have been corrected, deleted or have expired. The table's history
 //! tells which, as far as it reaches. Beyond that nothing does, so such a row is in doubt if it lies among those that the
-//! table has had. `--lost-rows` settles those.
+//! table has had. So is one for whose time and sensor the table has other values. `--lost-rows` settles those.
 
 use anyhow::{Context, Result, bail};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
@@ -14,7 +14,7 @@ use super::load_history::History;
 use super::load_lost::Choice;
 use super::load_overlap::CANNOT_TELL;
 use super::load_unsent::{File, groups_of};
-use crate::load_record::overlap::{Overlap, has_rivals, times_of};
+use crate::load_record::overlap::{Overlap, Seam, has_rivals, times_of};
 use crate::load_record::stored::{Found, Seen, Stored};
 
 /// How far the history is read, and with how many of its versions a file is compared.
@@ -43,16 +43,18 @@ impl History {
             let is_had = found.are_stored().zip(0..).map(|(it, row)| it || row < known);
             let mut fates = Vec::from_iter(is_had.map(|it| if it { Fate::Had } else { Fate::New }));
             let had = fates.iter().filter(|it| **it == Fate::Had).count();
-            if let Some(seam) = found.seam.map(|it| it.rows as usize - 1) {
-                fates[seam] = if fates[seam] == Fate::New { Fate::InDoubt } else { Fate::Had };
+            if let Some(Seam::LastRow(at)) = found.seam {
+                let fate = &mut fates[at as usize];
+                *fate = if *fate == Fate::New { Fate::InDoubt } else { Fate::Had };
             }
             // If the history cannot be read, it has not told.
             if had < fates.len()
                 && !look_back(file, &mut table, emptied_in, &mut fates).unwrap_or(false)
             {
-                table.as_of = None;
-                doubt_older_rows(file, &mut table, &mut fates)?;
+                doubt_older_rows(file, &mut fates)?;
             }
+            table.as_of = None;
+            doubt_rivalled_rows(file, &mut table, &mut fates)?;
             Ok((found, had, fates))
         };
         let (found, had, fates) = file.run(judge).await.context(CANNOT_TELL)?;
@@ -140,9 +142,19 @@ fn history_of(table: &Stored) -> Result<Vec<(u64, String, bool)>> {
     Ok(history)
 }
 
-/// Puts in doubt each new row that is no later than one that is not new, or of whose time and sensor the table has a
-/// row. A row without a time goes by its place in the file.
-fn doubt_older_rows(file: &File, table: &mut Stored, fates: &mut [Fate]) -> Result<()> {
+/// Puts in doubt each new row of whose time and sensor the table has a row.
+fn doubt_rivalled_rows(file: &File, table: &mut Stored, fates: &mut [Fate]) -> Result<()> {
+    for_each_group(file, fates, |rows, fates| {
+        let are_new = BooleanArray::from_iter(fates.iter().map(|it| Some(*it == Fate::New)));
+        for (fate, has_rival) in fates.iter_mut().zip(has_rivals(rows, &are_new, table)?) {
+            *fate = if has_rival { Fate::InDoubt } else { *fate };
+        }
+        Ok(())
+    })
+}
+
+/// Puts in doubt each new row that is no later than one that is not new. A row without a time goes by its place.
+fn doubt_older_rows(file: &File, fates: &mut [Fate]) -> Result<()> {
     let (last, mut latest) = (fates.iter().rposition(|it| *it != Fate::New), None);
     for_each_group(file, fates, |rows, fates| {
         let times = times_of(rows)?;
@@ -152,13 +164,12 @@ fn doubt_older_rows(file: &File, table: &mut Stored, fates: &mut [Fate]) -> Resu
     })?;
     let mut positions = 0..;
     for_each_group(file, fates, |rows, fates| {
-        let are_new = BooleanArray::from_iter(fates.iter().map(|it| Some(*it == Fate::New)));
-        let (times, rivals) = (times_of(rows)?, has_rivals(rows, &are_new, table)?);
+        let times = times_of(rows)?;
         let mut times = times.iter().flatten();
-        for ((fate, has_rival), position) in fates.iter_mut().zip(rivals).zip(&mut positions) {
+        for (fate, position) in fates.iter_mut().zip(&mut positions) {
             let is_old = match times.next().flatten() {
                 None => Some(position) < last,
-                time => time <= latest || has_rival,
+                time => time <= latest,
             };
             *fate = if is_old && *fate == Fate::New { Fate::InDoubt } else { *fate };
         }

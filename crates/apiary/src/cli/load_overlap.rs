@@ -129,7 +129,7 @@ impl History {
     /// Whether `file` has the whole of a line of which the file of `earlier` had half, after the same rows.
     pub(super) async fn is_torn(&self, earlier: &LoadRecord, file: &File) -> Result<bool> {
         let earlier = earlier.clone();
-        file.run(move |file| Ok(earlier.rows > 1 && file.half_line(&earlier).is_some())).await
+        file.run(move |file| Ok(earlier.rows > 0 && file.half_line(&earlier).is_some())).await
     }
 
     /// Fails if the table seems to have had the pipe that begins with `part`, and has the record `new`.
@@ -173,9 +173,14 @@ impl History {
     fn refusal(&self, found: &Overlap, known_rows: u64, advice: &str) -> anyhow::Error {
         let (rows, first) = (super::count(known_rows + found.stored, "row"), found.first.0 + 1);
         let what = match (known_rows, found.stored, found.seam) {
-            (0, 0, Some(seam)) => format!(
+            (0, 0, Some(Seam::LastRow(at))) => format!(
                 "may have had some of it already, since row {} ended an earlier file of its name",
-                seam.rows
+                at + 1
+            ),
+            (0, 0, Some(Seam::Rival(at))) => format!(
+                "may have had some of it already, since it has had a file of its name, and has other values for the \
+                 time and sensor of row {}",
+                at + 1
             ),
             (_, 0, _) => format!("has {rows} of it already, or equal ones, from row 1"),
             (0, ..) => format!("has {rows} of it already, or equal ones, from row {first}"),
@@ -184,8 +189,8 @@ impl History {
             ),
         };
         anyhow::anyhow!(
-            "{} {what}. So nothing was sent. Give {advice} to add only the others, --keep-equal if the equal ones \
-             are another sensor's, or --again to add all its rows",
+            "{} {what}. So nothing was sent. Give {advice} to add only the others, --keep-equal if all are \
+             other readings, or --again to add all its rows",
             self.table
         )
     }

@@ -20,11 +20,13 @@ const BEYOND_CHANCE: usize = 4;
 const LONG_STRETCH: usize = 16;
 const STORED_PER_RIVAL: u64 = 8;
 
-/// Where a file has the last row of an earlier one, as a log does that has rolled over.
+/// Where a file meets an earlier one of its name.
 #[derive(Clone, Copy)]
-pub(crate) struct Seam {
-    /// How many rows it has up to that one.
-    pub(crate) rows: u64,
+pub(crate) enum Seam {
+    /// It has the last row of that at this position, as a log does that has rolled over.
+    LastRow(u64),
+    /// The table has a row of the same time and sensor, as it does if the file has been saved with other values.
+    Rival(u64),
 }
 
 #[derive(Default)]
@@ -53,36 +55,30 @@ pub(crate) struct Overlap {
 }
 
 impl Seam {
-    /// That of the `groups` of a file, if they have the last row of `earlier` among as many as that has, with a time.
-    /// Earlier releases recorded no row. The last of the first group that has a rival then stands for it.
+    /// That of the `groups` of a file, within as many rows as `earlier` has. Only rows with a time count.
     pub(crate) fn find(
         groups: impl Iterator<Item = Result<RecordBatch>>,
         earlier: &LoadRecord,
         table: &mut Stored,
     ) -> Result<Option<Seam>> {
-        let mut seam = Seam { rows: 0 };
-        for rows in groups.take_while(|_| earlier.rows > 0 && !earlier.is_bulk) {
-            let rows = rows?;
-            if earlier.last_row.is_empty() {
-                let rows = rows.slice(0, rows.num_rows().min(earlier.rows as usize));
+        let (mut groups, mut passed, mut rival) = (groups, 0, None);
+        while passed < earlier.rows
+            && !earlier.is_bulk
+            && let Some(rows) = groups.next().transpose()?
+            && let Some(times) = times_of(&rows)?
+        {
+            let mut sought = 0..rows.num_rows().min((earlier.rows - passed) as usize);
+            let is_last =
+                |row| times.is_valid(row) && Values::of_row(&rows, row) == earlier.last_row;
+            if let Some(row) = sought.find(|row| is_last(*row)) {
+                return Ok(Some(Seam::LastRow(passed + row as u64)));
+            } else if rival.is_none() {
                 let rivals = has_rivals(&rows, &vec![true; rows.num_rows()].into(), table)?;
-                return Ok(rivals
-                    .iter()
-                    .rposition(|it| *it)
-                    .map(|at| Seam { rows: at as u64 + 1 }));
+                rival = rivals.iter().position(|it| *it).map(|row| passed + row as u64);
             }
-            let Some(times) = times_of(&rows)? else { break };
-            for (row, time) in times.iter().enumerate() {
-                if seam.rows == earlier.rows {
-                    return Ok(None);
-                }
-                seam.rows += 1;
-                if time.is_some() && Values::of_row(&rows, row) == earlier.last_row {
-                    return Ok(Some(seam));
-                }
-            }
+            passed += rows.num_rows() as u64;
         }
-        Ok(None)
+        Ok(rival.map(Seam::Rival))
     }
 }
 
@@ -253,16 +249,20 @@ fn readings_of(rows: &RecordBatch) -> Result<RecordBatch> {
     Ok(rows.project(&Vec::from_iter(columns))?)
 }
 
-/// For each of `rows`, whether it is among those that `are_new` and has a rival.
+/// For each of `rows`, whether it is among those that `are_new` and has a rival. None has in a log of events, where a
+/// sensor has several rows of one time.
 pub(crate) fn has_rivals(
     rows: &RecordBatch,
     are_new: &BooleanArray,
     table: &mut Stored,
 ) -> Result<Vec<bool>> {
-    match are_new.has_true() && times_of(rows)?.is_some() {
-        true => rivals_of(rows, are_new, &Sensors::of(rows, &table.facts.series)?, table),
-        false => Ok(vec![false; rows.num_rows()]),
+    if are_new.has_true() && times_of(rows)?.is_some() {
+        let sensors = Sensors::of(rows, &table.facts.series)?;
+        if sensors.is_key {
+            return rivals_of(rows, are_new, &sensors, table);
+        }
     }
+    Ok(vec![false; rows.num_rows()])
 }
 
 fn rivals_of(

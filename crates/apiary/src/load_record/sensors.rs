@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use arrow::array::{Array, RecordBatch};
+use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::row::{RowConverter, Rows, SortField};
 
 /// Of so many columns of whole numbers, those with the fewest values, one or two may number the sensors.
@@ -30,9 +30,11 @@ impl Sensors {
         let (mut names, mut numbers) = (Vec::new(), Vec::new());
         for &at in &others {
             let data_type = field(at).data_type();
-            // A text that varies though no time comes twice is a reading.
+            // A text is a reading if it is ever blank, or varies though no time comes twice.
+            let texts = rows.column(at).as_string_opt::<i32>();
+            let may_name = texts.is_some_and(|it| it.iter().all(|it| !it.unwrap_or("").is_empty()));
             if series.contains(field(at).name())
-                || data_type.is_string() && (repeats_times || kinds(&[at])? == 1)
+                || may_name && (repeats_times || kinds(&[at])? == 1)
             {
                 names.push(at);
             } else if data_type.is_integer() {

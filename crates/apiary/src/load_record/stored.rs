@@ -140,7 +140,12 @@ impl Stored {
             found = found.take().or((rows.num_rows() > 0).then_some(rows));
             Ok(())
         })?;
-        Ok(found)
+        let as_stored = |rows: RecordBatch| {
+            let columns = rows.columns().iter().zip(self.schema.fields());
+            let columns = columns.map(|(values, field)| cast(values, field.data_type()));
+            RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_, _>>()?)
+        };
+        Ok(found.map(as_stored).transpose()?)
     }
 
     /// How many rows the table has within the ranges of `rows`.

@@ -116,9 +116,49 @@ class Overlaps(WithFiles):
         url = f"{URLS[0]}/v1/tables/t/loads/44a89360a8a42bbd8bbfad1e0babdced7f9af99d586f25dd6c6bc22284300af5"
         self.assertEqual(call(url, json.dumps(record).encode(), headers={"Content-Type": "application/json"})[0], 200)
         sql("UPDATE t SET v = v + 1")
-        self.fail_with("row 30 ended an earlier file", "load", self.write(export(range(20)).replace("\n", "\r\n")))
+        self.fail_with("time and sensor of row 1.", "load", self.write(export(range(20)).replace("\n", "\r\n")))
         self.succeed("load", "t.csv", "--only-new")
         self.has_once(60)
+
+    def test_a_file_of_the_same_name_with_other_values_for_its_readings(self):
+        def noted(hours, blank):
+            return export(hours).replace("\n", f".1,{blank}\n").replace(f"v.1,{blank}", "v,note")
+
+        for change, text in [("", noted(range(12), '""')), ("ALTER TABLE t ALTER COLUMN v TYPE DOUBLE", noted(range(5, 12), ""))]:
+            sql("DROP TABLE t")
+            sql("CREATE TABLE t (ts TIMESTAMP, s INT, v REAL, note TEXT)")
+            self.load(noted(range(10), ""))
+            if change:
+                sql(change)
+            self.assertEqual(upload("t.csv", text), 409)
+            self.fail_with("time and sensor of row 1.", "load", self.write(text))
+            self.fail_with("--lost-rows", "load", "t.csv", "--only-new")
+            self.succeed("load", "t.csv", "--only-new", "--lost-rows=leave")
+            self.has_once(36)
+
+    def test_half_of_a_first_line_is_taken_back(self):
+        for name in ("t.csv", "t.1.csv"):
+            self.create("TEXT")
+            self.load("ts,s,v\n2026-07-01 01:00,a,1")
+            self.load("ts,s,v\n2026-07-01 01:00,b,7\n")
+            whole = self.write("ts,s,v\n2026-07-01 01:00,a,165\n2026-07-01 02:00,a,17\n", name)
+            if name != "t.csv":
+                self.fail_with("--only-new", "load", whole)
+            for _ in range(2):
+                self.succeed("load", whole, *["--only-new"] * (name != "t.csv"))
+                self.assertEqual(column("SELECT v FROM t ORDER BY v"), [7, 17, 165])
+
+    def test_a_first_row_that_is_set_back_under_its_key(self):
+        sql("DROP TABLE t")
+        sql("CREATE TABLE t (s TEXT PRIMARY KEY, v INT)")
+        for rows in ("a,5\n", "a,7\n", "a,5\nb,1\n"):
+            self.load("s,v\n" + rows)
+        self.assertEqual(column("SELECT v FROM t ORDER BY s"), [5, 1])
+        # Another folder's file of that name does not make it undo a correction.
+        sql("UPDATE t SET v = 6 WHERE s = 'a'")
+        for rows in ("x,9\n", "a,5\nb,1\nc,2\n"):
+            self.load("s,v\n" + rows)
+        self.assertEqual(column("SELECT v FROM t ORDER BY s"), [6, 1, 2, 9])
 
     def test_an_upload_without_rows_adds_none(self):
         self.assertEqual([upload("t.csv", export(range(hours))) for hours in (0, 2, 0, 3)], [200] * 4)
