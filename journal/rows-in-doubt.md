@@ -27,7 +27,7 @@ This is still a judgement, since two gauges without a name column must both coun
 | A short overlap beside a corrected sensor | The last row of an earlier file of that name is always enough. Otherwise each sensor is judged by itself. | `test_a_short_overlap_beside_other_sensors_and_corrections` |
 | An overlap of numbered sensors | Whole numbers name a sensor if they never vary, or if one or two of them tell the rows of each time apart. | `test_an_overlap_of_numbered_gauges_in_dry_hours` |
 | A file that grows over another's rows | Its new rows are compared too, unless they have no time, or its last known rows already had another sensor's beside them. | `test_a_file_that_grows_over_anothers_rows`, `test_two_idle_gauges_go_on_growing` |
-| A few rows without times | A stretch at either end of the file is enough, if the table has each row only as often as the file. | `test_a_short_overlap_without_times_with_rows_from_another_door` |
+| A few rows without times | For `apiary load`, a stretch at the start of the file is enough, if the table has each row only as often as the file and no other file began so. The console wants four different rows. | `test_a_short_overlap_without_times_with_rows_from_another_door` |
 | A few rows among over four million | The sampling is gone. | `test_one_row_among_millions_is_found` |
 | Large Parquet files of one command | Each waits for the earlier ones and is compared, unless their footers show a column in which they are apart. | `test_large_parquet_files_of_one_command_are_compared` |
 | A file that b51c7532 loaded, corrected since and saved anew | Its record is sought with the other line ends too. It knows no row, so another reading of the same time and sensor is enough. With another title or delimiter nothing leads to it. Found by an independent test of upgrades. | `test_a_corrected_file_of_format_2_is_not_added_again` |

@@ -165,9 +165,12 @@ impl History {
         let ending = self.claim(places::of_ending(last_row), &unused).await?.1;
         let ends_a_file = ending.marked.rows > 0 && ending.last.rows == ending.marked.rows;
         let is_telling = is_timed || telling > 1 || ends_a_file && ending.last.file == new.file;
-        Ok(is_telling
-            && (last + 1 == rows || ends_a_file)
-            && (*first == 0 || self.claim(first_row.clone(), &unused).await?.1.last.has_begun()))
+        let opens_a_file = self.claim(first_row.clone(), &unused).await?.1.last.has_begun();
+        // Rows that came by another door have no record. A file of one row may be written anew for each reading.
+        let follows_on =
+            !is_timed && *first == 0 && !opens_a_file && telling == found.stored && rows > 1;
+        Ok(follows_on
+            || is_telling && (last + 1 == rows || ends_a_file) && (*first == 0 || opens_a_file))
     }
 
     fn refusal(&self, found: &Overlap, known_rows: u64, advice: &str) -> anyhow::Error {

@@ -34,8 +34,6 @@ pub(crate) struct Overlap {
     /// For each group of rows, whether the table has each, and the version that was read.
     groups: Vec<(Vec<bool>, u64)>,
     pub(crate) rows: u64,
-    /// How many of the first a record accounts for. What follows is said of the others.
-    known: u64,
     pub(crate) stored: u64,
     /// The position and the hash of the first that is stored, and of the last.
     pub(crate) first: (u64, String),
@@ -83,13 +81,13 @@ impl Seam {
 }
 
 impl Overlap {
-    /// That of a file whose rows come in these `groups`. Its `known` first rows only use up the table's equal ones.
+    /// That of a file whose rows come in these `groups`. Its `known` first rows only use up the table's equal ones, and count for nothing.
     pub(crate) fn of(
         groups: impl Iterator<Item = Result<RecordBatch>>,
         (known, seam): (u64, Option<Seam>),
         table: &mut Stored,
     ) -> Result<Overlap> {
-        let (mut overlap, mut seen) = (Overlap { known, seam, ..Overlap::default() }, Seen::new());
+        let (mut overlap, mut seen) = (Overlap { seam, ..Overlap::default() }, Seen::new());
         for rows in groups {
             let rows = rows?;
             let found = match table.count_within(&rows)? {
@@ -204,10 +202,7 @@ impl Overlap {
         let is_varied = self.readings.len() >= BEYOND_CHANCE;
         let (last, first) = (self.last.0, self.first.0);
         if !self.is_timed {
-            let is_at_an_end = first == self.known || last + 1 == self.rows;
-            // A file of one row may be written anew for each reading.
-            let is_telling = self.telling == self.stored && self.stored > 0 && self.rows > 1;
-            return self.is_unbroken() && (is_varied || is_telling && is_at_an_end);
+            return is_varied && self.is_unbroken();
         }
         self.seam.is_some()
             || self.telling > 0 && self.rivals == 0
