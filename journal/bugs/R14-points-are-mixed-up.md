@@ -16,6 +16,7 @@ The history checker found that a point can also go in a version that is called `
 Recording each putting back under a key would cost less, but misses a point that other lines put back. The walk ends after 512 versions; past that, the line is [counted and kept](R15-lines-are-kept-nowhere.md).
 At first it also ended after 64 deletions and updates. But each fill is an update, so an independent test got back only 64 of 70 points whole. Going on through eight more deletions mended that (`many_corrections_do_not_hide_a_deletion_from_a_resend`), but passed over the updates between, and a blanked field came back.
 Now no removal among those 512 versions is passed over (`many_corrections_do_not_hide_a_blanking_from_a_resend`). The walk still ends at the first deletion or blanking that it meets, so only a remote one costs more: up to 513 searches, where it was 136.
+With a blanking 450 corrections back, on the store profile `near` and a crowded machine, the resend took 128 s in a test build, and 19 s before in a release build. That was one run of each.
 A line that was bad at first is filled in only if the walk reaches its first version, since a blanking could lie beyond. The checker no longer excuses anything after 64 removals, and excuses a `RESTORE` only if that undid something of the point.
 
 The comparison with InfluxDB 3's parser now passes over texts with a tab, or with a backslash that the two read differently.
