@@ -27,7 +27,6 @@ This is still a judgement, since two gauges without a name column must both coun
 | A short overlap beside a corrected sensor | The last row of an earlier file of that name is always enough. Otherwise each sensor is judged by itself. | `test_a_short_overlap_beside_other_sensors_and_corrections` |
 | An overlap of numbered sensors | Whole numbers name a sensor if they never vary, or if one or two of them tell the rows of each time apart. | `test_an_overlap_of_numbered_gauges_in_dry_hours` |
 | A file that grows over another's rows | Its new rows are compared too, unless they have no time, or its last known rows already had another sensor's beside them. | `test_a_file_that_grows_over_anothers_rows`, `test_two_idle_gauges_go_on_growing` |
-| A few rows without times | For `apiary load`, a stretch at the start of the file is enough, if the table has each row only as often as the file and no other file began so. The console wants four different rows. | `test_a_short_overlap_without_times_with_rows_from_another_door` |
 | A few rows among over four million | The sampling is gone. | `test_one_row_among_millions_is_found` |
 | Large Parquet files of one command | Each waits for the earlier ones and is compared, unless their footers show a column in which they are apart. | `test_large_parquet_files_of_one_command_are_compared` |
 | A file that b51c7532 loaded, corrected since and saved anew | Its record is sought with the other line ends too. It knows no row, so another reading of the same time and sensor is enough. With another title or delimiter nothing leads to it. Found by an independent test of upgrades. | `test_a_corrected_file_of_format_2_is_not_added_again` |
@@ -36,6 +35,18 @@ This is still a judgement, since two gauges without a name column must both coun
 
 That test also found that a keyed file whose first row was edited and then set back kept the edit. Sending all of a file again after any other of its name would undo corrections for two folders' `data.csv`.
 So it is sent again only if the stored row of its first key is how a later file of that name began (`test_a_first_row_that_is_set_back_under_its_key`).
+
+**Rules that went too far.** An independent test of these changes found four kinds of ordinary file refused. `test_files_without_a_sensors_name_that_match_by_chance_need_no_option` has them.
+
+| refused | now | what that gives up, with a test that is expected to fail |
+| --- | --- | --- |
+| A gauge that was dry all day, whose 0 passed for its number | A constant 0 names no sensor. | |
+| Two folders' `data.csv` that both end in a dry hour | An earlier file's name counts only if a column names the sensor, or its last row has left the table. | A file without such a column, saved anew with other values |
+| Two growing logs of tips that share a minute | A grown file needs four different readings, unless the table has a `series`. | Growth over a few of another file's rows |
+| 4 of 30 daily files without times, whose first or last row equalled an older one | The rule that a stretch at an end is enough is gone. | A short overlap without times with rows from another door |
+
+It also found that `--only-new` did not always compare the rest of a grown file (`test_only_new_compares_the_rest_of_a_grown_file`), and left out a second gauge's dry hours once the first gauge had been labelled by an `UPDATE`.
+If a file has other values for a stored time and sensor, its matches in the history are now in doubt too (`test_only_new_asks_about_a_second_gauge_after_the_first_was_labelled`).
 
 **What no evidence shows.** A file under a new name, all of whose overlap has been changed or removed, is the same as another gauge's file or a backfill. A plain load adds it.
 

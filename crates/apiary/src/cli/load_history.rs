@@ -275,7 +275,10 @@ impl History {
             }
             Some(earlier) if overlaps => {
                 let had = (earlier.rows, &LoadRecord::default());
-                self.past_overlap(new, file, had, &mut known).await?.tracked()
+                match self.past_overlap(new, file, had, &mut known).await? {
+                    past if past.rows > earlier.rows => past.tracked(),
+                    _ => earlier.continued_by(fresh, bookmarks.iter().map(|(_, it)| it)),
+                }
             }
             Some(earlier) => earlier.continued_by(fresh, bookmarks.iter().map(|(_, it)| it)),
             None if self.repeats.again => {

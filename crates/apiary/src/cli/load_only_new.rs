@@ -42,6 +42,7 @@ impl History {
         let judge = move |file: &File| {
             let is_had = found.are_stored().zip(0..).map(|(it, row)| it || row < known);
             let mut fates = Vec::from_iter(is_had.map(|it| if it { Fate::Had } else { Fate::New }));
+            let before = fates.clone();
             let had = fates.iter().filter(|it| **it == Fate::Had).count();
             if let Some(Seam::LastRow(at)) = found.seam {
                 let fate = &mut fates[at as usize];
@@ -54,7 +55,11 @@ impl History {
                 doubt_older_rows(file, &mut fates)?;
             }
             table.as_of = None;
-            doubt_rivalled_rows(file, &mut table, &mut fates)?;
+            // The file may then be another sensor's, and be like the rows of the history by chance.
+            if doubt_rivalled_rows(file, &mut table, &mut fates)? {
+                let changed = fates.iter_mut().zip(before).filter(|(now, before)| **now != *before);
+                changed.for_each(|(fate, _)| *fate = Fate::InDoubt);
+            }
             Ok((found, had, fates))
         };
         let (found, had, fates) = file.run(judge).await.context(CANNOT_TELL)?;
@@ -142,15 +147,18 @@ fn history_of(table: &Stored) -> Result<Vec<(u64, String, bool)>> {
     Ok(history)
 }
 
-/// Puts in doubt each new row of whose time and sensor the table has a row.
-fn doubt_rivalled_rows(file: &File, table: &mut Stored, fates: &mut [Fate]) -> Result<()> {
+/// Puts in doubt each new row of whose time and sensor the table has a row, and gives whether there is one.
+fn doubt_rivalled_rows(file: &File, table: &mut Stored, fates: &mut [Fate]) -> Result<bool> {
+    let mut has_any = false;
     for_each_group(file, fates, |rows, fates| {
         let are_new = BooleanArray::from_iter(fates.iter().map(|it| Some(*it == Fate::New)));
         for (fate, has_rival) in fates.iter_mut().zip(has_rivals(rows, &are_new, table)?) {
             *fate = if has_rival { Fate::InDoubt } else { *fate };
+            has_any |= has_rival;
         }
         Ok(())
-    })
+    })?;
+    Ok(has_any)
 }
 
 /// Puts in doubt each new row that is no later than one that is not new. A row without a time goes by its place.

@@ -68,6 +68,7 @@ impl History {
     }
 
     /// Whether the table plainly has some of what follows the rows of `earlier` in `file`, whose record is `fresh`.
+    /// With `--only-new` it is taken to.
     /// A quarter's file begins with January's, and may have February's too.
     pub(super) async fn has_some_after(
         &self,
@@ -78,6 +79,8 @@ impl History {
         // A load that is only being finished has been through this.
         if earlier.is_complete || earlier.contents == fresh.contents || !self.compares() {
             return Ok(false);
+        } else if self.repeats.only_new {
+            return Ok(true);
         }
         let (mut table, known) = (self.stored(&file.schema), (earlier.rows, has_grown));
         let compare = move |file: &File| {
@@ -165,12 +168,9 @@ impl History {
         let ending = self.claim(places::of_ending(last_row), &unused).await?.1;
         let ends_a_file = ending.marked.rows > 0 && ending.last.rows == ending.marked.rows;
         let is_telling = is_timed || telling > 1 || ends_a_file && ending.last.file == new.file;
-        let opens_a_file = self.claim(first_row.clone(), &unused).await?.1.last.has_begun();
-        // Rows that came by another door have no record. A file of one row may be written anew for each reading.
-        let follows_on =
-            !is_timed && *first == 0 && !opens_a_file && telling == found.stored && rows > 1;
-        Ok(follows_on
-            || is_telling && (last + 1 == rows || ends_a_file) && (*first == 0 || opens_a_file))
+        Ok(is_telling
+            && (last + 1 == rows || ends_a_file)
+            && (*first == 0 || self.claim(first_row.clone(), &unused).await?.1.last.has_begun()))
     }
 
     fn refusal(&self, found: &Overlap, known_rows: u64, advice: &str) -> anyhow::Error {
@@ -192,8 +192,8 @@ impl History {
             ),
         };
         anyhow::anyhow!(
-            "{} {what}. So nothing was sent. Give {advice} to add only the others, --keep-equal if all are \
-             other readings, or --again to add all its rows",
+            "{} {what}. So nothing was sent. Give --keep-equal if they are another sensor's readings. If they are the \
+             same ones, give {advice} to add only the others. --again adds all its rows",
             self.table
         )
     }

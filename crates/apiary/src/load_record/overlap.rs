@@ -25,7 +25,7 @@ const STORED_PER_RIVAL: u64 = 8;
 pub(crate) enum Seam {
     /// It has the last row of that at this position, as a log does that has rolled over.
     LastRow(u64),
-    /// The table has a row of the same time and sensor, as it does if the file has been saved with other values.
+    /// The table has a row of the same time and named sensor, as it does if the file has been saved with other values.
     Rival(u64),
 }
 
@@ -48,6 +48,8 @@ pub(crate) struct Overlap {
     /// Whether any sensor has both rivals and stored rows, and whether one has no rival but varied readings stored.
     has_parted: bool,
     has_sound_sensor: bool,
+    /// See [`Sensors::are_named`].
+    are_sensors_named: bool,
     pub(crate) is_timed: bool,
     pub(crate) seam: Option<Seam>,
 }
@@ -70,7 +72,7 @@ impl Seam {
                 |row| times.is_valid(row) && Values::of_row(&rows, row) == earlier.last_row;
             if let Some(row) = sought.find(|row| is_last(*row)) {
                 return Ok(Some(Seam::LastRow(passed + row as u64)));
-            } else if rival.is_none() {
+            } else if rival.is_none() && Sensors::of(&rows, &table.facts.series)?.are_named {
                 let rivals = has_rivals(&rows, &vec![true; rows.num_rows()].into(), table)?;
                 rival = rivals.iter().position(|it| *it).map(|row| passed + row as u64);
             }
@@ -123,7 +125,11 @@ impl Overlap {
             Ok(rows.slice(passed, if is_compared { rows.num_rows() - passed } else { 0 }))
         });
         let rest = rest.filter(|it| !it.as_ref().is_ok_and(|it| it.num_rows() == 0));
-        if !Overlap::of(rest, (0, None), table)?.is_plain() {
+        let rest = Overlap::of(rest, (0, None), table)?;
+        // Two logs of events may have a few equal lines, unless a series would tell them apart.
+        let may_be_chance =
+            has_grown && rest.readings.len() < BEYOND_CHANCE && table.facts.series.is_empty();
+        if may_be_chance || !rest.is_plain() {
             return Ok(false);
         }
         // A log that has run beside another, from which no column tells it, goes on doing so.
@@ -145,7 +151,8 @@ impl Overlap {
         if !are_new.has_true() || !are_new.has_false() || times_of(rows)?.is_none() {
             return Ok(());
         }
-        let sensors = Sensors::of(rows, &table.facts.series)?;
+        let sensors = Sensors::of(rows, &table.facts.series)?.maybe_idle(rows, &table.facts.series);
+        self.are_sensors_named |= sensors.are_named;
         let (rivals, names) = (rivals_of(rows, &are_new, &sensors, table)?, sensors.of_each(rows)?);
         self.rivals += rivals.iter().filter(|it| **it).count() as u64;
         let (readings, mut each) = (readings_of(rows)?, HashMap::<_, (bool, BTreeSet<_>)>::new());
@@ -204,7 +211,14 @@ impl Overlap {
         if !self.is_timed {
             return is_varied && self.is_unbroken();
         }
-        self.seam.is_some()
+        // Two folders' gauges may both end in a dry hour.
+        let is_seam_telling = |seam| match seam {
+            Seam::LastRow(at) => {
+                self.are_sensors_named || self.are_stored().nth(at as usize) == Some(false)
+            }
+            Seam::Rival(_) => true,
+        };
+        self.seam.is_some_and(is_seam_telling)
             || self.telling > 0 && self.rivals == 0
             || self.stretch.len() >= LONG_STRETCH
             || self.has_sound_sensor

@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, AsArray, RecordBatch, new_null_array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 
 /// Of so many columns of whole numbers, those with the fewest values, one or two may number the sensors.
@@ -14,6 +16,8 @@ pub(super) struct Sensors {
     names: Vec<usize>,
     /// Whether no sensor has two different rows of one time.
     pub(super) is_key: bool,
+    /// Whether more tells them apart than numbers that never vary.
+    pub(super) are_named: bool,
 }
 
 impl Sensors {
@@ -57,11 +61,25 @@ impl Sensors {
                 break;
             }
         }
+        let are_named = !names.is_empty();
         // A number that never varies names the sensor too, unless it is the only reading.
         if others.len() > names.len() + 1 {
             names.extend(constant.iter().map(|it| it.1));
         }
-        Ok(Sensors { times, names, is_key })
+        Ok(Sensors { times, names, is_key, are_named })
+    }
+
+    /// The same, but a column that is 0 in all `rows` is a reading, as of a gauge on a dry day.
+    pub(super) fn maybe_idle(mut self, rows: &RecordBatch, series: &[String]) -> Sensors {
+        self.names.retain(|at| {
+            let values = rows.column(*at);
+            let numbers =
+                cast(values, &DataType::Int64).ok().filter(|_| values.data_type().is_integer());
+            let is_idle = numbers
+                .is_some_and(|it| it.as_primitive::<Int64Type>().iter().all(|it| it == Some(0)));
+            !is_idle || series.contains(rows.schema_ref().field(*at).name())
+        });
+        self
     }
 
     /// The columns that say when and where.
@@ -78,7 +96,7 @@ impl Sensors {
 /// Some `columns` of `rows`. Without any, all rows are equal.
 fn comparable(rows: &RecordBatch, columns: &[usize]) -> Result<Rows> {
     let mut columns = Vec::from_iter(columns.iter().map(|at| rows.column(*at).clone()));
-    columns.push(arrow::array::new_null_array(&arrow::datatypes::DataType::Int8, rows.num_rows()));
+    columns.push(new_null_array(&DataType::Int8, rows.num_rows()));
     let fields = columns.iter().map(|it| SortField::new(it.data_type().clone()));
     Ok(RowConverter::new(fields.collect())?.convert_columns(&columns)?)
 }

@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import unittest
 from datetime import datetime, timedelta
 
 import pyarrow as pa
@@ -189,6 +190,49 @@ class Overlaps(WithFiles):
             for gauge, first in [("t.north.csv", 1), ("t.south.csv", 2)]:
                 self.load("ts,v\n" + "".join(f"2026-07-01 0{at}:00,{first * (at == 0)}\n" for at in range(hours)), gauge)
         self.assertEqual(column("SELECT count(*) FROM t"), [18])
+
+    def test_files_without_a_sensors_name_that_match_by_chance_need_no_option(self):
+        def hourly(header, rows):
+            return f"ts,{header}\n" + "".join(f"2026-07-01 {at:02}:00,{it}\n" for at, it in rows)
+
+        for files, rows in [
+            ([("t.a.csv", hourly("s,v", enumerate(["0,1", "3,1", "0,1"]))), ("t.b.csv", hourly("s,v", enumerate(["0,1"] * 3)))], 6),
+            ([("t.csv", hourly("v", enumerate(rain))) for rain in ([2, 1, 0], [4, 3, 0], [5, 6, 7])], 9),
+            ([(f"t.{a}.csv", hourly("v", [(at, 1) for at in (a, 5)[:end]])) for end in (1, 2) for a in (1, 2)], 4),
+            ([("t.a.csv", "s,v\n1,30\n2,31\n"), ("t.b.csv", "s,v\n1,29\n2,31\n")], 4),
+        ]:
+            self.create()
+            for name, text in files:
+                self.load(text, name)
+            self.assertEqual(column("SELECT count(*) FROM t"), [rows])
+
+    def test_only_new_compares_the_rest_of_a_grown_file(self):
+        self.load(export(range(10)))
+        self.load(export(range(10, 20)), "t.february.csv")
+        sql("UPDATE t SET v = v + 1")
+        for hours in (30, 31):
+            self.load(export(range(hours)), "t.csv", "--only-new")
+            self.has_once(3 * hours)
+
+    def test_only_new_asks_about_a_second_gauge_after_the_first_was_labelled(self):
+        self.load("ts,v\n2026-07-01,1\n2026-07-02,0\n", "t.north.csv")
+        sql("UPDATE t SET s = 1")
+        load = ["load", self.write("ts,v\n2026-07-01,2\n2026-07-02,0\n", "t.south.csv"), "--only-new"]
+        self.fail_with("lacks 2 rows", *load)
+        self.succeed(*load, "--lost-rows=send")
+        self.assertEqual(column("SELECT v FROM t ORDER BY v"), [0, 0, 1, 2])
+
+    @unittest.expectedFailure
+    def test_a_file_without_a_sensors_name_that_is_saved_with_other_values(self):
+        for text in ("ts,v\n2026-07-01,1\n2026-07-02,2\n", "ts,v,s\n2026-07-01,1,12\n2026-07-02,2,11\n"):
+            self.apiary("load", self.write(text))
+        self.assertEqual(column("SELECT count(*) FROM t"), [2])
+
+    @unittest.expectedFailure
+    def test_a_file_that_grows_over_a_few_of_anothers_rows(self):
+        for name, hours in [("t.csv", range(3)), ("t.other.csv", range(3, 5)), ("t.csv", range(9))]:
+            self.apiary("load", self.write(export(hours, [1]), name))
+        self.assertEqual(sql("SELECT ts FROM t GROUP BY ts HAVING count(*) > 1"), [])
 
     def test_one_row_among_millions_is_found(self):
         sql("INSERT INTO t (ts, v) SELECT to_timestamp(2 * value), 0 FROM range(4300000)")
