@@ -60,6 +60,47 @@ Two more runs had the same fixes, on a machine at a load of 140 to 190. Both pas
 
 So nothing more was changed for it, and such a query can still be late by bad luck. The late queries of `--faults terminate` had [another cause](new-a-statement-that-must-run-alone-blocks-its-node.md).
 
+### On a quiet machine
+
+`--duration 10m --nodes 8 --links rural --seed 5313` then failed on a quiet machine, with one query of 71.6 s, and `--full --seed 5312` was clean. That query had no id.
+It was refused after 15 s, timed out twice, and was answered in 16. Its record was lost, so the run was made again on the same program.
+
+That one passed, but five queries without an id timed out twice in a row, and were saved by their third node. Of 2,459 queries 111 took over 20 s. By those odds, roughly one such run in three would fail.
+A job has up to ten stages of about 15 tasks, each of half a second, and the chains of those tasks showed two waits.
+
+| cause | fix |
+| --- | --- |
+| Most of a stage was done in 1.5 s, and the tasks of a node that was away or behind were claimed 4 to 6 s later. The next in line waited 3 s to be idle first, which a busy node never is. | It waits only until the task would count as slow, and for the time to fetch its data. |
+| A node's two task permits were held through round trips, with its processors idle. They were doubled only once nine jobs were there at once. | They are doubled from three jobs on. A node's most tasks at once stay ten. |
+
+These are eight simulated nodes on `rural`, with 16 clients and a node paused at all times, over three seeds. The simulation has no pacer, and its tasks use no processor.
+
+| | median | p95 | longest |
+| --- | --- | --- | --- |
+| before | 8.5 s | 17.9 s | 24.2 s |
+| the shorter wait alone | 8.4 | 15.9 | 20.1 |
+| the task permits alone | 8.2 | 16.2 | 24.8 |
+| **both** | 7.6 | 14.5 | 17.1 |
+| both, with eight task permits for brief tasks | 6.2 | 11.9 | 16.9 |
+
+The last was not kept, since a node of 256 MiB has no room for more tasks. Having the client's node run a late query itself was weighed too. That would bring a file that wrecks nodes to one more of them.
+
+**Test.** `jobs_of_brief_tasks_end_within_a_third_of_the_promise_on_a_busy_rural_swarm`. Its longest wait was 21.7 s before, and is 16.7 s. With three other seeds it fell from 17.8 to 23.2 s to about 16.
+
+**Cost.** A busy swarm takes small tasks off their own nodes sooner, and a node with three to eight jobs of brief tasks runs up to two more at once. The main job was not timed.
+
+**Every run** that was made for this had seed 5313, eight nodes and `rural`. The three of 280 s ran side by side on builds of the `quick` profile, and the load was too high for them to tell the programs apart.
+
+| program | length | load on 32 cores | verdict | longest wait |
+| --- | --- | --- | --- | --- |
+| before | 10 min | 2 to 7 | one late query | 71.6 s |
+| before | 10 min | 4 to 87 | clean | 47.1 s |
+| before | 280 s | up to 168 | five late queries | 82.0 s |
+| with both changes | 280 s | the same | clean | 59.4 s |
+| with eight task permits too | 280 s | the same | one late query | 86.2 s |
+
+It is a matter of odds still: a client that gives each node 20 s, and no id, is late whenever three jobs in a row take that long.
+
 ## The wide `DELETE`
 
 One of 1,219 rows, in a table of 107 columns, once had no outcome after 304 s. It was slow, and not stuck. The like on one node, with no fault and no other client, took 40 s and 45 s of a processor, since it rewrites all 1.2 million rows.

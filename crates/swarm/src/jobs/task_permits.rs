@@ -13,8 +13,8 @@
 //! In a crowd, equal time would have every job finish late together. So there only jobs within their head
 //! start get such a task permit. Of the usual ones all but one go to the oldest job, on every node alike.
 //!
-//! A brief task spends most of its time on round trips: its claim, its inputs, its output. While a
-//! crowd's tasks are brief the task permits are doubled, so that those waits overlap.
+//! A brief task spends most of its time on round trips: its claim, its inputs, its output. While tasks
+//! are brief and there are more jobs than task permits, those are doubled, so that the waits overlap.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -251,6 +251,10 @@ impl Hall {
         self.seated.values().filter(move |seated| seated.request.kind == kind)
     }
 
+    fn is_short_of_task_permits(&self) -> bool {
+        self.used.len() > self.task_permits.min(CROWD)
+    }
+
     fn tasks_are_brief(&self) -> bool {
         self.usual_stay < self.bucket.round_trip() * BRIEF_ROUND_TRIPS
     }
@@ -261,7 +265,9 @@ impl Hall {
         }
         let room = match request {
             Request { kind: Kind::Upkeep, .. } => 1,
-            Request { need: Need::Due, .. } if self.is_crowded() && self.tasks_are_brief() => {
+            Request { need: Need::Due, .. }
+                if self.is_short_of_task_permits() && self.tasks_are_brief() =>
+            {
                 self.task_permits * 2
             }
             Request { need: Need::Due, .. } => self.task_permits,

@@ -412,8 +412,7 @@ impl Work {
         // Everybody moves up in line behind an owner that may be stuck.
         let rank = rank.saturating_sub(usize::from(self.was_owner_outrun(task)));
         let (node, turn) = (self.node(), self.step() * rank as u32);
-        let fetching = self.view.plan.cached_bytes(task) as f64 / FETCHED_BYTES_PER_SECOND;
-        let fetching = Duration::from_secs_f64(fetching);
+        let fetching = self.fetching(task);
         let grace = fetching.min(LONGEST_GRACE);
         let Some(last) = state.attempts.last() else {
             let awake = match self.is_in_a_hurry() && fetching < WORTH_WAKING_FOR {
@@ -509,6 +508,17 @@ impl Work {
             || self.view.was_owner_absent(task)
     }
 
+    /// How long it would take this node to fetch what the owner of `task` may have cached.
+    fn fetching(&self, task: TaskId) -> Duration {
+        Duration::from_secs_f64(self.view.plan.cached_bytes(task) as f64 / FETCHED_BYTES_PER_SECOND)
+    }
+
+    /// A busy node is never idle, so a brief task is not left for much longer than it would take here.
+    fn spare_for(&self, task: TaskId) -> Duration {
+        let here = self.view.usual_time(task.stage).map(|it| slow_time(it) + self.fetching(task));
+        here.map_or(SPARE_FOR, |here| here.min(SPARE_FOR))
+    }
+
     async fn take_over(&self, task: TaskId, seen: &State, inputs: &Results) {
         let (env, asked) = (self.env(), self.env().now());
         let alone = seen.unexplained() + 1 >= DEATHS_BEFORE_QUARANTINE;
@@ -518,7 +528,7 @@ impl Work {
         // work on it, so it should use every task permit.
         let is_only_hope = self.is_in_a_hurry() && asked < self.all_awake();
         let is_due = is_orphan || is_only_hope || self.view.is_owner_behind(task);
-        let idle_for = if is_due { Duration::ZERO } else { SPARE_FOR };
+        let idle_for = if is_due { Duration::ZERO } else { self.spare_for(task) };
         let is_unchanged = || async {
             let state = self.view.look(task, Interest::Attempts).await;
             state.is_ok_and(|state| state.attempts == seen.attempts)

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use apiary_bucket::sim::Profile;
 use apiary_swarm::MemberConfig;
-use apiary_swarm::jobs::{Input, Kind, Stage};
+use apiary_swarm::jobs::{Error, Input, Kind, Stage};
+use futures::future::join_all;
 
 use crate::swarm::{Sum, Swarm, Twist, secs};
 
@@ -14,13 +15,23 @@ const FOR_GOOD: Twist = Twist::TakeLonger(Duration::from_secs(1_000_000));
 
 /// Runs `sum` at node 0, and then so many `more` stages as wide as its last, each of which reads the one before.
 async fn run_with_stages(swarm: &Swarm, sum: Sum, more: usize) -> Duration {
+    ask_with_stages(swarm, 0, "q", sum, more).await
+}
+
+/// The same at any `node`. Refusals do not stop the clock.
+async fn ask_with_stages(swarm: &Swarm, node: usize, id: &str, sum: Sum, more: usize) -> Duration {
     let (mut spec, started) = (sum.spec(Kind::Query), swarm.env().now());
     let own_stages = spec.stages.len();
     for _ in 0..more {
         let inputs = vec![Input::Whole(spec.stages.len() - 1)];
         spec.stages.push(Stage { affinities: vec![None; sum.consumers.max(1)], inputs });
     }
-    let job = swarm.node(0).jobs.submit("q", spec).await.unwrap();
+    let job = loop {
+        match swarm.node(node).jobs.submit(id, spec.clone()).await {
+            Err(Error::Busy) => swarm.env().sleep(secs(1.0)).await,
+            job => break job.unwrap(),
+        }
+    };
     let mut results = swarm.wait(&job).await.unwrap();
     assert_eq!(results.split_off(&own_stages).len(), more);
     sum.check(&results);
@@ -110,4 +121,33 @@ async fn a_busy_swarm_does_not_wait_for_a_dead_node_in_each_of_twenty_stages() {
     };
     println!("{took:.1?}");
     assert!(took < PROMISE, "{took:?}");
+}
+
+/// A query without an id begins anew at each node, so three jobs that outlast a client's 20 s break the promise.
+#[tokio::test(start_paused = true)]
+async fn jobs_of_brief_tasks_end_within_a_third_of_the_promise_on_a_busy_rural_swarm() {
+    let swarm = Swarm::start(0, Profile::rural(), 8).await;
+    let (env, started) = (swarm.env(), swarm.env().now());
+    swarm.script(|_, _| Twist::TakeLonger(secs(0.3)));
+    let client = async |client: usize| {
+        let (sum, mut waits) = (Sum { consumers: 14, ..Sum::of(14, 0.05) }, Vec::new());
+        while env.since(started) < secs(72.0) {
+            let id = format!("{client}-{}", waits.len());
+            waits.push(ask_with_stages(&swarm, client % 3, &id, sum, client % 4).await);
+            env.sleep(env.jitter(secs(1.5))).await;
+        }
+        waits
+    };
+    let pause_in_turn = async {
+        for node in 5..8 {
+            swarm.node(node).link.pause();
+            env.sleep(secs(24.0)).await;
+            swarm.node(node).link.resume();
+        }
+    };
+    let mut waits = tokio::join!(biased; join_all((0..16).map(client)), pause_in_turn).0.concat();
+    waits.sort();
+    let [median, slow, longest] = [50, 95, 100].map(|it| waits[(waits.len() - 1) * it / 100]);
+    println!("{} jobs: median {median:.1?}, p95 {slow:.1?}, longest {longest:.1?}", waits.len());
+    assert!(longest < PROMISE / 3);
 }
