@@ -309,7 +309,7 @@ impl Engine {
                             if let Some(long) = long
                                 && let Some(left) = long.before_beginning(unspread.flatten()).await
                             {
-                                return Err(futures::future::ok(left).right_future());
+                                return Err(futures::future::ready(left).right_future());
                             }
                             has_no_job.send(()).ok();
                             Ok(Ok(None))

@@ -226,15 +226,14 @@ async fn a_cancel_reaches_the_first_node_of_such_a_query() -> Result<()> {
 async fn a_cancel_at_the_first_node_of_such_a_query_reaches_the_second() -> Result<()> {
     let cancel = async |has_begun: bool| {
         let (rig, _read) = hang_up_on_a_loner(SUM).await?;
-        let mut held = rig.proxy().trap(reads_of_data(2), Stage::BeforeStore);
-        let mut looks =
-            rig.proxy().watch(Match::any().node(2).verb(Verb::Get).key("jobs/*/working"));
+        let _held = rig.proxy().trap(reads_of_data(2), Stage::BeforeStore);
+        let looks = Match::any().node(2).verb(Verb::Get).key("jobs/*/working");
+        let notes = |verb| Match::any().node(2).verb(verb).key("jobs/*/note");
+        let mut notes = rig.proxy().watch(notes(if has_begun { Verb::Put } else { Verb::Get }));
         let cancel = async {
-            looks.next_success().await;
-            if has_begun {
-                held.caught().await;
-            }
-            sleep(Duration::from_secs(1)).await;
+            // Node 2 is kept from ending its wait until the cancel has landed.
+            notes.next().await;
+            let _looks = (!has_begun).then(|| rig.proxy().trap(looks, Stage::BeforeStore));
             let cancel = rig.node(1).client().request(reqwest::Method::DELETE, "/v1/queries/q");
             cancel.send().await?.error_for_status().map_err(anyhow::Error::from)
         };

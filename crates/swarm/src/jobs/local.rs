@@ -40,7 +40,7 @@ pub(super) struct Note {
     began_ms: i64,
     /// When the id was cancelled. The time keeps a mark that lands late from ending later work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    cancelled_ms: Option<i64>,
+    pub(super) cancelled_ms: Option<i64>,
 }
 
 impl Note {
@@ -194,7 +194,14 @@ impl Worker {
             ours.iter().for_each(|entry| drop(entry.end(Outcome::Cancelled)));
             noted.as_ref().unwrap_or(note).cancel_all(bucket).await?;
         }
-        Ok(Some(Progress::of_local(note.clone(), outcome)))
+        // An attempt whose client has merely hung up does not undo an answer that this node gave.
+        let is_hung_up =
+            !cancel && outcome == Some(Outcome::Cancelled) && note.cancelled_ms.is_none();
+        let has_answered = |it: &&Arc<Entry>| it.outcome.read(|it| *it == Some(Outcome::Succeeded));
+        Ok(Some(match ours.first().filter(has_answered).filter(|_| is_hung_up) {
+            Some(ours) => Progress::of_local(ours.note.clone(), Some(Outcome::Succeeded)),
+            None => Progress::of_local(note.clone(), outcome),
+        }))
     }
 
     /// How another node's work has ended; after cancelling it, if `cancel`.

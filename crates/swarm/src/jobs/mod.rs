@@ -395,6 +395,12 @@ impl Jobs {
         self.worker.start_local(id, statement)
     }
 
+    /// When such work with this id was cancelled, unless more has begun since.
+    pub async fn last_cancel_ms(&self, id: &str) -> Result<Option<i64>, Error> {
+        let note = self.worker.bucket().get_hint::<local::Note>(&JobKey::of(id).note()).await?;
+        Ok(note.and_then(|note| note.cancelled_ms))
+    }
+
     /// Records that the client of this node's latest work with this id has had its answer from another node's.
     pub fn note_answered_elsewhere(&self, id: &str) {
         self.worker.local.succeed_latest(id);

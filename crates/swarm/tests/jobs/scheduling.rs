@@ -297,6 +297,31 @@ async fn a_cancel_at_any_node_reaches_all_local_work_with_its_id_and_none_that_c
     }
 }
 
+/// What the `observer` says of an id that node 0 has answered, after a later client has hung up on node 1.
+async fn state_after_a_hang_up(observer: usize) -> JobState {
+    let swarm = Swarm::start(1, Profile::near(), 3).await;
+    let first = swarm.node(0).jobs.start_local("q", "sum");
+    swarm.env().sleep(secs(3.0)).await;
+    let second = swarm.node(1).jobs.start_local("q", "sum");
+    swarm.env().sleep(secs(1.0)).await;
+    drop(second);
+    first.succeed();
+    swarm.env().sleep(secs(3.0)).await;
+    swarm.node(observer).jobs.progress("q").await.unwrap().unwrap().state
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_clients_hang_up_hides_no_answer_at_the_node_that_gave_it() {
+    assert_eq!(state_after_a_hang_up(0).await, JobState::Succeeded);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the note names only the latest attempt")]
+async fn a_second_clients_hang_up_hides_no_answer_at_other_nodes() {
+    let state = state_after_a_hang_up(2).await;
+    assert_eq!(state, JobState::Succeeded, "the note names only the latest attempt");
+}
+
 #[tokio::test(start_paused = true)]
 async fn cancelling_a_finished_job_changes_nothing() {
     let swarm = Swarm::start(1, Profile::near(), 2).await;

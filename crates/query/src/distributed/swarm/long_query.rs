@@ -7,10 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Env, Watched};
+use apiary_bucket::Env;
 use apiary_exec::error::{ErrorKind, Result};
 use apiary_exec::runtime::rewrites::Rewrites;
-use apiary_swarm::jobs::{self, Earlier, LocalJob, LongStatement, Working};
+use apiary_swarm::jobs::{self, Earlier, LongStatement, Working};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -29,8 +29,6 @@ pub(crate) struct LongQuery {
     id: String,
     identity: String,
     state: Mutex<State>,
-    /// Lets the query be cancelled from the moment that it waits for an earlier attempt.
-    waiting: Watched<Option<Arc<LocalJob>>>,
 }
 
 #[derive(Default)]
@@ -50,7 +48,6 @@ impl LongQuery {
             id: request.query_id.clone()?,
             identity: request.identity().into_owned(),
             state: Mutex::default(),
-            waiting: Watched::default(),
         }))
     }
 
@@ -68,22 +65,26 @@ impl LongQuery {
         earlier
     }
 
-    /// The answer of the `earlier` attempt, if it comes within its head start. If not, this node is to begin.
+    /// The answer of the `earlier` attempt, if it comes within its head start. If not, this node is to begin,
+    /// unless the id has been cancelled meanwhile.
     pub(crate) async fn before_beginning(
         &self,
         mut earlier: Option<Earlier<Kept>>,
-    ) -> Option<Answer> {
-        let asked = self.env().now();
-        if matches!(earlier, Some(Earlier::Running(_))) {
-            let job = Arc::new(self.swarm.jobs.start_local(&self.id, &self.identity));
-            self.waiting.change(|waiting| *waiting = Some(job));
-        }
+    ) -> Option<Result<Answer>> {
+        let (asked, last_cancel) = (self.env().now(), || self.swarm.jobs.last_cancel_ms(&self.id));
+        let is_running = matches!(earlier, Some(Earlier::Running(_)));
+        let before = if is_running { last_cancel().await.ok() } else { None };
         while matches!(earlier, Some(Earlier::Running(_))) && self.env().since(asked) < HEAD_START {
             self.env().sleep(LOOK_EVERY).await;
             earlier = self.look().await;
         }
+        if let Some(before) = before
+            && last_cancel().await.is_ok_and(|now| now.is_some() && now != before)
+        {
+            return Some(Err(jobs::Error::Cancelled.into()));
+        }
         self.state.lock().has_begun = true;
-        self.take(earlier?).await
+        self.take(earlier?).await.map(Ok)
     }
 
     /// Like any rows, these leave only after a look that finds no job with the id.
@@ -101,16 +102,11 @@ impl LongQuery {
         rewrites: &Rewrites,
         attempts: impl Future<Output = Result<Answer>>,
     ) -> Result<Answer> {
-        let cancelled = async { self.waiting.until(Clone::clone).await.cancelled().await };
         let outcome = tokio::select! {
             biased;
-            () = cancelled => Err(jobs::Error::Cancelled.into()),
             outcome = attempts => outcome,
             Some(answer) = self.follow_or_lead(rewrites) => Ok(answer),
         };
-        if let Some(job) = self.waiting.change(Option::take) {
-            outcome.as_ref().map_or_else(|error| job.fail(error.to_string()), |_| job.succeed());
-        }
         let is_follower = |state: &State| state.has_met_earlier && state.working.is_none();
         // The client is told to come again after these.
         let is_final = outcome.as_ref().err().is_none_or(|error| {
