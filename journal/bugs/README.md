@@ -361,7 +361,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [Steady updates keep untouched rows from expiring](new-steady-updates-hold-up-expiry.md) | fixed |
 | [Telegraf's output for InfluxDB 1 dropped a batch of over 128 measurements](new-telegraf-drops-a-batch-of-many-measurements.md) | fixed up to 1,024 measurements |
 | [Telegraf's Postgres output drops its readings while the store is away](new-telegraf-drops-readings-in-an-outage.md) | fixed |
-| [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed |
+| [A rounded quotient of decimals is a cent short](new-money-is-a-cent-short.md) | fixed, but for one form of recursion |
 | [Leads on SQL answers and drivers](new-leads-on-sql-answers.md) | fixed, but for the names of some keys |
 | [The Python package loses a stream's rows, and stores a number as a time in 1970](new-pythons-frames.md) | fixed |
 | [An overlap is missed, or taken to be longer than it is](new-an-overlap-is-probed-and-guessed.md) | fixed |
@@ -388,5 +388,5 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A view forgets a rename when its table is replaced](new-a-view-forgets-a-rename.md) | fixed |
 | [`0b100` is a zero](new-a-binary-literal-is-zero.md) | fixed |
 | [`to_regclass` finds no table, and other wrong answers of the catalog](new-to-regclass-finds-no-table.md) | fixed, but a bare `regclass` is a number |
-| [A column called `float`, a row that `IS NULL`, a zone in minutes, and quoted settings](new-four-words-are-misread.md) | fixed |
+| [A column called `float`, a row that `IS NULL`, a zone in minutes, and quoted settings](new-four-words-are-misread.md) | fixed, but for a row that is a column |
 | [A change of type beside a rename goes to the wrong column](new-a-type-goes-to-the-wrong-column.md) | fixed |

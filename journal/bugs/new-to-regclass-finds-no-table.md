@@ -11,6 +11,7 @@
 | `oid::regclass::text` and `::regtype::text` gave numbers. | Both types are plain oids in the library. | A cast of one to text looks the name up. |
 | `pg_total_relation_size` was 0. | It is a stub in the library. | It gives the bytes of the table's files. |
 
-**Test.** `test_the_catalog_knows_tables_by_name_and_oid` in `clients/postgres.py`. All seven of its queries failed before.
+**Test.** `test_the_catalog_knows_tables_by_name_and_oid` in `clients/postgres.py`. Its first seven queries all failed before.
+An independent attempt to break the fix added the name and size of a key's index, and a `::regclass` by itself. `pg_size_pretty` is still NULL, since clients put it round functions that do not exist here.
 
 **Cost.** A query that names such a function reads every table's definition, as one of `pg_class` does.

@@ -16,6 +16,7 @@ Lowering only the ceilings would have put them below the size at which a query i
 **Test.** `pages_of_the_program_that_only_one_process_has_count_towards_the_limit` in `crates/apiary/tests/memory.rs`. The node grew to 258 MiB before, and to 251 with the fix.
 
 **Cost.** A busy node of 256 MiB has about 14 MiB less for work, and one of 640 MiB about 2 less. The count was not timed.
+In an independent test on a crowded machine, such a node gave 429 to 24 to 47% of a flood of lines, and to 8 to 10% before, in three runs each. One of 512 MiB barely changed. This fix is the likely cause.
 
 **A fault of the first version.** It read the page table from the program's first mapping to its last. Printing a backtrace maps the program a second time, far away, so that could span terabytes. In the tests of drivers a node grew to 48 GB.
 Each mapping is now read by itself, and those tests pass. `a_backtrace_leaves_the_program_about_its_size` guards it, but was not run on the first version.

@@ -201,7 +201,13 @@ class Drivers(unittest.TestCase):
         keys = "SELECT count(*) FROM information_schema.key_column_usage k WHERE k.table_name = c.table_name"
         for query, rows in [
             ("SELECT to_regclass('public.known') IS NULL, to_regclass('unknown') IS NULL", [(False, True)]),
-            ("SELECT to_regclass('known')::text, 'known'::regclass::text", [("known", "known")]),
+            ("SELECT to_regclass('known')::text", [("known",)]),
+            ("SELECT 'known'::regclass::text", [("known",)]),
+            (
+                "SELECT indexrelid::regclass::text, pg_relation_size(indexrelid) FROM pg_index"
+                " WHERE indrelid = 'known'::regclass",
+                [("known_pkey", 0)],
+            ),
             ("SELECT oid::regclass::text FROM pg_class WHERE relname = 'known'", [("known",)]),
             ("SELECT pg_total_relation_size('known') > 0, pg_table_size('known'::regclass) > 0", [(True, True)]),
             ("SELECT pg_relation_size(oid) > 0 FROM pg_class WHERE relname = 'known'", [(True,)]),

@@ -45,6 +45,7 @@ class Zones(unittest.TestCase):
             ("SET TIME ZONE -7", "<-07>+07", "05:00:00-07"),
             ("SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE", "<+05:30>-05:30", "17:30:00+05:30"),
             ("SET TIME ZONE INTERVAL '90' HOUR TO MINUTE", "<+01:30>-01:30", "13:30:00+01:30"),
+            ("SET TIME ZONE INTERVAL '90' MINUTE", "<+01:30>-01:30", "13:30:00+01:30"),
             ("SET TIME ZONE INTERVAL '2' HOUR", "<+02>-02", "14:00:00+02"),
             ("SET TIME ZONE 'pdt'", "PDT", "05:00:00-07"),
             ("SET TIME ZONE UTC", "UTC", "12:00:00+00"),

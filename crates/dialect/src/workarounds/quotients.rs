@@ -83,10 +83,11 @@ fn rounded_by_digits(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Tran
     if !is_rounding(&expr) {
         return Transformed::no(expr);
     }
+    let item_type = |it: &Expr| it.get_type(schema).map_or(DataType::Null, |it| base_type(&it));
+    // Until types are chosen, a double beside a decimal passes for a decimal.
     let may_be_a_double = |it: &Expr| {
-        it.get_type(schema)
-            .map(|it| base_type(&it))
-            .is_ok_and(|it| it.is_floating() || it.is_integer())
+        item_type(it).is_integer()
+            || it.exists(|part| Ok(item_type(part).is_floating())).unwrap_or(false)
     };
     match &mut expr {
         Expr::ScalarFunction(call)

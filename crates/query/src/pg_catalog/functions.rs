@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 use datafusion::prelude::SessionContext;
 use datafusion::sql::sqlparser::keywords::RESERVED_FOR_COLUMN_ALIAS;
 
-use super::tables::{Database, Relation};
+use super::tables::{Database, Key, Relation};
 
 /// Twice the longest name. Each call doubles the quotes in a name, and calls can be nested.
 const MAX_QUOTED_BYTES: usize = 512;
@@ -111,13 +111,17 @@ fn register_definitions(context: &SessionContext, database: &Arc<Database>) {
     ));
     let known = Arc::clone(database);
     context.register_udf(of_text("regclassout", move |oid| {
-        Ok(Some(relation(&known, oid).map_or(oid.to_owned(), |it| quoted(it.name()))))
+        let name = relation(&known, oid).map(Relation::name);
+        Ok(Some(name.or(key(&known, oid).map(|it| &*it.name)).map_or(oid.to_owned(), quoted)))
     }));
     for name in SIZES {
         let known = Arc::clone(database);
         let size = move |arguments: &[ColumnarValue]| {
             let tables = cast(&arguments[0].to_array(1)?, &Utf8)?;
-            let size = |name| i64::try_from(relation(&known, name)?.table.size_bytes).ok();
+            let size = |name| match relation(&known, name) {
+                Some(found) => i64::try_from(found.table.size_bytes).ok(),
+                None => key(&known, name).map(|_| 0),
+            };
             let sizes = tables.as_string::<i32>().iter().map(|it| size(it?));
             Ok(ColumnarValue::Array(Arc::new(Int64Array::from_iter(sizes))))
         };
@@ -145,6 +149,12 @@ fn relation<'a>(database: &'a Database, name: &str) -> Option<&'a Relation> {
     let (table, oid) = (TableReference::from(name).resolve(CATALOG, SCHEMA), name.parse().ok());
     let is_named = |it: &Relation| *table.schema == *SCHEMA && *it.name() == *table.table;
     database.relations.iter().find(|it| Some(it.oid) == oid || is_named(it))
+}
+
+/// The one with this oid in digits.
+fn key<'a>(database: &'a Database, oid: &str) -> Option<&'a Key> {
+    let oid = oid.parse().ok();
+    database.relations.iter().filter_map(|it| it.key.as_ref()).find(|it| Some(it.oid) == oid)
 }
 
 /// A function of a key's oid, and of a number that is 0 unless it is given.

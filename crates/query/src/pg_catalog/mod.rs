@@ -119,6 +119,7 @@ impl Inspector {
                 if spellings::is_standard_view(&name, &table.value));
             name == PG_CATALOG
                 || is_view
+                || (name == "regclass" && tokens[..index].ends_with(&[&Token::DoubleColon]))
                 || PG_CATALOG_TABLES.contains(&&*name)
                 || (word.quote_style.is_none() && functions::is_only_here(&name, is_call))
         })

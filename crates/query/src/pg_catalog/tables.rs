@@ -52,7 +52,7 @@ pub(super) struct Relation {
 #[derive(Debug)]
 pub(super) struct Key {
     pub(super) oid: i32,
-    name: String,
+    pub(super) name: String,
     /// The numbers of its columns, counted from 1.
     columns: Vec<i16>,
 }

@@ -261,3 +261,18 @@ async fn a_bare_numeric_has_over_38_places() {
         "a known issue"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn a_quotient_beside_a_decimal_in_a_recursion_is_rounded_away_from_zero() {
+    let sql = "WITH RECURSIVE t(n, x) AS (SELECT 1, 3 / 2.0 UNION ALL SELECT n + 1, x + 1::NUMERIC FROM t WHERE n < 2)
+        SELECT x::INT FROM t WHERE n = 2";
+    assert_eq!(answer(sql).await, "3", "a known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn a_row_in_a_column_is_null_if_all_its_values_are() {
+    let sql = "SELECT r IS NULL FROM (SELECT (a, a) AS r FROM (VALUES (NULL::INT)) u(a)) t";
+    assert_eq!(answer(sql).await, "true", "a known issue");
+}

@@ -185,10 +185,10 @@ fn about_connection(words: &[&str]) -> Result<Option<Command>> {
         ["set", "time", "zone", "interval", length, fields @ ..] => {
             let unit = match (fields, length.parse::<f64>()) {
                 (["hour"], Ok(_)) => " hours",
-                (["hour", "to", "minute"], Ok(_)) => " minutes",
+                (["minute"] | ["hour", "to", "minute"], Ok(_)) => " minutes",
                 ([] | ["hour"] | ["hour", "to", "minute"], _) => "",
                 _ => {
-                    return Err(Error::unsupported("a zone's interval is HOUR, or HOUR TO MINUTE"));
+                    return Err(Error::unsupported("a zone's interval is in hours or minutes"));
                 }
             };
             set("timezone", &["interval '", length, unit, "'"], term)

@@ -296,7 +296,16 @@ fn is_place_of_a_type(before: &[&Token], after: &[&Token]) -> bool {
             && !before.iter().any(|it| keyword(it) == SELECT)
     };
     match (before, after) {
-        ([.., Token::DoubleColon], _) | (_, [Token::SingleQuotedString(_), ..]) => true,
+        ([.., Token::DoubleColon], _) => true,
+        (
+            _,
+            [
+                Token::SingleQuotedString(_)
+                | Token::EscapedStringLiteral(_)
+                | Token::DollarQuotedString(_),
+                ..,
+            ],
+        ) => true,
         ([.., array, Token::Lt], _) => keyword(array) == ARRAY,
         ([.., word], [next, ..]) if keyword(word) == AS => {
             matches!(next, Token::RParen | Token::LBracket) || keyword(next) == ARRAY
@@ -358,7 +367,7 @@ mod tests {
     fn float_is_a_type_only_where_one_can_stand() {
         for sql in [
             "select float, t.float, 1 as float, f(float), -float from float where float > 1 order by float",
-            "select cast(float as FLOAT), cast(a as FLOAT[]), FLOAT '1.5', float::FLOAT",
+            "select cast(float as FLOAT), cast(a as FLOAT[]), FLOAT '1.5', FLOAT E'1', FLOAT $$1$$, float::FLOAT",
             "create table float (float FLOAT, level FLOAT not null, type FLOAT, \"x\" FLOAT, primary key (float))",
             "create table if not exists float (a FLOAT)",
             "create table t as select a, not float, (float) from u",
