@@ -34,7 +34,7 @@ This is still a judgement, since two gauges without a name column must both coun
 | Half of a first line, after a rotation or another folder's file of that name | The rows that halves of the line would make are looked for, and the bookmark of such a row leads to the record. | `test_half_of_a_first_line_is_taken_back` |
 
 That test also found that a keyed file whose first row was edited and then set back kept the edit. Sending all of a file again after any other of its name would undo corrections for two folders' `data.csv`.
-So it is sent again only if the stored row of its first key is how a later file of that name began (`test_a_first_row_that_is_set_back_under_its_key`).
+So it is sent again only if the stored row of its first key is how a later file of that name began (`test_a_first_row_that_is_set_back_under_its_key`). The console's upload lacks that rule, for want of time.
 
 **Rules that went too far.** An independent test of these changes found four kinds of ordinary file refused. `test_files_without_a_sensors_name_that_match_by_chance_need_no_option` has them.
 
@@ -45,6 +45,7 @@ So it is sent again only if the stored row of its first key is how a later file 
 | Two growing logs of tips that share a minute | A grown file needs four different readings, unless the table has a `series`. | Growth over a few of another file's rows |
 | 4 of 30 daily files without times, whose first or last row equalled an older one | The rule that a stretch at an end is enough is gone. | A short overlap without times with rows from another door |
 
+One of its 60 files without times is still refused, as it was before, since four rows in a row equal older ones by chance.
 It also found that `--only-new` did not always compare the rest of a grown file (`test_only_new_compares_the_rest_of_a_grown_file`), and left out a second gauge's dry hours once the first gauge had been labelled by an `UPDATE`.
 If a file has other values for a stored time and sensor, its matches in the history are now in doubt too (`test_only_new_asks_about_a_second_gauge_after_the_first_was_labelled`).
 

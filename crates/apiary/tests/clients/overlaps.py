@@ -161,6 +161,14 @@ class Overlaps(WithFiles):
             self.load("s,v\n" + rows)
         self.assertEqual(column("SELECT v FROM t ORDER BY s"), [6, 1, 2, 9])
 
+    @unittest.expectedFailure
+    def test_an_uploaded_first_row_that_is_set_back_under_its_key(self):
+        sql("DROP TABLE t")
+        sql("CREATE TABLE t (s TEXT PRIMARY KEY, v INT)")
+        for rows in ("a,5\n", "a,7\n", "a,5\nb,1\n"):
+            upload("t.csv", "s,v\n" + rows)
+        self.assertEqual(column("SELECT v FROM t ORDER BY s"), [5, 1])
+
     def test_an_upload_without_rows_adds_none(self):
         self.assertEqual([upload("t.csv", export(range(hours))) for hours in (0, 2, 0, 3)], [200] * 4)
         self.has_once(9)

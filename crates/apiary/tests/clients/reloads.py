@@ -269,8 +269,12 @@ class Reloads(WithFiles):
     def test_an_overlap_of_numbered_gauges_in_dry_hours(self) -> None:
         sql("ALTER TABLE t ADD COLUMN gauge INT")
         for name, minutes, gauges in [("t.other.csv", range(50), [9]), ("t.a.csv", range(20), [1, 2]), ("t.b.csv", range(10, 40), [1, 2])]:
-            self.apiary("load", self.write("ts,gauge,n\n" + "".join(f"2026-07-01 00:{at:02},{it},0\n" for it in gauges for at in minutes), name))
+            self.write("ts,gauge,n\n" + "".join(f"2026-07-01 00:{at:02},{it},0\n" for it in gauges for at in minutes), name)
+        self.succeed("load", "t.other.csv", "t.a.csv")
+        self.fail_with("has 20 rows of it already", "load", "t.b.csv")
+        self.succeed("load", "t.b.csv", "--only-new")
         self.assertEqual(sql("SELECT ts, gauge FROM t GROUP BY ALL HAVING count(*) > 1"), [])
+        self.has(*[0] * 130)
 
     def test_a_negative_nan_hides_no_overlap(self) -> None:
         sql("ALTER TABLE t ALTER COLUMN n TYPE DOUBLE")
