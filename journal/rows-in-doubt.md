@@ -53,3 +53,11 @@ If a file has other values for a stored time and sensor, its matches in the hist
 
 **Cost,** not timed. A grown file is read once more, with a query for each 4 MiB of its new rows. A large file in no order now fetches the table's rows in its ranges for each 4 MiB, where it used to scan them twice.
 Large Parquet files whose ranges overlap in every column are sent one after another.
+
+## What stays open, and the seeded tests
+
+Half of a value stays under a token that may only add. Replacing it is what such a token must not do, and holding back every last line without an ending would lose the last row of ordinary files.
+JDBC's simple mode and a cut CSV answer were looked at again, and the reasons in [R22](bugs/R22-drivers-shift-a-timestamp.md) and [R23](bugs/R23-csv-empty-text-and-cut-answers.md) stand. Nothing new was tried for these three.
+
+The two seeded tests ran once on new seeds, on a build with the loader of 02928127, and found nothing: `spellings.py` with `SEEDS=5401-5440`, and `drivers.py` with `SEED=5401 ROUNDS=2`.
+Of 62 scripts of independent tests that load or upload a file, 61 hold on it. The other is that of the files without times, above.
