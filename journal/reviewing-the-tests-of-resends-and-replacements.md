@@ -30,7 +30,7 @@ The other never excuses a filled NULL after a `RESTORE`, which would only raise 
 
 ## Weak spots in the new tests
 
-- `test_a_resend_that_was_prepared_for_other_columns_is_not_called_unapplied` takes any `InterfaceError` of asyncpg for a lost connection. It would pass if the node hung up and never sent 40003.
+- `test_a_resend_that_was_prepared_for_other_columns_is_not_called_unapplied` takes any `InterfaceError` of asyncpg for a lost connection. It would pass if the node hung up and never sent 40003. (It has since been made to demand that error's words.)
 - `test_no_timeout_has_telegraf_send_a_stored_flush_again` depends on a timeout of 1 to 20 ms falling within a commit. It does not check that one did, nor that any row was stored.
 - No test on real nodes holds the edge of 512 versions. The blanking is tried after 70 corrections only.
 - `test_telegraf_keeps_fields_that_differ_only_in_case` sorts its sums, so it does not say which field has which name.

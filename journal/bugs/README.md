@@ -379,7 +379,7 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [A resend of lines refilled a column that had been dropped](new-a-resend-refills-a-dropped-column.md) | fixed |
 | [Two doubles were one key once a row had expired](new-two-doubles-are-one-expired-key.md) | fixed, for rows that expire from now on |
 | [Two fields of one line shared a renamed column, and one was lost](new-two-fields-share-a-renamed-column.md) | fixed |
-| [A table that was replaced by its own rows forgot their keys](new-a-replacement-forgets-its-keys.md) | **fixed, but for the marks of points** |
+| [A table that was replaced by its own rows forgot their keys](new-a-replacement-forgets-its-keys.md) | **partly fixed** |
 | [A table that was rebuilt through a copy lost acknowledged rows](new-a-staged-replacement-loses-a-write.md) | fixed |
 | [`RETURNING` gave a neighbour's values beside `JOIN ... USING`](new-returning-shifts-the-columns-of-a-join.md) | fixed |
 | [A line with the wrong precision was stored in the year 58468](new-a-line-of-the-year-58468-is-stored.md) | fixed |

@@ -1,6 +1,6 @@
 # A table that was replaced by its own rows forgot their keys
 
-**Status:** fixed, but for the marks of points
+**Status:** partly fixed
 
 **Found by** an independent test of writes.
 
@@ -14,5 +14,9 @@
 
 **Still open.** A query does not say which stored row each of its rows came from, so the marks cannot be copied. Marking all rows would merge those that came by SQL, or that differed in their nanoseconds.
 They are matched as any rows of SQL are. `a_point_with_a_text_is_still_one_after_its_table_has_been_replaced` is expected to fail.
+
+An independent test of the fix found that a replacement by way of a copy, or from an earlier version, hands down no keys, and that they outlast only 32 replacements.
+Nothing says whose rows a copy has, and keys that a table inherited wrongly would drop a batch that it lacks. Each earlier table costs every keyed write a look-up, so their number has a bound.
+`a_key_outlasts_a_replacement_by_way_of_a_copy` and `a_key_outlasts_any_number_of_replacements` are expected to fail.
 
 **Cost.** One more look-up of a key for each keyed write to such a table.

@@ -38,6 +38,7 @@ A resend whose statement is stale gets 40003 within a block, since 0A000 would s
 **Still open.**
 
 - One description cannot serve both an old batch and a new one if `RETURNING *` has gained a column. The new one gets 0A000, truly unapplied, as after any such change in Postgres, and succeeds if it is tried again.
+  After a change such as `INT` to `TEXT`, the driver may refuse the new batch's value by itself, and then needs a new connection. An independent test of the fix found that.
   Leaving the new column out of its rows would be a wrong answer. `test_a_program_that_returns_all_columns_is_run_again_from_its_start_after_a_new_one` is expected to fail.
 - A connection that prepared its statement before a change of type writes with the old types after it, and nothing records those. A resend through a newer connection gets 55000.
   Making such a statement stale would fail running programs at every widening, which Postgres does not. `test_a_write_that_was_prepared_before_a_widening_is_known_on_a_new_connection` is expected to fail.

@@ -8,6 +8,7 @@
 
 **Cause.** The condition and the `RETURNING` are planned as two queries of the same tables, and matched by position. A join got a merged column in front only if its query had a `*` or named that column bare, so the two differed in width.
 
-**Fix.** Such a join always gets its merged column if the query has another table beside it, as a write's has.
+**Fix.** In a write, such a join always gets its merged column.
+At first it did in any query with a second table, and an independent test showed that `SELECT site ... GROUP BY sensors.site` was then refused.
 
 **Test.** `returning_has_the_right_columns_of_a_join_that_merges_some`. **Cost.** None.

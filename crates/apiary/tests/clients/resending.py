@@ -4,6 +4,7 @@ import asyncio
 import unittest
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from traceback import format_exception
 
 import asyncpg
 from psycopg import errors
@@ -171,7 +172,7 @@ class Resending(Case):
             for batches in (new, old), (old, new):
                 with self.assertRaises((asyncpg.PostgresError, asyncpg.InterfaceError)) as raised:
                     send_batches(insert, *batches)
-                self.assertIn(getattr(raised.exception, "sqlstate", "08003"), ["40003", "08003"])
+                self.assertIn("this transaction has been committed", "".join(format_exception(raised.exception)))
             self.assertEqual((send_batches(insert, old), values(name)), (told, [1, 2]))
 
     @unittest.expectedFailure

@@ -383,3 +383,30 @@ async fn a_line_beyond_the_years_of_influxdb_is_rejected() {
     assert_eq!(ask("SELECT sum(v) FROM far").await, ["3.0"]);
     assert_eq!(ask("SELECT count(*) FROM apiary_rejected_lines").await, ["2"]);
 }
+
+/// Sends a line under one key before and after `statements`.
+async fn resend_around(statements: &[&str]) {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    for statements in [statements, &[]] {
+        let request = client.request(Method::POST, "/api/v2/write").header("Idempotency-Key", "k");
+        request.body("t v=1").send().await.unwrap().error_for_status().unwrap();
+        for sql in statements {
+            ask(sql).await;
+        }
+    }
+    assert_eq!(ask("SELECT count(*) FROM t").await, ["1"], "it counts twice");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it counts twice")]
+async fn a_key_outlasts_a_replacement_by_way_of_a_copy() {
+    resend_around(&["CREATE TABLE s AS FROM t", "CREATE OR REPLACE TABLE t AS FROM s"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it counts twice")]
+async fn a_key_outlasts_any_number_of_replacements() {
+    resend_around(&["CREATE OR REPLACE TABLE t AS FROM t"; 33]).await;
+}

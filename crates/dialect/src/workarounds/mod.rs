@@ -120,6 +120,7 @@ pub use table_calls::NameTableCalls;
 pub use tokens::respell_tokens;
 pub use totals::PushFiltersAboveTotals;
 pub use unknowns::{KeepListsApart, KeepUnknowns, keep_unknowns};
+pub use using::bracket as merge_columns;
 pub(crate) use using::is_merged;
 pub use using::{PlanUsing, RemoveUsingMarks};
 pub(crate) use values::Insertion;

@@ -66,7 +66,6 @@ const MERGED_OUTSIDE: &str = "(using)(outside)";
 
 /// Puts each `USING` or `NATURAL` join in brackets of its own, which is how it reaches [`PlanUsing`].
 /// One inner or left join under a list of named columns, with no outer query, is right as it is.
-/// Not so beside another table: a write's condition and its `RETURNING` are two queries that must have the same columns.
 pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
     let mut qualifier = Qualifier::of(select);
     if has_outer_query {
@@ -81,7 +80,6 @@ pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
     use JoinOperator::{Inner, Join, Left, LeftOuter};
     if has_star
         || has_outer_query
-        || select.from.len() > 1
         || qualifier.has_changed
         || !matches!(joins[..], [Join(_) | Inner(_) | Left(_) | LeftOuter(_)])
     {
@@ -224,7 +222,8 @@ fn collect_ours<'a>(tables: &'a TableWithJoins, joins: &mut Vec<&'a JoinOperator
     }
 }
 
-fn bracket(tables: &mut TableWithJoins) {
+/// Gives each `USING` or `NATURAL` join of `tables` its merged columns, whatever their query names.
+pub fn bracket(tables: &mut TableWithJoins) {
     for factor in tables.joins.iter_mut().map(|it| &mut it.relation).chain([&mut tables.relation]) {
         if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
             bracket(table_with_joins);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use apiary_dialect::workarounds::query_syntax;
+use apiary_dialect::workarounds::{merge_columns, query_syntax};
 use apiary_exec::error::{Error, Result};
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
@@ -12,11 +12,13 @@ use datafusion::sql::sqlparser::ast::{
 /// `SELECT items FROM tables WHERE condition`. The first of the tables is the one that is changed.
 pub(super) fn query(
     items: Vec<SelectItem>,
-    tables: Vec<TableWithJoins>,
+    mut tables: Vec<TableWithJoins>,
     condition: Option<Expr>,
 ) -> Result<Query> {
     let mut names = BTreeSet::new();
     tables.iter().try_for_each(|it| add_names(it, &mut names))?;
+    // A write and its `RETURNING` are planned apart, and their columns are matched by position.
+    tables.iter_mut().skip(1).for_each(merge_columns);
     let mut query = query_syntax::rows_of(tables, condition);
     if let SetExpr::Select(select) = &mut *query.body {
         select.projection = items;

@@ -567,6 +567,8 @@ async fn returning_has_the_right_columns_of_a_join_that_merges_some() {
         "CREATE TABLE sites AS SELECT 7 AS site, 300 AS height, 55 AS owner",
     ])
     .await;
+    let grouped = "SELECT site FROM sensors JOIN sites USING (site), t GROUP BY sensors.site";
+    assert_eq!(node.ask(grouped).await.unwrap(), ["7"]);
     for write in ["UPDATE t SET v = 20 FROM", "DELETE FROM t USING"] {
         for join in ["JOIN sites USING (site)", "NATURAL LEFT JOIN sites"] {
             for site in ["site", "sites.site"] {
