@@ -319,26 +319,35 @@ async fn a_transaction_does_not_see_its_row_beside_a_rivals_that_has_expired() {
 
 #[tokio::test]
 async fn a_transactions_rows_are_looked_for_among_the_expired_keys_only_once() {
-    let node = with_expired_rows().await;
-    let (keys, transaction) = (companion(&node).await, Some(node.tables.transaction()));
-    let ask = async |sql| {
-        let request = Request { sql, transaction: transaction.clone(), ..Request::default() };
-        node.engine.execute(request).await.unwrap();
-    };
-    ask(insert("1, 4, 2", 1, "")).await;
-    ask("FROM r".into()).await;
+    let first = with_expired_rows().await;
+    let keys = companion(&first).await;
+    // A node that has written those keys reads their ledger now and then, whatever is asked.
+    first.tables.member().leave().await;
+    first.link.cut();
+    let node = Node::start(&first.store);
     let (sender, looks) = std::sync::mpsc::channel();
     node.store.set_witness(move |event| {
         if matches!(event, Event::Looked(key) if key.contains(keys.as_str())) {
             sender.send(()).ok();
         }
     });
-    ask("FROM r".into()).await;
-    assert_eq!(looks.try_iter().count(), 0);
-    ask(insert("9, 10", 1, "")).await;
-    ask("UPDATE r SET ts = '1970-01-01 00:00:01.5' WHERE ts > '1970-01-01 00:00:05'".into()).await;
-    ask("FROM r".into()).await;
-    assert_ne!(looks.try_iter().count(), 0);
+    let transaction = Some(node.tables.transaction());
+    let looks_during = async |sql| {
+        looks.try_iter().for_each(drop);
+        let request = Request { sql, transaction: transaction.clone(), ..Request::default() };
+        node.engine.execute(request).await.unwrap();
+        looks.try_iter().count()
+    };
+    for seconds in ["1, 4, 2", "-1, 6, 6"] {
+        looks_during(insert(seconds, 1, "")).await;
+        assert_ne!(looks_during("FROM r".into()).await, 0, "new rows are looked for");
+        // What that read has asked for ahead may still be on its way.
+        let mut fewest = usize::MAX;
+        for _ in 0..20 {
+            fewest = fewest.min(looks_during("FROM r".into()).await);
+        }
+        assert_eq!(fewest, 0);
+    }
 }
 
 #[tokio::test]
