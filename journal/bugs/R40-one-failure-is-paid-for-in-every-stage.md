@@ -99,7 +99,7 @@ The last was not kept, since a node of 256 MiB has no room for more tasks. Havin
 | with both changes | 280 s | the same | clean | 59.4 s |
 | with eight task permits too | 280 s | the same | one late query | 86.2 s |
 
-It is a matter of odds still: a client that gives each node 20 s, and no id, is late whenever three jobs in a row take that long.
+It is a matter of odds still: a client that gives each node 20 s, and no id, is late whenever three jobs in a row take that long. The gain has been measured only in simulation.
 
 ## The wide `DELETE`
 
@@ -109,7 +109,7 @@ That run's machine had a load of 150 to 460 on 32 cores. At a load of 40 the che
 ## Committers that unseat each other
 
 `writers_do_not_keep_unseating_committers_that_are_slow_to_start` has 360 simulated writers on `rural` lose their committer. If each new one needs 4 s to read the write queues, the longest write takes 10 s, and with 12 s it takes 22 s.
-So nothing was changed. Real writers have not been run again.
+So nothing was changed. Real writers have not been run again: `apiary-lab writes --scenarios rural` needs a quiet machine, and none was to be had.
 
 ## A query that is not spread
 

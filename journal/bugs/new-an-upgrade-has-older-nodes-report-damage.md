@@ -10,6 +10,6 @@
 
 **Fix.** The first time that a node is to fence an older one, it gives all of them their notice together.
 
-**Test.** `no_older_node_is_fenced_until_all_have_had_time_to_hear`, which failed without the fix.
+**Test.** `no_older_node_is_fenced_until_all_have_had_time_to_hear`, which failed without the fix. The first case was run again on real nodes, six times, with no such answer.
 
 **Cost.** One more listing and read of the leases in an upgrade. The wait is the same, since it already lasted until the last node had heard.
