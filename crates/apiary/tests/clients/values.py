@@ -125,6 +125,8 @@ class EveryDoor(WithFiles):
         (NOON.replace(year=9999), date(9999, 12, 31), True, 127, 2**63 - 1, -(2.0**127), 1.7976931348623157e308)
         + (Decimal("0.000000000000000001"), "1.50", b"'"),
     ]
+    # A line can have no later time than this, as in InfluxDB.
+    ROWS_OF_LINES = [*ROWS[:-1], (datetime(2262, 4, 11, 23, 47, 16, 854775, UTC), *ROWS[-1][1:])]
 
     def doors(self):
         """Each writes ROWS into the table that it is given."""
@@ -160,10 +162,11 @@ class EveryDoor(WithFiles):
             self.succeed("load", f"{t}.parquet")
 
         def points(t):
-            for row in rows:
+            for row, status in [(rows[-1], 400), *((row, 204) for row in self.ROWS_OF_LINES)]:
                 given = fields(row, "{}={}".format).split(",", 1)[1]
                 micros = (row[0] - datetime(1970, 1, 1, tzinfo=UTC)) // datetime.resolution
-                self.assertEqual(call(f"{URLS[0]}/api/v2/write?precision=us", f"{t} {given} {micros}".encode())[0], 204)
+                line = f"{t} {given} {micros}".encode()
+                self.assertEqual(call(f"{URLS[0]}/api/v2/write?precision=us", line)[0], status)
 
         csv = "\n".join([",".join(names), *(",".join(f'"{text(it)}"' for it in row) for row in rows)])
         ndjson = "\n".join("{" + fields(row, '"{}":{}'.format) + "}" for row in rows)
@@ -189,17 +192,18 @@ class EveryDoor(WithFiles):
             with self.subTest(door):
                 table = f"by_{door}"
                 sql(f"CREATE TABLE {table} ({self.COLUMNS}) WITH (time_column = 'ts')")
-                outcome = write(table)
+                outcome, rows = write(table), self.ROWS_OF_LINES if door == "points" else self.ROWS
                 query = f"SELECT * FROM {table} ORDER BY ts"
                 self.succeed("sql", query, "--output", "out.parquet")
                 for answer in (apiary.Client(URLS).sql(query).table, pq.read_table(self.folder / "out.parquet")):
-                    self.assertEqual([tuple(row.values()) for row in answer.to_pylist()], self.ROWS, outcome)
+                    self.assertEqual([tuple(row.values()) for row in answer.to_pylist()], rows, outcome)
                 # A REAL is sent as its shortest text, which Python reads as a double, and a TIMESTAMP without a zone.
-                for row, (ts, *rest) in zip(db.execute(query).fetchall(), self.ROWS, strict=True):
+                for row, (ts, *rest) in zip(db.execute(query).fetchall(), rows, strict=True):
                     wanted = (ts and ts.replace(tzinfo=None), *rest)
                     self.assertEqual((*row[:5], pa.scalar(row[5], pa.float32()).as_py(), *row[6:]), wanted)
                 as_text = as_text or sql(query)
-                self.assertEqual(sql(query), as_text)
+                last_time = "2262-04-11T23:47:16.854775Z" if door == "points" else as_text[-1][0]
+                self.assertEqual(sql(query), [*as_text[:-1], (last_time, *as_text[-1][1:])])
 
     def test_what_is_exported_in_any_format_is_loaded_as_it_was(self):
         sql(f"CREATE TABLE original ({self.COLUMNS})")
