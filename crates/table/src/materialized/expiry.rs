@@ -103,7 +103,8 @@ impl Tables {
         let mut number = attempts.map(|it| it.progress.last).fold(seen.begun, u64::max) + 1;
         let mut companion = None;
         if !views.is_empty() && table.definition().has_key() {
-            let found = companion.insert(Box::pin(self.companion_for(table)).await?);
+            let found = companion
+                .insert(Box::pin(self.companion_for(table.name(), table.definition())).await?);
             number = number.max(found.definition().companion().map_or(0, |it| it.last + 1));
         }
 

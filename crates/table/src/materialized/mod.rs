@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use self::expired_keys::Remembered;
+use crate::upsert::ranges::Times;
 use crate::{
     Alteration, ColumnNames, Definition, Error, Result, Snapshot, TableName, Tables, View,
 };
@@ -101,7 +102,13 @@ pub(crate) enum Step {
     /// Fails unless the view's record is as `seen`.
     AddFigures { seen: Progress, committed: u64, number: u64 },
     /// Fails unless the last attempt that added keys to a companion is the one `seen`.
-    AddKeys { seen: u64, number: u64 },
+    AddKeys {
+        seen: u64,
+        number: u64,
+        /// The times of the keys that it lacks, of expiries after that one.
+        #[serde(default)]
+        lost: Times,
+    },
 }
 
 impl Materialized {
@@ -187,11 +194,12 @@ impl Step {
             {
                 definition.with_materialized(|it| it.progress = seen.after(*committed, *number))
             }
-            Step::AddKeys { seen, number }
+            Step::AddKeys { seen, number, lost }
                 if let Some(mut companion) =
                     definition.companion().filter(|it| it.last == *seen) =>
             {
                 companion.last = *number;
+                companion.lost = Times::union([&companion.lost, lost].into_iter());
                 definition.with_companion(&companion)
             }
             _ => Err(overtaken()),

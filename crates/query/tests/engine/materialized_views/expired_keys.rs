@@ -290,6 +290,33 @@ async fn no_reading_counts_twice_for_the_loss_of_an_object_of_the_expired_keys()
     }
 }
 
+/// As when a backup's older copy of them stands in, or their folder is lost.
+#[tokio::test]
+async fn no_reading_counts_twice_if_the_expired_keys_are_older_than_their_table_or_gone() {
+    for is_gone in [false, true] {
+        let node = with_expired_rows().await;
+        let (keys, store) = (companion(&node).await, node.store.clone());
+        let objects = || {
+            let all = store.contents("").into_iter();
+            Vec::from_iter(all.filter(|(key, _)| key.contains(keys.as_str())))
+        };
+        let older = if is_gone { Vec::new() } else { objects() };
+        node.must(&insert("100, 101", 10, "")).await;
+        node.expire_all().await;
+        node.tables.member().leave().await;
+        objects().into_iter().for_each(|(key, _)| store.damage(&key, None));
+        older.into_iter().for_each(|(key, bytes)| store.damage(&key, Some(bytes)));
+
+        let node = Node::start(&store);
+        node.refuses(&insert("100, 101", 10, IGNORE), "may have expired").await;
+        node.must(&insert("200, 201", 10, "")).await;
+        node.expire_all().await;
+        node.refuses(&insert("100, 101", 10, IGNORE), "may have expired").await;
+        node.must(&insert("200, 201", 10, IGNORE)).await;
+        assert_eq!(node.must("FROM v").await, ["5 50"]);
+    }
+}
+
 #[tokio::test]
 async fn an_upsert_is_not_redone_over_a_rivals_row_that_has_expired() {
     let node = with_expired_rows().await;

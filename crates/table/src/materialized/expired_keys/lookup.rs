@@ -37,6 +37,8 @@ pub(crate) struct ExpiredKeys {
     searcher: Searcher,
     /// Each with those of its expiries that count.
     eras: Vec<(Era, RangeInclusive<u64>)>,
+    /// Covers the times of those that the companion lacks.
+    lost: Times,
     _pin: crate::Pin,
 }
 
@@ -106,12 +108,11 @@ impl ExpiredKeys {
         let Some((key, is_whole)) = era.key_in(&self.table, &self.key) else {
             return Ok(Vec::new());
         };
-        let lost = self.companion.definition().companion().map(|it| it.lost).unwrap_or_default();
         let is_wider = self.key.columns().any(|name| key.columns().all(|it| it != name));
         let novelty = |Found { micros, ours: (nanos, values), theirs }| {
             let has_key = |it: &Rest| era.is_primary || self.key.is_primary || it.0 == nanos;
             let is_among = |times: &Times| times.overlaps(&(micros..=micros));
-            let has_lost_keys = (!is_whole || is_among(&lost)) && is_among(&era.times);
+            let has_lost_keys = (!is_whole || is_among(&self.lost)) && is_among(&era.times);
             if nanos.is_none() {
                 Novelty::New
             // A row that did not come as a point has no key, yet a line may repeat it.
@@ -191,7 +192,7 @@ impl Tables {
         name: &TableName,
         table: &Arc<Definition>,
     ) -> Result<Option<ExpiredKeys>> {
-        self.keys_counted_by(self.origins_of_views(name, table), table).await
+        self.keys_counted_by(self.origins_of_views(name, table), name, table).await
     }
 
     async fn origins_of_views(&self, name: &TableName, table: &Definition) -> Result<Vec<Uuid>> {
@@ -199,10 +200,11 @@ impl Tables {
         Ok(views.iter().map(|it| it.definition().origin()).collect())
     }
 
-    /// Those of `table` that the views with these `origins` count, if any.
+    /// Those of the `table` called `name` that the views with these `origins` count, if any.
     async fn keys_counted_by(
         &self,
         origins: impl Future<Output = Result<Vec<Uuid>>>,
+        name: &TableName,
         table: &Arc<Definition>,
     ) -> Result<Option<ExpiredKeys>> {
         let Some((remembered, key)) = table.remembered().zip(table.row_key()) else {
@@ -210,7 +212,11 @@ impl Tables {
         };
         let (origins, companion) = futures::try_join!(origins, self.companion_of(table))?;
         let firsts = origins.iter().filter_map(|it| remembered.firsts.get(it));
-        let Some((&first, companion)) = firsts.min().zip(companion) else { return Ok(None) };
+        let Some(&first) = firsts.min() else { return Ok(None) };
+        let companion = match companion {
+            Some(companion) => companion,
+            None => Box::pin(self.companion_for(name, table)).await?,
+        };
         let (mut eras, mut last) = (Vec::new(), remembered.last.min(table.last_expiry()));
         for era in remembered.eras.iter().rev() {
             let expiries = Some(first.max(era.first)..=last).filter(|it| !it.is_empty());
@@ -220,7 +226,9 @@ impl Tables {
         }
         let definition = companion.definition().clone();
         let by = definition.row_key().ok_or_else(|| Error::internal("a companion has a key"))?;
+        let (seen, lost) = definition.companion().map(|it| (it.last, it.lost)).unwrap_or_default();
         Ok(Some(ExpiredKeys {
+            lost: Times::union([&lost, &remembered.lost_after(seen, table)].into_iter()),
             table: table.clone(),
             key,
             searcher: Searcher::new(&self.table(companion.name()), definition, by),
@@ -290,7 +298,9 @@ impl Tables {
         if files.is_empty() {
             return Ok(false);
         }
-        let Some(expired) = self.keys_counted_by(origins, definition).await? else {
+        let Some(expired) =
+            self.keys_counted_by(origins, &searcher.ledger.table, definition).await?
+        else {
             return Ok(false);
         };
         match expired.refuse_any_of(searcher, &files).await {

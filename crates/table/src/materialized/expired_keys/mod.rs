@@ -71,6 +71,15 @@ pub(crate) struct Companion {
 }
 
 impl Remembered {
+    /// Covers the times of the keys that a companion of `table` lacks if it has `seen` no later attempt. It is then an
+    /// older copy, or has been made anew.
+    fn lost_after(&self, seen: u64, table: &Definition) -> Times {
+        let last = self.last.min(table.last_expiry());
+        let ends = self.eras.iter().skip(1).map(|next| last.min(next.first - 1)).chain([last]);
+        let eras = self.eras.iter().zip(ends).filter(|(_, end)| seen < *end);
+        Times::union(eras.map(|(era, _)| &era.times))
+    }
+
     /// Without the keys of the expiries that a `RESTORE` has undone.
     pub(super) fn up_to(self, committed: u64) -> Remembered {
         Remembered { last: self.last.min(committed), ..self }
@@ -171,10 +180,14 @@ impl Tables {
         }
     }
 
-    /// The companion of `table`, which is made if there is none.
-    pub(super) async fn companion_for(&self, table: &Snapshot) -> Result<Snapshot> {
-        let name = table.definition().name_of_companion()?;
-        if self.companion_of(table.definition()).await?.is_none() {
+    /// The companion of the `table` called `of`, which is made if there is none.
+    pub(super) async fn companion_for(
+        &self,
+        of: &TableName,
+        table: &Definition,
+    ) -> Result<Snapshot> {
+        let name = table.name_of_companion()?;
+        if self.companion_of(table).await?.is_none() {
             let columns = [
                 (SERIES, DataType::Int64),
                 (TIME, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))),
@@ -188,7 +201,7 @@ impl Tables {
                 // This gives its files key ranges.
                 .altered(&Alteration::default().add_tags([SERIES.to_owned()]))?
                 .with_companion(&Companion {
-                    table: table.name().clone(),
+                    table: of.clone(),
                     last: 0,
                     lost: Times::default(),
                 })?;
@@ -212,16 +225,18 @@ impl Tables {
     ) -> Result<Remembered> {
         let (table, stored) = (rows.definition(), companion.definition());
         let key = table.row_key().ok_or_else(|| Error::internal("the rows have no key"))?;
-        let Remembered { last, mut firsts, mut eras } =
-            table.remembered().cloned().unwrap_or_default();
+        let (transaction, seen) = (self.transaction(), stored.companion().map_or(0, |it| it.last));
+        let remembered = table.remembered().cloned().unwrap_or_default();
+        let lost = remembered.lost_after(seen, table);
+        let Remembered { last, mut firsts, mut eras } = remembered;
         let mut era = Era::next(&mut eras, table, &key, number);
         let mut times = std::mem::take(&mut era.times);
-        let (transaction, seen) = (self.transaction(), stored.companion().map_or(0, |it| it.last));
         let last = last.min(table.last_expiry());
         if seen > last {
             transaction.delete(companion, Arc::new(Above(last as i64)), usize::MAX, None).await?;
         }
-        transaction.alter(companion, Alteration::of_expiry(Step::AddKeys { seen, number }))?;
+        transaction
+            .alter(companion, Alteration::of_expiry(Step::AddKeys { seen, number, lost }))?;
 
         let (open, _claim) = (self.table(companion.name()), self.memory().claim(MOST_WRITER_BYTES));
         let mut keys = Append::new(open.clone(), open.writer().await?, stored.clone());
