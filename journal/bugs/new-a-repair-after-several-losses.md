@@ -1,6 +1,6 @@
 # A repair doubles or loses rows after several losses
 
-**Status:** fixed
+**Status:** fixed, but for updates that are reported as lost though all is back
 
 **Found by** an independent test of repairs (the first four rows), and by the seeded test once it lost several objects at a time.
 That test, in `crates/query/tests/engine/repairs/several.rs`, loses up to five objects, with or without hints and `--adopt-files`, and returns them together or one by one.
@@ -37,12 +37,19 @@ Now an update is adopted or refused as a whole (`repair/updates.rs`), and the re
 | 554 | The old row was then taken back beside the adopted one. | The same. | A stray whose key a newer, adopted one has is recorded as outdated. |
 | 407 | An append was adopted beside its copy without the last column. | Such a copy was compared only with the table's files. | It is compared with older and wider strays too. |
 | 517 | An update that returned left its old row in the table. | That row had been taken back under other columns, so it was not found, and nothing noticed. | If no client has removed rows and an old row is not found, the versions are applied again with no change going by row, and are reported as undone. |
-| 517, shortened | A file from before a `DROP COLUMN` was taken back beside its adopted copy. | Its last column was taken for one that a lost version had added. | Beside adopted files, only a file from after the last known definition may add columns. The originals of adopted copies count as adopted. |
+| 517 shortened, 1017 | A file from before a `DROP COLUMN` was taken back beside its adopted copy. | Its last column was taken for one that a lost version had added. | A file that is older than an adopted one adds no columns. The originals of adopted copies count as adopted. |
 | 535, 777 | Rows vanished when a `RESTORE` to other columns returned. | They were struck out as copies of rows that the table had let go. | The second repair begins at that `RESTORE`, as at a change of columns. |
 | 547 | A `RESTORE` doubled rows that had expired. | The expiry before it is not applied, since no view counts its figures. | The `RESTORE` takes out that expiry's files too. |
 | 501 | An update was taken back beside the adopted copy of a later `RESTORE`. | The table had been made anew twice. | If it is known to be new and has adopted files, a version waits for all later ones. |
 | 501, without adoption | So it was beside rows that had been taken back. | A change of columns was taken to bring all the rows of a new table. | Not once earlier versions of that table are back. |
 | 805 | Restored rows were adopted beside their later values. | The `RESTORE`'s copy was known by its bytes only if it fitted the table, and a lost `DROP COLUMN` had converted it. | It is known under earlier columns too, and bars what was made from it. |
+| 857 | A lost file was taken back beside its adopted copy. | The change of columns that made the copy had returned before it, and could not be applied. | Its originals count as adopted even if they are still awaited. |
+| 1003 | The inputs of a merge were taken back beside its converted, adopted output. | The merge had returned before the change of columns, and was forgotten. | The loss keeps the merges that are back. |
+| 1003 | Rows vanished when a change of columns returned. | Its input had been set aside as unfit, and was taken to be in the table. | The loss records such a file, and each return tries it again. |
+| 1001 | A file that only a `RESTORE` named was never taken back. | No version describes it, so it was not awaited. | It is, by its path. |
+| 1009 | `check` failed after a repair. | An append had returned, but not the version that made its table. | That is noted, and is no damage until then. |
+| 581, with an older hint | An adopted file of a replaced table stayed beside the new rows. | Only files that readable versions had added were taken out. | Adopted ones are too. |
+| 1043 | A `RESTORE` to an empty table left the rows of an expiry before it. | As for 547. | The same, though it adds no file. |
 | 568 | A lost file was taken back beside the adopted merge of it. | Only the files of returned versions were checked for that. | Returned files are too. |
 | 576 | A row vanished when an adopted upsert returned. | Its old rows were first looked for in a later file. | Files are searched in order of age. |
 | 581 | Rows of a replaced table stayed. | They were added between two lost versions, and had been converted since. | The loss records those files, and the version that ends their table takes their rows out. |
@@ -50,7 +57,15 @@ Now an update is adopted or refused as a whole (`repair/updates.rs`), and the re
 | 626, 658, 672 | With everything back, a `DELETE` after a merge stayed undone, and all updates after it were lost. | A `DELETE` never went by row. | It does if no client has removed rows since, and all its old rows are found. |
 | 632 | Updates stayed lost, though the merged file that they had replaced came back. | Nothing awaited it. | The loss does. |
 
-Two failures were the test's. A lost `CREATE OR REPLACE` or `RESTORE` names the rows that it copied (621). And while a `RESTORE` is lost, a view rightly counts the expiry that it had undone (675, 723).
+An independent test then found three regressions of these fixes.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A `DELETE` that returned removed rows that had been written again after it. | Its own rows had been left out as superseded, and it found the later ones. | It takes rows only out of files of the table that are older than its input. |
+| After a sound `DROP PRIMARY KEY`, a twin kept an earlier append from being adopted. | The key in that append's footer was applied to all files. | Not to later ones that name no key. |
+| In a table of lines, a returned transaction was called lost if one of its old points had been written since. | Only a primary key excused an old row that was not found. | The key of points does too. |
+
+Two failures were the test's. A lost `CREATE OR REPLACE` or `RESTORE` names the rows that it copied (621). And while a `RESTORE` is lost, a view rightly counts the expiry that it had undone (675, 723, 1043).
 
 **Tests.** Those in `several.rs`, and `a_loss_is_still_on_record_after_its_table_has_been_dropped_and_restored`.
 
@@ -61,4 +76,6 @@ The footer of a file with a key has some 40 bytes more.
 
 - Files of earlier releases have neither a mark nor a key in their footers. Nothing in them tells a lost update from an append, so `--adopt-files` takes them for appends.
 - If twins were merged into a file that a left-out `DELETE` read, they look like a row that was deleted and written again. The key then stays, and the earlier twin's file is set aside.
+- A returned version that removed rows is undone if those have been converted or merged by a repair or since, and later updates of merged files are then lost too. Seed 1053 fails for that, as the test also wants every row back once all objects have returned together.
+  `updates_come_back_after_a_lost_restore_whose_rows_were_converted` is expected to fail.
 - If clients have removed rows since the first repair, a `DELETE` that returns after its rows have moved is reported as undone, and the updates after it as lost.

@@ -51,6 +51,8 @@ enum Step {
     /// To what the table was so many steps ago.
     Restore(usize),
     DropAndRestore,
+    /// Waits for the head hint, and leaves it there. Otherwise the time that each step takes decides where it is.
+    KeepHint,
 }
 
 /// By the row's id, its value.
@@ -111,6 +113,20 @@ async fn expire_all(node: &Node) {
     node.tables.expire_with(&aged, Some(&node.engine)).await.unwrap();
 }
 
+/// The key and the bytes of the head hint, which may rest one version short of the `last`.
+async fn settled_hint(node: &Node, last: u64) -> (String, Bytes) {
+    for _ in 0..600 {
+        if let Some((key, bytes)) = node.store.contents("hints/r/outline").pop_first()
+            && serde_json::from_slice::<serde_json::Value>(&bytes).unwrap()["next"].as_u64()
+                >= Some(last)
+        {
+            return (key, bytes);
+        }
+        node.bucket.env().sleep(Duration::from_millis(100)).await;
+    }
+    panic!("the head hint stays behind");
+}
+
 impl History {
     async fn of(steps: &[Step], has_key: bool) -> History {
         let node = &Node::start(&store());
@@ -122,7 +138,7 @@ impl History {
         }
         let version = async || node.tables.snapshot(&name("r")).await.unwrap().version().0;
         let (mut past, mut past_rows, mut whole_since) = (Vec::new(), BTreeSet::new(), 0);
-        let mut expired_before_restores = BTreeMap::new();
+        let (mut expired_before_restores, mut hint) = (BTreeMap::new(), None);
         for (at, &step) in steps.iter().enumerate() {
             past.push((version().await, expired.clone()));
             let (before, names) = (rows(node, "").await, columns(node).await);
@@ -139,6 +155,10 @@ impl History {
                     format!(
                         "INSERT INTO r SELECT value + {at}0, value + {fraction} {notes} FROM range(3)"
                     )
+                }
+                KeepHint => {
+                    hint = hint.or(Some(settled_hint(node, version().await).await));
+                    continue;
                 }
                 Compact | Expire if before.is_empty() => continue,
                 Compact => {
@@ -218,7 +238,7 @@ impl History {
         node.tables.member().leave().await;
         History {
             steps: steps.into(),
-            objects: node.store.contents(""),
+            objects: node.store.contents("").into_iter().chain(hint).collect(),
             rows,
             past_rows,
             expired,
@@ -315,14 +335,10 @@ impl History {
         );
         let told = Vec::from_iter(earlier.iter().chain(&reports[..1]));
         self.check_is_named(store, &rows, &told, &context);
-        if let Some(expired) = &self.expired {
+        if self.expired.is_some() {
             match node.ask("SELECT * FROM total").await {
                 Ok(count) => {
-                    // While a `RESTORE` is lost, the expiries that it had undone stand.
-                    let lost = named::versions_in(&told);
-                    let restores = self.expired_before_restores.iter();
-                    let standing = restores.filter(|it| lost.contains(it.0)).map(|it| it.1);
-                    let is_right = standing.chain([expired]).any(|expired| {
+                    let is_right = self.expiries_beside(&told).any(|expired| {
                         let ids = BTreeSet::from_iter(expired.iter().chain(rows.keys()));
                         count == [ids.len().to_string()]
                     });

@@ -21,7 +21,7 @@ pub(super) fn rows_in(file: &Bytes) -> Vec<Row> {
 }
 
 /// The versions that `reports` call lost or undone.
-pub(super) fn versions_in(reports: &[&Report]) -> BTreeSet<u64> {
+fn versions_in(reports: &[&Report]) -> BTreeSet<u64> {
     let lost = reports.iter().flat_map(|it| &it.lost_versions);
     let undone = reports.iter().flat_map(|it| it.undone_writes.iter().chain(&it.undone_deletes));
     let lost = lost.flat_map(|Versions { first, last }| first.0..=last.0);
@@ -84,7 +84,7 @@ impl History {
         for id in BTreeSet::from_iter(rows.keys().chain(self.rows.keys())) {
             let (value, right) = (rows.get(id), self.rows.get(id));
             // An expiry that is undone only has to happen again.
-            let is_to_expire = self.expired.as_ref().is_some_and(|it| it.contains(id));
+            let is_to_expire = self.expiries_beside(reports).any(|it| it.contains(id));
             assert!(
                 value == right
                     || is_to_expire && right.is_none()
@@ -93,6 +93,20 @@ impl History {
                 "row {id} has {value:?}, not {right:?}, and no report names it {context}"
             );
         }
+    }
+
+    /// The ids that may count as expired. While a `RESTORE` is lost, the expiries that it had undone stand.
+    pub(super) fn expiries_beside(
+        &self,
+        reports: &[&Report],
+    ) -> impl Iterator<Item = &BTreeSet<u32>> + use<'_> {
+        let mut lost = versions_in(reports);
+        let last = Vec::from_iter(reports.iter().copied().rfind(|it| it.begins_anew));
+        let returned = reports.iter().flat_map(|it| &it.returned_versions);
+        returned.for_each(|version| _ = lost.remove(&version.0));
+        lost.extend(versions_in(&last));
+        let restores = self.expired_before_restores.iter().filter(move |it| lost.contains(it.0));
+        restores.map(|it| it.1).chain(&self.expired)
     }
 
     /// What each version did, for the message of a failure.

@@ -38,6 +38,12 @@ impl History {
         Trial { lost, has_hints, adopts_files }
     }
 
+    fn ids_set_aside(&self, report: &Report, is_meant: impl Fn(Overlap) -> bool) -> BTreeSet<u32> {
+        let files = report.set_aside.iter().filter(|it| is_meant(it.overlap));
+        let rows = files.filter_map(|it| self.objects.get(&it.file.key)).flat_map(named::rows_in);
+        rows.map(|(id, _)| id).collect()
+    }
+
     async fn lose_several(&self, trial: &Trial) {
         let (store, lost) = (store(), trial.lost.concat());
         let (bucket, _) = store.connect();
@@ -48,6 +54,15 @@ impl History {
         }
         let context = format!("after {:?} and {trial:?}{}", self.steps, self.story());
         let (mut rows, report) = self.repair_after(&[], &store, trial.adopts_files, &context).await;
+        // If only versions are lost, the files of their rows are there, and must be named too.
+        if lost.iter().all(|it| it.contains("_delta_log")) && report.undone_writes.is_empty() {
+            let named = self.ids_set_aside(&report, |overlap| overlap != Overlap::All);
+            assert!(
+                self.rows.keys().all(|id| rows.contains_key(id) || named.contains(id)),
+                "rows are missing and in no named file: {rows:?} {context}{}",
+                named::gist(&report)
+            );
+        }
         let mut reports = vec![report];
         for keys in &trial.lost {
             for key in keys {
@@ -68,9 +83,7 @@ impl History {
         // its file needs a change of columns that could not be applied.
         let last = &reports[reports.len() - 1];
         let is_given_up = reports.len() > 2 && !last.undone_writes.is_empty();
-        let unfit = last.set_aside.iter().filter(|it| it.overlap == Overlap::Unknown);
-        let unfit = unfit.filter_map(|it| self.objects.get(&it.file.key)).flat_map(named::rows_in);
-        let mut unfit = BTreeSet::from_iter(unfit.map(|(id, _)| id));
+        let mut unfit = self.ids_set_aside(last, |overlap| overlap == Overlap::Unknown);
         unfit.retain(|_| reports.iter().any(|it| !it.undone_alterations.is_empty()));
         assert!(
             self.rows.keys().all(|id| rows.contains_key(id) || unfit.contains(id)) || is_given_up,
@@ -153,7 +166,7 @@ async fn an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost() {
 #[tokio::test]
 async fn the_losses_that_other_seeds_found_cost_no_row_and_double_none() {
     type Returns<'a> = &'a [&'a [u64]];
-    let cases: [(&[Step], bool, Returns); 11] = [
+    let cases: [(&[Step], bool, Returns); 16] = [
         (
             &[Insert, DropAndRestore, Rename, UpdateAll, Restore(3), Insert],
             false,
@@ -168,6 +181,19 @@ async fn the_losses_that_other_seeds_found_cost_no_row_and_double_none() {
         (&[Insert, Expire, Restore(1), Update, Insert], false, &[&[8, 9]]),
         (&[Insert, CompactSome, Delete, Upsert, Insert], true, &[&[0, 1, 2, 3, 4]]),
         (&[Insert, ToggleKey, Upsert, Insert], false, &[&[2, 3]]),
+        (
+            &[Insert, Replace, Insert, KeepHint, Recompute, DropColumn, Insert],
+            false,
+            &[&[5], &[4], &[2]],
+        ),
+        (&[Insert, Expire, Restore(2), Insert], false, &[&[8, 9]]),
+        (
+            &[Insert, Update, Compact, Widen, Compact, Update, Insert],
+            false,
+            &[&[2], &[3], &[4], &[1], &[0]],
+        ),
+        (&[Insert, Widen, Compact, Update, SetRetention(9), Update, Insert], false, &[&[0, 2, 6]]),
+        (&[Insert, Truncate, DropAndRestore, Insert], false, &[&[5], &[4]]),
         (&[Insert, UpdateAll, Restore(1), DropColumn, AddColumn, Insert], false, &[&[3, 4]]),
         (&[Insert, Compact, Delete, Mixture, Insert], false, &[&[1]]),
         (&[Insert, Insert, Restore(3), Widen, Insert], true, &[&[0, 1, 3]]),
@@ -175,7 +201,7 @@ async fn the_losses_that_other_seeds_found_cost_no_row_and_double_none() {
         (&[Insert, Replace, Insert, Recompute, DropColumn, Insert], false, &[&[5], &[4], &[2]]),
     ];
     for (steps, has_key, versions) in cases {
-        let history = History::of(steps, has_key).await;
+        let history = History::of(&[steps, &[KeepHint]].concat(), has_key).await;
         for (has_hints, adopts_files) in [(true, true), (false, true), (true, false)] {
             let lost = versions.iter().map(|it| it.iter().copied().map(version_key).collect());
             history.lose_several(&Trial { lost: lost.collect(), has_hints, adopts_files }).await;
@@ -197,6 +223,82 @@ async fn an_update_is_applied_once_the_merged_file_that_it_replaced_is_back() {
     let merged = history.losable().into_iter().find(|it| it.contains(&format!("/data/{:020}", 3)));
     let lost = vec![vec![version_key(2)], vec![merged.unwrap().clone()]];
     history.lose_several(&Trial { lost, has_hints: true, adopts_files: false }).await;
+}
+
+#[tokio::test]
+async fn the_original_of_an_adopted_copy_is_not_taken_back_after_its_rows_were_deleted() {
+    let steps = [Insert, Insert, DropColumn, Compact, Truncate, Insert, KeepHint];
+    let history = History::of(&steps, false).await;
+    let file = |version: u64, id: u32| {
+        let files =
+            history.objects.iter().filter(|it| it.0.contains(&format!("/data/{version:020}")));
+        let mut files = files.filter(|it| named::rows_in(it.1)[0].0 == id);
+        vec![files.next().unwrap().0.clone()]
+    };
+    let lost = vec![vec![version_key(3)], file(3, 0), file(2, 10)];
+    history.lose_several(&Trial { lost, has_hints: true, adopts_files: true }).await;
+}
+
+#[tokio::test]
+async fn a_file_that_only_a_restore_names_is_taken_back() {
+    let history = History::of(&[Insert, Insert, Restore(1), Insert, KeepHint], false).await;
+    let file = history.losable().into_iter().find(|it| it.contains("/data/")).unwrap();
+    let lost = vec![vec![version_key(1)], vec![file.clone()]];
+    history.lose_several(&Trial { lost, has_hints: true, adopts_files: false }).await;
+}
+
+/// Repairs `r` without the versions of the `lost` ones of `statements`, and again after each of their returns.
+/// Returns its rows after the first repair and after the last.
+async fn lose_and_return(
+    statements: &[&str],
+    lost: &[usize],
+    adopts_files: bool,
+) -> [Vec<String>; 2] {
+    let store = store();
+    let keys = run_and_leave(&store, statements).await;
+    let keys = Vec::from_iter(lost.iter().map(|&it| keys[it].clone()));
+    let bytes = repair_without(&store, &keys, adopts_files).await;
+    let first = Node::start(&store).must("FROM r").await;
+    for (key, bytes) in keys.iter().zip(bytes) {
+        store.connect().0.put(key, bytes).await.unwrap();
+        repair_without(&store, &[], false).await;
+    }
+    [first, Node::start(&store).must("FROM r").await]
+}
+
+#[tokio::test]
+async fn a_delete_that_returns_leaves_the_rows_that_were_written_again_after_it() {
+    let (insert, delete) = ("INSERT INTO r VALUES (1), (2)", "DELETE FROM r");
+    for (key, lost, adopts_files) in
+        [("PRIMARY KEY", &[2][..], false), ("PRIMARY KEY", &[1, 2], false), ("", &[1, 2, 3], true)]
+    {
+        let statements = [&format!("CREATE TABLE r (id INT {key})"), insert, delete, insert];
+        let [_, last] = lose_and_return(&statements, lost, adopts_files).await;
+        assert_eq!(last, ["1", "2"], "{key} {lost:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_twin_from_after_the_drop_of_a_key_keeps_no_file_from_being_adopted() {
+    let statements = [
+        "CREATE TABLE r (id INT PRIMARY KEY, v INT)",
+        "INSERT INTO r VALUES (1, 0), (2, 0)",
+        "ALTER TABLE r DROP PRIMARY KEY",
+        "INSERT INTO r VALUES (1, 1)",
+    ];
+    for lost in [&[1][..], &[1, 3]] {
+        assert_eq!(lose_and_return(&statements, lost, true).await, [["1 0", "1 1", "2 0"]; 2]);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "all is back, yet")]
+async fn updates_come_back_after_a_lost_restore_whose_rows_were_converted() {
+    let steps =
+        [Insert, Restore(1), Insert, Rename, Compact, AddColumn, UpdateAll, Mixture, Insert];
+    let trial =
+        Trial { lost: vec![[2, 4].map(version_key).into()], has_hints: false, adopts_files: false };
+    History::of(&steps, false).await.lose_several(&trial).await;
 }
 
 #[tokio::test]

@@ -222,10 +222,14 @@ impl Check {
             losses => losses?,
         };
         for loss in losses {
-            for key in loss.returned(&self.log).await?.keys(table) {
-                self.findings
-                    .damage
-                    .insert(key, "a repair gave it up, and it has come back".into());
+            let returned = loss.returned(&self.log).await?;
+            let why = "a repair gave it up, and it has come back";
+            let keys = returned.keys(table);
+            if self.replay.state.definition.is_some() || returned.has_a_definition() {
+                self.findings.damage.extend(keys.map(|key| (key, why.into())));
+            } else {
+                let why = format!("{why}, but the version that made its table has not");
+                self.findings.harmless.extend(keys.map(|key| (key, why.clone())));
             }
         }
         Ok(())

@@ -17,7 +17,7 @@ use crate::delta::actions::Add;
 use crate::ledger::{Entry, Ledger, State};
 use crate::name::leading_version;
 use crate::recovery::bulk::map_within_memory;
-use crate::recovery::check::effect::RowChange;
+use crate::recovery::check::effect::{RowChange, compactions_in, definition_in};
 use crate::recovery::check::log::Log;
 use crate::recovery::columns::Columns;
 use crate::{Contents, DataFile, Definition, Error, Result, TableName, Version};
@@ -63,6 +63,15 @@ pub(crate) struct Loss {
     /// A hash of the path of each, and of those that it is known to be merged from. Earlier releases did not record them.
     #[serde(default)]
     pub(super) adopted: BTreeSet<u64>,
+    /// The greatest base version of an adopted file.
+    #[serde(default)]
+    pub(super) adopted_up_to: Version,
+    /// The inputs and outputs of the compactions that are back, by hash, if files were adopted. Oldest first.
+    #[serde(default)]
+    pub(super) merges: Vec<(Version, Vec<u64>, Vec<u64>)>,
+    /// The paths of the missing files that lost versions added and a `RESTORE` kept.
+    #[serde(default)]
+    pub(super) vouched_for: BTreeSet<String>,
     /// A hash of the path of each file whose rows were adopted with later values.
     #[serde(default)]
     pub(super) outdated: BTreeSet<u64>,
@@ -72,7 +81,7 @@ pub(crate) struct Loss {
     /// Whether the repair knew that one of them had made the table anew.
     #[serde(default)]
     pub(super) is_anew: bool,
-    /// If so, the paths of the files from between two lost versions, which may be from before that.
+    /// If so, the paths of the adopted files and of those from between two lost versions, which may be from before that.
     #[serde(default)]
     pub(super) in_between: BTreeSet<String>,
     /// The version with the change of columns that it had inferred, once that is back.
@@ -112,6 +121,10 @@ pub(crate) struct Returned {
 }
 
 impl Returned {
+    pub(crate) fn has_a_definition(&self) -> bool {
+        self.versions.iter().any(|entry| definition_in(entry).is_some_and(Option::is_some))
+    }
+
     pub(crate) fn keys(&self, table: &TableName) -> impl Iterator<Item = String> {
         let versions = self.versions.iter().map(|entry| table.version_key(entry.version));
         let files = self.files.iter().chain(&self.outputs).map(|file| table.file_key(&file.path));
@@ -179,6 +192,21 @@ impl Loss {
         self.adopted.contains(&path_hash(path))
     }
 
+    /// Learns of the compactions in `entries`. The table has had the rows of whatever an adopted file was merged from.
+    pub(super) fn follow_merges(&mut self, entries: &[Entry]) {
+        let hashes = |paths: Vec<&str>| Vec::from_iter(paths.into_iter().map(path_hash));
+        for entry in entries.iter().filter(|_| self.has_adopted) {
+            let merges = compactions_in(entry).into_iter();
+            self.merges.extend(merges.map(|it| (entry.version, hashes(it.0), hashes(it.1))));
+        }
+        self.merges.sort();
+        for (_, inputs, outputs) in self.merges.iter().rev() {
+            if !outputs.is_empty() && outputs.iter().all(|it| self.adopted.contains(it)) {
+                self.adopted.extend(inputs);
+            }
+        }
+    }
+
     fn awaits_version(&self, version: Version) -> bool {
         (version >= self.end || self.knew_of(version)) && !self.taken_back.contains(&version)
     }
@@ -225,6 +253,7 @@ impl Loss {
         self.files.is_empty()
             && self.outputs.is_empty()
             && self.inputs.is_empty()
+            && self.vouched_for.iter().all(|path| self.seen.contains(&path_hash(path)))
             && self.unnamed_up_to.is_none()
             && self.versions.iter().all(is_back)
     }
@@ -263,10 +292,13 @@ impl Loss {
         let outputs = map_within_memory(self.outputs.iter().filter(is_listed), size, &read).await?;
 
         let is_unnamed = |line: &&Listed| {
-            let is_unseen = |path: String| !self.seen.contains(&path_hash(&path));
+            let is_old = leading_version(&line.key)
+                .is_some_and(|base_version| Some(base_version) <= self.unnamed_up_to);
+            let is_unseen = |path: String| {
+                (is_old || self.vouched_for.contains(&path))
+                    && !self.seen.contains(&path_hash(&path))
+            };
             line.key.starts_with(&table.data_prefix())
-                && leading_version(&line.key)
-                    .is_some_and(|base_version| Some(base_version) <= self.unnamed_up_to)
                 && TableName::file_path_of(&line.key).is_some_and(is_unseen)
         };
         let inputs = self.inputs.iter().map(|path| table.file_key(path));

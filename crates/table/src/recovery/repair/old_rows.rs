@@ -8,21 +8,36 @@ use std::collections::HashMap;
 
 use super::LostFile;
 use crate::data_file::row_hashes;
-use crate::{Contents, DataFile, Definition, Result};
+use crate::name::leading_version;
+use crate::{Contents, DataFile, Definition, Result, Version};
 
 /// The rows of the inputs that have not been found anywhere yet.
 #[derive(Debug, Default)]
 pub(super) struct OldRows {
     /// How many there are with each hash.
     counts: HashMap<u64, u64>,
+    /// For those of a `DELETE`, the base version of its input. A newer file of the table may have them written again.
+    older_than: HashMap<u64, Version>,
     files: Vec<LostFile>,
 }
 
 impl OldRows {
-    pub(super) fn add(&mut self, input: Contents, table: &Definition) -> Result<()> {
+    pub(super) fn add(
+        &mut self,
+        input: Contents,
+        table: &Definition,
+        is_of_delete: bool,
+    ) -> Result<()> {
+        let base = leading_version(&input.file.key).filter(|_| is_of_delete);
         self.files.push(LostFile::of(&input.file, Some(table)));
         for batch in input.batches(table.stored_schema().clone())? {
-            row_hashes(&batch?).into_iter().for_each(|it| *self.counts.entry(it).or_default() += 1);
+            for hash in row_hashes(&batch?) {
+                *self.counts.entry(hash).or_default() += 1;
+                if let Some(base) = base {
+                    let least = self.older_than.entry(hash).or_insert(base);
+                    *least = base.min(*least);
+                }
+            }
         }
         Ok(())
     }
@@ -40,13 +55,16 @@ impl OldRows {
     pub(super) fn strike_out(
         &mut self,
         file: Contents,
+        is_live: bool,
         table: &Definition,
         is_kept: &mut [bool],
     ) -> Result<()> {
         let mut is_kept = is_kept.iter_mut();
+        let base = leading_version(&file.file.key).filter(|_| is_live);
         for batch in file.batches(table.stored_schema().clone())? {
             for (hash, is_kept) in row_hashes(&batch?).into_iter().zip(&mut is_kept) {
-                if let Some(count) = self.counts.get_mut(&hash).filter(|_| *is_kept) {
+                let is_later = self.older_than.get(&hash).is_some_and(|&it| base >= Some(it));
+                if let Some(count) = self.counts.get_mut(&hash).filter(|_| *is_kept && !is_later) {
                     (*count, *is_kept) = (*count - 1, false);
                     if *count == 0 {
                         self.counts.remove(&hash);

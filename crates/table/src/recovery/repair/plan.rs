@@ -186,6 +186,7 @@ impl Plan {
             match strays::describe(&self.log, &replay.columns, path).await? {
                 Some(file) => drop(replay.state.files.insert(file)),
                 None => {
+                    self.loss.vouched_for.insert(path.clone());
                     let key = replay.state.table.file_key(path);
                     self.report.lost_files.push(LostFile { key, rows: 0, times: None });
                 }
@@ -204,10 +205,13 @@ impl Plan {
         let replaced = replay.named.values().flat_map(|it| it.inputs.iter().map(String::as_str));
         let named = replay.named.keys().map(|path| &**path).chain(replaced).map(path_hash);
         let adopted = self.report.adopted.iter();
+        let adopted_up_to = adopted.clone().filter_map(|it| leading_version(&it.key)).max();
         let outputs = replay.left_out.iter().flat_map(|change| &change.outputs);
         let originals = self.converted.values().map(|(_, key)| TableName::file_path(key));
         let live = replay.state.files.keys().chain(originals);
         let in_between = live.filter(|it| replay.is_anew && replay.between_losses.contains(*it));
+        let adopted_paths = adopted.clone().map(|it| TableName::file_path(&it.key));
+        let in_between = in_between.chain(adopted_paths.filter(|_| replay.is_anew));
         self.loss = Loss {
             in_between: in_between.map(str::to_owned).collect(),
             outputs: outputs.filter(|add| unwanted.contains(add.path.as_str())).cloned().collect(),
@@ -216,6 +220,7 @@ impl Plan {
             left_out: replay.left_out.clone(),
             seen: listed.map(|path| path_hash(&path)).chain(named).collect(),
             adopted: adopted.map(|it| path_hash(TableName::file_path(&it.key))).collect(),
+            adopted_up_to: adopted_up_to.unwrap_or_default(),
             has_adopted: !self.report.adopted.is_empty(),
             columns: replay.columns.for_the_record(),
             let_go: replay.let_go.iter().map(|path| path_hash(path)).collect(),

@@ -31,6 +31,8 @@ pub(super) struct Redone {
     pub(super) files: Vec<Add>,
     /// The files that updates replaced, and whose rows have since moved to other files.
     pub(super) moved_inputs: Vec<Arc<DataFile>>,
+    /// The paths of those of them that a `DELETE` replaced.
+    pub(super) deleted_from: BTreeSet<String>,
     /// The files whose rows the table has by adoption. Old rows are looked for in them before they are in the table.
     pub(super) absorbing: Vec<Add>,
     /// The idempotency keys of the versions that are back whole.
@@ -69,12 +71,7 @@ pub(super) async fn apply(
     let mut moved = redo.loss.in_between.clone();
     moved.retain(|path| !redo.is_in_place(path));
     let entries = redo.leave_earlier_tables();
-    // The table has had the rows of whatever an adopted file was merged from.
-    for (inputs, outputs) in entries.iter().rev().flat_map(compactions_in) {
-        if !outputs.is_empty() && outputs.iter().all(|path| redo.loss.has_adopted_file(path)) {
-            redo.loss.adopted.extend(inputs.into_iter().map(path_hash));
-        }
-    }
+    redo.loss.follow_merges(entries);
     let mut changes = entries.iter().map(|it| redo.read(it)).collect::<Result<Vec<_>>>()?.concat();
     changes.extend(redo.loss.left_out.clone());
     changes.sort_by_key(|change| change.version);
@@ -88,10 +85,15 @@ pub(super) async fn apply(
     redo.loss.outputs.clear();
     redo.loss.inputs.clear();
     redo.begin_at_conversion(&mut changes).await?;
+    // Its own files may have been begun before it.
+    let whole_in = redo.loss.anew_in.max(redo.loss.converted_in);
+    for change in changes.iter().filter(|it| whole_in > Version(0) && it.version >= whole_in) {
+        change.outputs.iter().for_each(|add| _ = redo.loss.in_between.remove(&add.path));
+    }
     for change in changes {
         redo.apply(change).await?;
     }
-    redo.take_out_earlier_files(&moved).await?;
+    redo.take_out_earlier_files(whole_in, &moved).await?;
     redo.finish(entries)
 }
 
@@ -141,11 +143,14 @@ impl<'a> Redo<'a> {
         Ok(())
     }
 
-    /// Takes out the rows that the table has kept from before a version that accounts for every file. Some of their
+    /// Takes out the rows that the table has kept from before the version `end`, which accounts for every file. Some of their
     /// files have `moved`.
-    async fn take_out_earlier_files(&mut self, moved: &BTreeSet<String>) -> Result<()> {
-        let end = Some(self.loss.anew_in.max(self.loss.converted_in));
-        let earlier = self.loss.in_between.extract_if(.., |path| leading_version(path) < end);
+    async fn take_out_earlier_files(
+        &mut self,
+        end: Version,
+        moved: &BTreeSet<String>,
+    ) -> Result<()> {
+        let earlier = self.loss.in_between.extract_if(.., |path| leading_version(path) < Some(end));
         for path in Vec::from_iter(earlier) {
             self.state.files.remove(path.as_str());
             if moved.contains(&path)
@@ -217,11 +222,8 @@ impl<'a> Redo<'a> {
                 missing.push(add.clone());
                 continue;
             };
-            // The columns that a file has beyond a later definition were dropped, and an adopted copy would lack them.
-            let since = self.loss.undefined_since;
-            if self.loss.adopted.is_empty()
-                || since.is_some() && since <= leading_version(&add.path)
-            {
+            // The columns that a file has beyond a later one were dropped, and an adopted copy would lack them.
+            if leading_version(&add.path) >= Some(self.loss.adopted_up_to) {
                 self.loss.columns.widen(table, &contents);
             }
             if self.loss.columns.fit(contents, table, ledger).is_none() {
@@ -255,7 +257,8 @@ impl<'a> Redo<'a> {
         let mut found = Vec::new();
         let is_by_row = match change.kind {
             _ if change.has_new_rows => self.by_row >= ByRow::Updates,
-            Some(Kind::Deletion) => self.by_row == ByRow::AlsoDeletes,
+            // If its rows are in a file that is still away, only later ones could be found.
+            Some(Kind::Deletion) => self.by_row == ByRow::AlsoDeletes && self.loss.files.is_empty(),
             kind => kind == Some(Kind::Expiry),
         };
         for &path in moved.iter().filter(|_| is_by_row && has_its_past) {
@@ -271,6 +274,9 @@ impl<'a> Redo<'a> {
         let are_found = found.len() == moved.len()
             && rows <= MOST_OLD_ROWS
             && !adds.iter().any(|add| self.unfit.contains(add));
+        if are_found && change.kind == Some(Kind::Deletion) {
+            self.done.deleted_from.extend(moved.into_iter().cloned());
+        }
         self.done.moved_inputs.extend(found.into_iter().filter(|_| are_found));
         Ok(are_found)
     }
@@ -285,7 +291,7 @@ impl<'a> Redo<'a> {
 
     /// Has a `RESTORE` take out the rows that earlier expiries have left in the table, since it may have copies of them.
     fn with_unexpired(&mut self, mut change: RowChange) -> RowChange {
-        if change.kind == Some(Kind::Restore) && change.has_new_rows {
+        if change.kind == Some(Kind::Restore) {
             let place = self.loss.left_out.iter().position(|it| *it == change);
             let earlier = self.loss.unexpired.extract_if(.., |it| it.version < change.version);
             change.inputs.extend(earlier.flat_map(|it| it.inputs));
@@ -336,8 +342,9 @@ impl<'a> Redo<'a> {
             self.newly_awaited.extend(missing.into_iter().map(|add| (change.version, add)));
         } else if change.kind == Some(Kind::ColumnChange) && self.loss.let_go.is_empty() {
             // It has only copies of rows that the table has kept, or has adopted.
-            let originals = adopted.iter().flat_map(|add| change.sources_of(add));
-            self.loss.adopted.extend(originals.map(|path| path_hash(path)));
+            let copies = change.outputs.iter().filter(|it| self.loss.has_adopted_file(&it.path));
+            let originals = Vec::from_iter(copies.flat_map(|add| change.sources_of(add)));
+            self.loss.adopted.extend(originals.into_iter().map(|path| path_hash(path)));
         } else {
             if change.has_new_rows {
                 self.report.undone_writes.push(change.version);

@@ -123,7 +123,11 @@ impl Plan {
                     let bases = [replay.oldest_converted, leading_version(&original.key)];
                     replay.oldest_converted = bases.into_iter().flatten().min();
                 }
-                None => self.set_aside_as_unfit(&original, &table),
+                None => {
+                    self.set_aside_as_unfit(&original, &table);
+                    // A version that comes back may give it its columns, or replace it.
+                    self.loss.unfit.extend((!replay.is_anew).then(|| original.add()));
+                }
             }
             replay.state.files.remove(original.path());
         }

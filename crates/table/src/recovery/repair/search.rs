@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
 
 use super::Overlap;
-use crate::data_file::row_hashes;
-use crate::{Contents, DEFAULT_TIME_COLUMN, Definition, Error, Result};
+use crate::data_file::{key_of, row_hashes};
+use crate::name::leading_version;
+use crate::{Contents, DEFAULT_TIME_COLUMN, Definition, Error, Result, Version};
 
 /// The columns in which two versions of one row agree. There are none if the table's rows have no key.
 pub(super) fn key_columns(table: &Definition) -> Vec<usize> {
@@ -19,6 +21,22 @@ pub(super) fn key_columns(table: &Definition) -> Vec<usize> {
         _ => Vec::from_iter(table.options.primary_key.iter().map(String::as_str)),
     };
     names.into_iter().filter_map(|name| table.schema.index_of(name).ok()).collect()
+}
+
+/// The columns by which files are compared, besides all of them.
+#[derive(Clone, Default)]
+pub(super) struct Key {
+    pub(super) columns: Vec<usize>,
+    /// If the table no longer has it, the last base version at which it is known to have had it.
+    pub(super) held_until: Option<Version>,
+}
+
+impl Key {
+    /// Its columns, unless the file at `path` is from after it was dropped, and so may have twins.
+    pub(super) fn for_file(&self, path: &str, bytes: &Bytes) -> &[usize] {
+        let is_later = self.held_until.is_some() && leading_version(path) > self.held_until;
+        if is_later && key_of(bytes).is_empty() { &[] } else { &self.columns }
+    }
 }
 
 /// The hashes of some rows, and of their keys if they have any.
@@ -40,13 +58,13 @@ impl Hashes {
 
 #[derive(Default)]
 pub(super) struct Search {
-    key: Vec<usize>,
+    key: Key,
     rows: Sought,
     keys: Sought,
 }
 
 impl Search {
-    pub(super) fn by(key: Vec<usize>) -> Search {
+    pub(super) fn by(key: Key) -> Search {
         Search { key, ..Search::default() }
     }
 
@@ -63,9 +81,10 @@ impl Search {
 
     /// Counts the rows of `file` as the table's.
     pub(super) fn look_in(&mut self, file: Contents, schema: &SchemaRef) -> Result<()> {
+        let key = self.key.for_file(&file.file.key, file.bytes());
         for batch in file.batches(schema.clone())? {
             let mut hashes = Hashes::default();
-            hashes.push(&batch?, &self.key)?;
+            hashes.push(&batch?, key)?;
             self.rows.find(hashes.rows);
             self.keys.find(hashes.keys);
         }
@@ -74,10 +93,10 @@ impl Search {
 
     /// The strays that have a row or a key of `file`.
     pub(super) fn sharers(&self, file: Contents, schema: &SchemaRef) -> Result<BTreeSet<usize>> {
-        let mut sharers = BTreeSet::new();
+        let (mut sharers, key) = (BTreeSet::new(), self.key.for_file(&file.file.key, file.bytes()));
         for batch in file.batches(schema.clone())? {
             let mut hashes = Hashes::default();
-            hashes.push(&batch?, &self.key)?;
+            hashes.push(&batch?, key)?;
             sharers.extend(self.rows.strays_with(&hashes.rows));
             sharers.extend(self.keys.strays_with(&hashes.keys));
         }

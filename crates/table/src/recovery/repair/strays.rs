@@ -20,7 +20,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 
 use super::files::Inspector;
-use super::search::{Hashes, Search, key_columns};
+use super::search::{Hashes, Key, Search, key_columns};
 use super::{LostFile, Overlap, updates};
 use crate::data_file::checksums::FILE_TAG;
 use crate::data_file::{Replacing, checksums, key_of};
@@ -180,10 +180,10 @@ async fn sample(
     inspector: &Inspector,
     state: &State,
     lines: &[&Listed],
-    key: Vec<usize>,
+    key: Key,
 ) -> Result<(Vec<Stray>, Search)> {
     let bucket = &inspector.bucket;
-    let samples = lines.len().max(1) * if key.is_empty() { 1 } else { 2 };
+    let samples = lines.len().max(1) * if key.columns.is_empty() { 1 } else { 2 };
     let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / samples);
     let sample = async |&line: &&Listed| {
         let Some(Object { bytes, .. }) = bucket.get(&line.key).await? else { return Ok(None) };
@@ -199,7 +199,8 @@ async fn sample(
                 width: 0,
                 key: Vec::new(),
             };
-            let read = |it: &Arc<Definition>| read_stray(&table, &line, it, &key, bytes.clone());
+            let key = key.for_file(&line.key, &bytes);
+            let read = |it: &Arc<Definition>| read_stray(&table, &line, it, key, bytes.clone());
             let Some(((file, mut hashes), stored)) =
                 definition.as_ref().and_then(read).zip(visible_schema(bytes.clone()))
             else {
@@ -237,11 +238,15 @@ pub(super) async fn judge(
     replay: Option<&Replay>,
     lines: &[&Listed],
 ) -> Result<Vec<Stray>> {
-    let key = state.definition.as_deref().map(key_columns).unwrap_or_default();
-    let (mut strays, mut sought) = sample(inspector, state, lines, key.clone()).await?;
-    let lost_key = strays.iter().find(|it| key.is_empty() && !it.key.is_empty());
+    let columns = state.definition.as_deref().map(key_columns).unwrap_or_default();
+    let has_key = !columns.is_empty();
+    let (mut strays, mut sought) =
+        sample(inspector, state, lines, Key { columns, held_until: None }).await?;
+    let keyed = strays.iter().filter(|it| !has_key && !it.key.is_empty());
+    let lost_key = keyed.max_by_key(|it| it.base_version());
     let has_lost_its_key = lost_key.is_some();
-    if let Some(key) = lost_key.map(|it| it.key.clone()) {
+    if let Some(newest) = lost_key {
+        let key = Key { columns: newest.key.clone(), held_until: newest.base_version() };
         (strays, sought) = sample(inspector, state, lines, key).await?;
     }
     let Some(definition) = &state.definition else { return Ok(strays) };

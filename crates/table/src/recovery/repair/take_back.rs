@@ -137,8 +137,7 @@ impl Plan {
     ) -> Result<Redone> {
         let mut removed_in = (plan.noted.rows.iter().map(|it| it.0))
             .chain(plan.removals.iter().map(|it| it.version));
-        let has_key =
-            replay.state.definition.as_ref().is_some_and(|it| !it.options.primary_key.is_empty());
+        let has_key = replay.state.definition.as_ref().is_some_and(|it| it.row_key().is_some());
         let choices = match !plan.noted.has_gaps && removed_in.all(|it| it < loss.repaired_in) {
             false => &[ByRow::Updates][..],
             // No row is taken back beside one that has its key.
@@ -177,13 +176,14 @@ impl TakeBack {
         inspector: &Inspector,
         Log { ledger, .. }: &Log,
         loss: &Loss,
-        Redone { moved_inputs, files, absorbing, .. }: &Redone,
+        Redone { moved_inputs, deleted_from, files, absorbing, .. }: &Redone,
         state: &State,
     ) -> Result<bool> {
         let table = state.definition.as_ref().expect("a table that has losses exists");
         let mut old_rows = OldRows::default();
         for input in moved_inputs {
-            old_rows.add(contents_again(loss, ledger, &input.add(), table).await?, table)?;
+            let contents = contents_again(loss, ledger, &input.add(), table).await?;
+            old_rows.add(contents, table, deleted_from.contains(input.path()))?;
         }
         let live = Vec::from_iter(state.files.adds());
         let absorbing = absorbing.iter().map(|it| (it, false));
@@ -202,7 +202,8 @@ impl TakeBack {
                 let earlier = self.is_kept.get(&add.path).filter(|_| counts).cloned();
                 let mut is_kept =
                     earlier.unwrap_or_else(|| vec![true; contents.file.rows as usize]);
-                old_rows.strike_out(contents, table, &mut is_kept)?;
+                let is_live = counts && state.files.contains_key(&add.path);
+                old_rows.strike_out(contents, is_live, table, &mut is_kept)?;
                 if counts && is_kept.contains(&false) {
                     self.is_kept.insert(add.path.clone(), is_kept);
                 }
