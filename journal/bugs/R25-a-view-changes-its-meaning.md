@@ -29,4 +29,5 @@ A definition is larger by the names of its tables' columns. `date_trunc('day', a
 An old view does not list the columns that it reaches only through an inner `*`, or by position. So a table records how many columns it had before its first change under this release, and the names of those that it drops (`first_columns.rs`).
 A table that replaces another keeps that record, and the column names, of the first of its predecessors (`an_older_view_keeps_its_columns_when_its_table_is_replaced`).
 Nothing of a definition outlasts `DROP TABLE` and its history, so in a table that is then made again such a view takes those columns as it finds them (`an_older_view_keeps_its_columns_when_its_table_is_dropped_and_made_again`, expected to fail).
-Having `apiary upgrade` bind each older view anew would cure that, and has not been tried.
+That is also what its own release answered. Three cures were weighed, and none was built. Having `apiary upgrade` bind each older view anew is whole, but makes it write to ledgers, which it never does.
+Having `CREATE TABLE` read the dropped table from the history costs every such statement a checkpoint, and fails after a day. Refusing the view would break programs that make their table again with the same columns.

@@ -13,6 +13,8 @@
 
 **What is left.** A commit since the copy that stands in is only in the other tables. The damaged table's part may be gone from the bucket, so no backup could have it. To take the other tables back too would give up their sound, acknowledged writes,
 and the previous backup, which is kept, already offers that. Both commands name the table and the date of its copy, and a resend under the transaction's id makes up for a part that only added rows.
+A restore could refuse such a backup, but cannot know when to. A lead forgets a commit once it is finished, and the versions that show it last only for the `history`, so a table with such a commit can look just like one with plain appends.
+Refusing every backup with a stand-in would again let one damaged table hold up all others.
 `a_commit_since_the_copy_that_stands_in_is_in_both_tables_or_neither` is expected to fail.
 
 ## A damaged lead

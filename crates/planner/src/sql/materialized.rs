@@ -21,9 +21,12 @@ use std::ops::ControlFlow;
 use apiary_dialect::session::SCHEMA;
 use apiary_dialect::time_series::synonyms;
 use apiary_dialect::walk::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
+use apiary_dialect::workarounds::wide_decimals::STORED_PLACES;
 use apiary_dialect::workarounds::{Grammar, query_syntax, respell};
 use apiary_exec::error::{Error, Result};
-use apiary_table::{EXPIRY_COLUMN, MOST_COLUMNS};
+use apiary_table::{Definition, EXPIRY_COLUMN, MOST_COLUMNS};
+use arrow::datatypes::DataType::Decimal128;
+use arrow::datatypes::FieldRef;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
@@ -246,37 +249,60 @@ impl Split {
     /// The view as a statement, before it has any figures.
     pub fn for_trial(&self) -> Result<Tree> {
         let query = subquery(self.query.clone(), alias(Ident::new("trial"), &[]));
-        let from = with_figures(query, self, self.merging(None)?)?;
+        let from = with_figures(query, self, self.merging(None, &BTreeMap::new())?)?;
         as_statement(Box::new(query_syntax::rows_of(vec![from], None)))
     }
 
     /// What [`Split::live`] would give for the view `name` with the rows that have expired, up to `last_expiry`.
-    pub(super) fn merged(&self, name: &str, last_expiry: Option<u64>) -> Result<Box<Query>> {
+    /// Some of their keys have been rounded to so many `places`.
+    pub(super) fn merged(
+        &self,
+        name: &str,
+        last_expiry: Option<u64>,
+        places: &BTreeMap<String, i8>,
+    ) -> Result<Box<Query>> {
         let condition = last_expiry.map(|last| format!("WHERE {EXPIRY_COLUMN} <= {last}"));
         let stored =
             format!("{SCHEMA}.\"{name}{FIGURES_SUFFIX}\" {}", condition.unwrap_or_default());
-        self.merging(Some(stored))
+        self.merging(Some(stored), places)
     }
 
     /// Only our own names pass through text. The user's expressions are put into the tree.
-    fn merging(&self, stored: Option<String>) -> Result<Box<Query>> {
+    fn merging(&self, stored: Option<String>, places: &BTreeMap<String, i8>) -> Result<Box<Query>> {
         let names =
             |prefix: &str, count| Vec::from_iter((1..=count).map(|it| format!("{prefix}_{it}")));
         let keys = names("key", self.parts.keys.len());
-        let all = [keys.clone(), names("figure", self.parts.figures.len())].concat().join(", ");
+        let figures = names("figure", self.parts.figures.len());
+        let as_stored = |key: &String| {
+            places.get(key).map_or(key.clone(), |places| format!("round({key}, {places}) AS {key}"))
+        };
+        let live = Vec::from_iter(keys.iter().map(as_stored).chain(figures.clone())).join(", ");
+        let all = [keys.clone(), figures].concat().join(", ");
         let merges = (1..).zip(&self.parts.aggregates);
         let merges = merges.map(|(number, (_, merge))| format!("{merge} AS aggregate_{number}"));
         let stored =
             stored.map(|it| format!("UNION ALL SELECT {all} FROM {it}")).unwrap_or_default();
         let grouping = if keys.is_empty() { "" } else { "GROUP BY" };
         let mut query = parse_query(&format!(
-            "SELECT {} FROM (SELECT {all} FROM live AS live {stored}) AS figures {grouping} {}",
+            "SELECT {} FROM (SELECT {live} FROM live AS live {stored}) AS figures {grouping} {}",
             Vec::from_iter(keys.iter().cloned().chain(merges)).join(", "),
             keys.join(", "),
         ))?;
         _ = VisitMut::visit(&mut query, &mut FirstTable(Some(self.figures()?)));
         self.without_empty_group(query)
     }
+}
+
+/// By name, the places of each column of `figures` that may be of a bare `NUMERIC`, which has more than are stored.
+pub(super) fn rounded_columns(figures: &Definition) -> BTreeMap<String, i8> {
+    const PLACES_IN_FORMAT_2: i8 = 10;
+    let rounded = |column: &FieldRef| match *column.data_type() {
+        Decimal128(38, places @ (STORED_PLACES | PLACES_IN_FORMAT_2)) => {
+            Some((column.name().clone(), places))
+        }
+        _ => None,
+    };
+    figures.schema.fields().iter().filter_map(rounded).collect()
 }
 
 /// `call` as a call of the function `name`.

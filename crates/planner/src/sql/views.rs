@@ -23,7 +23,7 @@ use apiary_dialect::views::{alias_of, figures, missing};
 use apiary_dialect::walk::VisitMut;
 use apiary_dialect::workarounds::query_syntax;
 use apiary_exec::error::{Error, Result};
-use apiary_table::{BoundColumn, Materialized, Snapshot, TableName, View};
+use apiary_table::{BoundColumn, Definition, Materialized, Snapshot, TableName, View};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
@@ -32,6 +32,7 @@ use datafusion::sql::sqlparser::ast::{
     TableWithJoins, VisitorMut,
 };
 
+use super::materialized::rounded_columns;
 use super::survey::{Named, WithNames, resolve};
 use super::{Split, limits, past};
 
@@ -49,22 +50,29 @@ pub struct BoundView {
     changed: BTreeMap<String, Vec<BoundColumn>>,
     /// From [`Materialized::last_expiry_for`].
     last_expiry: Option<u64>,
+    /// From [`rounded_columns`].
+    places: BTreeMap<String, i8>,
 }
 
 /// The views among `snapshots`, which go by the names that a statement uses.
 pub fn views_among<'a>(snapshots: impl IntoIterator<Item = (&'a String, &'a Snapshot)>) -> Views {
     let all =
         BTreeMap::from_iter(snapshots.into_iter().map(|(name, it)| (&**name, it.definition())));
-    let bind = |view: &View| {
+    let bind = |view: &View, stored: &Definition| {
         let changed = view
             .column_names
             .keys()
             .filter_map(|table| Some((table.clone(), view.columns_of(table, all.get(&**table)?)?)));
         let last_expiry = |it: &Materialized| it.last_expiry_for(all.get(it.table.as_str())?);
         let last_expiry = view.materialized.as_ref().and_then(last_expiry);
-        BoundView { view: view.clone(), changed: changed.collect(), last_expiry }
+        BoundView {
+            view: view.clone(),
+            changed: changed.collect(),
+            last_expiry,
+            places: rounded_columns(stored),
+        }
     };
-    all.iter().filter_map(|(&name, it)| Some((name.to_owned(), bind(it.view()?)))).collect()
+    all.iter().filter_map(|(&name, it)| Some((name.to_owned(), bind(it.view()?, it)))).collect()
 }
 
 pub(super) fn write_out(tree: &mut Tree, views: &Views) -> Result<()> {
@@ -250,7 +258,7 @@ impl Writer<'_> {
                 if *gives_figures {
                     return split.figures();
                 }
-                let merged = split.merged(name, bound.last_expiry)?;
+                let merged = split.merged(name, bound.last_expiry, &bound.places)?;
                 with_figures(named(split.query.clone()), &split, merged)?
             }
         };

@@ -94,6 +94,9 @@ impl Transaction {
             Some(held) => {
                 let step = Step::Register(name.clone());
                 self.alter(&held.without_rows()?, Alteration::of_expiry(step))?;
+                // The view would not be of a table that another client has made first.
+                let held = Arc::unwrap_or_clone(self.written_to(table)?);
+                self.keep(Held { may_adopt: false, ..held })?;
             }
             None => tables.register(name, table).await?,
         }

@@ -3,6 +3,7 @@
 mod expired_keys;
 mod generated;
 mod missed_expiries;
+mod rare_forms;
 mod spellings;
 
 use std::sync::atomic::{AtomicBool, Ordering};
