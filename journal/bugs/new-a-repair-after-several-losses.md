@@ -48,8 +48,9 @@ Now an update is adopted or refused as a whole (`repair/updates.rs`), and the re
 | 1003 | Rows vanished when a change of columns returned. | Its input had been set aside as unfit, and was taken to be in the table. | The loss records such a file, and each return tries it again. |
 | 1001 | A file that only a `RESTORE` named was never taken back. | No version describes it, so it was not awaited. | It is, by its path. |
 | 1009 | `check` failed after a repair. | An append had returned, but not the version that made its table. | That is noted, and is no damage until then. |
-| 581, with an older hint | An adopted file of a replaced table stayed beside the new rows. | Only files that readable versions had added were taken out. | Adopted ones are too. |
+| 581, with an older hint | An adopted file of a replaced table stayed beside the new rows. | Only files from between two losses of one gap were taken out. | All from before the last loss are. |
 | 1043 | A `RESTORE` to an empty table left the rows of an expiry before it. | As for 547. | The same, though it adds no file. |
+| 1017, shortened | Rows vanished from an adopted file. | They were taken for the old rows of a change before the one that wrote it. | An adopted file stands for the old rows of any older input. |
 | 568 | A lost file was taken back beside the adopted merge of it. | Only the files of returned versions were checked for that. | Returned files are too. |
 | 576 | A row vanished when an adopted upsert returned. | Its old rows were first looked for in a later file. | Files are searched in order of age. |
 | 581 | Rows of a replaced table stayed. | They were added between two lost versions, and had been converted since. | The loss records those files, and the version that ends their table takes their rows out. |

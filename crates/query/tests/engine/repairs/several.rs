@@ -166,7 +166,7 @@ async fn an_upsert_is_not_adopted_beside_its_old_row_though_the_key_is_lost() {
 #[tokio::test]
 async fn the_losses_that_other_seeds_found_cost_no_row_and_double_none() {
     type Returns<'a> = &'a [&'a [u64]];
-    let cases: [(&[Step], bool, Returns); 16] = [
+    let cases: [(&[Step], bool, Returns); 17] = [
         (
             &[Insert, DropAndRestore, Rename, UpdateAll, Restore(3), Insert],
             false,
@@ -181,6 +181,7 @@ async fn the_losses_that_other_seeds_found_cost_no_row_and_double_none() {
         (&[Insert, Expire, Restore(1), Update, Insert], false, &[&[8, 9]]),
         (&[Insert, CompactSome, Delete, Upsert, Insert], true, &[&[0, 1, 2, 3, 4]]),
         (&[Insert, ToggleKey, Upsert, Insert], false, &[&[2, 3]]),
+        (&[Insert, DropAndRestore, DropColumn, Upsert, Insert], true, &[&[3], &[5], &[4]]),
         (
             &[Insert, Replace, Insert, KeepHint, Recompute, DropColumn, Insert],
             false,
@@ -200,13 +201,16 @@ async fn the_losses_that_other_seeds_found_cost_no_row_and_double_none() {
         (&[Insert, Compact, Upsert, Upsert, Insert], true, &[&[1], &[3], &[2]]),
         (&[Insert, Replace, Insert, Recompute, DropColumn, Insert], false, &[&[5], &[4], &[2]]),
     ];
-    for (steps, has_key, versions) in cases {
+    let play = async |(steps, has_key, versions): (&[Step], bool, Returns)| {
         let history = History::of(&[steps, &[KeepHint]].concat(), has_key).await;
         for (has_hints, adopts_files) in [(true, true), (false, true), (true, false)] {
             let lost = versions.iter().map(|it| it.iter().copied().map(version_key).collect());
             history.lose_several(&Trial { lost: lost.collect(), has_hints, adopts_files }).await;
         }
-    }
+    };
+    let outcomes = stream::iter(cases).map(|it| AssertUnwindSafe(play(it)).catch_unwind());
+    let outcomes: Vec<_> = outcomes.buffered(TRIALS_AT_ONCE).collect().await;
+    assert!(outcomes.iter().all(Result::is_ok), "some cases fail");
 }
 
 #[tokio::test]

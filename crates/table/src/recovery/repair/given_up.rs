@@ -81,7 +81,7 @@ pub(crate) struct Loss {
     /// Whether the repair knew that one of them had made the table anew.
     #[serde(default)]
     pub(super) is_anew: bool,
-    /// If so, the paths of the adopted files and of those from between two lost versions, which may be from before that.
+    /// If so, the paths of its files from before the last lost version, which may be from before that.
     #[serde(default)]
     pub(super) in_between: BTreeSet<String>,
     /// The version with the change of columns that it had inferred, once that is back.

@@ -11,11 +11,20 @@ use crate::data_file::row_hashes;
 use crate::name::leading_version;
 use crate::{Contents, DataFile, Definition, Result, Version};
 
+/// How a file in which old rows are looked for stands to the table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    Returned,
+    /// The table has its rows in place of those of older inputs.
+    Adopted,
+    Live,
+}
+
 /// The rows of the inputs that have not been found anywhere yet.
 #[derive(Debug, Default)]
 pub(super) struct OldRows {
-    /// How many there are with each hash.
-    counts: HashMap<u64, u64>,
+    /// How many there are with each hash, and the least base version of their inputs.
+    counts: HashMap<u64, (u64, Version)>,
     /// For those of a `DELETE`, the base version of its input. A newer file of the table may have them written again.
     older_than: HashMap<u64, Version>,
     files: Vec<LostFile>,
@@ -28,12 +37,13 @@ impl OldRows {
         table: &Definition,
         is_of_delete: bool,
     ) -> Result<()> {
-        let base = leading_version(&input.file.key).filter(|_| is_of_delete);
+        let base = leading_version(&input.file.key).unwrap_or_default();
         self.files.push(LostFile::of(&input.file, Some(table)));
         for batch in input.batches(table.stored_schema().clone())? {
             for hash in row_hashes(&batch?) {
-                *self.counts.entry(hash).or_default() += 1;
-                if let Some(base) = base {
+                let (count, oldest) = self.counts.entry(hash).or_insert((0, base));
+                (*count, *oldest) = (*count + 1, base.min(*oldest));
+                if is_of_delete {
                     let least = self.older_than.entry(hash).or_insert(base);
                     *least = base.min(*least);
                 }
@@ -55,16 +65,21 @@ impl OldRows {
     pub(super) fn strike_out(
         &mut self,
         file: Contents,
-        is_live: bool,
+        place: Place,
         table: &Definition,
         is_kept: &mut [bool],
     ) -> Result<()> {
         let mut is_kept = is_kept.iter_mut();
-        let base = leading_version(&file.file.key).filter(|_| is_live);
+        let base = leading_version(&file.file.key).unwrap_or_default();
         for batch in file.batches(table.stored_schema().clone())? {
             for (hash, is_kept) in row_hashes(&batch?).into_iter().zip(&mut is_kept) {
-                let is_later = self.older_than.get(&hash).is_some_and(|&it| base >= Some(it));
-                if let Some(count) = self.counts.get_mut(&hash).filter(|_| *is_kept && !is_later) {
+                let Some((count, oldest)) = self.counts.get_mut(&hash) else { continue };
+                let may_be_old = match place {
+                    Place::Returned => true,
+                    Place::Adopted => *oldest <= base,
+                    Place::Live => self.older_than.get(&hash).is_none_or(|&it| base < it),
+                };
+                if *is_kept && may_be_old {
                     (*count, *is_kept) = (*count - 1, false);
                     if *count == 0 {
                         self.counts.remove(&hash);

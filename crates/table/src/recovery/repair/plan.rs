@@ -209,9 +209,8 @@ impl Plan {
         let outputs = replay.left_out.iter().flat_map(|change| &change.outputs);
         let originals = self.converted.values().map(|(_, key)| TableName::file_path(key));
         let live = replay.state.files.keys().chain(originals);
-        let in_between = live.filter(|it| replay.is_anew && replay.between_losses.contains(*it));
-        let adopted_paths = adopted.clone().map(|it| TableName::file_path(&it.key));
-        let in_between = in_between.chain(adopted_paths.filter(|_| replay.is_anew));
+        let in_between =
+            live.filter(|it| replay.is_anew && leading_version(it) < replay.last_loss());
         self.loss = Loss {
             in_between: in_between.map(str::to_owned).collect(),
             outputs: outputs.filter(|add| unwanted.contains(add.path.as_str())).cloned().collect(),

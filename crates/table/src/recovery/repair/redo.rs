@@ -317,8 +317,11 @@ impl<'a> Redo<'a> {
         let (mut adopted, outputs): (Vec<_>, Vec<_>) =
             change.outputs.iter().cloned().partition(|it| self.loss.has_adopted_file(&it.path));
         let missing = self.look_for(&outputs).await?;
-        // If it is applied by row, the copies that it made must not be taken for old rows.
-        adopted.retain(|add| !change.sources_of(add).iter().all(|path| self.is_in_place(path)));
+        // If it or an earlier change is applied by row, the copies that it made must not be taken for old rows.
+        adopted.retain(|add| {
+            !self.done.moved_inputs.is_empty()
+                || !change.sources_of(add).iter().all(|path| self.is_in_place(path))
+        });
         let has_adopted_outputs = self.look_for(&adopted).await?.is_empty();
         // A rewrite without all its outputs would lose the rows that it meant to keep.
         let has_outputs = missing.is_empty()

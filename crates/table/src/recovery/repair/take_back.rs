@@ -14,7 +14,7 @@ use arrow::compute::filter_record_batch;
 
 use super::files::Inspector;
 use super::given_up::{self, Loss, Returned, path_hash};
-use super::old_rows::OldRows;
+use super::old_rows::{OldRows, Place};
 use super::plan::Plan;
 use super::redo::{ByRow, Redone};
 use super::removed::{Note, Removal};
@@ -186,12 +186,13 @@ impl TakeBack {
             old_rows.add(contents, table, deleted_from.contains(input.path()))?;
         }
         let live = Vec::from_iter(state.files.adds());
-        let absorbing = absorbing.iter().map(|it| (it, false));
-        let mut all = Vec::from_iter(files.iter().map(|it| (it, true)).chain(absorbing));
+        let absorbing = absorbing.iter().map(|it| (it, Place::Adopted));
+        let mut all = Vec::from_iter(files.iter().map(|it| (it, Place::Returned)).chain(absorbing));
         // A file that was made from an adopted one has no old rows of the change that wrote that.
         all.sort_by_key(|(add, _)| leading_version(&add.path));
-        all.extend(live.iter().map(|it| (it, true)));
-        for (add, counts) in all {
+        all.extend(live.iter().map(|it| (it, Place::Live)));
+        for (add, place) in all {
+            let counts = place != Place::Adopted;
             if old_rows.may_be_in(&DataFile::new(&ledger.table, add.clone())?, table) {
                 let contents = match state.files.get(&add.path) {
                     Some(live) => {
@@ -202,8 +203,7 @@ impl TakeBack {
                 let earlier = self.is_kept.get(&add.path).filter(|_| counts).cloned();
                 let mut is_kept =
                     earlier.unwrap_or_else(|| vec![true; contents.file.rows as usize]);
-                let is_live = counts && state.files.contains_key(&add.path);
-                old_rows.strike_out(contents, is_live, table, &mut is_kept)?;
+                old_rows.strike_out(contents, place, table, &mut is_kept)?;
                 if counts && is_kept.contains(&false) {
                     self.is_kept.insert(add.path.clone(), is_kept);
                 }
