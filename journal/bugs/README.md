@@ -345,8 +345,10 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [New: after a restore, one id names two notices](new-alert-id-names-two-notices.md) | fixed |
 | [New: an alert skips periods while its webhook is down](new-alert-skips-periods.md) | fixed |
 | [A backup has half of a COMMIT of several tables](new-a-backup-has-half-of-a-commit.md) | **fixed, but for commits since the copy that stands in for a damaged table** |
-| [A repair doubles or loses rows after several losses](new-a-repair-after-several-losses.md) | fixed |
+| [A repair doubles or loses rows after several losses](new-a-repair-after-several-losses.md) | fixed, but for updates that are reported as lost though all is back |
 | [A version that returns while its table is dropped is deleted](new-a-version-that-returns-to-a-dropped-table-is-deleted.md) | fixed |
+| [An older copy of the expired keys lets a view count twice](new-older-expired-keys-let-a-view-count-twice.md) | fixed |
+| [A materialized view splits a group, stops an expiry, or is of no table](new-rare-forms-of-materialized-views.md) | fixed, but for a quotient under `HAVING` |
 | [`--adopt-files` leaves out the newest file](new-the-newest-file-is-not-adopted.md) | fixed |
 | [New: a backup loses rows that move between tables](new-backup-loses-moved-rows.md) | fixed |
 | [New: a request's files were not counted as memory](new-a-requests-files-are-not-counted.md) | fixed |
