@@ -291,6 +291,16 @@ class Interleavings(unittest.TestCase):
                         error.add_note("\n".join(story.log))
                         raise
 
+    @unittest.expectedFailure
+    def test_a_lost_race_for_a_column_fails_no_statement_on_another_table(self):
+        with psycopg.connect(address(0)) as db, psycopg.connect(address(1), autocommit=True) as other:
+            other.execute("CREATE TABLE contested (k INT); CREATE TABLE aside (k INT)")
+            db.execute("ALTER TABLE contested ADD COLUMN q INT")
+            db.execute("INSERT INTO aside VALUES (1)")
+            other.execute("ALTER TABLE contested ADD COLUMN q INT")
+            db.execute("ALTER TABLE aside ADD COLUMN p INT")
+            db.rollback()
+
     def test_a_transaction_writes_a_column_that_another_has_added_since_its_first_write(self):
         with psycopg.connect(address(0)) as db, psycopg.connect(address(1), autocommit=True) as other:
             other.execute("CREATE TABLE grown (k INT)")
