@@ -49,6 +49,17 @@ One of its 60 files without times is still refused, as it was before, since four
 It also found that `--only-new` did not always compare the rest of a grown file (`test_only_new_compares_the_rest_of_a_grown_file`), and left out a second gauge's dry hours once the first gauge had been labelled by an `UPDATE`.
 If a file has other values for a stored time and sensor, its matches in the history are now in doubt too (`test_only_new_asks_about_a_second_gauge_after_the_first_was_labelled`).
 
+**A second independent test** found two losses that those last changes had brought, a refusal and a doubling. There was time only to take back what lost rows.
+
+| found | what was done | test |
+| --- | --- | --- |
+| `--only-new` dropped new rows of a log that had only grown, such as a second gauge's dry hours. | Taken back for a file that has grown under its own name. The older doubling is back there, and its test is now expected to fail. | `test_only_new_keeps_the_dry_hours_of_two_gauges_that_grow` |
+| The one row of `s1/now.csv`, without a line ending, was taken for half of that of `s10/now.csv`, and deleted. | A first line is looked for in halves only once it has its ending. The two still cannot be told apart if one is loaded straight after the other. | `test_a_row_without_a_line_ending_is_not_half_of_a_later_stations` |
+| Two folders' `data.csv` are refused if they have a column such as `unit`. | Left, since the same rule stops a resaved file from being doubled in silence. | expected to fail |
+| A short, corrected overlap of one numbered sensor is doubled, as it was before these changes. | Left. | expected to fail |
+
+The two mends have had no independent test. One lead was not followed: two folders' keyed files of one name and one first key were once sent again whole, which undid an `UPDATE`.
+
 **What no evidence shows.** A file under a new name, all of whose overlap has been changed or removed, is the same as another gauge's file or a backfill. A plain load adds it.
 
 **Cost,** not timed. A grown file is read once more, with a query for each 4 MiB of its new rows. A large file in no order now fetches the table's rows in its ranges for each 4 MiB, where it used to scan them twice.

@@ -68,7 +68,7 @@ impl History {
     }
 
     /// Whether the table plainly has some of what follows the rows of `earlier` in `file`, whose record is `fresh`.
-    /// With `--only-new` it is taken to.
+    /// With `--only-new` it is taken to, unless the file has grown under its own name.
     /// A quarter's file begins with January's, and may have February's too.
     pub(super) async fn has_some_after(
         &self,
@@ -79,7 +79,7 @@ impl History {
         // A load that is only being finished has been through this.
         if earlier.is_complete || earlier.contents == fresh.contents || !self.compares() {
             return Ok(false);
-        } else if self.repeats.only_new {
+        } else if self.repeats.only_new && !has_grown {
             return Ok(true);
         }
         let (mut table, known) = (self.stored(&file.schema), (earlier.rows, has_grown));

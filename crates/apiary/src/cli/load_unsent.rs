@@ -148,7 +148,10 @@ impl File {
 
     /// The other rows that the first line of this CSV would have made, had it been loaded just before its end was written.
     pub(super) fn halves_of_first_line(&self) -> Vec<RecordBatch> {
-        let Some(part) = self.opening().filter(|it| it.format == Format::Csv) else {
+        // A line without its ending may as well be another station's, whose name begins alike.
+        let has_ended = |it: &Part| matches!(it.body.last(), Some(b'\n' | b'\r'));
+        let Some(part) = self.opening().filter(|it| it.format == Format::Csv && has_ended(it))
+        else {
             return vec![];
         };
         let row = |end| part.up_to(end).decoder(&self.schema).ok()?.next()?.ok();
