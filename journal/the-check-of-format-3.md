@@ -58,3 +58,8 @@ Not played were `three_hundred_writers_*`, all of `rescue/` and `steps/`, eight 
 | `--nodes 12 --full --duration 10m --seed 5312` | up to 41 | 39 passed, 0 failed  |
 
 300 writers on `rural` were not run.
+
+## 300 writers, on e1dac333
+
+`apiary-lab writes --scenarios kill --profile rural --duration 60s` ran once, at a load of 87 to 212. It has 300 nodes with a writer each, and killed the committer three times.
+All 3,600 writes were acknowledged, and the audit passed. They took 1.4 s at the median and 8.6 s at most, and the longest gap between versions was 4.6 s. 18 attempts had no answer and were sent again.

@@ -146,3 +146,21 @@ That change has [since been reviewed](reviewing-the-model-of-resent-lines.md), a
 **All three small nodes passed their limit,** so the run failed. The node's ceiling is 241 MiB, and the peak also counts the program's pages that only one of the two processes has. Those were 17 MiB once before, which would explain it, but they were not sampled here.
 
 The checker's 26 checks passed on that run.
+
+## 90 minutes with unshared pages counted
+
+`python -m checker.endurance --seed 4001` ran at a load of 15 to 250, on 4b1a51a1 with the first version of [that count](bugs/new-unshared-pages-are-not-counted.md) and no other change. No node died. `aging.py` passed beside it, unchanged.
+
+| `--memory` | peak, MiB | median heap of the node and its worker, in each ten minutes |
+| --- | --- | --- |
+| 256 | 250.4 | 72, 76, 77, 79, 75, 79, 79, 81, 77 |
+| 256 | 250.3 | 75, 81, 81, 79, 77, 81, 84, 78, 78 |
+| 256 | 251.9 | 76, 78, 80, 84, 80, 84, 81, 80, 81 |
+| 640 | 470 | 169, 202, 215, 219, 223, 224, 228, 230, 234 |
+| 640 | 437 | 169, 203, 217, 222, 220, 231, 232, 230, 231 |
+
+All stayed within their limits, but **two of 338,000 requests got 422, so the run failed.** Both were as-of joins on the first small node. The first of them was then answered by an idle node of 256 MiB on the same table, which had grown since.
+The two runs before had no 422, so the 14 MiB that the count takes from queries are the likely cause. A query that runs alone is blamed if the node has grown by a tenth since it began, and neither
+a new worker's pages of the program nor the first process's own growth is taken off that. This was read from the code, and not traced. The count was kept, since passing the limit can get a node killed.
+
+An earlier run of six minutes, with seed 4000 and without the count, served to measure those pages.
