@@ -31,7 +31,7 @@ This is still a judgement, since two gauges without a name column must both coun
 | Large Parquet files of one command | Each waits for the earlier ones and is compared, unless their footers show a column in which they are apart. | `test_large_parquet_files_of_one_command_are_compared` |
 | A file that b51c7532 loaded, corrected since and saved anew | Its record is sought with the other line ends too. It knows no row, so another reading of the same time and sensor is enough. With another title or delimiter nothing leads to it. Found by an independent test of upgrades. | `test_a_corrected_file_of_format_2_is_not_added_again` |
 | A file saved anew with `""` for NULL or with another column, or an export after a `REAL` was widened | No row is equal then. After a file of the same name, other values for one time and sensor are enough. Found by an independent test of the clients, like the next. | `test_a_file_of_the_same_name_with_other_values_for_its_readings` |
-| Half of a first line, after a rotation or another folder's file of that name | The rows that halves of the line would make are looked for, and the bookmark of such a row leads to the record. | `test_half_of_a_first_line_is_taken_back` |
+| Half of a first line, after a rotation or another folder's file of that name | Looking for the rows that halves of the line would make was built, and taken back: see below. | `test_half_of_a_first_line_is_taken_back` |
 
 That test also found that a keyed file whose first row was edited and then set back kept the edit. Sending all of a file again after any other of its name would undo corrections for two folders' `data.csv`.
 So it is sent again only if the stored row of its first key is how a later file of that name began (`test_a_first_row_that_is_set_back_under_its_key`). The console's upload lacks that rule, for want of time.
@@ -54,11 +54,11 @@ If a file has other values for a stored time and sensor, its matches in the hist
 | found | what was done | test |
 | --- | --- | --- |
 | `--only-new` dropped new rows of a log that had only grown, such as a second gauge's dry hours. | Taken back for a file that has grown under its own name. The older doubling is back there, and its test is now expected to fail. | `test_only_new_keeps_the_dry_hours_of_two_gauges_that_grow` |
-| The one row of `s1/now.csv`, without a line ending, was taken for half of that of `s10/now.csv`, and deleted. | A first line is looked for in halves only once it has its ending. The two still cannot be told apart if one is loaded straight after the other. | `test_a_row_without_a_line_ending_is_not_half_of_a_later_stations` |
+| The one row of `s1/now.csv`, without a line ending, was taken for half of that of `s10/now.csv`, and deleted. | Asking for a line ending first was not enough, as a third test showed with a later file of two rows, so that search is gone, and its test is expected to fail. The two still cannot be told apart if one is loaded straight after the other. | `test_a_row_without_a_line_ending_is_not_half_of_a_later_stations` |
 | Two folders' `data.csv` are refused if they have a column such as `unit`. | Left, since the same rule stops a resaved file from being doubled in silence. | expected to fail |
 | A short, corrected overlap of one numbered sensor is doubled, as it was before these changes. | Left. | expected to fail |
 
-The two mends have had no independent test. One lead was not followed: two folders' keyed files of one name and one first key were once sent again whole, which undid an `UPDATE`.
+The third test found no fault in the first mend. The removal of the search has had no independent test. One lead was not followed: two folders' keyed files of one name and one first key were once sent again whole, which undid an `UPDATE`.
 
 **What no evidence shows.** A file under a new name, all of whose overlap has been changed or removed, is the same as another gauge's file or a backfill. A plain load adds it.
 

@@ -392,3 +392,4 @@ Whatever is not wholly fixed is in the [known issues](../../docs/known-issues.md
 | [`to_regclass` finds no table, and other wrong answers of the catalog](new-to-regclass-finds-no-table.md) | fixed, but a bare `regclass` is a number |
 | [A column called `float`, a row that `IS NULL`, a zone in minutes, and quoted settings](new-four-words-are-misread.md) | fixed, but for a row that is a column |
 | [A change of type beside a rename goes to the wrong column](new-a-type-goes-to-the-wrong-column.md) | fixed |
+| [An `UPDATE` that returns removes a row that was written again](new-a-returned-update-removes-a-reloaded-row.md) | open |

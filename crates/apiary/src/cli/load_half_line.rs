@@ -2,15 +2,11 @@
 
 use anyhow::{Context, Result, anyhow};
 use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
 
 use super::client::{Batch, Forbidden};
 use super::load_history::{History, Known};
-use super::load_overlap::CANNOT_TELL;
 use super::load_unsent::{File, HalfLine, readable_rows};
-use crate::load_record::overlap::times_of;
-use crate::load_record::stored::{Found, Seen};
-use crate::load_record::{LoadRecord, Values, places};
+use crate::load_record::{LoadRecord, places};
 
 impl History {
     /// Takes back the row that was made of half of `line`, and gives the record from which `file` goes on.
@@ -73,32 +69,6 @@ impl History {
             }
         }
         file.first_rows(rows, &earlier).await
-    }
-
-    /// The record of a file that had only half of the first line of a `new` one. No opening leads to it, but its row does.
-    pub(super) async fn torn_in_first_line(
-        &self,
-        file: &File,
-        new: &LoadRecord,
-    ) -> Result<Option<LoadRecord>> {
-        let mut table = self.stored(&file.schema);
-        let stored_halves = move |file: &File| {
-            let halves = concat_batches(&file.schema, &file.halves_of_first_line())?;
-            if times_of(&halves)?.is_none() {
-                return Ok(Vec::new());
-            }
-            let found = table.find(&halves, &mut Seen::new())?.into_iter().enumerate();
-            let stored = found.filter(|it| it.1 != Found::No);
-            Ok(Vec::from_iter(stored.map(|(row, _)| Values::of_row(&halves, row))))
-        };
-        for half in file.run(stored_halves).await.context(CANNOT_TELL)? {
-            let unused = LoadRecord { key_prefix: self.client.fresh_id(), ..new.blank() };
-            let earlier = self.claim(places::of_ending(&half), &unused).await?.1.last;
-            if earlier.rows == 1 && self.is_torn(&earlier, file).await? {
-                return Ok(Some(earlier));
-            }
-        }
-        Ok(None)
     }
 
     /// The row that half of `line` has replaced, if it was cut within its key and the table now lacks that key.

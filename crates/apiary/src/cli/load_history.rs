@@ -203,16 +203,10 @@ impl History {
         };
         let own = [&own_by_bytes, &own_by_values].map(|(_, it)| it.own(name));
         let own = own.into_iter().filter(|it| it.has_begun()).max_by_key(|it| it.version).cloned();
-        let (mut alike, mut namesake) = (by_values.1.last.clone(), by_name.1.own(name).clone());
-        if own.is_none() && same.is_none() && may_overlap && self.compares() {
-            if !alike.has_begun()
-                && let Some(torn) = self.torn_in_first_line(file, &new).await?
-            {
-                let lead = if torn.file == *name { &mut namesake } else { &mut alike };
-                *lead = torn;
-            } else if !namesake.has_begun() {
-                namesake = self.with_other_line_ends(file, &new).await?.unwrap_or(namesake);
-            }
+        let (alike, mut namesake) = (by_values.1.last.clone(), by_name.1.own(name).clone());
+        let is_unknown = own.is_none() && same.is_none() && !namesake.has_begun();
+        if is_unknown && may_overlap && self.compares() {
+            namesake = self.with_other_line_ends(file, &new).await?.unwrap_or(namesake);
         }
         let mut bookmarks = vec![own_by_bytes, own_by_values, by_name, by_bytes, by_values];
         bookmarks.extend([Some(by_contents), by_id.clone()].into_iter().flatten());

@@ -132,7 +132,7 @@ impl History {
     /// Whether `file` has the whole of a line of which the file of `earlier` had half, after the same rows.
     pub(super) async fn is_torn(&self, earlier: &LoadRecord, file: &File) -> Result<bool> {
         let earlier = earlier.clone();
-        file.run(move |file| Ok(earlier.rows > 0 && file.half_line(&earlier).is_some())).await
+        file.run(move |file| Ok(earlier.rows > 1 && file.half_line(&earlier).is_some())).await
     }
 
     /// Fails if the table seems to have had the pipe that begins with `part`, and has the record `new`.

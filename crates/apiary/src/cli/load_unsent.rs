@@ -17,7 +17,6 @@ use crate::load_record::{LoadRecord, Values};
 /// A file that is only looked at is read in parts of this size.
 const LOOKING_BYTES: usize = 1 << 20;
 const GROUP_BYTES: usize = 4 << 20;
-const MOST_MISSING_BYTES: usize = 128;
 const OPENING: &str = "the opening of a file";
 
 /// A file, and the columns that it is read for.
@@ -144,20 +143,6 @@ impl File {
         let (theirs, other) = if text.contains("\r\n") { ("\r\n", "\n") } else { ("\n", "\r\n") };
         let mut bytes = blake3::Hasher::new_derive_key(OPENING);
         Some(bytes.update(text.replace(theirs, other).as_bytes()).finalize().to_string())
-    }
-
-    /// The other rows that the first line of this CSV would have made, had it been loaded just before its end was written.
-    pub(super) fn halves_of_first_line(&self) -> Vec<RecordBatch> {
-        // A line without its ending may as well be another station's, whose name begins alike.
-        let has_ended = |it: &Part| matches!(it.body.last(), Some(b'\n' | b'\r'));
-        let Some(part) = self.opening().filter(|it| it.format == Format::Csv && has_ended(it))
-        else {
-            return vec![];
-        };
-        let row = |end| part.up_to(end).decoder(&self.schema).ok()?.next()?.ok();
-        let (end, whole) = (part.body.len(), row(part.body.len()));
-        let ends = end.saturating_sub(MOST_MISSING_BYTES).max(part.repeated_bytes + 1)..end;
-        ends.filter_map(row).filter(|it| Some(it) != whole.as_ref()).collect()
     }
 
     fn opening(&self) -> Option<Part> {
