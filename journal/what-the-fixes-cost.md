@@ -81,3 +81,24 @@ The same command with `--peer-duration 0s`, on b51c7532 and f851d74f, alternatel
 
 No request failed, and no answer was wrong. Writes, look-ups and the main job take as long as before. The longest scan takes about 0.07 s more, and in two runs upkeep took 18 s more for the same processor time. Neither was traced.
 The run has no transaction, key, line protocol, materialized view or `apiary load`, which is where most of these fixes' cost lies.
+
+## b51c7532 against 19534a48
+
+The same command with `--peer-duration 0s`, on b51c7532 and 19534a48, alternately, on a machine of 32 cores that did nothing else.
+
+| seconds, in each of the three runs | b51c7532 | 19534a48 |
+| --- | --- | --- |
+| write, median of 1,800 | 0.218, 0.217, 0.221 | 0.218, 0.220, 0.223 |
+| write, p99 | 0.324, 0.320, 0.331 | 0.319, 0.325, 0.328 |
+| hourly moisture by field, median | 0.23, 0.27, 0.27 | 0.26, **0.29, 0.28** |
+| look-up, median of 24 | 0.107, 0.102, 0.108 | 0.108, 0.113, 0.109 |
+| routine question, median | 0.157, 0.163, 0.171 | 0.154, 0.170, 0.167 |
+| scan, median | 0.230, 0.236, 0.253 | 0.255, **0.382**, 0.219 |
+| scan, longest | 0.605, 0.546, 0.554 | 0.552, 0.612, 0.574 |
+| until the loaded table is tidy | 29, 38, 41 | **61**, 31, **54** |
+| GETs in 45 s | 41,760, 40,955, 40,646 | 41,141, 41,519, 40,645 |
+| the largest node's peak, in MiB | 377, 381, 378 | 379, 388, 374 |
+
+No request failed and no answer was wrong, and the median write, look-up and routine question, the GETs and the peak memory are about as before.
+In two runs the table took longer to become tidy (61 and 54 s, against 29 to 41) and the main job was slightly slower (0.29 and 0.28 s, against 0.23 to 0.27), and in one the median scan took 0.38 s, against 0.23 to 0.25.
+Outside the table, the longest write was worse in two runs (0.418, 0.351, 0.417 s, against 0.371, 0.384, 0.381) and the longest of four repeated queries in all three (0.189, 0.148, 0.216 s, against 0.110, 0.133, 0.125); none of this was traced, and three runs each may not tell it from noise.

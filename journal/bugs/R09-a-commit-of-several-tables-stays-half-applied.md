@@ -40,6 +40,7 @@ While the lead's ledger is damaged, a part cannot be finished: writes that need 
 | 720000 to 720279 | 88c4a46e | Nothing was found. |
 | 730000 to 730479 | 85effb34 | Nothing was found. |
 | 730000 to 730499 | 9a9a6a2a | Only the last 20 seeds were new, by a mistake. Story 730484 failed: a transaction that had lost a race to add a column got its 42701 early, from an `ALTER TABLE` of another table. It could not have committed, and nothing was applied. That is open: `test_a_lost_race_for_a_column_fails_no_statement_on_another_table`. |
+| 940000 to 940599 | 19534a48 | 30 minutes. Story 940353 failed in the same way, and the other 29 batches of 20 passed. |
 
 **Cost.** A write to one table makes the same requests as before. A `COMMIT` of two tables waits for four commits in turn instead of two. Each table gains two versions instead of one, and the lead a later one that forgets all its recent commits.
 A few inserted rows take a file of their own. A query of a table that has a part also reads the lead's ledger. The upgrade from b51c7532 stops the swarm for about a minute.
