@@ -63,3 +63,13 @@ Not played were `three_hundred_writers_*`, all of `rescue/` and `steps/`, eight 
 
 `apiary-lab writes --scenarios kill --profile rural --duration 60s` ran once, at a load of 87 to 212. It has 300 nodes with a writer each, and killed the committer three times.
 All 3,600 writes were acknowledged, and the audit passed. They took 1.4 s at the median and 8.6 s at most, and the longest gap between versions was 4.6 s. 18 attempts had no answer and were sent again.
+
+## On 19534a48
+
+| run | load | result |
+| --- | --- | --- |
+| `--nodes 8 --links rural --duration 10m --seed 5413` | 80 to 170, beside the full tests | 37 passed, 0 failed. The longest wait was 39.8 s. |
+| 5 nodes for 120 s, by an independent test, on four saturated cores | over 80 | **Failed two:** 14 queries waited over 60 s, at worst 111 s, and the run had no `DROP`. |
+| the 86 scripts of known bugs, and their controls | over 80 | All hold. |
+
+No run was made on a quiet machine. `--full`, the scenes, the scenarios outside `quick.txt`, 1,000 members, stalls of 45 s and the hour on 100 nodes were not run on this code.

@@ -686,6 +686,7 @@ async fn a_window_by_series_is_answered_though_its_later_rows_of_shorter_texts_d
 /// The first rows are sparse, and leave their frames. The rest fit only if the series are taken one by one. A try
 /// that lacks memory before it has sent a row starts again, so there are several.
 #[tokio::test]
+#[ignore = "a known issue that shows only if rows are sent before memory runs out, which is a race"]
 #[should_panic(expected = "R42: a window over numbers broke off")]
 async fn a_window_by_series_is_answered_though_its_later_frames_do_not_fit() {
     let board = Board::start(256, &["--no-upkeep"]).await;
