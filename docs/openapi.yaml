@@ -561,6 +561,19 @@ components:
       properties:
         state: {enum: [waiting, running, done, failed, skipped]}
         took_ms: {type: integer}
+        ended_ms: {type: integer}
+        usage:
+          type: object
+          properties:
+            computing_ms: {type: integer}
+            awaiting_core_ms: {type: integer}
+            disk_ms: {type: integer}
+            fetching_ms: {type: integer}
+            sending_ms: {type: integer}
+            waiting_ms: {type: integer}
+            cpu_ms: {type: integer}
+            read_bytes: {type: integer}
+            fetched_bytes: {type: integer}
         attempts:
           type: array
           items:
@@ -570,6 +583,8 @@ components:
               node: {type: string}
               state: {enum: [running, won, superseded, failed, handed_back, expired]}
               reason: {type: string}
+              heard_ms: {type: integer}
+              began_ms: {type: integer}
     ErrorCode:
       enum: [invalid_request, invalid_rows, invalid_sql, unsupported, unauthenticated, forbidden, not_found,
              method_not_allowed, not_acceptable, conflict, cancelled, too_large, unsupported_media_type,

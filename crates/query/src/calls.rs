@@ -35,7 +35,6 @@ fn handlers() -> Vec<Handler> {
         handler::<swarm::RunLastStep>(),
         handler::<swarm::RunTask>(),
         handler::<swarm::ReadActivity>(),
-        handler::<swarm::ReadProfile>(),
         handler::<swarm::StockCard>(),
         handler::<swarm::Stage>(),
         handler::<swarm::TryHere>(),

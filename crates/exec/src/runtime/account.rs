@@ -3,7 +3,6 @@
 //! The [scheduler](super::scheduler) goes by the first. The second is for whoever asks why a query was
 //! slow. An account lasts for all attempts at its statement, so starting again earns no priority.
 
-use std::fmt;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -11,7 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Traffic, User};
+use super::{Activity, Profile, Traffic, User, with_current_query};
 use crate::error::{Error, ErrorKind};
 
 /// The machine's own clock. Threads take real time even where the store and its clock are simulated.
@@ -35,7 +34,8 @@ struct Entries {
     id: u64,
     user: User,
     opened: OnceLock<Instant>,
-    cpu_nanos: AtomicU64,
+    /// For how long it has had threads, added up.
+    thread_nanos: AtomicU64,
     /// The parts of its [`Fitting`], which the allocator reads without a lock. No rows means no limit.
     fitting_rows: AtomicUsize,
     needs_one_thread: AtomicBool,
@@ -47,10 +47,49 @@ struct Entries {
 #[derive(Debug, Default)]
 struct State {
     profile: Profile,
-    ready_tasks: usize,
-    running_tasks: usize,
-    /// Set while some task is ready and none is running.
-    preempted_since: Option<Instant>,
+    /// How many it has of each [`Activity`].
+    under_way: [usize; Activity::ALL.len()],
+    /// The time up to which `profile` has them.
+    counted_to: Option<Instant>,
+}
+
+impl State {
+    fn count(&mut self, activity: Activity) -> &mut usize {
+        self.catch_up();
+        &mut self.under_way[activity as usize]
+    }
+
+    fn has(&self, activity: Activity) -> bool {
+        self.under_way[activity as usize] > 0
+    }
+
+    fn catch_up(&mut self) {
+        let now = now();
+        let first = Activity::ALL.into_iter().find(|&activity| self.has(activity));
+        if let Some((since, activity)) = self.counted_to.replace(now).zip(first) {
+            *self.profile.time_of(activity) += now - since;
+        }
+    }
+}
+
+/// An [`Activity`] of a statement, which lasts until this is dropped.
+#[derive(Debug)]
+#[must_use]
+pub struct UnderWay(Option<Account>, Activity);
+
+impl UnderWay {
+    /// For the query that this thread works for, if there is one.
+    pub fn new(activity: Activity) -> UnderWay {
+        let account = with_current_query(|query| query.account.clone());
+        account.iter().for_each(|account| *account.0.state.lock().count(activity) += 1);
+        UnderWay(account, activity)
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|account| *account.0.state.lock().count(self.1) -= 1);
+    }
 }
 
 /// What the runs of a statement have shown that it must do with wide rows.
@@ -60,28 +99,6 @@ pub struct Fitting {
     pub rows: Option<usize>,
     /// Whether even one row on each thread is too much.
     pub needs_one_thread: bool,
-}
-
-/// Where a statement's time went on this node. The first four follow one another, and what is left of
-/// the wait was spent running here.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Profile {
-    /// Waiting to be admitted.
-    pub queue: Duration,
-    /// Reading the ledgers of its tables, and the indexes of their packs.
-    pub ledger: Duration,
-    /// Planning, which includes running small parts of the query.
-    pub plan: Duration,
-    /// Waiting for the swarm.
-    pub swarm: Duration,
-    /// The time, in any of those or afterwards, in which it was ready and other queries had every thread.
-    pub preempted: Duration,
-    /// The time that threads spent on it, added up.
-    pub cpu: Duration,
-    /// The most memory that it declared.
-    pub peak_bytes: usize,
-    /// How often it was started again for want of memory.
-    pub restarts: u32,
 }
 
 impl Account {
@@ -100,26 +117,14 @@ impl Account {
 
     /// Adds what the worker's account has gained since it showed `counted`, which is brought up to date.
     pub fn add_growth(&self, counted: &mut Profile, shown: Profile) {
-        let growth = |counted: &mut Duration, shown: Duration| {
-            let growth = shown.saturating_sub(*counted);
-            *counted += growth;
-            growth
-        };
-        self.0.cpu_nanos.fetch_add(growth(&mut counted.cpu, shown.cpu).as_nanos() as u64, Relaxed);
-        self.note(|profile| {
-            profile.queue += growth(&mut counted.queue, shown.queue);
-            profile.ledger += growth(&mut counted.ledger, shown.ledger);
-            profile.plan += growth(&mut counted.plan, shown.plan);
-            profile.preempted += growth(&mut counted.preempted, shown.preempted);
-            profile.peak_bytes = profile.peak_bytes.max(shown.peak_bytes);
-            profile.restarts += shown.restarts.saturating_sub(counted.restarts);
-            counted.restarts = counted.restarts.max(shown.restarts);
-        });
+        self.note(|profile| profile.add_growth(counted, shown));
     }
 
     /// Where the time has gone so far.
     pub fn profile(&self) -> Profile {
-        Profile { cpu: self.cpu(), ..self.0.state.lock().profile }
+        let mut state = self.0.state.lock();
+        state.catch_up();
+        state.profile
     }
 
     pub fn traffic(&self) -> &Traffic {
@@ -144,8 +149,9 @@ impl Account {
         *self.0.opened.get_or_init(now)
     }
 
-    pub(super) fn cpu(&self) -> Duration {
-        Duration::from_nanos(self.0.cpu_nanos.load(Relaxed))
+    /// For how long it has had this process's threads, added up, whether or not those had a core.
+    pub fn thread_time(&self) -> Duration {
+        Duration::from_nanos(self.0.thread_nanos.load(Relaxed))
     }
 
     pub fn fitting(&self) -> Fitting {
@@ -177,11 +183,11 @@ impl Account {
     /// Whether it has no task that runs or could.
     pub(super) fn is_idle(&self) -> bool {
         let state = self.0.state.lock();
-        state.ready_tasks + state.running_tasks == 0
+        !state.has(Activity::Ready) && !state.has(Activity::Running)
     }
 
     pub(super) fn is_running(&self) -> bool {
-        self.0.state.lock().running_tasks > 0
+        self.0.state.lock().has(Activity::Running)
     }
 
     /// Adds the time that `work` takes to one `part` of the profile.
@@ -200,40 +206,21 @@ impl Account {
     }
 
     pub(super) fn task_is_ready(&self) {
-        self.change_tasks(|state| state.ready_tasks += 1);
+        *self.0.state.lock().count(Activity::Ready) += 1;
     }
 
     pub(super) fn task_starts(&self) {
-        self.change_tasks(|state| {
-            state.ready_tasks -= 1;
-            state.running_tasks += 1;
-        });
+        let mut state = self.0.state.lock();
+        *state.count(Activity::Running) += 1;
+        state.under_way[Activity::Ready as usize] -= 1;
     }
 
-    pub(super) fn task_stops(&self, after: Duration) {
-        self.0.cpu_nanos.fetch_add(after.as_nanos() as u64, Relaxed);
-        self.change_tasks(|state| state.running_tasks -= 1);
-    }
-
-    fn change_tasks(&self, change: impl FnOnce(&mut State)) {
-        let state = &mut *self.0.state.lock();
-        change(state);
-        if state.ready_tasks > 0 && state.running_tasks == 0 {
-            state.preempted_since.get_or_insert_with(now);
-        } else if let Some(since) = state.preempted_since.take() {
-            state.profile.preempted += now() - since;
-        }
-    }
-}
-
-/// As the value of a `Server-Timing` header, which has times in milliseconds.
-impl fmt::Display for Profile {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Profile { queue, ledger, plan, swarm, preempted, cpu, peak_bytes, restarts } = self;
-        let names = ["queue", "ledger", "plan", "swarm", "preempted", "cpu"];
-        for (name, time) in names.into_iter().zip([queue, ledger, plan, swarm, preempted, cpu]) {
-            write!(f, "{name};dur={}, ", time.as_millis())?;
-        }
-        write!(f, "memory;desc={}MiB, restarts;desc={restarts}", peak_bytes >> 20)
+    /// It had its thread for the time that it `took`, and a core for `cpu` of that.
+    pub(super) fn task_stops(&self, took: Duration, cpu: Duration) {
+        self.0.thread_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+        let mut state = self.0.state.lock();
+        *state.count(Activity::Running) -= 1;
+        state.profile.cpu += cpu;
+        state.profile.core += took.saturating_sub(cpu);
     }
 }

@@ -32,7 +32,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tokio::task::coop;
 
-use super::account::{Account, now};
+use super::account::{Account, now, thread_cpu};
 use super::admission::{FAST_PATH_PLACES, User};
 use super::memory::Share;
 use super::threads::Thread;
@@ -141,7 +141,7 @@ impl Ready {
     fn take_of_new_statement(&mut self) -> Option<Runnable> {
         self.turn = (self.turn + 1) % AGEING;
         (self.turn > 0).then_some(())?;
-        let is_new = |task: &Runnable| task.metadata().query.account.cpu() < NEW;
+        let is_new = |task: &Runnable| task.metadata().query.account.thread_time() < NEW;
         if let Some(first) = self.brief.iter().position(is_new) {
             return self.brief.remove(first);
         }
@@ -266,7 +266,7 @@ impl Scheduler {
             if is_hogged && ready.threads < self.threads + MOST_STAND_INS {
                 ready.last_taken = Some(now());
                 // Any statement that has yet to begin may hold a thread too, so none waits for the others.
-                let is_new = |task: &&Runnable| task.metadata().query.account.cpu() < NEW;
+                let is_new = |task: &&Runnable| task.metadata().query.account.thread_time() < NEW;
                 let new = ready.brief.iter().filter(is_new).count() as u32;
                 let room = self.threads + MOST_STAND_INS - ready.threads - 1;
                 drop(ready);
@@ -332,13 +332,13 @@ impl Scheduler {
 
     /// For how long queries other than that of `account` have had all the threads.
     pub(super) fn time_for_others(&self, account: &Account) -> Duration {
-        Duration::from_nanos(self.cpu_nanos.load(Relaxed)).saturating_sub(account.cpu())
+        Duration::from_nanos(self.cpu_nanos.load(Relaxed)).saturating_sub(account.thread_time())
             / self.threads
     }
 
     fn enqueue(&self, task: Runnable) {
         let Owner { query, cpu_nanos } = task.metadata();
-        let is_long = query.account.cpu() > FOREGROUND_TIME * self.threads;
+        let is_long = query.account.thread_time() > FOREGROUND_TIME * self.threads;
         let pool = self.pool(match query.fast_path {
             Some(_) => Set::FastPath,
             None if is_long => Set::Background,
@@ -367,7 +367,7 @@ impl Scheduler {
     /// The least goes first. That is a query that has been cancelled, since it frees its memory by running.
     fn rank(&self, query: &Share) -> Option<Instant> {
         let account = &query.account;
-        let rank = || account.opened() + account.cpu() * AGEING / self.threads;
+        let rank = || account.opened() + account.thread_time() * AGEING / self.threads;
         (!query.unwanted.is_cancelled()).then(rank)
     }
 
@@ -436,6 +436,7 @@ impl Scheduler {
             let (query, started) = (Arc::clone(&task.metadata().query), now());
             let cpu_nanos = Arc::clone(&task.metadata().cpu_nanos);
             let (account, scheduler) = (query.account.clone(), Arc::clone(&self));
+            let cpu_before = thread_cpu();
             account.task_starts();
             thread.begin_step(Arc::clone(&query), started);
             CURRENT.set(Some(Slice { scheduler, query, ends: started + SLICE }));
@@ -446,7 +447,7 @@ impl Scheduler {
             let took = now() - started;
             cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             self.cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
-            account.task_stops(took);
+            account.task_stops(took, thread_cpu().saturating_sub(cpu_before));
             if is_written_off {
                 break;
             }

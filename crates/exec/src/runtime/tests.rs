@@ -51,7 +51,7 @@ async fn having_had(runner: &Runner, cpu: Duration) -> Permit {
     let permit = light(runner).await;
     permit.account().task_is_ready();
     permit.account().task_starts();
-    permit.account().task_stops(cpu);
+    permit.account().task_stops(cpu, cpu);
     permit
 }
 
@@ -97,6 +97,29 @@ async fn the_tasks_that_a_large_query_spawns_stand_still_while_a_smaller_one_is_
     assert_eq!(before, after);
     until_past(after).await;
     assert!(large.account().profile().preempted >= Duration::from_millis(20));
+}
+
+#[tokio::test]
+async fn a_moment_counts_for_one_activity_and_a_thread_without_a_core_has_no_processor_time() {
+    const A_WHILE: Duration = Duration::from_millis(100);
+    let runner = runner();
+    let (permit, env) = (light(&runner).await, runner.env.clone());
+    let work = permit.run(async move {
+        let _sending = UnderWay::new(Activity::Send);
+        let fetching = UnderWay::new(Activity::Fetch);
+        let reading = UnderWay::new(Activity::Disk);
+        std::thread::sleep(A_WHILE);
+        drop(reading);
+        env.sleep(2 * A_WHILE).await;
+        drop(fetching);
+        Ok(())
+    });
+    work.await.unwrap();
+    let profile = permit.account().profile();
+    assert!(profile.running >= A_WHILE && profile.core >= A_WHILE / 2, "{profile:?}");
+    assert!(profile.cpu < A_WHILE / 2 && profile.computing() < A_WHILE / 2, "{profile:?}");
+    assert!(profile.fetch + profile.preempted + profile.running >= 3 * A_WHILE, "{profile:?}");
+    assert_eq!((profile.disk, profile.send), Default::default());
 }
 
 /// How many steps the large query of a client makes while another client's smaller one makes 20.

@@ -26,7 +26,6 @@ tokio::task_local! {
 pub struct Traffic {
     bulk: OnceLock<Bucket>,
     ahead: OnceLock<Bucket>,
-    read_bytes: AtomicU64,
     fetched_bytes: AtomicU64,
 }
 
@@ -51,14 +50,15 @@ impl Traffic {
         self.fetched_bytes.fetch_max(WHOLE_LINK_BYTES, Relaxed);
     }
 
-    /// The bytes of data files that it has read, from the caches or the store.
-    pub fn read_bytes(&self) -> u64 {
-        self.read_bytes.load(Relaxed)
+    /// Notes that the query of this thread has read `bytes` of data files from a cache.
+    pub fn note_read(bytes: u64) {
+        with_current_query(|query| query.account.note(|profile| profile.read_bytes += bytes));
     }
 
-    /// Adds to those for the query that this thread works for.
-    pub fn note_read(bytes: u64) {
-        with_current_query(|query| query.account.traffic().read_bytes.fetch_add(bytes, Relaxed));
+    /// The same from the store.
+    pub fn note_fetched(bytes: u64) {
+        Traffic::note_read(bytes);
+        with_current_query(|query| query.account.note(|profile| profile.fetched_bytes += bytes));
     }
 
     /// Counts `bytes` that the query of this thread is about to fetch. If they are bulk, or are read ahead, returns

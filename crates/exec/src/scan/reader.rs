@@ -35,7 +35,7 @@ use super::ScanFile;
 use super::cache::{Disk, DiskCounts};
 use super::copy::OpenCopy;
 use crate::error::{Error, ErrorKind, UnreadableFile};
-use crate::runtime::{DiskCache, Traffic};
+use crate::runtime::{Activity, DiskCache, Traffic, UnderWay};
 
 /// A file up to this size is fetched whole: one request instead of two or more.
 const SMALL_FILE_BYTES: u64 = Checksums::READ_WHOLE_BYTES;
@@ -517,6 +517,7 @@ impl Reader {
 
     async fn look_on_disk(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
         let Some(disk) = &self.disk else { return vec![None; ranges.len()] };
+        let _reading = UnderWay::new(Activity::Disk);
         let found = disk.get(file, ranges).await;
         found.iter().flatten().for_each(|bytes| Traffic::note_read(bytes.len() as u64));
         let mut counts = self.counts.lock();
@@ -539,7 +540,7 @@ impl Reader {
 
     /// `bytes` came from the store, and have passed the file's checksums.
     fn note_miss(&self, file: &ScanFile, range: &Range<u64>, bytes: Bytes) {
-        Traffic::note_read(bytes.len() as u64);
+        Traffic::note_fetched(bytes.len() as u64);
         {
             let mut counts = self.counts.lock();
             counts.misses += 1;
@@ -560,6 +561,7 @@ impl Reader {
             Some(bulk) => (bulk, &self.bulk_requests),
             None => (Arc::clone(&self.store), &self.requests),
         };
+        let _fetching = UnderWay::new(Activity::Fetch);
         let _turn = turns.acquire().await?;
         let request = self.io.spawn(async move { store.get_range(&path, range).await });
         let bytes = AbortOnDropHandle::new(request).await??;

@@ -10,7 +10,6 @@
 //! changes only where it is computed: this node still claims and publishes, under its own lease.
 //! There it starts only once the lease names it, so a node that dies sooner was not killed by it.
 
-use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +26,7 @@ use super::task::{
 use super::task_permits::TaskPermit;
 use super::view::View;
 use super::worker::{Worker, back_off};
-use super::{Assignment, Failure, Fault, Results, TaskId, parts};
+use super::{Assignment, Failure, Fault, Results, TaskId, Usage, parts};
 use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
@@ -74,11 +73,11 @@ impl Run {
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
-        let started = self.worker.env().now();
+        let (started, used) = (self.worker.env().now(), self.view.plan.usage());
         let report =
             self.unless_interrupted(self.work(inputs, &cursor.state, &mut task_permit)).await;
         drop(task_permit);
-        self.log_if_slow(self.worker.env().since(started), report.as_ref());
+        self.log_if_slow(self.worker.env().since(started), used, report.as_ref());
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
             Some(change) if !self.is_job_over().await => {
@@ -88,18 +87,15 @@ impl Run {
         }
     }
 
-    fn log_if_slow(&self, took: Duration, report: Option<&Change>) {
+    fn log_if_slow(&self, took: Duration, used_before: Usage, report: Option<&Change>) {
         if took <= SLOW {
             return;
         }
-        let (view, task) = (self.view.clone(), self.task);
-        let is_own = view.job.placement.owner(task) == Some(self.node());
+        let (job, task) = (&self.view.job, self.task);
+        let is_own = job.placement.owner(task) == Some(self.node());
         let has_finished = matches!(report, Some(Change::Publish(_)));
-        self.worker.detach(async move {
-            let (job, profile) = (view.job.id(), view.plan.profile().await);
-            tracing::info!(job, %task, ?took, is_own, has_finished, profile, "a slow task");
-            Ok::<_, Infallible>(())
-        });
+        let usage = self.view.plan.usage().since(used_before, took);
+        tracing::info!(job = job.id(), %task, ?took, is_own, has_finished, ?usage, "a slow task");
     }
 
     fn node(&self) -> NodeId {
@@ -136,6 +132,7 @@ impl Run {
             return Change::HandBack(lost.to_string());
         }
         let (started, for_others) = (env.now(), self.view.plan.time_for_others());
+        let used_before = self.view.plan.usage();
         // A task's own node has it a second time if its card has stalled, and then needs the others' help too.
         let owner = self.view.job.placement.owner(task);
         let run = match is_suspect {
@@ -147,10 +144,15 @@ impl Run {
         };
         match AssertUnwindSafe(run).catch_unwind().await {
             Ok(Ok(result)) => {
-                let took_ms = env.since(started).as_millis() as u64;
+                let took = env.since(started);
                 let for_others = self.view.plan.time_for_others().saturating_sub(for_others);
-                let for_others_ms = for_others.as_millis() as u64;
-                Change::Publish(Ending::Output(Output { result, took_ms, for_others_ms }))
+                Change::Publish(Ending::Output(Output {
+                    result,
+                    took_ms: took.as_millis() as u64,
+                    for_others_ms: for_others.as_millis() as u64,
+                    ended_ms: self.view.job.age_ms(&self.view.bucket),
+                    usage: self.view.plan.usage().since(used_before, took),
+                }))
             }
             Ok(Err(Fault::Job { code, message })) => {
                 Change::Publish(Ending::Failed(Failure::Refused { code, message }))

@@ -283,6 +283,11 @@ impl Job {
         self.key().report(self.nonce, node)
     }
 
+    /// The time since it was submitted, as far as the two nodes agree on the store's clock.
+    pub(super) fn age_ms(&self, bucket: &Bucket) -> u64 {
+        (bucket.store_time() - self.submitted).num_milliseconds().try_into().unwrap_or(0)
+    }
+
     pub(super) fn waking(&self) -> Duration {
         Duration::from_millis(self.waking_ms)
     }

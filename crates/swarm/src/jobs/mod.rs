@@ -50,6 +50,7 @@ mod reports;
 mod survey;
 mod task;
 mod task_permits;
+mod usage;
 mod view;
 mod work;
 mod worker;
@@ -88,6 +89,7 @@ pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskSt
 pub use self::reports::Activity;
 pub use self::survey::{JobSurvey, OutputTest};
 pub use self::task::{Attempt, AttemptState};
+pub use self::usage::Usage;
 pub use self::worker::Counts;
 
 /// How often a waiting client says that its job is still wanted.
@@ -162,9 +164,9 @@ pub trait Plan: Send + Sync + 'static {
         None
     }
 
-    /// Where the time of this node's tasks has gone so far, in words for the log.
-    async fn profile(&self) -> Option<String> {
-        None
+    /// Where the time of this node's tasks has gone so far.
+    fn usage(&self) -> Usage {
+        Usage::default()
     }
 
     /// A clock that runs while this node's processors work for anything but this job.

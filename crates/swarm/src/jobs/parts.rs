@@ -168,7 +168,7 @@ async fn answer(view: &View, Request { task, part }: Request) {
         let took_ms = env.since(started).as_millis() as u64;
         let (key, output) = (
             job.key().part(job.nonce, task, part.number),
-            Output { result, took_ms, for_others_ms: 0 },
+            Output { result, took_ms, ..Output::default() },
         );
         view.bucket.put_hint(&key, &output).await.ok();
     }

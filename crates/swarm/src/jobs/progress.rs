@@ -8,7 +8,7 @@ use super::job::Outcome;
 use super::local::Note;
 use super::task::{Ending, Interest};
 use super::view::View;
-use super::{Attempt, AttemptState, TaskId};
+use super::{Attempt, AttemptState, TaskId, Usage};
 use crate::NodeId;
 
 const READS_AT_ONCE: usize = 64;
@@ -64,6 +64,12 @@ pub struct TaskProgress {
     /// How long the winning attempt ran.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub took_ms: Option<u64>,
+    /// When it ended, counted from the job's submission.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_ms: Option<u64>,
+    /// Where its time went.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub usage: Option<Usage>,
     /// In the order in which they were claimed.
     pub attempts: Vec<Attempt>,
 }
@@ -105,8 +111,15 @@ impl Progress {
             JobState::Failed => (TaskStatus::Failed, AttemptState::Failed),
             JobState::Cancelled => (TaskStatus::Skipped, AttemptState::Superseded),
         };
-        let attempts = vec![Attempt { node, state: attempt, reason: None }];
-        let tasks = vec![TaskProgress { state: task, took_ms: None, attempts }];
+        let attempts =
+            vec![Attempt { node, state: attempt, reason: None, heard_ms: 0, began_ms: 0 }];
+        let tasks = vec![TaskProgress {
+            state: task,
+            took_ms: None,
+            ended_ms: None,
+            usage: None,
+            attempts,
+        }];
         let stages = vec![StageProgress { inputs: Vec::new(), tasks }];
         Progress { id, statement, node, local: true, state, failure, stages }
     }
@@ -151,12 +164,13 @@ impl TaskProgress {
             None => TaskStatus::Waiting,
         };
         let took_ms = known.output().map(|output| output.took_ms);
+        let (ended_ms, usage) = known.output().map(|it| (it.ended_ms, it.usage)).unzip();
         let mut attempts = known.attempts;
         for attempt in &mut attempts {
             if attempt.state == AttemptState::Running && state != TaskStatus::Running {
                 attempt.state = AttemptState::Superseded;
             }
         }
-        TaskProgress { state, took_ms, attempts }
+        TaskProgress { state, took_ms, ended_ms, usage, attempts }
     }
 }

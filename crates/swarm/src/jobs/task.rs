@@ -25,7 +25,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Failure;
+use super::{Failure, Usage};
 use crate::{Closer, NodeId};
 
 /// The kind of holding that a task's chain is. Its name is the chain's prefix.
@@ -58,6 +58,12 @@ pub struct Attempt {
     /// What went wrong, if the node lived to say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    /// When its node heard of the job, counted from the job's submission.
+    #[serde(default)]
+    pub heard_ms: u64,
+    /// When its node sent the claim, counted likewise.
+    #[serde(default)]
+    pub began_ms: u64,
 }
 
 /// What became of an attempt.
@@ -85,7 +91,7 @@ pub(super) enum Ending {
     Failed(Failure),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Output {
     #[serde(with = "base64_text")]
     pub(super) result: Bytes,
@@ -94,6 +100,11 @@ pub(super) struct Output {
     /// How much of that its node spent on other work.
     #[serde(default)]
     pub(super) for_others_ms: u64,
+    /// When it was ready to be published, counted from the job's submission.
+    #[serde(default)]
+    pub(super) ended_ms: u64,
+    #[serde(default)]
+    pub(super) usage: Usage,
 }
 
 impl Output {
@@ -122,7 +133,7 @@ pub(super) struct State {
 #[derive(Debug, Clone)]
 pub(super) enum Change {
     /// Starts an attempt, unless somebody else has since the claimant decided to.
-    Claim { attempts_seen: usize, job_known_for: Duration },
+    Claim { attempts_seen: usize, job_known_for: Duration, began_ms: u64 },
     /// Ends the task. A node may publish only while its lease names this chain, so that fencing the
     /// node also stops this.
     Publish(Ending),
@@ -232,13 +243,20 @@ impl State {
             // The node resumes an attempt of its own whose end it never recorded.
             (Change::Claim { .. }, Some(attempt)) => attempt.state = Running,
             (Change::PresumeDead, Some(attempt)) => attempt.state = Expired,
-            (Change::Claim { attempts_seen, job_known_for }, None)
-                if *attempts_seen == self.attempts.len() =>
+            (&Change::Claim { attempts_seen, job_known_for, began_ms }, None)
+                if attempts_seen == self.attempts.len() =>
             {
                 if self.attempts.is_empty() {
                     next.first_claimed_after_ms = job_known_for.as_millis() as u64;
                 }
-                next.attempts.push(Attempt { node, state: Running, reason: None });
+                let heard_ms = began_ms.saturating_sub(job_known_for.as_millis() as u64);
+                next.attempts.push(Attempt {
+                    node,
+                    state: Running,
+                    reason: None,
+                    heard_ms,
+                    began_ms,
+                });
             }
             (Change::Claim { .. }, None) => return Err(Refusal::Overtaken),
             (Change::Publish(ending), Some(attempt)) => {
@@ -394,7 +412,7 @@ mod tests {
     }
 
     fn claiming(attempts_seen: usize) -> Change {
-        Change::Claim { attempts_seen, job_known_for: Duration::ZERO }
+        Change::Claim { attempts_seen, job_known_for: Duration::ZERO, began_ms: 0 }
     }
 
     fn claim(state: &State, node: NodeId) -> State {
@@ -402,11 +420,7 @@ mod tests {
     }
 
     fn publish() -> Change {
-        Change::Publish(Ending::Output(Output {
-            result: Bytes::new(),
-            took_ms: 0,
-            for_others_ms: 0,
-        }))
+        Change::Publish(Ending::Output(Output::default()))
     }
 
     #[test]

@@ -579,8 +579,9 @@ impl Work {
             worker.board.note_task_of_a_query();
         }
         let run = Run { worker, view, task, stake, job_dropped: self.dropped.clone() };
-        let claim =
-            Change::Claim { attempts_seen: seen, job_known_for: self.env().since(self.started) };
+        let job_known_for = self.env().since(self.started);
+        let began_ms = self.view.job.age_ms(&self.view.bucket);
+        let claim = Change::Claim { attempts_seen: seen, job_known_for, began_ms };
         self.worker.see_through(run.attempt(claim, inputs, task_permit)).await;
     }
 }

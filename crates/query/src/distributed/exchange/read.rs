@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Error};
+use apiary_exec::runtime::{Activity, UnderWay};
 use arrow::datatypes::SchemaRef;
 use bytes::{Bytes, BytesMut};
 use datafusion::common::{Result, internal_datafusion_err};
@@ -151,8 +152,9 @@ fn fetch(bucket: &Bucket, chunk: Chunk) -> BoxFuture<'static, Result<(Chunk, Byt
         let bytes = object.slice(start as usize..end as usize);
         return ready(Ok((chunk, bytes))).boxed();
     }
-    let store = bucket.clone();
+    let (store, fetching) = (bucket.clone(), UnderWay::new(Activity::Fetch));
     let request = bucket.spawn(async move {
+        let _fetching = fetching;
         let key = &*chunk.span.key;
         match store.get_range(key, start..end).await? {
             Some(object) if object.bytes.len() as u64 == end - start => Ok((chunk, object.bytes)),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Task};
 use apiary_exec::runtime::batches;
+use apiary_exec::runtime::{Activity, UnderWay};
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::SchemaRef;
@@ -216,8 +217,11 @@ impl Writer {
         let bytes = Bytes::from(bytes);
         state.objects.push(Object { bucket_bytes, inline: inline.then(|| bytes.clone()) });
         if !inline {
-            let bucket = self.bucket.clone();
-            state.upload = Some(self.bucket.spawn(async move { bucket.put(&key, bytes).await }));
+            let (bucket, sending) = (self.bucket.clone(), UnderWay::new(Activity::Send));
+            state.upload = Some(self.bucket.spawn(async move {
+                let _sending = sending;
+                bucket.put(&key, bytes).await
+            }));
         }
         Ok(())
     }

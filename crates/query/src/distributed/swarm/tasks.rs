@@ -181,24 +181,10 @@ impl Call for ReadActivity {
     type Reply = jobs::Activity;
 
     async fn run(self, cx: Context) -> Result<Self::Reply, Error> {
-        let (cpu, traffic) = (cx.account().profile().cpu, cx.account().traffic());
+        let (cpu, traffic) = (cx.account().thread_time(), cx.account().traffic());
         let transferred_bytes = traffic.bulk(&cx.resources().bucket).bulk_bytes();
-        Ok(jobs::Activity { cpu, read_bytes: traffic.read_bytes(), transferred_bytes })
-    }
-}
-
-/// Asks where the time of a job's tasks has gone so far.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadProfile;
-
-impl Call for ReadProfile {
-    type Reply = Option<String>;
-
-    async fn run(self, cx: Context) -> Result<Self::Reply, Error> {
-        let (profile, traffic) = (cx.account().profile(), cx.account().traffic());
-        let read = traffic.read_bytes() as f64 / 1e6;
-        let moved = traffic.bulk(&cx.resources().bucket).moved();
-        Ok(moved.map(|[down, up]| format!("{profile}; read {read:.1} MB; down {down}; up {up}")))
+        let read_bytes = cx.account().profile().read_bytes;
+        Ok(jobs::Activity { cpu, read_bytes, transferred_bytes })
     }
 }
 
@@ -359,8 +345,20 @@ impl Plan for OpenPlan {
         self.client.call(ReadActivity).await.ok()
     }
 
-    async fn profile(&self) -> Option<String> {
-        self.client.call(ReadProfile).await.ok()?
+    fn usage(&self) -> jobs::Usage {
+        let (profile, ms) = (self.client.account().profile(), |it: Duration| it.as_millis() as u64);
+        let computing = profile.computing();
+        jobs::Usage {
+            computing_ms: ms(computing),
+            awaiting_core_ms: ms(profile.running.saturating_sub(computing) + profile.preempted),
+            disk_ms: ms(profile.disk),
+            fetching_ms: ms(profile.fetch),
+            sending_ms: ms(profile.send),
+            waiting_ms: 0,
+            cpu_ms: ms(profile.cpu),
+            read_bytes: profile.read_bytes,
+            fetched_bytes: profile.fetched_bytes,
+        }
     }
 
     fn was_cold(&self, result: &Bytes) -> bool {
