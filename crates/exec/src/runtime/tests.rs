@@ -133,7 +133,7 @@ async fn steps_beside_a_smaller_query(is_older: bool) -> usize {
         account.opened();
         account.task_is_ready();
         account.task_starts();
-        account.task_stops(Duration::from_secs(seconds));
+        account.task_stops(Duration::from_secs(seconds), Duration::ZERO);
         permits.push(runner.admit(Class::Light, &account).await.unwrap());
         step().await;
     }
