@@ -19,12 +19,12 @@ use apiary_table::{
     Workspace,
 };
 use arrow::datatypes::{DataType, Field, Schema};
-use async_trait::async_trait;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::find_aggregate_exprs;
 use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 use datafusion::sql::parser::Statement as Tree;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use super::create_as::{DescribeQuery, as_stored, stored_column};
@@ -196,41 +196,43 @@ fn check_depends_on_rows_alone(plan: &LogicalPlan, grouped_aliases: &[String]) -
     })
 }
 
-#[async_trait]
 impl Aggregator for Engine {
-    async fn aggregate(
-        &self,
+    fn aggregate<'a>(
+        &'a self,
         view: Snapshot,
         table: Snapshot,
         expiry: u64,
-        figures: &mut Append,
-    ) -> apiary_table::Result<Option<Workspace>> {
-        let (name, schema) = (view.name().clone(), Arc::clone(&figures.definition().schema));
-        let request = Request {
-            sql: format!("SELECT *, {expiry} FROM \"{name}\""),
-            snapshots: vec![view, table],
-            // No other query could use them, since the files are about to go.
-            without_partials: true,
-            scope: Scope::Read,
-            account: Account::of(User::named("retention")),
-            ..Request::default()
-        };
-        let fill = async {
-            let answer = Box::pin(self.execute(request)).await?;
-            // An earlier release may have taken an aggregate for a key.
-            let mut columns = schema.fields().iter().zip(answer.schema.fields());
-            if columns.any(|(ours, its)| ours.name() != its.name() && ours.name() != EXPIRY_COLUMN)
-            {
-                return Err(Error::invalid("it lacks a figure; drop it, and make it again"));
-            }
-            let rows = answer.stream;
-            self.fill(figures, rows.map(|rows| as_stored(&rows?, &schema)).boxed()).await
-        };
-        fill.await.map_err(|error| match error.kind() {
-            ErrorKind::Overloaded => TableError::Conflicted(name),
-            _ => TableError::InvalidRows(format!(
-                "rows are kept, because the materialized view {name} cannot count them: {error}"
-            )),
+        figures: &'a mut Append,
+    ) -> BoxFuture<'a, apiary_table::Result<Option<Workspace>>> {
+        Box::pin(async move {
+            let (name, schema) = (view.name().clone(), Arc::clone(&figures.definition().schema));
+            let request = Request {
+                sql: format!("SELECT *, {expiry} FROM \"{name}\""),
+                snapshots: vec![view, table],
+                // No other query could use them, since the files are about to go.
+                without_partials: true,
+                scope: Scope::Read,
+                account: Account::of(User::named("retention")),
+                ..Request::default()
+            };
+            let fill = async {
+                let answer = Box::pin(self.execute(request)).await?;
+                // An earlier release may have taken an aggregate for a key.
+                let mut columns = schema.fields().iter().zip(answer.schema.fields());
+                if columns
+                    .any(|(ours, its)| ours.name() != its.name() && ours.name() != EXPIRY_COLUMN)
+                {
+                    return Err(Error::invalid("it lacks a figure; drop it, and make it again"));
+                }
+                let rows = answer.stream;
+                self.fill(figures, rows.map(|rows| as_stored(&rows?, &schema)).boxed()).await
+            };
+            fill.await.map_err(|error| match error.kind() {
+                ErrorKind::Overloaded => TableError::Conflicted(name),
+                _ => TableError::InvalidRows(format!(
+                    "rows are kept, because the materialized view {name} cannot count them: {error}"
+                )),
+            })
         })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::Int64Type;
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 
 use super::{Expiries, Step};
 use crate::commit::commit_request::{Operation, Request};
@@ -20,17 +20,17 @@ use crate::{
 const MOST_FILES: usize = 64;
 
 /// Runs the queries of materialized views, which this crate cannot.
-#[async_trait]
+// Under `async_trait` the compiler proves anew that the whole engine is `Send`, which takes it 24 s.
 pub trait Aggregator: Debug + Send + Sync {
     /// Pushes what `view` gives if its table is `table`, with `expiry` as one more column. Returns the memory
     /// that `figures` needs until it is finished.
-    async fn aggregate(
-        &self,
+    fn aggregate<'a>(
+        &'a self,
         view: Snapshot,
         table: Snapshot,
         expiry: u64,
-        figures: &mut Append,
-    ) -> Result<Option<Workspace>>;
+        figures: &'a mut Append,
+    ) -> BoxFuture<'a, Result<Option<Workspace>>>;
 }
 
 impl Tables {

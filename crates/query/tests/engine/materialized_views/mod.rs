@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use apiary_query::{Engine, Request, TimeZone};
 use apiary_table::{Aggregator, Append, Error, Snapshot, TableName, Workspace};
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use tokio::sync::Notify;
 
 use crate::{Node, cells, store};
@@ -153,20 +153,21 @@ struct Pausing {
     may_go_on: Notify,
 }
 
-#[async_trait]
 impl Aggregator for Pausing {
-    async fn aggregate(
-        &self,
+    fn aggregate<'a>(
+        &'a self,
         view: Snapshot,
         table: Snapshot,
         expiry: u64,
-        figures: &mut Append,
-    ) -> apiary_table::Result<Option<Workspace>> {
-        if view.name().as_str() == self.view {
-            self.has_paused.notify_one();
-            self.may_go_on.notified().await;
-        }
-        self.engine.aggregate(view, table, expiry, figures).await
+        figures: &'a mut Append,
+    ) -> BoxFuture<'a, apiary_table::Result<Option<Workspace>>> {
+        Box::pin(async move {
+            if view.name().as_str() == self.view {
+                self.has_paused.notify_one();
+                self.may_go_on.notified().await;
+            }
+            self.engine.aggregate(view, table, expiry, figures).await
+        })
     }
 }
 
