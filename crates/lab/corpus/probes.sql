@@ -44,3 +44,7 @@ SELECT date_trunc('day', ts) AS day, field, avg(moisture) FROM readings WHERE ts
 -- question: correlation
 -- class: scan
 SELECT field, corr(moisture, conductivity) FROM readings WHERE moisture > {0.00..9.00} AND ts >= '2026-01-01' AND ts <= '{now}' GROUP BY 1 ORDER BY 1;
+
+-- question: jumps
+-- class: scan
+SELECT sensor, count(*) FROM (SELECT sensor, moisture - lag(moisture) OVER (PARTITION BY sensor ORDER BY ts) AS step FROM readings WHERE ts >= '2026-01-01' AND ts <= '{now}') t WHERE abs(step) > {1.00..9.00} GROUP BY 1 ORDER BY 1;

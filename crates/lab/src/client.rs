@@ -14,6 +14,7 @@ use bytes::Bytes;
 use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::json;
 
 const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
@@ -122,6 +123,8 @@ pub struct Answer {
     pub batches: Vec<RecordBatch>,
     /// Where the node says that the time went.
     pub timing: String,
+    /// The id under which it was asked, if any.
+    pub query_id: Option<String>,
 }
 
 impl Answer {
@@ -152,6 +155,7 @@ pub struct TableStatus {
     pub files: u64,
     pub rows: u64,
     pub bytes: u64,
+    #[serde(default)]
     pub upkeep_pending: u64,
 }
 
@@ -218,6 +222,15 @@ impl Client {
         self
     }
 
+    /// The same, unless the nodes refuse it, as builds from before that `kind` do.
+    pub async fn without_any(&self, kind: &str) -> Client {
+        let without = self.clone().without(kind);
+        match without.sql_patiently("SELECT 1").await {
+            Err(ClientError::Refused { .. }) => self.clone(),
+            _ => without,
+        }
+    }
+
     /// Sets how long one attempt may take. The default is two minutes.
     pub fn timeout(self, timeout: Duration) -> Client {
         Client { timeout, ..self }
@@ -261,8 +274,28 @@ impl Client {
 
     /// How large a table is, and how tidy.
     pub async fn table(&self, name: &str) -> Result<TableStatus, ClientError> {
-        let request = self.request(reqwest::Method::GET, &format!("/v1/tables/{name}"));
-        Ok(send(request).await?.json().await?)
+        self.get(&format!("/v1/tables/{name}")).await
+    }
+
+    /// Every table by its name, without its `upkeep_pending`.
+    pub async fn tables(&self) -> Result<BTreeMap<String, TableStatus>, ClientError> {
+        #[derive(Deserialize)]
+        struct Tables {
+            tables: Vec<Named>,
+        }
+        #[derive(Deserialize)]
+        struct Named {
+            name: String,
+            #[serde(flatten)]
+            status: TableStatus,
+        }
+        let Tables { tables } = self.get("/v1/tables").await?;
+        Ok(tables.into_iter().map(|it| (it.name, it.status)).collect())
+    }
+
+    /// The JSON at `path`.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        Ok(send(self.request(reqwest::Method::GET, path)).await?.json().await?)
     }
 
     /// The node's metrics, by name and labels.
@@ -280,8 +313,7 @@ impl Client {
         struct Members {
             nodes: Vec<Member>,
         }
-        let response = send(self.request(reqwest::Method::GET, "/v1/nodes")).await?;
-        Ok(response.json::<Members>().await?.nodes)
+        Ok(self.get::<Members>("/v1/nodes").await?.nodes)
     }
 
     /// Runs a statement.
@@ -296,7 +328,8 @@ impl Client {
 
     /// Runs a statement under an id, which makes it safe to send again.
     pub async fn sql_with_id(&self, sql: &str, query_id: &str) -> Result<Answer, ClientError> {
-        self.statement(json!({ "sql": sql, "query_id": query_id })).await
+        let answer = self.statement(json!({ "sql": sql, "query_id": query_id })).await?;
+        Ok(Answer { query_id: Some(query_id.to_owned()), ..answer })
     }
 
     /// Runs a statement under a fresh id, on one node after another until its outcome is known.

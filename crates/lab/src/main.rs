@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use apiary_lab::bench::upkeep::{hour, small, tidy};
-use apiary_lab::bench::{
-    self, Verdict, capacity, fleet, headline, mixed, scaling, scans, series, standard,
-};
+use apiary_lab::bench::{self, Verdict, fleet, mixed, series, standard};
 use apiary_lab::cli::RigArgs;
 use apiary_lab::queries::trial;
 use apiary_lab::writes::{self, WritesArgs};
@@ -37,11 +35,7 @@ enum Command {
     VetCorpus(mixed::vet::Args),
     Ingest(mixed::ingest::Args),
     Pool(bench::PoolArgs),
-    Capacity(capacity::Args),
-    Headline(headline::Args),
-    Scans(scans::Args),
     Operators(mixed::operators::Args),
-    Scaling(scaling::Args),
     Series(series::Args),
     Fleet(fleet::Args),
     /// Runs the whole farm on separate machines
@@ -82,17 +76,15 @@ async fn main() -> Result<()> {
         Command::LoadMixed(args) => mixed::load::run(&args).await.map(|it| println!("{it}")),
         Command::Standard(args) => conclude(&standard::run(&args).await?.verdict),
         Command::Mixed(args) => conclude(&mixed::run(&args).await?.verdict),
-        Command::Farm(args) => conclude(&mixed::farm::run(&args).await?.verdict),
+        Command::Farm(args) => {
+            mixed::farm::run(&args).await?.map_or(Ok(()), |report| report.verdict.ensure_right())
+        }
         Command::History(command) => command.run().await,
         Command::Corpus(args) => conclude(&mixed::singly::run(&args).await?.verdict),
         Command::VetCorpus(args) => mixed::vet::run(&args).await.map(|it| println!("{it}")),
         Command::Ingest(args) => mixed::ingest::run(&args).await.map(|it| println!("{it}")),
         Command::Pool(args) => bench::pool(&args).map(|summary| print!("{summary}")),
-        Command::Capacity(args) => conclude(&capacity::run(&args).await?.verdict),
-        Command::Headline(args) => conclude(&headline::run(&args).await?.verdict),
-        Command::Scans(args) => conclude(&scans::run(&args).await?.verdict),
         Command::Operators(args) => mixed::operators::run(&args).await.map(|it| println!("{it}")),
-        Command::Scaling(args) => conclude(&scaling::run(&args).await?.verdict),
         Command::Series(args) => series::run(&args).await.map(|it| println!("{it}")),
         Command::Answers(args) => trial::run(&args).await,
         Command::Fuzz(args) => {

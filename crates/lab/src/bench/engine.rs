@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use arrow::util::display::array_value_to_string;
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 use reqwest::Method;
 
-use super::clickhouse::Rollup;
 use super::dataset::Dataset;
 use super::duckdb::{self, readings_within, translate};
 use super::farm::READINGS;
@@ -24,10 +22,9 @@ use crate::{Answer, Client};
 pub(super) enum Engine {
     /// One client for each seat.
     Apiary(Vec<Client>),
-    /// The Postgres listener of one node. Each query has a new connection, and is sent once.
-    ApiaryByPostgres(SocketAddr),
+    /// A Postgres listener for each seat. Each query has a new connection, and is sent once.
+    ApiaryByPostgres(Vec<SocketAddr>),
     Peer(Peer),
-    Rollup(Rollup),
     /// DuckDB with the tables of the mixed run.
     Twin(Arc<Twin>),
 }
@@ -56,7 +53,6 @@ impl Engine {
             Self::Apiary(_) | Self::ApiaryByPostgres(_) => None,
             Self::Peer(peer) => Some(&peer.duckdb),
             Self::Twin(twin) => Some(&twin.duckdb),
-            Self::Rollup(rollup) => Some(&rollup.clickhouse),
         }
     }
 
@@ -75,8 +71,9 @@ impl Engine {
                 "Apiary",
                 ask_apiary(&clients[seat % clients.len()], &query, limit, &setbacks).await,
             ),
-            Self::ApiaryByPostgres(address) => {
-                let rows = tokio::time::timeout(limit, ask_by_postgres(*address, &query.sql)).await;
+            Self::ApiaryByPostgres(addresses) => {
+                let rows = ask_by_postgres(addresses[seat % addresses.len()], &query.sql);
+                let rows = tokio::time::timeout(limit, rows).await;
                 let (rows, versions) =
                     (rows.unwrap_or(Err(anyhow!("timed out"))), acknowledged.clone());
                 (
@@ -86,7 +83,6 @@ impl Engine {
             }
             Self::Peer(peer) => ("DuckDB", peer.ask(&query, limit).await),
             Self::Twin(twin) => ("DuckDB", twin.ask(&query, &acknowledged, limit).await),
-            Self::Rollup(rollup) => ("ClickHouse", rollup.ask(&query, limit).await),
         };
         let (wait, setbacks) = (sent.elapsed(), setbacks.into_inner());
         Exchange { engine, query, acknowledged, wait, setbacks, answer }
@@ -124,8 +120,6 @@ async fn ask_apiary(
 pub(super) struct Peer {
     pub(super) duckdb: SqlServer,
     versions: Versions,
-    /// The table's files, as a list in SQL.
-    files: String,
 }
 
 impl Peer {
@@ -141,17 +135,7 @@ impl Peer {
         duckdb::connect(&duckdb, &testbed.rig).await?;
         let files = duckdb::files_of(&duckdb, &testbed.rig, READINGS).await?;
         duckdb.run(&format!("CREATE VIEW bucket AS FROM read_parquet([{files}])")).await?;
-        Ok(Self { duckdb, versions, files })
-    }
-
-    /// What these columns take in the table's files.
-    pub(super) async fn bytes_of(&self, columns: &[&str]) -> Result<u64> {
-        let sum = format!(
-            "SELECT sum(total_compressed_size) FROM parquet_metadata([{}]) WHERE path_in_schema IN ('{}')",
-            self.files,
-            columns.join("', '")
-        );
-        Ok(array_value_to_string(self.duckdb.run(&sum).await?.column(0), 0)?.parse()?)
+        Ok(Self { duckdb, versions })
     }
 
     async fn ask(&self, query: &Query, limit: Duration) -> Result<Answer> {

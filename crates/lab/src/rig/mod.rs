@@ -81,6 +81,8 @@ pub struct RigConfig {
     pub store_dir: Option<PathBuf>,
     /// An earlier rig's `store_dir`, of which the store starts as a copy.
     pub store_from: Option<PathBuf>,
+    /// Where the rig makes its directory. On the file system of `store_from`, the copy takes no room.
+    pub scratch: PathBuf,
     /// The router of a sharded store and where it serves, if the rig is to start only the nodes.
     pub router: Option<(Arc<Router>, SocketAddr)>,
     /// How often the first nodes' memory is sampled. The later ones are looked at less often.
@@ -101,6 +103,7 @@ impl RigConfig {
             seed: 0,
             store_dir: None,
             store_from: None,
+            scratch: std::env::temp_dir(),
             router: None,
             memory_poll: Duration::from_millis(5),
             elsewhere: None,
@@ -136,7 +139,7 @@ pub struct Rig {
 impl Rig {
     /// Starts everything, installing the store if need be, and returns once every node serves.
     pub async fn start(config: RigConfig) -> Result<Rig> {
-        let yard = Arc::new(Yard::new()?);
+        let yard = Arc::new(Yard::new(&config.scratch)?);
         let (router, router_at) = config.router.clone().unzip();
         let store = match config.elsewhere.as_ref().map(|it| it.store_at).or(router_at) {
             Some(address) => Store::at(address),

@@ -15,6 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
 use super::cage::Cage;
+use super::cgroup::Cgroup;
 use super::clock::Clock;
 use super::store::s3_env;
 use super::usage::{PeakWatch, Usage, worker_of};
@@ -99,6 +100,8 @@ pub struct Node {
     clock: Option<Clock>,
     cage: Option<Cage>,
     life: Mutex<Life>,
+    /// The group of its processes, once its cores have been limited.
+    cores: Mutex<Option<Cgroup>>,
     memory_poll: Duration,
     failed_rewrites_taken: Mutex<usize>,
     yard: Arc<Yard>,
@@ -163,6 +166,7 @@ impl Node {
             store_endpoint,
             clock: config.clock.map(|time| Clock::new(&dir, time)).transpose()?,
             life: Mutex::default(),
+            cores: Mutex::default(),
             memory_poll: rig.memory_poll,
             failed_rewrites_taken: Mutex::default(),
             site,
@@ -277,6 +281,7 @@ impl Node {
             command.env("LD_PRELOAD", std::env::join_paths(libraries)?);
         }
         let process = self.yard.spawn(&mut command, &self.log_path())?;
+        let pid = process.id();
         *life = Life {
             peak: Some(PeakWatch::start(
                 process.id(),
@@ -286,7 +291,7 @@ impl Node {
             usage: Usage::default(),
             earlier_usage: life.earlier_usage.followed_by(life.usage),
         };
-        Ok(())
+        self.cores.lock().iter().try_for_each(|group| group.admit(pid))
     }
 
     /// Waits until it serves. Fails, quoting its log, if it ends first or takes too long.
@@ -335,6 +340,19 @@ impl Node {
         let log = fs::read(self.log_path()).unwrap_or_default();
         let has_one = |line: &&str| phrases.iter().any(|it| line.contains(it));
         String::from_utf8_lossy(&log).lines().filter(has_one).map(str::to_owned).collect()
+    }
+
+    /// Gives it and its query worker so many `cores` between them, also after a restart. None lifts the
+    /// limit. It fails on a machine that allows no [`Cgroup`].
+    pub fn limit_cores(&self, cores: Option<f64>) -> Result<()> {
+        let (pid, mut group) = (self.pid(), self.cores.lock());
+        if group.is_none() && cores.is_some() {
+            let new = Cgroup::create("cpu", &format!("{}-{}", std::process::id(), self.address))?;
+            new.set_cores(cores)?;
+            pid.iter().try_for_each(|&pid| new.admit(pid))?;
+            *group = Some(new);
+        }
+        group.iter().try_for_each(|group| group.set_cores(cores))
     }
 
     /// Holds its process, its query worker and any that they start to these `cores`.

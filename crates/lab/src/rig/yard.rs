@@ -29,9 +29,9 @@ pub(super) struct Yard {
 }
 
 impl Yard {
-    pub(super) fn new() -> Result<Yard> {
+    pub(super) fn new(parent: &Path) -> Result<Yard> {
         let (ip, ownership) = claim_address()?;
-        let dir = tempfile::Builder::new().prefix("apiary-lab-").tempdir()?.keep();
+        let dir = tempfile::Builder::new().prefix("apiary-lab-").tempdir_in(parent)?.keep();
         let anchor = Command::new("cat")
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

@@ -70,27 +70,6 @@ impl Twin {
         Ok(Twin { duckdb, has_own_tables: true })
     }
 
-    /// With no tables of readings, but a view `stored_<table>` of each: the Parquet files that
-    /// `files_of` lists as version 0, and the `live` batches. Its times are `TIMESTAMPTZ`.
-    pub(super) async fn on_files(
-        data: &Data,
-        files_of: impl Fn(&str) -> String,
-        live: &[Write],
-    ) -> Result<Twin> {
-        let duckdb = start(data).await?;
-        duckdb.run("SET GLOBAL parquet_metadata_cache = true").await?;
-        for (table, path) in save_live_rows(&duckdb, live).await? {
-            let view = format!(
-                "CREATE VIEW stored_{table} AS
-                 SELECT *, 0::UBIGINT AS version FROM read_parquet({}) UNION ALL FROM {}",
-                files_of(table),
-                quote(&path)
-            );
-            duckdb.run(&view).await?;
-        }
-        Ok(Twin { duckdb, has_own_tables: true })
-    }
-
     /// Reading Apiary's files from the bucket, which must stand still.
     pub(super) async fn on_the_bucket(data: &Data, rig: &Rig) -> Result<Twin> {
         let duckdb = start(data).await?;
@@ -119,22 +98,12 @@ impl Twin {
         query: &Query,
         rows_of: impl Fn(&str) -> String,
     ) -> Result<Vec<RecordBatch>> {
-        self.ask_of_within(PATIENCE, query, rows_of).await
-    }
-
-    /// The same, with a limit of time.
-    pub(super) async fn ask_of_within(
-        &self,
-        limit: Duration,
-        query: &Query,
-        rows_of: impl Fn(&str) -> String,
-    ) -> Result<Vec<RecordBatch>> {
         // Each request has a connection of its own, and so its own temporary views.
         let view = |(table, _): &(&str, _)| {
             format!("CREATE TEMP VIEW {table} AS SELECT * EXCLUDE version FROM {};", rows_of(table))
         };
         let views: String = Data::TABLES.iter().map(view).collect();
-        self.duckdb.answer(&(views + &text_for_judge(query)), limit).await
+        self.duckdb.answer(&(views + &text_for_judge(query)), PATIENCE).await
     }
 
     fn text_of(&self, query: &Query) -> String {

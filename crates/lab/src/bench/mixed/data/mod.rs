@@ -139,18 +139,8 @@ pub(super) struct Data {
     /// The times of arrival at which the parts of the history begin and end.
     cuts: Vec<Millis>,
     /// The readings that are NULL in every row.
-    unkept: Vec<&'static str>,
+    pub(super) unkept: Vec<&'static str>,
     directory: PathBuf,
-}
-
-/// The readings of the wide table other than those `kept`. If none is named, all are kept.
-pub(super) fn unkept_readings(kept: &[String]) -> Result<Vec<&'static str>> {
-    let readings = Vec::from_iter(SCHEMAS[0].fields()[3..].iter().map(|it| it.name().as_str()));
-    for name in kept {
-        anyhow::ensure!(readings.contains(&&**name), "no reading {name:?}: there are {readings:?}");
-    }
-    let is_unkept = |name: &&str| !kept.is_empty() && !kept.iter().any(|it| it == name);
-    Ok(readings.into_iter().filter(is_unkept).collect())
 }
 
 impl Data {
@@ -181,17 +171,29 @@ impl Data {
         Data::of(farms, cuts.collect())
     }
 
-    /// All six months, [`thinned`](Self::thinned), with only the `kept_readings`.
-    pub(super) fn with_dense_end(
-        seed: u64,
-        dense: Millis,
-        thinned_period: Millis,
-        kept_readings: &[String],
-        parent: &Path,
-    ) -> Result<Self> {
-        let data = Data::thinned(seed, HISTORY.end - HISTORY.start, dense, thinned_period);
-        let name = format!("farm-{}s-{}s", dense / SECOND, thinned_period / SECOND);
-        Data { unkept: unkept_readings(kept_readings)?, ..data }.kept_in(&name, parent)
+    /// The same rows, with every reading of the wide table NULL but those `kept`. If none is named, all are kept.
+    pub(super) fn with_only(self, kept: &[String]) -> Result<Self> {
+        let readings = TABLES[0].readings;
+        for name in kept {
+            anyhow::ensure!(
+                readings.contains(&&**name),
+                "no reading {name:?}: there are {readings:?}"
+            );
+        }
+        let is_unkept = |name: &&str| !kept.is_empty() && !kept.iter().any(|it| it == name);
+        Ok(Data { unkept: readings.iter().copied().filter(is_unkept).collect(), ..self })
+    }
+
+    /// A name that other seeds, other sizes and older generators do not give.
+    pub(super) fn fingerprint(&self) -> Result<String> {
+        let Range { start, end } = self.history;
+        let samples = [start..start + HOUR, end - 10 * MINUTE..end + MINUTE];
+        let mut hasher = blake3::Hasher::new();
+        for window in samples {
+            hasher.update(&to_parquet(&self.readings(0..100, window))?);
+        }
+        hasher.update(&Vec::from_iter(self.cuts.iter().flat_map(|cut| cut.to_le_bytes())));
+        Ok(hasher.finalize().to_hex()[..12].to_owned())
     }
 
     fn of([stations, machines]: [Farm; 2], cuts: Vec<Millis>) -> Self {
@@ -244,14 +246,18 @@ impl Data {
 
     fn batch(&self, schema: &SchemaRef, rows: &[Moment]) -> RecordBatch {
         let columns = schema.fields().iter().map(|field| {
-            if self.unkept.contains(&field.name().as_str()) {
-                return arrow::array::new_null_array(field.data_type(), rows.len());
-            }
-            arrow::compute::cast(&column(field.name(), rows), field.data_type())
+            arrow::compute::cast(&self.column(field.name(), rows), field.data_type())
                 .expect("a dictionary can be unpacked")
         });
         RecordBatch::try_new(schema.clone(), columns.collect())
             .expect("the columns follow the schema")
+    }
+
+    fn column(&self, name: &str, rows: &[Moment]) -> ArrayRef {
+        match self.unkept.contains(&name) {
+            true => arrow::array::new_null_array(column(name, &[]).data_type(), rows.len()),
+            false => column(name, rows),
+        }
     }
 
     /// Every watering from a week before the history to the day after it.

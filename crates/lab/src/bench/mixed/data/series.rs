@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use arrow::array::RecordBatch;
 
-use super::{DEVICES, Data, JITTER, Moment, column};
+use super::{DEVICES, Data, JITTER, Moment};
 use crate::bench::farm::{Farm, Millis, READINGS, SENSORS};
 
 /// A station for as long as it stands in one field, or one metric of one machine.
@@ -52,7 +52,7 @@ impl Data {
         series: &[Series],
         columns: &[&str],
     ) -> RecordBatch {
-        batch(&Vec::from_iter(series.iter().map(|it| self.moment(it, it.begins))), columns)
+        self.columns(&Vec::from_iter(series.iter().map(|it| self.moment(it, it.begins))), columns)
     }
 
     /// These `columns` of the rows of `pieces` that arrive before `deadline`. Text comes as dictionaries.
@@ -74,7 +74,7 @@ impl Data {
                 }
             }
         }
-        batch(&rows, columns)
+        self.columns(&rows, columns)
     }
 
     /// When `series` takes those of its readings in `window` that arrive before `deadline`.
@@ -100,9 +100,9 @@ impl Data {
     fn moment(&self, series: &Series, taken: Millis) -> Moment<'_> {
         Moment { metric: series.metric, ..Moment::new(self.farm(series), series.index, taken) }
     }
-}
 
-fn batch(rows: &[Moment], columns: &[&str]) -> RecordBatch {
-    let columns = columns.iter().map(|&name| (name, column(name, rows), name != "ts"));
-    RecordBatch::try_from_iter_with_nullable(columns).expect("the columns are equally long")
+    fn columns(&self, rows: &[Moment], columns: &[&str]) -> RecordBatch {
+        let columns = columns.iter().map(|&name| (name, self.column(name, rows), name != "ts"));
+        RecordBatch::try_from_iter_with_nullable(columns).expect("the columns are equally long")
+    }
 }

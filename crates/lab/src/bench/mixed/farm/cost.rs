@@ -6,6 +6,7 @@
 //! that were not being asked read and wrote meanwhile, shared equally with any other jobs.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,9 +15,9 @@ use arrow::compute::concat_batches;
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
-use super::sheds::Asking;
 use crate::Verb;
 use crate::bench::history::to_parquet;
+use crate::bench::users::Visit;
 use crate::proxy::Trip;
 
 /// Keys that no query waits for. Any other counts, so that a new kind of object is not overlooked.
@@ -80,47 +81,30 @@ pub(super) struct Waiting {
     pub(super) during: Range<Duration>,
 }
 
-impl Waiting {
-    fn of(asking: &Asking) -> Waiting {
-        Waiting { node: asking.node, during: asking.during.clone() }
-    }
+/// One question to one board.
+pub(super) struct Asking {
+    pub(super) node: usize,
+    pub(super) idle_for: Duration,
+    pub(super) during: Range<Duration>,
+    pub(super) visit: Visit,
 }
 
-/// Each of `askings` with its statements, and a line for each request of its node, copies included.
-pub(super) fn trace(askings: &[Asking], trips: &[Trip]) -> String {
-    let (trips, mut lines) = (Trips::of(trips), Vec::new());
-    for asking @ Asking { node, idle_for, during, visit, .. } in askings {
-        let wait_ms = (during.end - during.start).as_millis();
-        lines.push(format!("\n# {} {wait_ms} ms, node {node}, idle {idle_for:.0?}", visit.shape));
-        for exchange in &visit.exchanges {
+impl fmt::Display for Asking {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Asking { node, idle_for, visit, .. } = self;
+        let wait_ms = visit.took().as_millis();
+        writeln!(out, "# {} {wait_ms} ms, node {node}, idle {idle_for:.0?}", visit.shape)?;
+        visit.exchanges.iter().try_for_each(|exchange| {
             let timing = exchange.answer.as_ref().map_or("failed", |answer| &answer.timing);
-            lines.push(format!("-- {}\n-- {timing}", exchange.query.sql));
-        }
-        let wait = Waiting::of(asking);
-        let own = trips.during(&wait).filter(|trip| trip.node == Some(*node));
-        lines.extend(own.map(|trip| {
-            let outcome = if trip.is_answered { "" } else { " given up" };
-            format!("{} {}{outcome}", describe(trip, during.start), trip.range)
-        }));
+            writeln!(out, "-- {}\n-- {timing}", exchange.query.sql)
+        })
     }
-    lines.join("\n")
 }
 
 /// When `trip` began and ended, in milliseconds since `origin`, and what it was.
 fn describe(trip: &Trip, origin: Duration) -> String {
     let [began, ended] = [trip.began, trip.ended].map(|it| (it - origin).as_millis());
     format!("{began}..{ended} {} {} {}", trip.verb, trip.key, trip.bytes_down)
-}
-
-/// The cost of each of `askings`, in their order.
-pub(super) fn costs(askings: &[Asking], trips: &[Trip]) -> Vec<Cost> {
-    let (waits, trips) = (Vec::from_iter(askings.iter().map(Waiting::of)), Trips::of(trips));
-    let mut costs = Vec::from_iter(waits.iter().map(|wait| trips.own_cost(wait)));
-    let jobs = Vec::from_iter((0..costs.len()).filter(|&index| costs[index].is_a_job));
-    for (&job, helpers) in jobs.iter().zip(trips.helpers_costs(&waits, &jobs)) {
-        costs[job].add_bytes_of(helpers);
-    }
-    costs
 }
 
 /// The trips that a query may have waited for, in the order in which they began.
@@ -139,6 +123,15 @@ impl<'a> Trips<'a> {
     fn during(&self, wait: &Waiting) -> impl Iterator<Item = &'a Trip> {
         let position = |time| self.0.partition_point(|trip| trip.began < time);
         self.0[position(wait.during.start)..position(wait.during.end)].iter().copied()
+    }
+
+    /// A line for each request of the node that waited, copies included.
+    pub(super) fn trace(&self, wait: &Waiting) -> String {
+        let line = |trip: &Trip| {
+            let outcome = if trip.is_answered { "" } else { " given up" };
+            format!("{} {}{outcome}\n", describe(trip, wait.during.start), trip.range)
+        };
+        self.during(wait).filter(|trip| trip.node == Some(wait.node)).map(line).collect()
     }
 
     /// What the node that waited did meanwhile.
@@ -232,10 +225,7 @@ fn critical_path(requests: &[Trip], end: Duration) -> Vec<&Trip> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::sheds::Purpose;
     use super::*;
-    use crate::bench::questions::Class;
-    use crate::bench::users::Visit;
 
     fn get(node: usize, key: &str, began_ms: u64, ended_ms: u64) -> Trip {
         Trip {
@@ -251,11 +241,8 @@ mod tests {
         }
     }
 
-    fn asking(node: usize) -> Asking {
-        let visit =
-            Visit { class: Class::Routine, shape: "", seat: 0, sent: 0, exchanges: Vec::new() };
-        let during = Duration::from_millis(10)..Duration::from_secs(1);
-        Asking { purpose: Purpose::Probe, node, idle_for: Duration::ZERO, during, visit }
+    fn waiting(node: usize) -> Waiting {
+        Waiting { node, during: Duration::from_millis(10)..Duration::from_secs(1) }
     }
 
     #[test]
@@ -271,7 +258,7 @@ mod tests {
             get(0, "packs/c", 410, 500),
             get(0, "packs/not-awaited", 990, 1_100),
         ];
-        let [cost] = &costs(&[asking(0)], &trips)[..] else { panic!("there is one asking") };
+        let cost = Trips::of(&trips).own_cost(&waiting(0));
         assert_eq!((cost.rounds, cost.requests, cost.bytes_down), (3, 5, 600));
         assert_eq!(cost.critical_path[0], "1..290 GET packs/b 100");
     }
@@ -285,7 +272,7 @@ mod tests {
                 get(0, "jobs/k/job", 110, 200),
                 get(0, "jobs/k/job", last_look_ms, 400),
             ];
-            costs(&[asking(0)], &trips)[0].rounds
+            Trips::of(&trips).own_cost(&waiting(0)).rounds
         };
         assert_eq!([rounds(290), rounds(310)], [1, 2]);
     }
@@ -301,7 +288,13 @@ mod tests {
             get(3, "tables/t/data/b", 40, 50),
             get(3, "tables/t/_delta_log/1.json", 40, 50),
         ];
-        let costs = costs(&[asking(0), asking(1), asking(2)], &trips);
-        assert_eq!(Vec::from_iter(costs.iter().map(|cost| cost.bytes_down)), [50, 50, 100]);
+        let (trips, waits) = (Trips::of(&trips), [0, 1, 2].map(waiting));
+        let own = waits.each_ref().map(|wait| trips.own_cost(wait));
+        assert_eq!(
+            own.map(|it| (it.is_a_job, it.bytes_down)),
+            [(true, 0), (true, 0), (false, 100)]
+        );
+        let helpers = trips.helpers_costs(&waits, &[0, 1]);
+        assert_eq!(Vec::from_iter(helpers.iter().map(|cost| cost.bytes_down)), [50, 50]);
     }
 }

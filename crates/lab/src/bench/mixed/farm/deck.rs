@@ -1,91 +1,66 @@
-//! The corpus as a shuffled deck. Its questions are sent at random moments to random boards, so often
-//! that each board is asked as seldom as one of 700 is.
-//!
-//! Nobody waits for an answer before the next question is sent, so a slow build gets no less load.
+//! The corpus as a shuffled deck, so that every build is asked the same questions on the same boards.
 
-use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use anyhow::Result;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_distr::Exp1;
 
-use super::sheds::{Purpose, Sheds};
-use super::{Act, Args, millis};
-use crate::bench::farm::{HISTORY, READINGS};
+use super::play::Farm;
+use crate::bench::mixed::PANELS;
 use crate::bench::mixed::corpus::Entry;
-use crate::bench::mixed::{PANELS, data};
-use crate::bench::questions::{Class, Question};
+use crate::bench::questions::Class;
 
 /// There is a dashboard for every so many look-ups and routine questions, as in the mixed run.
 const QUESTIONS_PER_DASHBOARD: usize = 4;
 
-/// The questions that a run asks.
-pub(super) struct Deck {
-    /// Look-ups, routine and value questions.
-    pub(super) entries: Vec<Entry>,
-    pub(super) scans: Vec<Entry>,
-    /// Those that would read the padding, since they name no end of time, or a reading that is not kept.
-    pub(super) left_out: Vec<&'static str>,
-}
-
-/// The files of the corpus that are asked.
-pub(super) fn files(held_out: bool) -> &'static [&'static str] {
-    if held_out { &["farm-held-out.sql"] } else { &["tuning.sql", "farm.sql"] }
-}
-
-pub(super) fn read(args: &Args) -> Result<Deck> {
-    let mut entries = args.corpus.read_or(files(args.held_out))?;
-    entries.retain(|entry| entry.class != Class::Scan || args.acts.contains(&Act::Scans));
-    let unkept = data::unkept_readings(&args.only_readings)?;
-    for entry in &mut entries {
-        entry.spellings.retain(|spelling| args.files == 0 || spelling.has_an_end_for(READINGS));
-        entry.spellings.retain(|spelling| !unkept.iter().any(|name| spelling.mentions(name)));
-    }
-    let left_out = entries.extract_if(.., |entry| entry.spellings.is_empty());
-    let left_out = left_out.map(|entry| entry.name).collect();
-    ensure!(!entries.is_empty(), "no question can be asked: scans and {left_out:?} are left out");
-    let part = millis(args.dense) as f64 / (HISTORY.end - HISTORY.start) as f64;
-    let scans = entries.extract_if(.., |entry| entry.class == Class::Scan);
-    let scans = scans.map(|entry| entry.with_period_times(part.min(1.0))).collect();
-    Ok(Deck { entries, scans, left_out })
-}
-
-pub(super) async fn ask(sheds: &Sheds<'_>, deck: &Deck) -> Result<()> {
-    let (args, mut rng) = (sheds.args, sheds.rng("deck", 0));
-    let panels = Vec::from_iter(deck.entries.iter().filter(|entry| entry.class != Class::Value));
-    let mut cards = Vec::new();
-    for _ in 0..args.passes {
-        cards.extend(deck.entries.iter().map(|entry| vec![entry]));
-        for _ in 0..panels.len() / QUESTIONS_PER_DASHBOARD {
-            cards.push(panels.choose_multiple(&mut rng, PANELS).copied().collect());
+impl Farm<'_> {
+    /// Sends the light questions at random moments to random boards, so often that each board is asked as
+    /// seldom as one of 700 is. Nobody waits for an answer before the next is sent, so a slow build gets no less load.
+    pub(super) async fn ask_corpus(&self) -> Result<()> {
+        let (boards, mut rng) = (self.sheds.boards(), self.rng("deck", 0));
+        let [look_ups, routine, value] =
+            [Class::LookUp, Class::Routine, Class::Value].map(|it| self.questions.of_class(it));
+        let (panels, mut cards) = (Vec::from_iter(look_ups.iter().chain(routine)), Vec::new());
+        for _ in 0..self.script.passes {
+            cards.extend(panels.iter().copied().chain(value).map(|entry| vec![entry]));
+            for _ in 0..panels.len() / QUESTIONS_PER_DASHBOARD {
+                cards.push(panels.choose_multiple(&mut rng, PANELS).copied().collect());
+            }
         }
-    }
-    cards.shuffle(&mut rng);
+        cards.shuffle(&mut rng);
 
-    let mean_gap = args.asked_every.div_f64(args.all_boards() as f64);
-    let mut due = tokio::time::Instant::now();
-    let askings = cards.iter().enumerate().map(|(index, entries)| {
-        due += mean_gap.mul_f64(rng.sample(Exp1));
-        let board = rng.random_range(0..args.all_boards());
-        async move {
-            tokio::time::sleep_until(due).await;
-            sheds.ask(Purpose::Corpus, question(sheds, entries, index)?, board).await;
-            anyhow::Ok(())
-        }
-    });
-    try_join_all(askings).await.map(drop)
-}
-
-/// One question, or a dashboard of several.
-pub(super) fn question(sheds: &Sheds, entries: &[&Entry], index: usize) -> Result<Question> {
-    let mut rng = sheds.rng("question", index);
-    let mut question = Question { class: Class::Dashboard, shape: "dashboard", queries: vec![] };
-    for entry in entries {
-        let spelling = entry.spellings.choose(&mut rng).expect("each question has a spelling");
-        question.queries.push(sheds.fill(entry, spelling, sheds.present.now(), &mut rng)?);
-        if entries.len() == 1 {
-            (question.class, question.shape) = (entry.class, spelling.name);
-        }
+        let mean_gap = self.script.asked_every.div_f64(boards as f64);
+        let mut due = tokio::time::Instant::now();
+        let askings = cards.iter().enumerate().map(|(index, entries)| {
+            due += mean_gap.mul_f64(rng.sample(Exp1));
+            let board = rng.random_range(0..boards);
+            async move {
+                tokio::time::sleep_until(due).await;
+                self.ask_card(entries, index, board).await;
+            }
+        });
+        join_all(askings).await;
+        Ok(())
     }
-    Ok(question)
+
+    /// Asks two scans of every row by themselves. Then the scanners ask each scan of the corpus, each on another board.
+    pub(super) async fn ask_scans(&self) -> Result<()> {
+        self.scan_every_row().await?;
+        let (scans, mut rng) = (self.questions.of_class(Class::Scan), self.rng("scans", 0));
+        let mut cards = Vec::from_iter((0..self.script.passes).flat_map(|_| scans));
+        let mut boards = Vec::from_iter(0..self.sheds.boards());
+        cards.shuffle(&mut rng);
+        boards.shuffle(&mut rng);
+        let cards = cards.into_iter().zip(boards.into_iter().cycle()).enumerate();
+        let ask = async |(index, (entry, board))| self.ask_card(&[entry], index, board).await;
+        stream::iter(cards).for_each_concurrent(self.script.scanners.max(1), ask).await;
+        Ok(())
+    }
+
+    async fn ask_card(&self, entries: &[&Entry], index: usize, board: usize) {
+        let (mut rng, now) = (self.rng("question", index), self.desk.present.now());
+        self.ask(self.questions.question(entries, &mut rng, now), board).await;
+    }
 }

@@ -1,254 +1,197 @@
-//! A slice of the whole farm that fits on one machine: a few sheds of boards behind their thin links,
-//! each of which is seldom asked anything, while all the farm's sensors write.
+//! The farm: uneven boards in sheds behind thin links, asked by many people while all the sensors write.
 //!
-//! - `load` fills a bucket through the binary's own writers, and `padding` brings it to the farm's
-//!   number of files. Nothing here reads or writes Apiary's own formats.
-//! - `sheds` starts the nodes and puts questions to them. `probes`, `deck` and `scans` choose the questions.
-//! - `cost` works out each question's rounds of requests and bytes from the proxy's record, and `steady`
-//!   those of the time between questions.
-//! - `oracle` checks the answers, and `report` sums up and says which dimensions were true.
-//! - [`whole`] is the whole farm, on separate machines.
+//! [`run`] plays it on a slice that fits on one machine, and [`whole`] on a machine for each shed. Both use
+//! only the nodes' public interface, and they share all but how the boards are started:
+//!
+//! - `boards` are those of one machine, with their limits and faults. `sheds` is all machines together.
+//! - `play` plays the acts of the `script`. `users`, `deck` and `probes` choose their questions.
+//! - `times` says where each act's time went, `cost` and `samples` what each question took of the store,
+//!   and `report` sums up. `steady` and `bill` count the requests of a month.
+//! - The answers go into a transcript, which the [oracle](super::oracle) checks afterwards.
+//!
+//! A slice also has `sizes`, a bucket that `load` keeps, and `dimensions` in which it is true or not.
 
+mod bill;
+mod boards;
 mod cost;
 mod deck;
+mod dimensions;
+mod downloads;
 mod load;
-mod oracle;
-mod padding;
+mod play;
 mod probes;
 mod report;
-mod scans;
+mod samples;
+mod script;
 mod sheds;
+mod sizes;
 mod steady;
+mod times;
+mod users;
 pub mod whole;
 
-use std::path::PathBuf;
+use std::fs;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
-use clap::ValueEnum;
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde_json::Value;
 
-use self::load::Loaded;
-use self::oracle::Oracle;
-use self::probes::{PLACED_SCAN, WARM_SCAN};
-pub use self::report::Figures;
-use self::sheds::Sheds;
-use super::Twin;
-use super::corpus::CorpusArgs;
-use super::data::Data;
-use crate::NodeConfig;
-use crate::bench::check::Checked;
-use crate::bench::farm::Millis;
+use self::boards::{Boards, Hardware, MEMORY_POLL, TRUE_BOARDS_PER_SHED};
+use self::dimensions::Dimensions;
+use self::play::Farm;
+use self::script::Script;
+use self::sheds::{Machine, Sheds};
+use self::sizes::Size;
+use super::history::{History, until_tidy};
+use super::oracle::{self, Budget, Totals, Transcript, Verdict};
+use crate::bench::farm::{HISTORY, READINGS};
 use crate::bench::testbed::note;
-use crate::bench::writers::Ingest;
 use crate::cli::RigArgs;
+use crate::{NodeConfig, Rig, RigConfig};
 
-/// Times questions to seldom-asked boards behind the farm's thin links, and checks the answers
+/// Runs the main job on a slice of the farm, shows where its time goes, and checks the answers
 #[derive(Clone, Debug, clap::Parser)]
-#[command(mut_arg("sites", |sites| sites.hide(true)))]
+#[command(mut_arg("sites", |sites| sites.hide(true)), mut_args(sizes::with_defaults))]
 pub struct Args {
-    /// Keeps each binary's loaded bucket here, and uses it again
+    /// Keeps the loaded buckets and the oracle's totals here, and the boards' cards during a run
     #[arg(long)]
     data_dir: PathBuf,
-    /// The bucket's name, for builds that store data alike to share [default: a hash of the binary]
-    #[arg(long, value_name = "NAME")]
-    kept: Option<String>,
-    /// How much of the history's end has a reading a second
-    #[arg(long, default_value = "26h", value_parser = humantime::parse_duration)]
-    dense: Duration,
-    /// How often the average sensor reads in the months before that
-    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
-    thinned_to: Duration,
-    /// Leaves every other reading of `readings` NULL, and the questions about those unasked [default: all]
-    #[arg(long, value_delimiter = ',', value_name = "COLUMNS")]
-    only_readings: Vec<String>,
-    /// Pads `readings` to this many files. With 0, questions that name no end of time are asked too
-    #[arg(long, default_value_t = report::TRUE_FILES)]
-    files: u64,
-    /// How many nodes load the history
-    #[arg(long, default_value_t = 3)]
-    loaders: usize,
-
-    /// What to measure
-    #[arg(long, value_delimiter = ',', default_value = "probes,corpus,scan")]
-    acts: Vec<Act>,
-    /// Asks corpus/farm-held-out.sql in place of the usual questions. Keep it for a last run
+    /// Sets the defaults of the other flags. Those shown are for `main`
+    #[arg(long, default_value = "main")]
+    size: Size,
+    /// The bucket's name. A build that stores its data in another way needs its own
+    #[arg(long, value_name = "NAME", default_value = "usual")]
+    kept: String,
+    /// Only loads the bucket and makes the totals, if they are not there
     #[arg(long)]
-    held_out: bool,
-    #[command(flatten)]
-    corpus: CorpusArgs,
-    /// Asks by the Postgres protocol in place of HTTP
+    only_load: bool,
+    /// How many nodes load the history [default: one for two cores]
     #[arg(long)]
-    postgres: bool,
-    /// How often each question of the corpus is asked
-    #[arg(long, default_value_t = 1)]
-    passes: usize,
-    /// The mean time between one board's questions
-    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
-    asked_every: Duration,
-    /// Asks with other parameters, on other boards
-    #[arg(long, default_value_t = 0)]
-    round: u32,
-    /// A query that takes longer is cancelled, and counts as an endless wait. A scan has four times as long
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
-    limit: Duration,
-    /// How long `steady` waits before it counts. A node that has just started looks at everything more often
-    #[arg(long, default_value = "8m", value_parser = humantime::parse_duration)]
-    settle_for: Duration,
-    /// How long `steady` counts
-    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
-    count_for: Duration,
+    loaders: Option<NonZero<usize>>,
     #[command(flatten)]
-    ingest: Ingest,
+    history: History,
 
-    /// How many of the farm's 40 sheds have their boards
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=40))]
+    /// How many sheds there are
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(1..=40))]
     sheds: u16,
     /// How many boards each of them has
-    #[arg(long, default_value_t = 17, value_parser = clap::value_parser!(u16).range(2..))]
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(2..))]
     boards: u16,
-    /// How many nodes, each on a link of its own, take the writes of the other sheds
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
-    gateways: u16,
-    /// Threads of each node
-    #[arg(long, default_value_t = 4)]
-    threads: usize,
-    /// Memory of each node
-    #[arg(long, default_value = "640MiB")]
-    memory: ByteSize,
-    /// Cache of each node
-    #[arg(long, default_value = "256MiB")]
-    cache_size: ByteSize,
-    /// How the store behaves once the nodes have started
-    #[arg(long, default_value = "rural-queued")]
-    profile: String,
+    #[command(flatten)]
+    hardware: Hardware,
     /// Narrows every link to the share that `--boards` boards have of a full shed's
     #[arg(long)]
     scaled_links: bool,
+    /// Asks by the Postgres protocol in place of HTTP
+    #[arg(long)]
+    postgres: bool,
+    #[command(flatten)]
+    script: Script,
 
-    /// Checks answers for this long, the probes' first, and counts the rest
-    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
-    check_for: Duration,
-    /// Also writes the answers and writes here, for `history check`
-    #[arg(long, conflicts_with_all = ["postgres", "only_readings"])]
-    transcript: Option<PathBuf>,
-    /// Threads of DuckDB
-    #[arg(long, default_value_t = 8)]
-    oracle_threads: usize,
+    #[command(flatten)]
+    budget: Budget,
+    /// Threads of the oracle [default: one for each core]
+    #[arg(long)]
+    oracle_threads: Option<NonZero<usize>>,
     /// Writes the full report here, as JSON
     #[arg(long)]
     report: Option<PathBuf>,
-    /// Writes each question here, with every request that its node made meanwhile
+    /// Keeps the answers and writes here, for `history check`
+    #[arg(long, value_name = "FILE")]
+    transcript: Option<PathBuf>,
+    /// Writes each question here, with every request that its board made meanwhile
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
     #[command(flatten)]
     rig: RigArgs,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-enum Act {
-    /// No questions: counts what the nodes ask of the store by themselves
-    Steady,
-    /// Eight named questions, with a shed's link to themselves
-    Probes,
-    /// The corpus, each question on a board that is drawn at random
-    Corpus,
-    /// A scan of every row, cold and then warm, with other questions beside it
-    Scan,
-    /// Once the cards have their share: a scan of every row by itself, then the corpus's scans, three at once
-    Scans,
-    /// Empties every card, and scans every row with other questions beside it
-    EmptyDisks,
-    /// Once the cards have their share: a scan of every row before, while and after the last shed is killed
-    LostShed,
+/// What a run on a slice found.
+#[derive(Serialize)]
+pub struct Report {
+    /// The name and the figures of each act.
+    pub acts: Vec<(String, Value)>,
+    dimensions: Dimensions,
+    /// What the check of the answers found.
+    pub verdict: Verdict,
 }
 
-/// Runs the benchmark. Wrong answers are in the verdict; an error means that there is none.
-pub async fn run(args: &Args) -> Result<Checked<Figures>> {
-    let started = Instant::now();
-    let before_last = args.acts.split_last().map_or(&[][..], |(_, before)| before);
-    ensure!(!before_last.contains(&Act::LostShed), "lost-shed must be the last act");
-    ensure!(args.sheds > 1 || !args.acts.contains(&Act::LostShed), "lost-shed needs two sheds");
-    let deck = deck::read(args)?;
-    let (dense, thinned_to) = (millis(args.dense), millis(args.thinned_to));
-    let data = Arc::new(Data::with_dense_end(
-        args.rig.seed,
-        dense,
-        thinned_to,
-        &args.only_readings,
-        &args.data_dir,
-    )?);
-    let loaded = Loaded::get(args, &data, started).await?;
-    note(started, &format!("starting the nodes on a copy of {}", loaded.directory.display()));
-    let (sheds, writers) = Sheds::start(args, &data, &loaded).await?;
+/// Prints each act as it ends, and a summary last. Wrong answers are in the verdict. With
+/// `--only-load` there is no report.
+pub async fn run(args: &Args) -> Result<Option<Report>> {
+    let (started, data, threads) = (Instant::now(), args.history.data()?, args.oracle_threads()?);
+    let kept = std::path::absolute(&args.data_dir)?.join(format!("farm-{}", data.fingerprint()?));
+    fs::create_dir_all(&kept)?;
+    let (bucket, totals) = tokio::try_join!(
+        load::bucket(args, &data, &kept, started),
+        Totals::make(&data, &kept, threads)
+    )?;
+    if args.only_load {
+        note(started, &format!("the bucket is {}", bucket.display()));
+        return Ok(None);
+    }
 
-    note(started, "ingest begins, and the boards are left idle");
-    let quiet = probes::lead_in(&sheds).await?;
-    let mut steady = None;
-    for act in &args.acts {
-        note(started, act.to_possible_value().context("every act has a name")?.get_name());
-        match act {
-            Act::Steady => steady = Some(steady::wait(&sheds).await),
-            Act::Probes => probes::ask(&sheds).await?,
-            Act::Corpus => deck::ask(&sheds, &deck).await?,
-            Act::Scan => {
-                probes::cold_scan(&sheds).await?;
-                probes::scan_alone(&sheds, WARM_SCAN, 0).await?;
-            }
-            Act::Scans => {
-                sheds.until_cards_are_filled().await?;
-                probes::scan_alone(&sheds, PLACED_SCAN, 0).await?;
-                scans::ask(&sheds, &deck).await?;
-            }
-            Act::EmptyDisks => {
-                sheds.empty_cards()?;
-                probes::cold_scan(&sheds).await?;
-            }
-            Act::LostShed => {
-                sheds.until_cards_are_filled().await?;
-                probes::lose_a_shed(&sheds).await?;
-            }
-        }
-    }
-    let record = sheds.stop(writers, quiet, steady).await?;
+    let scratch = tempfile::tempdir()?;
+    let path = args.transcript.clone().unwrap_or(scratch.path().join("transcript"));
+    let transcript = Transcript::create(&path, usize::MAX)?;
+    note(started, &format!("starting the boards on a copy of {}", bucket.display()));
+    let sheds = Sheds::on(vec![Machine::Here(args.start_boards(&bucket).await?)]).await?;
+    // Another build may have summaries of its own to make.
+    until_tidy(&sheds.client()).await?;
+    let table = sheds.client().tables().await?.remove(READINGS).context("the table is gone")?;
 
-    // The figures come first, so that a run that is cut short in the check was not in vain.
-    let figures = Figures::of(args, &loaded, &deck, &record)?;
-    print!("{figures}");
-    args.save(&figures)?;
-    if let Some(path) = &args.trace {
-        std::fs::write(path, cost::trace(&record.askings, &record.trips))
-            .with_context(|| format!("writing {}", path.display()))?;
-    }
-    if let Some(path) = &args.transcript {
-        oracle::transcribe(&record, args.ingest.writers, path)?;
-    }
+    let time = || Ok(HISTORY.end);
+    let farm = Farm::prepare(&args.script, &args.history, sheds, transcript, time, started).await?;
+    let save = |findings: &play::Findings| args.save(&serde_json::json!({ "acts": findings.acts }));
+    let findings = farm.play_all(args.trace.as_deref(), save).await?;
+    let dimensions = Dimensions::of(args, &table, &farm.sheds.survey().await?)?;
+    drop(farm);
+    println!("{dimensions}");
+
     note(started, "checking the answers");
-    let twin = Twin::on_files(&data, |table| loaded.files_of(table), &record.writes).await?;
-    let oracle = Oracle::new(twin, args.oracle_threads).await?;
-    let checked = Checked { figures, verdict: oracle.check(&record, args.check_for).await? };
-    note(started, "done");
-    args.save(&checked)?;
-    Ok(checked)
+    let verdict = oracle::check(&data, totals, &[path], threads, &args.budget).await?;
+    let ((right, all), faults) = (verdict.right_of_all(), verdict.faults());
+    let (summary, seconds) = (findings.summary.join(" "), started.elapsed().as_secs());
+    println!("{verdict}\n{summary} right={right}/{all} wrong={faults} seconds={seconds}");
+    let report = Report { acts: findings.acts, dimensions, verdict };
+    args.save(&report)?;
+    Ok(Some(report))
 }
 
 impl Args {
-    fn node_config(&self, memory: ByteSize, cache_size: ByteSize) -> Result<NodeConfig> {
-        Ok(self.rig.config()?.node.sized(self.threads, memory, cache_size))
+    async fn start_boards(&self, bucket: &Path) -> Result<Arc<Boards>> {
+        let (mut config, mut hardware) = (self.rig.config()?, self.hardware.clone());
+        if let Some(bandwidth) = hardware.profile.bandwidth.as_mut().filter(|_| self.scaled_links) {
+            let part = f64::from(self.boards) / TRUE_BOARDS_PER_SHED;
+            bandwidth.down_mbit_per_s *= part;
+            bandwidth.up_mbit_per_s *= part;
+        }
+        let mut node = NodeConfig { postgres: self.postgres, ..std::mem::take(&mut config.node) };
+        // A Postgres client cannot turn kept partials off for its scans alone.
+        if self.postgres {
+            node = node.env("APIARY_KEEP_PARTIALS", "never");
+        }
+        let (store_from, scratch) = (Some(bucket.into()), std::path::absolute(&self.data_dir)?);
+        let rig = Rig::start(RigConfig { store_from, scratch, memory_poll: MEMORY_POLL, ..config })
+            .await?;
+        let sheds = usize::from(self.sheds);
+        for board in 0..sheds * usize::from(self.boards) {
+            rig.launch_node(hardware.board(&node, board % sheds, board / sheds))?;
+        }
+        Ok(Arc::new(Boards::of(rig, hardware, 0, false).await?))
     }
 
-    fn all_boards(&self) -> usize {
-        usize::from(self.sheds) * usize::from(self.boards)
+    fn oracle_threads(&self) -> Result<usize> {
+        Ok(self.oracle_threads.map_or_else(std::thread::available_parallelism, Ok)?.get())
     }
 
-    fn save(&self, report: &impl serde::Serialize) -> Result<()> {
+    fn save(&self, report: &impl Serialize) -> Result<()> {
         let Some(path) = &self.report else { return Ok(()) };
-        std::fs::write(path, serde_json::to_vec_pretty(report)?)
+        fs::write(path, serde_json::to_vec_pretty(report)?)
             .with_context(|| format!("writing {}", path.display()))
     }
-}
-
-fn millis(duration: Duration) -> Millis {
-    duration.as_millis() as Millis
 }

@@ -1,21 +1,19 @@
 //! Named questions, each of which shows one of the farm's limits. Their SQL is in `corpus/probes.sql`.
 //!
-//! Every shed asks the same probe at the same time, on a board that takes no writes. So a probe has
+//! They go to boards that take no writes. Every shed asks the same light probe at the same time, so it has
 //! its shed's link nearly to itself, and there are as many samples as sheds.
 
-use std::ops::Range;
 use std::sync::LazyLock;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use rand::Rng;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::Act;
-use super::sheds::{Purpose, Sheds};
-use crate::bench::farm::HISTORY;
+use super::boards::Order;
+use super::play::Farm;
+use crate::bench::farm::{HISTORY, Millis};
 use crate::bench::mixed::corpus::{Entry, parse};
 use crate::bench::questions::Question;
 
@@ -25,10 +23,12 @@ static QUESTIONS: LazyLock<Vec<Entry>> = LazyLock::new(|| {
 
 /// How many questions a board in use gets while the others are left idle, and so in each interval of
 /// `--asked-every`: by default, one in 5 s.
-const IN_USE_ASKINGS: u32 = 12;
+const IN_USE_ASKINGS: usize = 12;
 const IN_USE_PER_INTERVAL: u32 = 18;
 /// How many idle boards of each shed are sent a look-up.
 const IDLE_ASKINGS: usize = 4;
+/// So many sheds have questions beside a scan from empty disks.
+const SHEDS_BESIDE_A_SCAN: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Probe {
@@ -51,19 +51,22 @@ const OF_A_DAY: [Probe; 3] = [
     probe("sensor-day-by-five-minutes", "sensor-day-by-five-minutes", "3 MB, 1 s"),
     probe("sensors-unaligned-day", "sensors-unaligned-day", "4 MB"),
 ];
-const SENSOR_SEASON: Probe = probe("sensor-season-by-hour", "sensor-season-by-hour", "1 MB, 1 s");
-const EMPTY_DISK: Probe = probe("fields-season-empty-disk", "fields-season-by-hour", "8 MB, 2 s");
-const BATTERY: Probe = probe("lowest-battery", "lowest-battery", "3 s");
-pub(super) const COLD_SCAN: Probe = probe("scan-cold", "correlation", "1.25 x bytes / bandwidth");
-pub(super) const WARM_SCAN: Probe = probe("scan-warm", "correlation", "8 s at a true share");
-pub(super) const PLACED_SCAN: Probe = probe("scan-placed", "correlation", "8 s at a true share");
-const AROUND_A_LOSS: [Probe; 3] = [
-    probe("scan-before-losing-a-shed", "correlation", "8 s at a true share"),
-    probe("scan-losing-a-shed", "correlation", "20 s more"),
-    probe("scan-after-losing-a-shed", "correlation", "20 s more"),
+const OF_A_SEASON: [Probe; 3] = [
+    probe("sensor-season-by-hour", "sensor-season-by-hour", "1 MB, 1 s"),
+    probe("fields-season-by-hour", "fields-season-by-hour", "2 s"),
+    probe("lowest-battery", "lowest-battery", "3 s"),
 ];
-/// The shed is killed this far into the scan, as a part of the time that the one before took.
-const LOSS_AT: f64 = 0.2;
+const EMPTY_DISK: Probe = probe("fields-season-empty-disk", "fields-season-by-hour", "8 MB, 2 s");
+const OF_EVERY_ROW: [Probe; 2] = [
+    probe("correlation", "correlation", "7 s at a true share"),
+    probe("jumps", "jumps", "7 s at a true share"),
+];
+const AROUND_A_POWER_CUT: [Probe; 3] = [
+    probe("before", "correlation", ""),
+    probe("at-once", "correlation", "twice the one before"),
+    probe("later", "correlation", "twice the one before"),
+];
+const COLD_SCAN: Probe = probe("cold", "correlation", "1.25 x bytes / bandwidth");
 const BESIDE_A_SCAN: [Probe; 2] = [
     probe("look-up-beside-cold-scan", "latest-reading", "p99 1.25 s"),
     probe("routine-beside-cold-scan", "fields-week-by-day", "p99 2.5 s"),
@@ -71,127 +74,108 @@ const BESIDE_A_SCAN: [Probe; 2] = [
 
 /// In the order of the report.
 pub(super) fn all() -> impl Iterator<Item = Probe> {
-    let rest = [SENSOR_SEASON, EMPTY_DISK, BATTERY, COLD_SCAN, WARM_SCAN, PLACED_SCAN];
-    [IDLE, IN_USE].into_iter().chain(OF_A_DAY).chain(rest).chain(AROUND_A_LOSS).chain(BESIDE_A_SCAN)
+    let light = [&[IDLE, IN_USE][..], &OF_A_DAY, &OF_A_SEASON, &[EMPTY_DISK]].concat();
+    let scans = [&OF_EVERY_ROW[..], &AROUND_A_POWER_CUT, &[COLD_SCAN], &BESIDE_A_SCAN].concat();
+    light.into_iter().chain(scans)
 }
 
-/// Lets the boards fall behind the ledger, and returns when that was. One board of each shed is kept
-/// in use meanwhile, if probes are wanted.
-pub(super) async fn lead_in(sheds: &Sheds<'_>) -> Result<Range<Duration>> {
-    let (began, pause) = (sheds.clock(), sheds.args.asked_every / IN_USE_PER_INTERVAL);
-    in_every_shed(sheds, async |shed| {
-        let (board, mut beats) = (sheds.idlest_board(shed), tokio::time::interval(pause));
-        beats.tick().await;
-        for turn in 0..IN_USE_ASKINGS as usize {
+impl Farm<'_> {
+    pub(super) async fn ask_probes(&self) -> Result<()> {
+        // While one board of each shed is kept in use, the others fall behind the ledger.
+        let mut beats = tokio::time::interval(self.script.asked_every / IN_USE_PER_INTERVAL);
+        for turn in 0..=IN_USE_ASKINGS {
             beats.tick().await;
-            if sheds.args.acts.contains(&Act::Probes) {
-                let purpose = if turn == 0 { Purpose::Preparation } else { Purpose::Probe };
-                sheds.ask(purpose, IN_USE.question(sheds, shed, turn)?, board).await;
-            }
+            self.ask_in_every_shed(if turn == 0 { IDLE } else { IN_USE }, turn, 0).await?;
+        }
+        let idle = [&[IDLE; IDLE_ASKINGS][..], &OF_A_DAY, &OF_A_SEASON].concat();
+        for (turn, probe) in (1..).zip(idle) {
+            self.ask_in_every_shed(probe, turn, turn).await?;
+        }
+        let emptied = Vec::from_iter((0..self.sheds.count()).map(|shed| self.reader(shed, 0)));
+        self.sheds.order_for(Order::EmptyCards, |board| emptied.contains(&board)).await?;
+        self.ask_in_every_shed(EMPTY_DISK, 0, 0).await
+    }
+
+    pub(super) async fn scan_every_row(&self) -> Result<()> {
+        for (turn, probe) in [OF_EVERY_ROW; 2].concat().into_iter().enumerate() {
+            self.ask_probe(probe, turn, self.scanner(turn)).await?;
         }
         Ok(())
-    })
-    .await?;
-    Ok(began..sheds.clock())
-}
-
-pub(super) async fn ask(sheds: &Sheds<'_>) -> Result<()> {
-    let on_idle_boards = async |probe: Probe, turn| {
-        in_every_shed(sheds, async |shed| {
-            let question = probe.question(sheds, shed, turn)?;
-            sheds.ask(Purpose::Probe, question, sheds.idlest_board(shed)).await;
-            Ok(())
-        })
-        .await
-    };
-    for turn in 0..IDLE_ASKINGS {
-        on_idle_boards(IDLE, turn).await?;
     }
-    for probe in OF_A_DAY.into_iter().chain([SENSOR_SEASON]) {
-        on_idle_boards(probe, 0).await?;
-    }
-    in_every_shed(sheds, async |shed| {
-        let board = sheds.add_board(shed).await?;
-        sheds.ask(Purpose::Probe, EMPTY_DISK.question(sheds, shed, 0)?, board).await;
-        Ok(())
-    })
-    .await?;
-    on_idle_boards(BATTERY, 0).await
-}
 
-/// Scans every row while two boards of each shed are in use.
-pub(super) async fn cold_scan(sheds: &Sheds<'_>) -> Result<()> {
-    let mut users = Vec::new();
-    for shed in 0..sheds.args.sheds.into() {
-        let boards = Vec::from_iter(sheds.args.reading_boards(shed));
-        users.extend(BESIDE_A_SCAN.into_iter().zip(boards.into_iter().cycle()));
-    }
-    let prepare = users.iter().map(async |&(probe, board)| {
-        sheds.ask(Purpose::Preparation, probe.question(sheds, board, 0)?, board).await;
-        anyhow::Ok(())
-    });
-    try_join_all(prepare).await?;
-
-    let (over, pause) = (CancellationToken::new(), sheds.args.asked_every / IN_USE_PER_INTERVAL);
-    let beside = users.iter().map(async |&(probe, board)| {
-        let (mut rng, mut turn) = (sheds.rng("pause", board), 0);
-        while over.run_until_cancelled(sleep(pause.mul_f64(rng.random()))).await.is_some() {
-            turn += 1;
-            sheds.ask(Purpose::Probe, probe.question(sheds, board, turn)?, board).await;
+    /// Returns when the power went, and when every board served again.
+    pub(super) async fn cut_the_power(&self) -> Result<[Millis; 2]> {
+        let [before, at_once, later] = AROUND_A_POWER_CUT;
+        for turn in 0..2 {
+            self.ask_probe(before, turn, self.scanner(turn)).await?;
         }
-        anyhow::Ok(())
-    });
-    let cold = async {
-        let _ends_the_others = over.clone().drop_guard();
-        scan_alone(sheds, COLD_SCAN, 0).await
-    };
-    tokio::try_join!(cold, try_join_all(beside)).map(drop)
-}
-
-/// Scans every row, from a board of the first shed.
-pub(super) async fn scan_alone(sheds: &Sheds<'_>, probe: Probe, turn: usize) -> Result<()> {
-    let scanner = sheds.args.reading_boards(0).last().context("a board only reads")?;
-    sheds.ask(Purpose::Probe, probe.question(sheds, 0, turn)?, scanner).await;
-    Ok(())
-}
-
-/// The first scan after the loss is still placed on the dead, and a later one is not.
-pub(super) async fn lose_a_shed(sheds: &Sheds<'_>) -> Result<()> {
-    let [before, during, after] = AROUND_A_LOSS;
-    scan_alone(sheds, before, 0).await?;
-    let began = sheds.clock();
-    scan_alone(sheds, before, 1).await?;
-    let kill = async {
-        sleep((sheds.clock() - began).mul_f64(LOSS_AT)).await;
-        sheds.kill_last_shed();
-        sheds.clock()
-    };
-    let scan = async { scan_alone(sheds, during, 0).await.map(|()| sheds.clock()) };
-    let (answered, killed) = tokio::join!(scan, kill);
-    ensure!(killed < answered?, "the scan was over before the shed was killed");
-    for turn in 0..3 {
-        scan_alone(sheds, after, turn).await?;
+        let cut = self.desk.present.now();
+        self.sheds.order_for(Order::Kill, |_| true).await?;
+        self.sheds.order_all(Order::Revive).await?;
+        let (served, due) = (self.desk.present.now(), Instant::now() + self.script.later);
+        self.ask_probe(at_once, 0, self.scanner(0)).await?;
+        sleep_until(due).await;
+        self.ask_probe(later, 0, self.scanner(1)).await?;
+        Ok([cut, served])
     }
-    Ok(())
-}
 
-async fn in_every_shed(sheds: &Sheds<'_>, ask: impl AsyncFn(usize) -> Result<()>) -> Result<()> {
-    try_join_all((0..sheds.args.sheds.into()).map(|shed| ask(shed))).await.map(drop)
-}
-
-impl Probe {
-    /// Its spellings are taken in turn.
-    fn question(self, sheds: &Sheds, asker: usize, turn: usize) -> Result<Question> {
-        let entry = QUESTIONS.iter().find(|it| it.name == self.question).context(self.question)?;
-        let spelling = &entry.spellings[turn % entry.spellings.len()];
-        let mut rng = sheds.rng(&format!("{} {turn}", self.name), asker);
-        let now = match OF_A_DAY.iter().any(|it| it.name == self.name) {
-            true => {
-                HISTORY.end - rng.random_range(0..=(HISTORY.end - sheds.args.dense_from()) / 20)
+    /// Scans every row while two boards of some sheds are in use.
+    pub(super) async fn scan_empty_disks(&self) -> Result<()> {
+        self.sheds.order_for(Order::EmptyCards, |_| true).await?;
+        let sheds = 0..self.sheds.count().min(SHEDS_BESIDE_A_SCAN);
+        let users =
+            sheds.flat_map(|shed| [0, 1].map(|it| (BESIDE_A_SCAN[it], self.reader(shed, it))));
+        let (over, pause) =
+            (CancellationToken::new(), self.script.asked_every / IN_USE_PER_INTERVAL);
+        let beside = users.map(async |(probe, board)| {
+            let (mut rng, mut turn) = (self.rng(probe.name, board), 0);
+            while over.run_until_cancelled(sleep(pause.mul_f64(rng.random()))).await.is_some() {
+                turn += 1;
+                self.ask_probe(probe, turn, board).await?;
             }
-            false => sheds.present.now(),
+            anyhow::Ok(())
+        });
+        let cold = async {
+            let _ends_the_others = over.clone().drop_guard();
+            self.ask_probe(COLD_SCAN, 0, self.scanner(0)).await
         };
-        let queries = vec![sheds.fill(entry, spelling, now, &mut rng)?];
-        Ok(Question { class: entry.class, shape: self.name, queries })
+        tokio::try_join!(cold, try_join_all(beside)).map(drop)
+    }
+
+    /// The `nth` board of `shed` that takes no writes, counting round.
+    fn reader(&self, shed: usize, nth: usize) -> usize {
+        let writing = self.writing_boards(&self.script.ingest);
+        let readers = self.sheds.boards_of(shed).filter(|&board| board >= writing);
+        readers.cycle().nth(nth).expect("a board of each shed only reads")
+    }
+
+    /// The `nth` of the last boards that are not slow, counting round.
+    fn scanner(&self, nth: usize) -> usize {
+        let slow = self.sheds.slow_boards();
+        let boards = (0..self.sheds.boards()).rev().filter(|board| !slow.contains(board));
+        boards.cycle().nth(nth).expect("most boards are not slow")
+    }
+
+    async fn ask_in_every_shed(&self, probe: Probe, turn: usize, reader: usize) -> Result<()> {
+        let boards = (0..self.sheds.count()).map(|shed| self.reader(shed, reader));
+        try_join_all(boards.map(|board| self.ask_probe(probe, turn, board))).await.map(drop)
+    }
+
+    /// Its spellings are taken in turn. It is not asked if it needs a reading that the history lacks.
+    async fn ask_probe(&self, probe: Probe, turn: usize, board: usize) -> Result<()> {
+        let entry =
+            QUESTIONS.iter().find(|it| it.name == probe.question).context(probe.question)?;
+        let spelling = &entry.spellings[turn % entry.spellings.len()];
+        let mut rng = self.rng(&format!("{} {turn}", probe.name), board);
+        let dense = HISTORY.end - self.questions.dense_from;
+        let now = match OF_A_DAY.iter().any(|it| it.name == probe.name) {
+            true => HISTORY.end - rng.random_range(0..=dense / 20),
+            false => self.desk.present.now(),
+        };
+        if self.questions.can_ask(spelling) {
+            let queries = vec![self.questions.fill(entry, spelling, &mut rng, now)];
+            self.ask(Question { class: entry.class, shape: probe.name, queries }, board).await;
+        }
+        Ok(())
     }
 }

@@ -18,11 +18,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use self::parts::Cutting;
 use super::data::Data;
 use super::oracle::{self, Budget, Totals, Transcript};
-use crate::Client;
 use crate::bench::dataset::Dataset;
-use crate::bench::farm::Millis;
+use crate::bench::farm::{HISTORY, Millis, READINGS};
 use crate::bench::testbed::{Versions, load_side_tables, note, send_parquet};
 use crate::rig::Usage;
+use crate::{Client, ClientError};
 
 /// How long a node may turn a part away, and how long upkeep may take at the end.
 const PATIENCE: Duration = Duration::from_secs(2 * 3_600);
@@ -49,7 +49,7 @@ pub enum Command {
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct History {
     /// The seed of the rows
-    #[arg(long, default_value_t = 0)]
+    #[arg(id = "rows_seed", long = "rows-seed", value_name = "SEED", default_value_t = 0)]
     pub(super) seed: u64,
     /// Only so much of the end of the six months
     #[arg(long, default_value = "183d", value_parser = humantime::parse_duration)]
@@ -60,6 +60,9 @@ pub(super) struct History {
     /// How often the average sensor reads before that
     #[arg(long, default_value = "1s", value_parser = at_least_a_second)]
     pub(super) thinned_to: Duration,
+    /// Leaves every other reading of `readings` NULL, and the questions about those unasked [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "COLUMNS")]
+    pub(super) only_readings: Vec<String>,
 }
 
 /// The nodes that a command talks to.
@@ -156,7 +159,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Create(args) => {
-                drop(create(&args.nodes.client(), &args.history.data(), &args.keep_replaced).await?)
+                create(&args.nodes.client(), &*args.history.data()?, &args.keep_replaced).await?
             }
             Command::Load(args) => args.run().await?,
             Command::Settle(nodes) => {
@@ -167,9 +170,9 @@ impl Command {
                     (nodes.client(), Transcript::create(&transcript, usize::MAX)?);
                 oracle::audit(&client, versions(&client).await?, &transcript).await?;
             }
-            Command::Totals(kept) => drop(kept.totals(&Arc::new(kept.history.data())).await?),
+            Command::Totals(kept) => drop(kept.totals(&kept.history.data()?).await?),
             Command::Check(Check { kept, budget, report, transcripts }) => {
-                let data = Arc::new(kept.history.data());
+                let data = kept.history.data()?;
                 let totals = kept.totals(&data).await?;
                 let verdict =
                     oracle::check(&data, totals, &transcripts, kept.threads()?, &budget).await?;
@@ -185,8 +188,15 @@ impl Command {
 }
 
 impl History {
-    pub(super) fn data(&self) -> Data {
-        Data::thinned(self.seed, millis(self.span), millis(self.dense), millis(self.thinned_to))
+    pub(super) fn data(&self) -> Result<Arc<Data>> {
+        let [span, dense, thinned_to] = [self.span, self.dense, self.thinned_to].map(millis);
+        Ok(Data::thinned(self.seed, span, dense, thinned_to).with_only(&self.only_readings)?.into())
+    }
+
+    /// From when the average sensor has a reading a second.
+    pub(super) fn dense_from(&self) -> Millis {
+        let is_all_dense = self.thinned_to == Duration::from_secs(1);
+        HISTORY.end - millis(if is_all_dense { self.span } else { self.dense.min(self.span) })
     }
 }
 
@@ -210,9 +220,16 @@ impl Kept {
 }
 
 impl Load {
-    async fn run(&self) -> Result<()> {
+    /// All of a `history` through these `nodes`, with its end sent `as_live`.
+    pub(super) fn whole(nodes: Vec<String>, history: History, as_live: Duration) -> Load {
+        let cutting = Cutting { part_rows: parts::USUAL_ROWS, as_live };
+        let (nodes, at_once, most_pending, progress) = (Nodes { nodes }, None, None, None);
+        Load { nodes, share: 0, shares: 1, at_once, most_pending, progress, cutting, history }
+    }
+
+    pub(super) async fn run(&self) -> Result<()> {
         ensure!(self.share < self.shares, "--share counts from 0, and must be less than --shares");
-        let (started, data) = (Instant::now(), &Arc::new(self.history.data()));
+        let (started, data) = (Instant::now(), &self.history.data()?);
         let client = &self.nodes.client().patience(PATIENCE);
         let mut parts = self.cutting.share(&self.history, data, self.share, self.shares);
         let mut progress = None;
@@ -261,45 +278,54 @@ impl Load {
     }
 }
 
-/// Creates whichever tables are missing, gives the large ones this `history`, and returns the versions of the small ones.
-pub(super) async fn create(client: &Client, data: &Data, history: &str) -> Result<Versions> {
-    let versions = load_side_tables(client, data).await?;
+/// Creates whichever tables are missing, and gives the large ones this `history`.
+pub(super) async fn create(client: &Client, data: &Data, history: &str) -> Result<()> {
+    load_side_tables(client, data).await?;
     for (_, create) in Data::TABLES {
         client.sql_patiently(&create.replacen("TABLE", "TABLE IF NOT EXISTS", 1)).await?;
     }
-    set_history(client, history).await?;
-    Ok(versions)
+    set_history(client, history).await
 }
 
-/// Waits until the large tables are tidy, has them keep the usual history, and returns their versions.
+/// Waits until the large tables are tidy, has them keep the usual history, and returns the versions.
 pub(super) async fn settle(client: &Client) -> Result<Versions> {
-    for (table, _) in Data::TABLES {
-        client.until_tidy(table, PATIENCE).await.context("the table does not become tidy")?;
-    }
+    until_tidy(client).await?;
     set_history(client, "").await?;
     versions(client).await
 }
 
-/// The newest versions of the large tables.
-pub(super) async fn versions(client: &Client) -> Result<Versions> {
-    let mut versions = Versions::new();
-    for (table, _) in Data::TABLES {
-        let status = client.patiently(async |it| it.table(table).await).await?;
-        versions.insert(table.to_string(), status.version);
+/// Returns once upkeep has nothing left to do.
+pub(super) async fn until_tidy(client: &Client) -> Result<()> {
+    for (table, _) in tended(client).await {
+        client.until_tidy(table, PATIENCE).await.context("the table does not become tidy")?;
     }
-    Ok(versions)
+    Ok(())
+}
+
+/// The large tables, or none if the build is from before upkeep.
+pub(super) async fn tended(client: &Client) -> &'static [(&'static str, &'static str)] {
+    match client.patiently(async |it| it.table(READINGS).await).await {
+        Err(ClientError::Refused { .. }) => &[],
+        _ => Data::TABLES,
+    }
+}
+
+/// The newest version of each table.
+pub(super) async fn versions(client: &Client) -> Result<Versions> {
+    let tables = client.patiently(async |it| it.tables().await).await?;
+    Ok(tables.into_iter().map(|(name, status)| (name, status.version)).collect())
 }
 
 /// An empty `history` is the default.
-pub(super) async fn set_history(client: &Client, history: &str) -> Result<()> {
-    for (table, _) in Data::TABLES {
+async fn set_history(client: &Client, history: &str) -> Result<()> {
+    for (table, _) in tended(client).await {
         client.sql_patiently(&format!("ALTER TABLE {table} SET (history = '{history}')")).await?;
     }
     Ok(())
 }
 
 /// Returns once upkeep has no more than `most_pending` merges ahead of it.
-pub(super) async fn await_upkeep(client: &Client, table: &str, most_pending: u64) -> Result<()> {
+async fn await_upkeep(client: &Client, table: &str, most_pending: u64) -> Result<()> {
     while client.patiently(async |it| it.table(table).await).await?.upkeep_pending > most_pending {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
@@ -310,6 +336,6 @@ fn cpu_seconds() -> f64 {
     Usage::of(std::process::id()).unwrap_or_default().cpu_seconds
 }
 
-fn millis(duration: Duration) -> Millis {
+pub(super) fn millis(duration: Duration) -> Millis {
     duration.as_millis() as Millis
 }

@@ -33,6 +33,7 @@ const LENGTHS: [Millis; 12] = [
     5 * MINUTE,
     MINUTE,
 ];
+pub(super) const USUAL_ROWS: u64 = 2_300_000;
 const BATCH_LENGTH: Millis = 20 * SECOND;
 /// A request takes about as long as so many more rows would.
 const ROWS_PER_REQUEST: u64 = 200_000;
@@ -41,11 +42,11 @@ const ROWS_PER_REQUEST: u64 = 200_000;
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct Cutting {
     /// The most rows of a file, roughly
-    #[arg(long, default_value_t = 2_300_000)]
-    part_rows: u64,
+    #[arg(long, default_value_t = USUAL_ROWS)]
+    pub(super) part_rows: u64,
     /// How much of the history's end is sent as it arrived
     #[arg(long, default_value = "6h", value_parser = humantime::parse_duration)]
-    as_live: Duration,
+    pub(super) as_live: Duration,
 }
 
 /// The rows of one request.
@@ -159,8 +160,8 @@ mod tests {
     fn the_shares_have_between_them_each_row_that_arrived_once() -> Result<()> {
         let [span, dense, thinned_to, as_live] =
             [4 * 86_400, 25, 3 * 3_600, 610].map(Duration::from_secs);
-        let history = History { seed: 1, span, dense, thinned_to };
-        let (data, cutting) = (history.data(), Cutting { part_rows: 10_000, as_live });
+        let history = History { seed: 1, span, dense, thinned_to, only_readings: Vec::new() };
+        let (data, cutting) = (history.data()?, Cutting { part_rows: 10_000, as_live });
         let shares = [0, 1, 2].map(|share| cutting.share(&history, &data, share, 3));
         assert!(shares.iter().all(|parts| parts.len() > 10));
         let keys = std::collections::BTreeSet::from_iter(shares.iter().flatten().map(Part::key));

@@ -32,6 +32,7 @@ use self::scope::Probes;
 pub(super) use self::totals::Totals;
 use self::transcript::Flush;
 pub(super) use self::transcript::Transcript;
+pub use self::verdict::Verdict;
 pub(super) use self::verdict::check;
 use super::data::{Data, METRICS, SCHEMAS, Series, TABLES, Table};
 use super::twin::{PLAIN_TIMES, for_the_corpus};
@@ -53,14 +54,19 @@ const AUDIT_LIMIT: Duration = Duration::from_secs(20 * 60);
 /// What a check may use.
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct Budget {
-    /// Checks answers for this long, and counts the rest
-    #[arg(long = "for", default_value = "10m", value_parser = humantime::parse_duration)]
+    /// Checks answers for this long at most, scans first, and counts the rest
+    #[arg(long = "check-for", visible_alias = "for", default_value = "10m", value_parser = humantime::parse_duration)]
     time: Duration,
     /// How long an answer may then take to be judged on all its rows, if a cheaper method differs
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     overtime: Duration,
-    /// Memory of DuckDB
-    #[arg(long, default_value = "12GiB")]
+    /// Memory of the DuckDB that checks them
+    #[arg(
+        id = "check_memory",
+        long = "check-memory",
+        value_name = "SIZE",
+        default_value = "12GiB"
+    )]
     memory: ByteSize,
 }
 
@@ -131,7 +137,7 @@ pub(super) async fn audit(
     acknowledged: Versions,
     transcript: &Transcript,
 ) -> Result<()> {
-    let raw = &client.clone().without("summaries");
+    let raw = &client.without_any("summaries").await;
     let sums =
         TABLES[0].readings.iter().filter(|it| **it != "status").map(|it| format!("sum({it})"));
     let audits = [

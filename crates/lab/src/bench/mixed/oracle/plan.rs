@@ -1,9 +1,10 @@
 //! The ways in which the right answer to one query can be worked out, and what each costs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::DataType;
@@ -25,6 +26,8 @@ use crate::bench::testbed::Versions;
 
 /// A look-up is given about so many rows from each end of its period, shared among its series.
 const ROWS_AT_AN_END: usize = 20_000;
+/// A part has about so many rows.
+const ROWS_OF_A_PART: u64 = if cfg!(test) { 100_000 } else { 10_000_000 };
 
 /// What a query is run on in place of the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -36,6 +39,9 @@ pub(super) enum Method {
     Totals,
     /// The first and last rows of each series in its period.
     Ends,
+    /// Every row in its scope, for some sensors, devices or fields at a time. Only the order of the
+    /// answer's rows across those parts goes unchecked.
+    Parts,
     /// Every row of two sensors, devices or fields, which checks only their rows of the answer.
     Sample,
 }
@@ -68,7 +74,7 @@ struct Mention {
 #[derive(Clone)]
 struct Sample {
     column: &'static str,
-    values: Vec<String>,
+    values: Vec<Option<String>>,
 }
 
 impl Plan {
@@ -134,7 +140,7 @@ impl Plan {
                 Vec::from_iter(mention.scope.series.iter().map(|&at| labels[at].clone()));
             let dice = sql.bytes().fold(0, |dice, byte| scramble(dice, byte.into())) as usize;
             let pick =
-                |values: Vec<Option<String>>| values.get(dice % values.len().max(1))?.clone();
+                |values: Vec<Option<String>>| values.get(dice % values.len().max(1)).cloned();
             anyhow::Ok(Sample {
                 column,
                 values: [answered, in_scope].into_iter().flat_map(pick).collect(),
@@ -149,6 +155,7 @@ impl Plan {
         let has_totals = self.mentions.iter().any(|it| it.totals.is_some());
         [
             Some(Method::Rows),
+            self.sample.as_ref().map(|_| Method::Parts),
             has_totals.then_some(Method::Totals),
             self.is_look_up.then_some(Method::Ends),
             self.sample.as_ref().map(|_| Method::Sample),
@@ -170,11 +177,57 @@ impl Plan {
                 read += hours as u64 * oracle.series[mention.table.name].len() as u64;
             }
         }
-        Ok((read, held))
+        Ok((read, if method == Method::Parts { held.min(ROWS_OF_A_PART) } else { held }))
     }
 
     /// The inner error says how `answer` differs from what `method` gives, and the outer that it gave nothing.
     pub(super) async fn compare(
+        &self,
+        oracle: &Oracle,
+        method: Method,
+        answer: &Answer,
+        limit: Duration,
+    ) -> Result<Result<()>> {
+        match self.sample.as_ref().filter(|_| method == Method::Parts) {
+            Some(sample) => self.compare_in_parts(oracle, sample.column, answer, limit).await,
+            None => self.compare_at_once(oracle, method, answer, limit).await,
+        }
+    }
+
+    async fn compare_in_parts(
+        &self,
+        oracle: &Oracle,
+        column: &'static str,
+        answer: &Answer,
+        limit: Duration,
+    ) -> Result<Result<()>> {
+        let mut values = BTreeSet::new();
+        for mention in &self.mentions {
+            values.extend(texts(&oracle.labels[mention.table.name], column)?);
+        }
+        let values = Vec::from_iter(values);
+        let parts = self.cost(oracle, Method::Rows)?.0.div_ceil(ROWS_OF_A_PART).max(1) as usize;
+        let (began, mut compared) = (Instant::now(), 0);
+        let rows =
+            |batches: &[RecordBatch]| batches.iter().map(RecordBatch::num_rows).sum::<usize>();
+        for values in values.chunks(values.len().div_ceil(parts)) {
+            let sample = Sample { column, values: values.to_vec() };
+            compared += rows(&sample.of(&answer.batches)?);
+            let (part, left) = (
+                Plan { sample: Some(sample), ..self.clone() },
+                limit.saturating_sub(began.elapsed()),
+            );
+            if let Err(fault) = part.compare_at_once(oracle, Method::Sample, answer, left).await? {
+                return Ok(Err(fault));
+            }
+        }
+        Ok(match rows(&answer.batches) - compared {
+            0 => Ok(()),
+            strays => Err(anyhow!("{strays} rows have a {column} that the table lacks")),
+        })
+    }
+
+    async fn compare_at_once(
         &self,
         oracle: &Oracle,
         method: Method,
@@ -208,13 +261,12 @@ impl Plan {
                 chosen.extend(scope.series.iter().find(|&&at| is_sampled.value(at)));
             }
             let names = texts(labels, column)?;
-            let few = Sample {
-                column,
-                values: chosen.iter().flat_map(|&&at| names[at].clone()).collect(),
-            };
+            let few =
+                Sample { column, values: chosen.iter().map(|&&at| names[at].clone()).collect() };
             let is_kept = few.mask(labels)?;
             scope.series.retain(|&at| is_kept.value(at));
-            *filter = format!("{column} IN ('{}')", few.values.join("', '"));
+            let names = Vec::from_iter(few.values.into_iter().flatten());
+            *filter = format!("{column} IN ('{}')", names.join("', '"));
         }
         let batches = small.run(oracle, Method::Rows, versions, limit).await?;
         let right = Answer { versions: versions.clone(), batches, ..Answer::default() };
@@ -286,7 +338,7 @@ impl Plan {
             let left_out = match method {
                 Method::Totals => mention.totals.as_ref().map(|it| it.span.clone()),
                 Method::Ends => middle(oracle, &series, &mention.scope.inner, each),
-                Method::Rows | Method::Sample => None,
+                Method::Rows | Method::Parts | Method::Sample => None,
             };
             let Range { start, end } = left_out.unwrap_or(outer.end..outer.end);
             [(series, outer.start..start), (series, end..outer.end)]
@@ -313,7 +365,7 @@ fn middle(
 impl Sample {
     fn mask(&self, rows: &RecordBatch) -> Result<BooleanArray> {
         let values = texts(rows, self.column)?.into_iter();
-        Ok(values.map(|it| Some(it.is_some_and(|it| self.values.contains(&it)))).collect())
+        Ok(values.map(|it| Some(self.values.contains(&it))).collect())
     }
 
     fn of(&self, batches: &[RecordBatch]) -> Result<Vec<RecordBatch>> {

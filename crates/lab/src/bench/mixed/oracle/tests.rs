@@ -8,7 +8,6 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use super::plan::{Method, Plan};
-use super::verdict::Verdict;
 use super::*;
 use crate::Answer;
 use crate::bench::engine::Exchange;
@@ -140,6 +139,7 @@ fn assert_each_class_has_its_cheaper_method(agreed: &BTreeMap<(Class, Method), u
     assert!(agreed[&(Class::Routine, Method::Totals)] >= 30);
     assert!(agreed[&(Class::Value, Method::Totals)] >= 20);
     assert!(agreed[&(Class::Scan, Method::Sample)] >= 10);
+    assert!(agreed[&(Class::Scan, Method::Parts)] >= 10);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -190,8 +190,36 @@ async fn one_row_lost_or_doubled_or_another_version_makes_an_answer_wrong() -> R
     assert!(plan.suits(&oracle, Method::Totals, &at(7), PATIENCE).await?);
     assert!(!plan.suits(&oracle, Method::Sample, &at(7), PATIENCE).await?);
 
+    // Parts see one row lost, whichever sensor's it is.
+    let query = Query::plain(counts.to_owned());
+    let plan =
+        Plan::new(&oracle, query.clone(), Class::Scan, &run.answer(&query, RIGHT).await?).await?;
+    for (_, _, rows, _) in &cases[..3] {
+        let answer = run.answer(&query, rows).await?;
+        let finding = plan.compare(&oracle, Method::Parts, &answer, PATIENCE).await?;
+        assert_eq!(finding.is_ok(), *rows == RIGHT, "{finding:?}");
+    }
+
     // The second answer's rows are not kept, and an audit that was not checked is no audit.
     let verdict = run.verdict(&[cases[0], cases[0]], 1).await?;
     assert!(verdict.wrong.is_empty() && verdict.ensure_right().is_err(), "{verdict}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counts_by_value_are_not_used_for_a_counter_that_they_leave_out() -> Result<()> {
+    let run = Run::new(4_000_000, 3 * HOUR).await?;
+    let oracle = Oracle::new(&run.data, run.totals.clone(), &[]).await?;
+    for (metric, has_totals) in [("uptime_s", false), ("cpu_pct", true)] {
+        let query = Query::plain(format!(
+            "SELECT device, count(DISTINCT value) FROM metrics WHERE metric = '{metric}' GROUP BY 1"
+        ));
+        let right = run.answer(&query, "FROM {table} WHERE version = 0").await?;
+        let plan = Plan::new(&oracle, query, Class::Value, &right).await?;
+        assert_eq!(plan.methods().any(|it| it == Method::Totals), has_totals, "{metric}");
+        for method in plan.methods() {
+            plan.compare(&oracle, method, &right, PATIENCE).await??;
+        }
+    }
     Ok(())
 }

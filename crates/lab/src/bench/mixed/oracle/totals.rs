@@ -3,14 +3,14 @@
 //! They have the form of rows, each with a `weight` that says how many rows it stands for. So a query
 //! can read them with its joins, conditions and groups unchanged.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::hash::{BuildHasherDefault, Hasher};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, TimestampMicrosecondArray,
     UInt32Array,
@@ -24,12 +24,17 @@ use parquet::file::properties::WriterProperties;
 
 use super::{TABLES, Table};
 use crate::bench::duckdb::quote;
-use crate::bench::farm::{DAY, HISTORY, HOUR, MINUTE, Millis, scramble};
+use crate::bench::farm::{DAY, HISTORY, HOUR, Millis, scramble};
 use crate::bench::history::to_parquet;
 use crate::bench::mixed::data::{Clocks, Data};
 
 /// A series with more values than this in a day is a counter, and is left out of [`Kind::Values`].
 const MOST_VALUES: usize = 4_000;
+/// Each day's file of [`Counters`].
+const COUNTERS: &str = "counters";
+
+/// For each reading, the places in the table's list of the series that were left out as counters.
+type Counters = BTreeMap<String, BTreeSet<usize>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -41,7 +46,7 @@ pub(super) enum Kind {
 }
 
 impl Kind {
-    pub(super) fn covers(self, column: &str) -> bool {
+    fn covers(self, column: &str) -> bool {
         match self {
             Kind::Hours => column != "status",
             Kind::Values => !["ts", "battery", "humidity"].contains(&column),
@@ -63,6 +68,8 @@ impl Kind {
 pub(in crate::bench::mixed) struct Totals {
     directory: PathBuf,
     days: Range<Millis>,
+    /// Of all days and both tables, whose readings have different names.
+    counters: Counters,
 }
 
 impl Totals {
@@ -72,21 +79,31 @@ impl Totals {
         parent: &Path,
         threads: usize,
     ) -> Result<Totals> {
-        // Naming the directory after some rows keeps other seeds and older generators out of it.
-        let sample =
-            to_parquet(&data.readings(0..100, HISTORY.end - 10 * MINUTE..HISTORY.end + MINUTE))?;
-        let name =
-            format!("totals-{}-{}", data.history.start, &blake3::hash(&sample).to_hex()[..12]);
         let days = data.history.start / DAY..data.history.end / DAY + 1;
-        let totals = Totals { directory: std::path::absolute(parent)?.join(name), days };
-        let parts =
-            TABLES.iter().flat_map(|table| totals.days.clone().map(move |day| (table, day)));
-        let tasks = stream::iter(parts).map(|(table, day)| {
+        let directory =
+            std::path::absolute(parent)?.join(format!("totals-{}", data.fingerprint()?));
+        let mut totals = Totals { directory, days: days.clone(), counters: Counters::new() };
+        let parts = TABLES.iter().flat_map(|table| days.clone().map(move |day| (table, day)));
+        // The last days may be the densest, and so are begun first.
+        let tasks = stream::iter(parts.clone().rev()).map(|(table, day)| {
             let (data, folder) = (data.clone(), totals.folder(table, day));
             tokio::task::spawn_blocking(move || make_day(&data, table, day * DAY, &folder))
         });
         tasks.buffer_unordered(threads).map(|done| done?).try_collect::<()>().await?;
+        for (table, day) in parts {
+            let of_the_day = fs::read(totals.folder(table, day).join(COUNTERS))?;
+            for (column, series) in serde_json::from_slice::<Counters>(&of_the_day)? {
+                totals.counters.entry(column).or_default().extend(series);
+            }
+        }
         Ok(totals)
+    }
+
+    /// Whether the totals of `kind` have all values of `column` for all these `series`.
+    pub(super) fn have(&self, kind: Kind, column: &str, series: &[usize]) -> bool {
+        let counters = self.counters.get(column).filter(|_| kind == Kind::Values);
+        kind.covers(column)
+            && counters.is_none_or(|them| !series.iter().any(|it| them.contains(it)))
     }
 
     /// A query for the rows of `table` whose clocks were wrong, which no total counts.
@@ -139,7 +156,7 @@ fn make_day(data: &Data, table: &Table, start: Millis, folder: &Path) -> Result<
     for kind in [Kind::Hours, Kind::Values] {
         for column in ["ts"].iter().chain(table.readings).filter(|it| kind.covers(it)) {
             let file = File::create(partial.join(file_name(kind, column)))?;
-            let schema = condense(&no_rows, table, kind, column)?.schema();
+            let schema = condense(&no_rows, table, kind, column)?.context("no totals")?.schema();
             files.push((
                 kind,
                 column,
@@ -148,8 +165,8 @@ fn make_day(data: &Data, table: &Table, start: Millis, folder: &Path) -> Result<
         }
     }
 
-    let mut strays = Vec::new();
-    for series in data.series(table.name) {
+    let (mut strays, mut counters) = (Vec::new(), Counters::new());
+    for (place, series) in data.series(table.name).into_iter().enumerate() {
         let mut rows = data.rows(&[(series, day.clone())], HISTORY.end, Clocks::Any, &columns);
         let times = rows["ts"].as_primitive::<TimestampMicrosecondType>();
         let is_stray = BooleanArray::from_unary(times, |micros| !day.contains(&(micros / 1_000)));
@@ -158,7 +175,10 @@ fn make_day(data: &Data, table: &Table, start: Millis, folder: &Path) -> Result<
             rows = filter_record_batch(&rows, &not(&is_stray)?)?;
         }
         for (kind, column, file) in files.iter_mut().filter(|_| rows.num_rows() > 0) {
-            file.write(&condense(&rows, table, *kind, column)?)?;
+            match condense(&rows, table, *kind, column)? {
+                Some(totals) => file.write(&totals)?,
+                None => drop(counters.entry(column.to_string()).or_default().insert(place)),
+            }
         }
     }
     files.into_iter().try_for_each(|(.., file)| file.close().map(drop))?;
@@ -166,11 +186,17 @@ fn make_day(data: &Data, table: &Table, start: Millis, folder: &Path) -> Result<
         partial.join("strays"),
         to_parquet(&concat_batches(no_rows.schema_ref(), &strays)?)?,
     )?;
+    fs::write(partial.join(COUNTERS), serde_json::to_vec(&counters)?)?;
     Ok(fs::rename(partial, folder)?)
 }
 
-/// The totals of one `column` of `rows`, which are one series' in order of time.
-fn condense(rows: &RecordBatch, table: &Table, kind: Kind, column: &str) -> Result<RecordBatch> {
+/// The totals of one `column` of `rows`, which are one series' in order of time. A counter has none by value.
+fn condense(
+    rows: &RecordBatch,
+    table: &Table,
+    kind: Kind,
+    column: &str,
+) -> Result<Option<RecordBatch>> {
     let micros = rows["ts"].as_primitive::<TimestampMicrosecondType>().values();
     let numbers = rows[column].as_any_dictionary_opt().map_or(&*rows[column], |it| it.keys());
     let numbers = cast(numbers, &DataType::Float64)?;
@@ -188,7 +214,10 @@ fn condense(rows: &RecordBatch, table: &Table, kind: Kind, column: &str) -> Resu
             Kind::Hours => {
                 totals.extend(moments(&numbers).map(|(value, weight)| (first, value, weight)))
             }
-            Kind::Values => totals.extend(tally(&numbers).into_iter().flat_map(ends)),
+            Kind::Values => match tally(&numbers) {
+                Some(tallies) => totals.extend(tallies.into_iter().flat_map(ends)),
+                None => return Ok(None),
+            },
         }
         first += count;
     }
@@ -205,7 +234,8 @@ fn condense(rows: &RecordBatch, table: &Table, kind: Kind, column: &str) -> Resu
     if is_moments {
         columns.push((column, Arc::new(Float64Array::from_iter(totals.iter().map(|it| it.1)))));
     }
-    Ok(RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|it| (it.0, it.1, true)))?)
+    let columns = columns.into_iter().map(|it| (it.0, it.1, true));
+    Ok(Some(RecordBatch::try_from_iter_with_nullable(columns)?))
 }
 
 /// Values and weights with the same count, NULLs, mean, variance and extremes as `numbers`.
@@ -228,19 +258,19 @@ fn moments(numbers: &Float64Array) -> impl Iterator<Item = (Option<f64>, f64)> +
     values.chain((numbers.null_count() > 0).then_some((None, numbers.null_count() as f64)))
 }
 
-/// The first and last place of each distinct value, and how often it occurs.
-fn tally(numbers: &Float64Array) -> Vec<(usize, usize, usize)> {
+/// The first and last place of each distinct value, and how often it occurs, unless there are too many.
+fn tally(numbers: &Float64Array) -> Option<Vec<(usize, usize, usize)>> {
     let mut seen = HashMap::<_, _, BuildHasherDefault<Scrambler>>::default();
     for (place, number) in numbers.iter().enumerate() {
         let entry = seen.entry(number.map_or(u64::MAX, f64::to_bits)).or_insert((place, place, 0));
         *entry = (entry.0, place, entry.2 + 1);
         if seen.len() > MOST_VALUES {
-            return Vec::new();
+            return None;
         }
     }
     let mut tallies = Vec::from_iter(seen.into_values());
     tallies.sort_unstable();
-    tallies
+    Some(tallies)
 }
 
 /// The standard hasher would take longer than generating the rows does.

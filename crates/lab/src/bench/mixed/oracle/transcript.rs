@@ -1,6 +1,6 @@
 //! What the clients of a run were told, as a file that can be checked on another machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write as _;
 use std::ops::Range;
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::Answer;
 use crate::bench::engine::Exchange;
 use crate::bench::farm::Millis;
+use crate::bench::mixed::twin::reads;
 use crate::bench::oracle::Acknowledged;
 use crate::bench::questions::{Class, Query};
 use crate::bench::testbed::Versions;
@@ -54,6 +55,9 @@ pub(super) struct Answered {
     /// What had been acknowledged when it was sent.
     pub(super) acknowledged: Versions,
     pub(super) versions: Versions,
+    /// Those that it may have read instead, if it named none.
+    #[serde(default)]
+    later_versions: BTreeMap<String, BTreeSet<u64>>,
     #[serde(skip)]
     rows: Bytes,
 }
@@ -104,6 +108,7 @@ impl Transcript {
             for_duckdb: exchange.query.for_duckdb.clone(),
             acknowledged: exchange.acknowledged.clone(),
             versions: answer.versions.clone(),
+            later_versions: answer.later_versions.clone(),
             rows: Bytes::new(),
         };
         self.append(&Entry::Answer(answered, rows.len()), &rows)
@@ -141,6 +146,20 @@ pub(super) fn read(paths: &[PathBuf]) -> Result<(Vec<Flush>, Vec<Answered>)> {
 impl Answered {
     pub(super) fn query(&self) -> Query {
         Query { for_duckdb: self.for_duckdb.clone(), ..Query::plain(self.sql.clone()) }
+    }
+
+    /// Each set of versions that it may have read, the likeliest first.
+    pub(super) fn candidates(&self) -> Vec<Versions> {
+        let mut candidates = vec![self.versions.clone()];
+        for (table, later) in self.later_versions.iter().filter(|(it, _)| reads(&self.sql, it)) {
+            for mut versions in candidates.clone() {
+                candidates.extend(later.iter().map(|&version| {
+                    versions.insert(table.clone(), version);
+                    versions.clone()
+                }));
+            }
+        }
+        candidates
     }
 
     pub(super) fn has_rows(&self) -> bool {

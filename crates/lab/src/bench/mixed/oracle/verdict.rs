@@ -1,6 +1,7 @@
 //! Checks as many answers as there is time for, and counts them.
 //!
-//! The audit comes first. Then each class has an equal share of the threads, and within a class each
+//! The audit comes first, and then the scans, for up to half of the time: they are the fewest, and take the
+//! most ways through a swarm. Then each class has an equal share of the threads. Within a class each
 //! spelling has an equal share of the rows that are read, its cheapest answers first.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,6 +15,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::Semaphore;
 
 use super::plan::{Method, Plan};
 use super::transcript::{self, Answered};
@@ -23,18 +25,19 @@ use crate::bench::check::ensure_fresh;
 use crate::bench::duckdb;
 use crate::bench::mixed::data::Data;
 use crate::bench::mixed::twin::reads;
+use crate::bench::questions::Class;
 use crate::bench::testbed::Versions;
 
 /// What any check costs, as a number of rows. No cheaper method is used to save fewer.
 const OVERHEAD_ROWS: u64 = 1_000_000;
 /// An answer that takes more rows than this to check is first checked in part.
 const SAMPLED_ABOVE_ROWS: u64 = 30_000_000;
-/// A window may have one row for so many bytes of DuckDB's memory, which other checks share.
-const BYTES_PER_HELD_ROW: u64 = 200;
+/// A window may have one row for so many bytes of DuckDB's memory.
+const BYTES_PER_HELD_ROW: u64 = 64;
 
 /// What the check found.
 #[derive(Debug, Default, Serialize)]
-pub(in crate::bench::mixed) struct Verdict {
+pub struct Verdict {
     /// By class, with the audit as one more.
     pub(super) classes: BTreeMap<String, Tally>,
     pub(super) wrong: Vec<Finding>,
@@ -77,6 +80,8 @@ struct Job {
     plan: Arc<Plan>,
     method: Method,
     rows: u64,
+    /// What it is expected to take of DuckDB's memory.
+    mebibytes: u32,
 }
 
 /// Checks the answers in `transcripts`, which between them must have every acknowledged flush.
@@ -113,13 +118,25 @@ pub(in crate::bench::mixed) async fn check(
             return Some((job, budget.time + budget.overtime));
         }
         queues.retain(|_, jobs| !jobs.is_empty());
-        let turn = thread.checked_rem(queues.len())?;
-        let job = queues.values_mut().nth(turn)?.pop_front()?;
-        Some((job, deadline.checked_duration_since(Instant::now())?))
+        let left = deadline.checked_duration_since(Instant::now())?;
+        let scans = queues.keys().position(|class| *class == Class::Scan.to_string());
+        let turn = scans.filter(|_| left > budget.time / 2).or(thread.checked_rem(queues.len()))?;
+        Some((queues.values_mut().nth(turn)?.pop_front()?, left))
+    };
+    let all_memory = (budget.memory.as_u64() >> 20) as u32;
+    let memory = Semaphore::new(all_memory as usize);
+    let run = async |job: &Job, mebibytes, until: Instant| {
+        // Those that hold no rows do not queue behind those that do.
+        let _held = if mebibytes > 0 { Some(memory.acquire_many(mebibytes).await?) } else { None };
+        job.run_at_each_version(oracle, &answers[job.at], until, budget.overtime).await
     };
     let work = async |thread| {
         while let Some((job, limit)) = next(thread) {
-            let outcome = job.run(oracle, &answers[job.at].answer()?, limit, budget.overtime).await;
+            let until = Instant::now() + limit;
+            let mut outcome = run(&job, job.mebibytes, until).await?;
+            if matches!(&outcome, Outcome::Failed(it) if it.to_string().contains("Out of Memory")) {
+                outcome = run(&job, all_memory, until).await?;
+            }
             let known = &mut outcomes.lock()[job.at];
             if outcome.rank() > known.rank() {
                 *known = outcome;
@@ -156,11 +173,13 @@ async fn jobs_for(
     for method in plan.methods() {
         let (rows, held) = plan.cost(oracle, method)?;
         if held * BYTES_PER_HELD_ROW <= budget.memory.as_u64() {
-            jobs.push(Job { at, plan: plan.clone(), method, rows: rows.max(OVERHEAD_ROWS) });
+            let (rows, mebibytes) =
+                (rows.max(OVERHEAD_ROWS), ((held * BYTES_PER_HELD_ROW) >> 20) as u32);
+            jobs.push(Job { at, plan: plan.clone(), method, rows, mebibytes });
         }
     }
     let sample = jobs.pop_if(|job| job.method == Method::Sample);
-    let whole = jobs.into_iter().min_by_key(|job| job.rows);
+    let whole = jobs.into_iter().min_by_key(|job| (job.rows, job.mebibytes));
     let rows = whole.as_ref().map_or(u64::MAX, |job| job.rows);
     let sample = sample.filter(|it| rows > SAMPLED_ABOVE_ROWS.max(2 * it.rows));
     Ok(sample.into_iter().chain(whole).collect())
@@ -188,6 +207,26 @@ fn queues(mut jobs: Vec<Job>, answers: &[Answered]) -> BTreeMap<String, VecDeque
 }
 
 impl Job {
+    /// An answer that names no version is right if it is that of any which it may have read.
+    async fn run_at_each_version(
+        &self,
+        oracle: &Oracle,
+        answered: &Answered,
+        until: Instant,
+        overtime: Duration,
+    ) -> Result<Outcome> {
+        let (mut answer, mut outcome) = (answered.answer()?, Outcome::Unchecked);
+        for versions in answered.candidates() {
+            answer.versions = versions;
+            let limit = until.saturating_duration_since(Instant::now());
+            outcome = self.run(oracle, &answer, limit, overtime).await;
+            if matches!(outcome, Outcome::Right(_) | Outcome::Unchecked) {
+                break;
+            }
+        }
+        Ok(outcome)
+    }
+
     async fn run(
         &self,
         oracle: &Oracle,
@@ -260,8 +299,19 @@ impl Verdict {
         }
     }
 
+    /// How many answers were found right in full, and how many there were.
+    pub fn right_of_all(&self) -> (usize, usize) {
+        let sum = |count: fn(&Tally) -> usize| self.classes.values().map(count).sum();
+        (sum(Tally::whole), sum(|it| it.answers))
+    }
+
+    /// How many are wrong or in doubt.
+    pub fn faults(&self) -> usize {
+        self.wrong.len() + self.in_doubt.len()
+    }
+
     /// Fails if an answer is wrong or in doubt, or if no audit shows that each row is there once.
-    pub(in crate::bench::mixed) fn ensure_right(&self) -> Result<()> {
+    pub fn ensure_right(&self) -> Result<()> {
         if let Some(Finding { sql, versions, fault, .. }) =
             self.wrong.iter().chain(&self.in_doubt).next()
         {
@@ -290,8 +340,9 @@ impl fmt::Display for Verdict {
             "class    answers   right (by rows, totals, ends)  right in part  spellings checked"
         )?;
         for (class, tally) in &self.classes {
-            let [rows, totals, ends, part] =
-                [Method::Rows, Method::Totals, Method::Ends, Method::Sample].map(|it| tally.by(it));
+            let [totals, ends, part] =
+                [Method::Totals, Method::Ends, Method::Sample].map(|it| tally.by(it));
+            let rows = tally.by(Method::Rows) + tally.by(Method::Parts);
             let (answers, whole) = (tally.answers, tally.whole());
             let (checked, all) = (tally.checked_spellings.len(), tally.spellings.len());
             writeln!(

@@ -124,7 +124,7 @@ impl Oracle {
         }
         let kind = if needs_values { Kind::Values } else { Kind::Hours };
         needs_rows |= needs_values && (readings.len() != 1 || scope.has_gaps);
-        if needs_rows || !readings.iter().all(|it| kind.covers(it)) {
+        if needs_rows || !readings.iter().all(|it| self.totals.have(kind, it, &scope.series)) {
             return Ok(None);
         }
         let changes = self.changes(&of_time, mention).await?;

@@ -1,18 +1,10 @@
 //! The whole farm, on separate machines: one for each shed, many for the store, and one for the users.
 //!
-//! - `shed` runs one shed's boards behind its link, on a bucket that is sharded over real stores.
-//! - `run` is the users' side. It reaches the `sheds`, has the `users` ask while the sensors write,
-//!   and makes faults. `report` sums up each act, and `bill` counts the month.
-//!
-//! `apiary-lab history` loads the rows beforehand, and afterwards checks the answers that a run recorded.
+//! `shed` runs one shed's boards behind its link, on a bucket that is sharded over real stores. `run` is the
+//! users' side. `apiary-lab history` loads the rows beforehand, and afterwards checks the answers that a run recorded.
 
-mod bill;
-mod downloads;
-mod report;
 pub mod run;
 pub mod shed;
-mod sheds;
-mod users;
 
 use anyhow::Result;
 

@@ -1,4 +1,4 @@
-//! The whole farm's month, counted as `fleet` counts it: once with every board writing for itself,
+//! The farm's month, counted as `fleet` counts it: once with every board writing for itself,
 //! and once with each shed's readings gathered at a gateway.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::run::Farm;
+use super::play::Farm;
 use crate::Counts;
 use crate::bench::farm::SHEDS;
 use crate::bench::fleet::bill::{Bill, FLUSH_EVERY};
@@ -48,17 +48,17 @@ struct Month {
 
 impl Farm<'_> {
     pub(super) async fn bill(&self) -> Result<Bills> {
-        let (args, boards) = (self.args, self.sheds.boards());
+        let (script, boards) = (self.script, self.sheds.boards());
         let (mut steady_parts, mut prices, mut failed) = (Vec::new(), Vec::new(), 0);
-        let gateways = args.ingest.writers.min(SHEDS as usize);
+        let gateways = script.ingest.writers.min(SHEDS as usize);
         // Scans keep the boards awake, so they come after both steady parts.
-        for (writers, is_last) in [(gateways, false), (args.ingest.writers, true)] {
+        for (writers, is_last) in [(gateways, false), (script.ingest.writers, true)] {
             let ingest = Ingest { writers, flush: FLUSH_EVERY };
             let (writing, writing_boards) =
                 (self.start_writers(&ingest), self.writing_boards(&ingest));
-            sleep(args.lull).await;
+            sleep(script.lull).await;
             let began = self.desk.present.now();
-            let ((), counts, took) = self.count(sleep(args.duration)).await?;
+            let ((), counts, took) = self.count(sleep(script.duration)).await?;
             let (timed, steady) =
                 (began..self.desk.present.now(), Traffic::of(&counts, took, boards));
             let idle = counts.only(|label| label.node >= Some(writing_boards));
@@ -81,10 +81,10 @@ impl Farm<'_> {
     /// What a question of `class` adds to the `steady` traffic. Scans are minutes apart on the farm, so
     /// each runs alone, and is charged for the calming down after it.
     async fn price(&self, class: Class, steady: &Traffic, failed: &mut usize) -> Result<Price> {
-        let (args, present) = (self.args, &self.desk.present);
+        let (script, present) = (self.script, &self.desk.present);
         let at_once = if class == Class::Scan { 1 } else { ROUTINE_QUESTIONS_PER_SCAN };
         let (count, mut rng) = (
-            at_once * usize::from(args.billed_scans),
+            at_once * usize::from(script.billed_scans),
             ChaCha8Rng::seed_from_u64(present.now() as u64),
         );
         let visits = stream::iter(0..count).map(|_| {
@@ -93,7 +93,7 @@ impl Farm<'_> {
             async move {
                 let visit = self.desk.ask(question, board).await;
                 if class == Class::Scan {
-                    sleep(args.lull).await;
+                    sleep(script.lull).await;
                 }
                 visit
             }
@@ -107,7 +107,7 @@ impl Farm<'_> {
 
     /// The outcome of `work`, all the traffic meanwhile, and how long it took.
     async fn count<T>(&self, work: impl Future<Output = T>) -> Result<(T, Counts, Duration)> {
-        let so_far = async || anyhow::Ok(self.sheds.counts(&self.sheds.statuses().await?));
+        let so_far = async || anyhow::Ok(self.sheds.survey().await?.counts);
         let (before, began) = (so_far().await?, self.clock());
         Ok((work.await, so_far().await?.since(&before), self.clock() - began))
     }
