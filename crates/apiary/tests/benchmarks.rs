@@ -1,12 +1,15 @@
 //! The benchmarks at a tiny size, for their answers alone: no wait is looked at.
 
+use std::path::Path;
+
 use anyhow::Result;
 use apiary_lab::bench::mixed::farm::whole::{self, shed::Shed};
 use apiary_lab::bench::upkeep::{hour, small, tidy};
-use apiary_lab::bench::{capacity, fleet, headline, mixed, scaling, scans, series, standard};
+use apiary_lab::bench::{fleet, mixed, series, standard};
 use apiary_lab::{Rig, RigConfig};
 use clap::Parser;
 use futures::future::try_join_all;
+use serde_json::{Value, json};
 
 fn args<T: Parser>(flags: &str) -> T {
     let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary"), "--rows=300000", "--threads=2"];
@@ -48,65 +51,76 @@ async fn the_corpus_is_answered_exactly_on_live_tables() -> Result<()> {
     Ok(())
 }
 
+/// The figures of each act on a tiny slice, in which nothing failed and every answer was found right.
+async fn tiny_slice(data: &Path, least_answers: usize, flags: &str) -> Result<Vec<Value>> {
+    let tiny = "--span=2d --dense=20s --thinned-to=2h --loaders=1 --threads=2 --cores=4 --profile=near \
+                --writers=12 --flush=2s --lull=1s --filled-after=1s --asked-every=1s --limit=5m \
+                --check-for=30m --oracle-threads=2";
+    let data_dir = format!("--data-dir={}", data.display());
+    let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary"), &data_dir];
+    let flags = common.into_iter().chain(tiny.split_whitespace()).chain(flags.split_whitespace());
+    let report = mixed::farm::run(&Parser::parse_from(flags)).await?.expect("acts were played");
+
+    report.verdict.ensure_right()?;
+    let (right, all) = report.verdict.right_of_all();
+    assert!(right == all && all >= least_answers, "{}", report.verdict);
+    for (name, act) in report.acts.iter().filter(|(name, _)| name != "steady") {
+        assert_eq!(act["failures"], json!({}), "{name}");
+        assert_eq!(act["machines"]["deaths"], json!([]), "{name}");
+    }
+    Ok(report.acts.into_iter().map(|(_, act)| act).collect())
+}
+
+fn sample<'a>(act: &'a Value, name: &str) -> &'a Value {
+    let mut samples = act["samples"].as_array().into_iter().flatten();
+    samples.find(|it| it["name"] == name).unwrap_or_else(|| panic!("{name} was not asked"))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tiny_slice_of_the_farm_answers_exactly_and_counts_what_each_question_costs() -> Result<()>
 {
-    let data = tempfile::tempdir()?;
-    let flags = "--dense=20s --thinned-to=5d --files=10 --loaders=1 --threads=2 --sheds=1 --boards=3 \
-                 --gateways=1 --writers=12 --flush=2s --asked-every=1s --only=tank --profile=near \
-                 --limit=5m --check-for=30m";
-    let data_dir = format!("--data-dir={}", data.path().display());
-    let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary"), &data_dir];
-    let args = mixed::farm::Args::parse_from(common.into_iter().chain(flags.split_whitespace()));
-    let report = mixed::farm::run(&args).await?;
+    let flags = "--sheds=1 --boards=3 --only=tank --acts=probes,corpus,steady --duration=2s";
+    let acts = tiny_slice(tempfile::tempdir()?.path(), 26, flags).await?;
 
-    report.verdict.ensure_right()?;
-    assert_eq!(report.figures.failures, [].into());
-    assert!(report.verdict.checked > 25 && report.verdict.unchecked == 0, "{}", report.verdict);
-    let cold = report.figures.samples.iter().find(|it| it.name == "fields-season-empty-disk");
-    let (requests, bytes) = cold.expect("every probe is asked").requests_and_bytes();
-    assert!(requests > 2 && bytes > 100_000, "{requests} requests, {bytes} bytes");
+    let cost = &sample(&acts[0], "fields-season-empty-disk")["cost"];
+    assert!(cost["requests"].as_u64() > Some(2), "{cost}");
+    assert!(cost["bytes_down"].as_u64() > Some(100_000), "{cost}");
+    assert!(acts[2].as_object().is_some_and(|groups| !groups.is_empty()));
     Ok(())
 }
 
+/// The first run loads the bucket and keeps it. Had its writes reached the original, the second run would
+/// find rows that its oracle was never told of.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_tiny_slice_scans_exactly_by_postgres_on_empty_cards_and_while_a_shed_is_lost()
+async fn a_tiny_slice_scans_exactly_through_a_power_cut_and_by_postgres_on_empty_cards()
 -> Result<()> {
     let data = tempfile::tempdir()?;
-    let flags = "--dense=20s --thinned-to=5d --files=0 --loaders=1 --threads=2 --sheds=2 --boards=2 \
-                 --gateways=1 --writers=12 --flush=2s --asked-every=1s --only=moisture --profile=near \
-                 --only-readings=moisture,conductivity --acts=empty-disks,scans,lost-shed --postgres \
-                 --limit=5m --check-for=30m";
-    let data_dir = format!("--data-dir={}", data.path().display());
-    let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary"), &data_dir];
-    let args = mixed::farm::Args::parse_from(common.into_iter().chain(flags.split_whitespace()));
-    let report = mixed::farm::run(&args).await?;
+    let both = "--sheds=2 --boards=2 --only=moisture --only-readings=moisture,conductivity";
+    let flags = format!("{both} --acts=power-cut --later=1s -- --spread always");
+    let acts = tiny_slice(data.path(), 8, &flags).await?;
+    let jobs = acts[0]["times"]["jobs"].as_array().expect("the jobs are listed");
+    assert_eq!(
+        Vec::from_iter(jobs.iter().map(|it| &it["name"])),
+        ["before", "before", "at-once", "later"]
+    );
+    assert!(jobs.iter().all(|job| job["ended"][2].is_f64() && job["parts"].is_array()), "{jobs:?}");
 
-    report.verdict.ensure_right()?;
-    assert_eq!(report.figures.failures, [].into());
-    assert!(report.verdict.checked > 10 && report.verdict.unchecked == 0, "{}", report.verdict);
-    Ok(())
+    tiny_slice(data.path(), 11, &format!("{both} --acts=empty-disks,scans --postgres"))
+        .await
+        .map(drop)
 }
 
-/// The first run loads the bucket and keeps it. Had the writes to one copy reached the original, the
-/// runs after it would find rows that their oracles were never told of.
+/// Likewise.
 #[tokio::test(flavor = "multi_thread")]
 async fn fresh_nodes_few_or_many_answer_exactly_from_copies_of_a_kept_bucket() -> Result<()> {
     let data = tempfile::tempdir()?;
-    let kept =
-        |flags| format!("--data-dir={} --kept=test --nodes=2 {flags}", data.path().display());
-    let writing = "--writers=5 --flush=1s";
-
-    let flags = format!("{writing} --users=2 --most-users=2 --think=200ms --step=2s");
-    capacity::run(&args(&kept(flags))).await?.verdict.ensure_right()?;
-    let flags = format!("{writing} --cold=1 --warm=1 --peers=duckdb");
-    let headline = headline::run(&args(&kept(flags))).await?.verdict;
-    let scans = scans::run(&args(&kept("--repeats=1".to_owned()))).await?.verdict;
-    let scaling = scaling::run(&args(&kept("--repeats=1".to_owned()))).await?.verdict;
-
-    for (verdict, answers) in [(headline, 4), (scans, 20), (scaling, 8)] {
-        verdict.ensure_right()?;
-        assert_eq!(verdict.checked, answers);
+    for nodes in [2, 1] {
+        let flags = format!(
+            "--data-dir={} --kept=test --nodes={nodes} --writers=5 --flush=1s --users=2 --think=200ms \
+             --lead-in=0s --duration=2s --peer-duration=0s --limit=5m",
+            data.path().display()
+        );
+        standard::run(&args(&flags)).await?.verdict.ensure_right()?;
     }
     Ok(())
 }
@@ -143,7 +157,7 @@ async fn a_fleet_answers_exactly_through_an_outage_and_the_loss_of_half_its_site
     report.verdict.ensure_right()?;
     let (_, half) = report.findings.last().expect("the acts were played");
     assert_eq!(half["aftermath"]["killed"], 3);
-    assert_eq!(half["failures"], serde_json::json!({}));
+    assert_eq!(half["failures"], json!({}));
     Ok(())
 }
 
@@ -180,7 +194,7 @@ async fn a_tiny_whole_farm_answers_exactly_through_its_faults_and_a_restart() ->
     };
     let play = async |sheds: &[Shed], name: &str, acts: &str| {
         let flags = "--users=2 --scanners=1 --think=500ms --writers=6 --flush=1s --duration=2s \
-                     --lull=1s --outage=1s --stall=1s --billed-scans=1 --limit=10m";
+                     --lull=1s --filled-after=1s --outage=1s --stall=1s --billed-scans=1 --limit=10m";
         let (first, second) = (sheds[0].ip(), sheds[1].ip());
         let run = format!("--sheds={first},{second} --dir={dir} --name={name} --acts={acts}");
         whole::run::run(&parse(format!("{run} --corpus={dir}/corpus.sql {rows} {flags}"))).await
@@ -195,14 +209,15 @@ async fn a_tiny_whole_farm_answers_exactly_through_its_faults_and_a_restart() ->
     let mut findings = play(&sheds, "first", "stalled-cards,outage,bill").await?;
     drop(sheds);
     let sheds = try_join_all([0, 1].map(&start_shed)).await?;
-    findings.extend(play(&sheds, "second", "lost-shed").await?);
+    findings.extend(play(&sheds, "second", "lost-shed,slow-store,crowd").await?);
     drop(sheds);
 
-    let [(_, stall), (_, outage), (_, bill), (_, loss)] = &findings[..] else {
-        panic!("four acts")
+    let [(_, stall), (_, outage), (_, bill), (_, loss), (_, slow), (_, crowd)] = &findings[..]
+    else {
+        panic!("six acts")
     };
-    for act in [stall, outage, loss] {
-        assert_eq!(act["failures"], serde_json::json!({}));
+    for act in [stall, outage, loss, slow, crowd] {
+        assert_eq!(act["failures"], json!({}));
     }
     let mut samples = findings.iter().filter_map(|(_, act)| act["samples"].as_array()).flatten();
     assert!(samples.any(|sample| sample["cost"]["rounds"].as_u64() > Some(0)));

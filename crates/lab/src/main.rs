@@ -28,7 +28,7 @@ enum Command {
     Fuzz(fuzz::Args),
     Standard(standard::Args),
     Mixed(mixed::Args),
-    Farm(mixed::farm::Args),
+    Farm(Box<mixed::farm::Args>),
     #[command(subcommand)]
     History(mixed::history::Command),
     Corpus(mixed::singly::Args),

@@ -125,13 +125,6 @@ impl Verdict {
         Ok(Self { checked, unchecked: answered.len() - checked, wrong })
     }
 
-    /// Both together.
-    pub(super) fn and(mut self, other: Verdict) -> Verdict {
-        self.wrong.extend(other.wrong);
-        let (checked, unchecked) = (self.checked + other.checked, self.unchecked + other.unchecked);
-        Verdict { checked, unchecked, ..self }
-    }
-
     /// Fails, quoting the first wrong answer, unless all were right.
     pub fn ensure_right(&self) -> Result<()> {
         match self.wrong.first() {

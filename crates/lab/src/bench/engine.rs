@@ -24,7 +24,7 @@ pub(super) enum Engine {
     Apiary(Vec<Client>),
     /// A Postgres listener for each seat. Each query has a new connection, and is sent once.
     ApiaryByPostgres(Vec<SocketAddr>),
-    Peer(Peer),
+    Peer(Box<Peer>),
     /// DuckDB with the tables of the mixed run.
     Twin(Arc<Twin>),
 }

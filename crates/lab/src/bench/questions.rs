@@ -156,12 +156,6 @@ impl Asker {
         Self { rng, now: HISTORY.end, field: 0, reach: 182 * DAY }
     }
 
-    /// Moves the farm's clock, for shapes that are asked for by name.
-    pub(super) fn at(&mut self, now: Millis) -> &mut Self {
-        self.now = now;
-        self
-    }
-
     /// A question of any shape in `class`, asked when the farm's clock shows `now`.
     pub(super) fn ask(&mut self, class: Class, now: Millis) -> Question {
         let shape = self.rng.random_range(0..shape_count(class));
@@ -294,7 +288,7 @@ impl Asker {
 /// Routine queries.
 impl Asker {
     /// The question that the whole system is for.
-    pub(super) fn hourly_moisture_by_field(&mut self) -> Query {
+    fn hourly_moisture_by_field(&mut self) -> Query {
         hourly_moisture_during(self.period(180 * DAY, 182 * DAY).0)
     }
 
@@ -553,7 +547,7 @@ impl Asker {
 }
 
 /// Hourly moisture by field.
-pub(super) fn hourly_moisture_during(span: Range<Millis>) -> Query {
+fn hourly_moisture_during(span: Range<Millis>) -> Query {
     let period = Period(span);
     period.totals(format!(
         "SELECT date_trunc('hour', ts) AS hour, field, avg(moisture) AS moisture, count(*) AS n

@@ -126,7 +126,7 @@ async fn peer_turn(
     testbed.note("warming DuckDB up");
     let (threads, memory) = (args.testbed.total_threads(), args.testbed.total_memory_and_cache());
     let peer = Peer::start(testbed, present.acknowledged(), threads, memory).await?;
-    let desk = Desk::new(Engine::Peer(peer), present.rewound_to(opening), args.crowd.limit);
+    let desk = Desk::new(Engine::Peer(peer.into()), present.rewound_to(opening), args.crowd.limit);
     let warm_up = warm_up(args, &desk).await;
 
     testbed.note("timing DuckDB");

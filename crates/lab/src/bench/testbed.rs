@@ -277,15 +277,6 @@ impl<D: Dataset> Testbed<D> {
         Client::new(self.nodes().iter().map(|node| node.url()))
     }
 
-    /// Puts `count` nodes with empty disks in the place of those there are, which leave rather than
-    /// die so that the new ones do not wait on them.
-    pub(super) async fn replace_nodes(&self, count: u16, config: NodeConfig) -> Result<()> {
-        retire_nodes(&self.rig).await?;
-        self.stop_nodes();
-        self.rig.add_nodes(count.into(), config).await?;
-        Ok(())
-    }
-
     /// Ends every node and frees its disk.
     pub(super) fn stop_nodes(&self) {
         for node in self.rig.nodes() {
