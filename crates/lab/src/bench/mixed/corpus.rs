@@ -17,7 +17,7 @@ use crate::bench::questions::{Class, Query};
 /// Which questions to ask.
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct CorpusArgs {
-    /// Files of questions [default: corpus/tuning.sql, and for `farm` also corpus/farm.sql]. Keep corpus/unseen.sql for a last run
+    /// Files of questions [default: corpus/tuning.sql, and for a farm also farm.sql and unseen.sql]
     #[arg(id = "corpus", long = "corpus", value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Only the questions whose names contain this
