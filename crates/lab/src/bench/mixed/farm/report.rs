@@ -154,7 +154,8 @@ impl fmt::Display for Figures {
             )?;
         }
         write!(out, "  {}\n{}\n{}", self.nodes, self.machines, self.traffic)?;
-        for Download { key, bytes, boards } in self.downloads.iter().take(DOWNLOADS_SHOWN) {
+        let large = self.downloads.iter().filter(|it| it.bytes >= 1_000_000);
+        for Download { key, bytes, boards } in large.take(DOWNLOADS_SHOWN) {
             write!(out, "\n  {:5} MB were read by {boards} boards of {key}", bytes / 1_000_000)?;
         }
         Ok(())

@@ -67,8 +67,9 @@ impl Times {
         let mut queries = Vec::from_iter(
             visits.iter().flat_map(|visit| visit.exchanges.iter().map(move |it| (visit, it))),
         );
-        queries
-            .retain(|(visit, it)| visit.class == Class::Scan || seconds(it, "swarm") > Some(0.0));
+        // A query that stays on its board waits for the swarm too, but only to look for its id.
+        let least_s = Some(2.0 * farm.round_trip.as_secs_f64());
+        queries.retain(|(visit, it)| visit.class == Class::Scan || seconds(it, "swarm") > least_s);
         queries.sort_by_key(|(visit, _)| visit.sent);
         let client = &client.clone().timeout(ANSWER_WITHIN);
         let trace = async |&(visit, exchange): &(&Visit, &Exchange)| {
@@ -78,7 +79,10 @@ impl Times {
         };
         let traces: Vec<_> =
             stream::iter(&queries).map(trace).buffered(ASKED_AT_ONCE).collect().await;
-        let untraced = traces.iter().filter(|it| it.is_none()).count();
+        let is_untraced = |((visit, _), trace): &(&(&Visit, _), &Option<_>)| {
+            visit.class == Class::Scan && trace.is_none()
+        };
+        let untraced = queries.iter().zip(&traces).filter(is_untraced).count();
         let jobs = Vec::from_iter(traces.into_iter().flatten().flatten());
         Times { table: Table::of(&jobs, farm), jobs, untraced, light: Light::of(visits) }
     }
@@ -96,7 +100,7 @@ impl fmt::Display for Times {
             self.jobs.iter().try_for_each(|job| writeln!(out, "{job}"))?;
         }
         if self.untraced > 0 {
-            writeln!(out, "  {} more were not answered, or show no tasks", self.untraced)?;
+            writeln!(out, "  {} scans were not answered, or show no tasks", self.untraced)?;
         }
         self.table.iter().try_for_each(|table| write!(out, "\n{table}"))?;
         write!(out, "{}", self.light)
