@@ -105,7 +105,7 @@ async fn a_tiny_slice_scans_exactly_through_a_power_cut_and_by_postgres_on_empty
     );
     assert!(jobs.iter().all(|job| job["ended"][2].is_f64() && job["parts"].is_array()), "{jobs:?}");
 
-    tiny_slice(data.path(), 11, &format!("{both} --acts=empty-disks,scans --postgres"))
+    tiny_slice(data.path(), 10, &format!("{both} --acts=empty-disks,scans --postgres"))
         .await
         .map(drop)
 }

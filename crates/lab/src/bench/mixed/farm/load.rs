@@ -20,8 +20,6 @@ const HISTORY_WHILE_LOADING: &str = "20 seconds";
 const COLLECTION_WAIT: Duration = Duration::from_secs(45);
 /// So much of the history's dense end is sent as it arrived, at most.
 const AS_LIVE: Duration = Duration::from_secs(3_600);
-/// There is a loading node for so many cores.
-const CORES_PER_LOADER: usize = 2;
 
 /// The directory in `parent` of the bucket that has `data`, which is loaded now if there is none.
 pub(super) async fn bucket(
@@ -43,7 +41,7 @@ pub(super) async fn bucket(
     note(started, &format!("loading {}", directory.display()));
     let (began, config) = (Instant::now(), args.rig.config()?);
     let node = config.node.clone().sized(args.hardware.threads, args.hardware.memory, LOADER_CACHE);
-    let nodes = args.loaders.map_or(args.oracle_threads()?.div_ceil(CORES_PER_LOADER), usize::from);
+    let nodes = args.loaders.map_or((3 * args.oracle_threads()?).div_ceil(4), usize::from);
     let rig =
         Rig::start(RigConfig { store_dir: Some(partial.clone()), node, nodes, ..config }).await?;
 

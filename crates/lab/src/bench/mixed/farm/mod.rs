@@ -70,7 +70,7 @@ pub struct Args {
     /// Only loads the bucket and makes the totals, if they are not there
     #[arg(long)]
     only_load: bool,
-    /// How many nodes load the history [default: one for two cores]
+    /// How many nodes load the history [default: three for every four cores]
     #[arg(long)]
     loaders: Option<NonZero<usize>>,
     #[command(flatten)]

@@ -296,7 +296,11 @@ impl<'a> Farm<'a> {
 
     pub(super) fn start_writers(&self, ingest: &Ingest) -> Writers {
         let (client, present) = (self.sheds.client(), &self.desk.present);
-        let board_of = |writer| writer % self.writing_boards(ingest);
+        // Where writers must share boards, a slow one still has only one, as on the whole farm.
+        let (boards, slow) = (0..self.writing_boards(ingest), self.sheds.slow_boards());
+        let quick = boards.clone().filter(|board| !slow.contains(board));
+        let boards = Vec::from_iter(boards.chain(quick.cycle()).take(ingest.writers));
+        let board_of = |writer| boards[writer % boards.len()];
         Writers::start_through(&self.data, &client, board_of, present, ingest, |it| Ok(it.clone()))
     }
 

@@ -97,7 +97,8 @@ impl Farm<'_> {
     }
 
     pub(super) async fn scan_every_row(&self) -> Result<()> {
-        for (turn, probe) in [OF_EVERY_ROW; 2].concat().into_iter().enumerate() {
+        let [correlation, jumps] = OF_EVERY_ROW;
+        for (turn, probe) in [correlation, jumps, correlation].into_iter().enumerate() {
             self.ask_probe(probe, turn, self.scanner(turn)).await?;
         }
         Ok(())

@@ -4,7 +4,7 @@ use clap::{Arg, ValueEnum};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub(super) enum Size {
-    /// The main job, for 32 cores: 42 uneven boards with six months of every reading
+    /// The main job, for 16 cores or more: 42 uneven boards with six months of every reading
     Main,
     /// Those boards with eight days of two readings, for scans and a power cut
     Quick,
@@ -14,6 +14,8 @@ pub(super) enum Size {
     Seldom,
 }
 
+// A board of `main` or `quick` has a fifth of the true rows. With a quarter of a core, its tasks take about as
+// long as the farm's did. journal/uneven-boards-on-one-machine.md has the figures.
 const TWO_READINGS: &str = "moisture,conductivity";
 
 /// Each flag's default at each [`Size`], in their order.
@@ -21,7 +23,7 @@ const TWO_READINGS: &str = "moisture,conductivity";
 const DEFAULTS: [(&str, [&str; 4]); 15] = [
     ("sheds",         ["14",   "14",   "4",     "4"]),
     ("boards",        ["3",    "3",    "3",     "17"]),
-    ("cores",         ["0.5",  "0.5",  "0.3",   "1"]),
+    ("cores",         ["0.25", "0.25", "0.3",   "1"]),
     ("cache_size",    ["1GiB", "1GiB", "2GiB",  "1GiB"]),
     ("span",          ["183d", "8d",   "8d",    "183d"]),
     ("dense",         ["26h",  "10m",  "10m",   "26h"]),
