@@ -14,11 +14,12 @@ pub(super) enum Size {
     Seldom,
 }
 
-// A board of `main` or `quick` has a fifth of the true rows. With a quarter of a core, its tasks take about as
-// long as the farm's did. journal/uneven-boards-on-one-machine.md has the figures.
 const TWO_READINGS: &str = "moisture,conductivity";
 
 /// Each flag's default at each [`Size`], in their order.
+///
+/// A board of `main` or `quick` has a fifth of the true rows. With a quarter of a core, its tasks take about
+/// as long as the farm's did. journal/uneven-boards-on-one-machine.md has the figures.
 #[rustfmt::skip]
 const DEFAULTS: [(&str, [&str; 4]); 15] = [
     ("sheds",         ["14",   "14",   "4",     "4"]),
