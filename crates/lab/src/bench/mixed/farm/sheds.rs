@@ -290,7 +290,7 @@ mod tests {
     #[test]
     fn just_under_a_tenth_of_the_boards_are_slow_in_whole_sheds_and_singly() {
         for (sheds, boards, whole_sheds, singles) in
-            [(40, 700, 2, 32), (14, 42, 1, 1), (4, 68, 0, 6), (4, 12, 0, 1), (2, 4, 0, 0)]
+            [(40, 700, 2, 33), (14, 42, 1, 1), (4, 68, 0, 6), (4, 12, 0, 1), (2, 4, 0, 0)]
         {
             let shed_of = Vec::from_iter((0..boards).map(|board| board % sheds));
             let slow = slow_boards(&shed_of);

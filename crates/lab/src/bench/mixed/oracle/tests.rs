@@ -208,7 +208,7 @@ async fn one_row_lost_or_doubled_or_another_version_makes_an_answer_wrong() -> R
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn counts_by_value_are_not_used_for_a_counter_that_they_leave_out() -> Result<()> {
-    let run = Run::new(4_000_000, 3 * HOUR).await?;
+    let run = Run::new(8_000_000, 3 * HOUR).await?;
     let oracle = Oracle::new(&run.data, run.totals.clone(), &[]).await?;
     for (metric, has_totals) in [("uptime_s", false), ("cpu_pct", true)] {
         let query = Query::plain(format!(

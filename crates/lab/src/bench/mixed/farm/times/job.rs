@@ -141,7 +141,7 @@ impl Task {
             (mostly(turn + claiming), "it began late"),
             (has_more("read_bytes") || has_more("cpu_ms"), "it had more work"),
             (mostly(card), "it waited for the card"),
-            (mostly(core), "it waited for a core"),
+            (mostly(core), "it waited for its share of a core"),
             (mostly(sending + waiting), "it waited for the store or for others"),
         ];
         Some(reasons.into_iter().find(|it| it.0).map_or("none of those", |it| it.1))
@@ -169,10 +169,7 @@ impl Job {
         let of_winners = |time: fn(&Attempt) -> Option<f64>| marks(&scans, |it| time(it.winner()?));
         let (ended, later_ended) =
             (marks(&scans, |it| it.ended_ms), marks(&later, |it| it.ended_ms));
-        let total = |name| {
-            let used = scans.iter().chain(&later).filter_map(|it| it.usage.get(name).copied());
-            used.reduce(|sum, it| sum + it)
-        };
+        let total = |name| total(&[&scans[..], &later].concat(), name);
         let (cpu_s, read_bytes) = (total("cpu_ms").map(|it| it / 1e3), total("read_bytes"));
         let limit = cpu_s.map(|cpu_s| {
             let speeds = || farm.boards.iter().map(|it| it.speed);
@@ -223,6 +220,24 @@ impl Job {
     pub(super) fn tail(&self) -> Option<f64> {
         self.ended.or(self.took).map(|[_, most, all]| all / most)
     }
+}
+
+/// What `tasks` used of something. Those that ran together on a node each show the work of all, so only the largest counts.
+fn total(tasks: &[&Task], name: &str) -> Option<f64> {
+    let runs = tasks.iter().filter_map(|it| {
+        let ended = it.ended_ms?;
+        Some((&it.winner()?.node, ended - it.took_ms?, ended, *it.usage.get(name)?))
+    });
+    let mut runs = Vec::from_iter(runs);
+    runs.sort_by(|a, b| a.0.cmp(b.0).then(a.1.total_cmp(&b.1)));
+    runs.dedup_by(|(node, began, ended, used), (same, _, until, most)| {
+        let is_together = node == same && began < until;
+        if is_together {
+            (*until, *most) = (until.max(*ended), most.max(*used));
+        }
+        is_together
+    });
+    runs.into_iter().map(|(.., used)| used).reduce(|sum, it| sum + it)
 }
 
 /// How many of `count` things are at least so many `percent`.
@@ -322,6 +337,13 @@ mod tests {
         assert_eq!(job.reasons, ["its board was slow", "it fetched its rows", "none of those"]);
         let mean_end = (8.0 * 1.5 + 2.0) / 9.0;
         assert!((job.parts.unwrap().iter().sum::<f64>() - mean_end).abs() < 1e-9);
+    }
+
+    #[test]
+    fn the_work_of_tasks_that_ran_together_on_a_board_counts_once() {
+        let mut tasks = Vec::from_iter([0, 0, 0, 1].map(|node| task(node, "computing_ms", 1_000)));
+        tasks[2]["ended_ms"] = json!(2_600);
+        assert_eq!(job(tasks, "").cpu_s, Some(3.0));
     }
 
     #[test]
