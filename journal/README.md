@@ -114,6 +114,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md), and [an oracle without a copy](an-oracle-without-a-copy.md)
 - [A benchmark that we did not write for ourselves](the-mixed-run.md), with the latest figures
 - [A slice of the farm on one machine](the-farm-run.md), [the whole farm on separate machines](the-whole-farm.md), and [a smaller one](a-smaller-farm-on-separate-machines.md)
+- [The main job at full size on 49dae4aa](the-farm-on-49dae4aa.md), and [uneven boards on one machine](uneven-boards-on-one-machine.md)
 - [Deterministic simulation](simulation.md)
 - [Aggregates that never subtract and never wrap](aggregates-that-never-subtract.md)
 - [Every clause is used or refused](clauses-used-or-refused.md)

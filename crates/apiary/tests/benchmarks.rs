@@ -79,7 +79,8 @@ fn sample<'a>(act: &'a Value, name: &str) -> &'a Value {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tiny_slice_of_the_farm_answers_exactly_and_counts_what_each_question_costs() -> Result<()>
 {
-    let flags = "--sheds=1 --boards=3 --only=tank --acts=probes,corpus,steady --duration=2s";
+    let flags =
+        "--sheds=1 --boards=3 --files=10 --only=tank --acts=probes,corpus,steady --duration=2s";
     let acts = tiny_slice(tempfile::tempdir()?.path(), 26, flags).await?;
 
     let cost = &sample(&acts[0], "fields-season-empty-disk")["cost"];

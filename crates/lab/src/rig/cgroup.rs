@@ -9,6 +9,8 @@ use anyhow::{Context, Result};
 /// A group's processor time is handed out this often. With the usual 100 ms, a node of four threads
 /// would run in bursts, between pauses as long as a round trip.
 const PERIOD_US: f64 = 20_000.0;
+/// The kernel hands out no less, so a small share has a longer period.
+const LEAST_QUOTA_US: f64 = 1_000.0;
 
 /// A control group beneath the one that this process is in, so every limit on that still holds. It
 /// is removed when it is dropped, which takes its process to have ended.
@@ -61,14 +63,15 @@ impl Cgroup {
     /// Gives its processes so many `cores` at most, or as many as there are. Its weight is in proportion,
     /// so that a slow node is still the slower on a machine that has too few cores for all.
     pub(super) fn set_cores(&self, cores: Option<f64>) -> Result<()> {
-        let quota_us = cores.map(|cores| format!("{:.0}", cores * PERIOD_US));
+        let period_us = PERIOD_US.max(LEAST_QUOTA_US / cores.unwrap_or(1.0)).ceil();
+        let quota_us = cores.map(|cores| (cores * period_us).ceil().to_string());
         let weight = |usual: f64| (usual * cores.unwrap_or(1.0)).ceil();
         if self.is_version_1 {
-            self.set("cpu.cfs_period_us", PERIOD_US)?;
+            self.set("cpu.cfs_period_us", period_us)?;
             self.set("cpu.cfs_quota_us", quota_us.as_deref().unwrap_or("-1"))?;
             self.set("cpu.shares", weight(1_024.0))
         } else {
-            self.set("cpu.max", format!("{} {PERIOD_US}", quota_us.as_deref().unwrap_or("max")))?;
+            self.set("cpu.max", format!("{} {period_us}", quota_us.as_deref().unwrap_or("max")))?;
             self.set("cpu.weight", weight(100.0))
         }
     }

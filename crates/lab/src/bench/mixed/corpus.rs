@@ -212,6 +212,13 @@ impl Spelling {
         Ok(Query { for_duckdb, ..Query::plain(fill(self.sql)?) })
     }
 
+    /// Whether its braces name an end of time for each mention of `table`, as far as counting tells.
+    pub(super) fn has_an_end_for(&self, table: &str) -> bool {
+        let count = |text: &str| self.sql.matches(text).count();
+        let ends: usize = ["{now}", "{to}", "{to_day}", "{day}"].map(count).iter().sum();
+        ends >= count(&format!("FROM {table}")) + count(&format!("JOIN {table}"))
+    }
+
     /// Whether it has `name` as a word.
     pub(super) fn mentions(&self, name: &str) -> bool {
         self.sql.split(|it: char| !it.is_alphanumeric() && it != '_').any(|word| word == name)
@@ -254,5 +261,13 @@ mod tests {
         assert_eq!((entry.class, entry.spellings[1].name), (Class::Value, "dry/2"));
         assert_eq!((&*second.sql, second.for_duckdb), ("SELECT 2", Some(first.sql.clone())));
         assert!(!first.sql.contains('{') && first.sql.contains("'2026-"), "{}", first.sql);
+    }
+
+    #[test]
+    fn each_mention_of_a_table_needs_an_end_of_its_own() {
+        let has_an_end = |sql| Spelling { name: "", sql, for_duckdb: None }.has_an_end_for("t");
+        assert!(has_an_end("FROM t WHERE ts < '{to}'") && has_an_end("FROM other"));
+        assert!(!has_an_end("FROM t WHERE ts > '{from}'"));
+        assert!(!has_an_end("FROM t JOIN (FROM t WHERE ts <= '{now}') USING (ts)"));
     }
 }

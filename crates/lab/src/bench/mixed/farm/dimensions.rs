@@ -63,9 +63,14 @@ impl Dimensions {
                 if readings.is_empty() { "all".to_owned() } else { readings },
             ),
             dimension(
-                "files",
+                "files of the table",
                 is_like(table.files as f64, TRUE_FILES),
                 format!("{} of {TRUE_FILES}", table.files),
+            ),
+            dimension(
+                "files and packs of the six months",
+                args.files == 0 && is_like(table.files as f64, TRUE_FILES),
+                "only those of the history count, and no padding".to_owned(),
             ),
             dimension(
                 "boards",

@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytesize::ByteSize;
 
-use super::Args;
+use super::{Args, padding};
 use crate::bench::mixed::data::Data;
 use crate::bench::mixed::history::{Load, create, settle, until_tidy};
 use crate::bench::testbed::{note, retire_nodes};
@@ -21,40 +22,63 @@ const COLLECTION_WAIT: Duration = Duration::from_secs(45);
 /// So much of the history's dense end is sent as it arrived, at most.
 const AS_LIVE: Duration = Duration::from_secs(3_600);
 
-/// The directory in `parent` of the bucket that has `data`, which is loaded now if there is none.
+/// The directory in `parent` of the bucket that has `data`, which is loaded and padded now if need be.
 pub(super) async fn bucket(
     args: &Args,
-    data: &Data,
+    data: &Arc<Data>,
     parent: &Path,
     started: Instant,
 ) -> Result<PathBuf> {
-    let directory = parent.join(format!("bucket-{}", args.kept));
+    let nodes = args.loaders.map_or((3 * args.oracle_threads()?).div_ceil(4), usize::from);
+    let config = |memory| {
+        let config = args.rig.config()?;
+        let node = config.node.clone().sized(args.hardware.threads, memory, LOADER_CACHE);
+        anyhow::Ok(RigConfig { node, nodes, ..config })
+    };
+    let plain = parent.join(format!("bucket-{}", args.kept));
+    keep(&plain, config(args.hardware.memory)?, started, async |rig| load(args, data, rig).await)
+        .await?;
+    if args.files == 0 {
+        return Ok(plain);
+    }
+    let padded = parent.join(format!("bucket-{}-{}", args.kept, args.files));
+    let config = RigConfig { store_from: Some(plain), ..config(padding::MEMORY)? };
+    keep(&padded, config, started, async |rig| padding::add(rig, data, args.files).await).await?;
+    Ok(padded)
+}
+
+/// Unless `directory` is there, it becomes the store of a rig that `fill` has written to.
+async fn keep(
+    directory: &Path,
+    config: RigConfig,
+    started: Instant,
+    fill: impl AsyncFnOnce(&Rig) -> Result<()>,
+) -> Result<()> {
     let lock = File::create(directory.with_added_extension("lock"))?;
     lock.lock()?;
     if directory.exists() {
-        return Ok(directory);
+        return Ok(());
     }
     let partial = directory.with_added_extension("partial");
     if partial.exists() {
         fs::remove_dir_all(&partial)?;
     }
-    note(started, &format!("loading {}", directory.display()));
-    let (began, config) = (Instant::now(), args.rig.config()?);
-    let node = config.node.clone().sized(args.hardware.threads, args.hardware.memory, LOADER_CACHE);
-    let nodes = args.loaders.map_or((3 * args.oracle_threads()?).div_ceil(4), usize::from);
-    let rig =
-        Rig::start(RigConfig { store_dir: Some(partial.clone()), node, nodes, ..config }).await?;
+    note(started, &format!("making {}", directory.display()));
+    let rig = Rig::start(RigConfig { store_dir: Some(partial.clone()), ..config }).await?;
+    fill(&rig).await?;
+    retire_nodes(&rig).await?;
+    drop(rig);
+    Ok(fs::rename(partial, directory)?)
+}
 
-    let (client, urls) = (rig.client(), rig.nodes().iter().map(|node| node.url()).collect());
+async fn load(args: &Args, data: &Data, rig: &Rig) -> Result<()> {
+    let (began, client) = (Instant::now(), rig.client());
+    let urls = rig.nodes().iter().map(|node| node.url()).collect();
     create(&client, data, HISTORY_WHILE_LOADING).await?;
     Load::whole(urls, args.history.clone(), AS_LIVE.min(args.history.dense)).run().await?;
-    note(started, "waiting for upkeep");
+    note(began, "waiting for upkeep");
     until_tidy(&client).await?;
     // A small load has too little garbage to be worth the wait.
     tokio::time::sleep(COLLECTION_WAIT.min(began.elapsed() / 10)).await;
-    settle(&client).await?;
-    retire_nodes(&rig).await?;
-    drop(rig);
-    fs::rename(partial, &directory)?;
-    Ok(directory)
+    settle(&client).await.map(drop)
 }

@@ -9,7 +9,7 @@
 //!   and `report` sums up. `steady` and `bill` count the requests of a month.
 //! - The answers go into a transcript, which the [oracle](super::oracle) checks afterwards.
 //!
-//! A slice also has `sizes`, a bucket that `load` keeps, and `dimensions` in which it is true or not.
+//! A slice also has `sizes`, a bucket that `load` keeps, with any `padding`, and `dimensions` in which it is true or not.
 
 mod bill;
 mod boards;
@@ -18,6 +18,7 @@ mod deck;
 mod dimensions;
 mod downloads;
 mod load;
+mod padding;
 mod play;
 mod probes;
 mod report;
@@ -67,6 +68,9 @@ pub struct Args {
     /// The bucket's name. A build that stores its data in another way needs its own
     #[arg(long, value_name = "NAME", default_value = "usual")]
     kept: String,
+    /// Pads `readings` to this many files, with rows of the far future. Questions that name no end of time are then left out
+    #[arg(long, default_value_t = 0)]
+    files: u64,
     /// Only loads the bucket and makes the totals, if they are not there
     #[arg(long)]
     only_load: bool,
@@ -146,7 +150,8 @@ pub async fn run(args: &Args) -> Result<Option<Report>> {
     let table = sheds.client().tables().await?.remove(READINGS).context("the table is gone")?;
 
     let time = || Ok(HISTORY.end);
-    let farm = Farm::prepare(&args.script, &args.history, sheds, transcript, time, started).await?;
+    let script = Script { is_padded: args.files > 0, ..args.script.clone() };
+    let farm = Farm::prepare(&script, &args.history, sheds, transcript, time, started).await?;
     let save = |findings: &play::Findings| args.save(&serde_json::json!({ "acts": findings.acts }));
     let findings = farm.play_all(args.trace.as_deref(), save).await?;
     let dimensions = Dimensions::of(args, &table, &farm.sheds.survey().await?)?;

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::boards::{Limits, Order};
 use super::cost::Asking;
+use super::padding::FIRST_CLUMP;
 use super::report::{Aftermath, Figures, Machines};
 use super::samples::Sample;
 use super::script::{Act, Script};
@@ -147,7 +148,9 @@ impl<'a> Farm<'a> {
         if !self.script.no_audit {
             note(self.started, "counting every row");
             sheds.order_all(Order::Limit(Limits::Latency)).await?;
-            audit(&sheds.client(), self.desk.present.acknowledged(), &self.transcript).await?;
+            let until = self.script.is_padded.then_some(FIRST_CLUMP);
+            audit(&sheds.client(), self.desk.present.acknowledged(), until, &self.transcript)
+                .await?;
         }
         Ok(findings)
     }

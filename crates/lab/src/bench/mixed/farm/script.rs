@@ -77,6 +77,9 @@ pub(super) struct Script {
     pub(super) billed_scans: u16,
     #[command(flatten)]
     pub(super) ingest: Ingest,
+    /// Whether `readings` has [padding](super::padding), which no question may read.
+    #[arg(skip)]
+    pub(super) is_padded: bool,
 }
 
 /// The sensors write during each.

@@ -10,7 +10,7 @@ pub(super) enum Size {
     Quick,
     /// The same rows on twelve slower boards, for four cores
     Desk,
-    /// Four full sheds of seldom-asked boards with the main job's rows, for the cost of light questions
+    /// Four full sheds of seldom-asked boards with the main job's rows and the farm's number of files, for the cost of light questions
     Seldom,
 }
 
@@ -21,7 +21,7 @@ const TWO_READINGS: &str = "moisture,conductivity";
 /// A board of `main` or `quick` has a fifth of the true rows. With a quarter of a core, its tasks take about
 /// as long as the farm's did. journal/uneven-boards-on-one-machine.md has the figures.
 #[rustfmt::skip]
-const DEFAULTS: [(&str, [&str; 4]); 15] = [
+const DEFAULTS: [(&str, [&str; 4]); 16] = [
     ("sheds",         ["14",   "14",   "4",     "4"]),
     ("boards",        ["3",    "3",    "3",     "17"]),
     ("cores",         ["0.25", "0.25", "0.3",   "1"]),
@@ -30,6 +30,7 @@ const DEFAULTS: [(&str, [&str; 4]); 15] = [
     ("dense",         ["26h",  "10m",  "10m",   "26h"]),
     ("thinned_to",    ["3m",   "4s",   "4s",    "3m"]),
     ("only_readings", ["",     TWO_READINGS, TWO_READINGS, ""]),
+    ("files",         ["0",    "0",    "0",     "17600"]),
     ("acts",          ["scans,peak,power-cut", "scans,power-cut", "scans,power-cut", "probes,corpus"]),
     ("writers",       ["300",  "300",  "30",    "300"]),
     ("users",         ["27",   "27",   "4",     "27"]),

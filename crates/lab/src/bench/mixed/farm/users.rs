@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::script::{Act, Script};
-use crate::bench::farm::{HISTORY, Millis};
+use crate::bench::farm::{HISTORY, Millis, READINGS};
 use crate::bench::mixed::PANELS;
 use crate::bench::mixed::corpus::{Entry, Parameters, Spelling};
 use crate::bench::mixed::data::Data;
@@ -48,7 +48,9 @@ impl Questions {
         for mut entry in script.corpus.read_or(files)? {
             let parameters = Parameters::draw(&entry, since, HISTORY.end, &mut rng);
             entry.spellings.iter().try_for_each(|it| it.query(&parameters).map(drop))?;
-            entry.spellings.retain(|spelling| questions.can_ask(spelling));
+            entry.spellings.retain(|it| {
+                questions.can_ask(it) && (!script.is_padded || it.has_an_end_for(READINGS))
+            });
             let entry =
                 if entry.class == Class::Scan { entry.with_period_times(part) } else { entry };
             if !entry.spellings.is_empty() {

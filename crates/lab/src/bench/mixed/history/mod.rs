@@ -168,7 +168,7 @@ impl Command {
             Command::Audit(Audit { nodes, transcript }) => {
                 let (client, transcript) =
                     (nodes.client(), Transcript::create(&transcript, usize::MAX)?);
-                oracle::audit(&client, versions(&client).await?, &transcript).await?;
+                oracle::audit(&client, versions(&client).await?, None, &transcript).await?;
             }
             Command::Totals(kept) => drop(kept.totals(&kept.history.data()?).await?),
             Command::Check(Check { kept, budget, report, transcripts }) => {

@@ -35,12 +35,13 @@ pub(super) use self::transcript::Transcript;
 pub use self::verdict::Verdict;
 pub(super) use self::verdict::check;
 use super::data::{Data, METRICS, SCHEMAS, Series, TABLES, Table};
+use super::text;
 use super::twin::{PLAIN_TIMES, for_the_corpus};
 use crate::Client;
 use crate::bench::dataset::Dataset;
 use crate::bench::duckdb::{self, quote};
 use crate::bench::engine::Engine;
-use crate::bench::farm::READINGS;
+use crate::bench::farm::{Millis, READINGS};
 use crate::bench::history::to_parquet;
 use crate::bench::oracle::{Acknowledged, with_versions};
 use crate::bench::questions::{Class, Query};
@@ -132,9 +133,11 @@ impl Oracle {
 
 /// Asks what would show a row lost or doubled, once the writers have stopped: the count of each series
 /// on each day with the sum of one reading, from the raw rows, and of all readings, from the summaries.
+/// Rows from `until` on are not counted.
 pub(super) async fn audit(
     client: &Client,
     acknowledged: Versions,
+    until: Option<Millis>,
     transcript: &Transcript,
 ) -> Result<()> {
     let raw = &client.without_any("summaries").await;
@@ -146,10 +149,11 @@ pub(super) async fn audit(
         ("rows", raw, READINGS, "sensor", "sum(rssi)"),
         ("rows", raw, METRICS, "device, metric", "sum(value)"),
     ];
+    let filter = until.map(|it| format!("WHERE ts < '{}'", text(it))).unwrap_or_default();
     for (source, client, table, series, sums) in audits {
         let day = "date_trunc('day', ts)";
         let sql = format!(
-            "SELECT {series}, {day}, count(*), {sums} FROM {table} GROUP BY {series}, {day}"
+            "SELECT {series}, {day}, count(*), {sums} FROM {table} {filter} GROUP BY {series}, {day}"
         );
         let engine = Engine::Apiary(vec![client.clone()]);
         let exchange = engine.ask(Query::plain(sql), acknowledged.clone(), 0, AUDIT_LIMIT).await;
