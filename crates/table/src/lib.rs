@@ -46,8 +46,8 @@ pub use column_names::{BoundColumn, ColumnNames};
 pub use commit::withheld::withholding;
 pub use data_file::{
     Checksums, Contents, DataFile, FileChecksum, FileTags, Incompressible, PageFilters,
-    ParquetWriter, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes, WholeChecksum,
-    encodings, row_bytes,
+    ParquetWriter, ParsedTags, SortedLayout, Summaries, Summariser, ValueFilter, ValueSizes,
+    WholeChecksum, encodings, row_bytes,
 };
 pub use definition::{
     Alteration, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,

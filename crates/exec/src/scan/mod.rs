@@ -21,9 +21,11 @@ mod bits;
 mod cache;
 mod copy;
 mod decode;
+mod entry;
 pub mod estimate;
 mod forecast;
 mod gather;
+mod hands;
 mod nan;
 mod opening;
 mod pages;
@@ -71,10 +73,13 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use parquet::file::metadata::ParquetMetaData;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash64;
 
+use self::hands::{Hands, deal};
 use self::partition::Partition;
 pub use cache::{Disk, DiskCounts};
 pub use copy::SLOWNESS_WITHOUT_A_DISK;
+pub use entry::Entry;
 pub use forecast::Forecast;
 pub use gather::Gather;
 pub use nan::{ONE_NAN_NAME, one_nan};
@@ -95,9 +100,6 @@ const ROWS_PER_OPEN: u64 = 2_000;
 /// Less work than this is not worth a partition of its own.
 const ROWS_PER_PARTITION: u64 = 64 * 1024;
 
-/// A file is not shared among partitions in pieces smaller than this.
-const MIN_PIECE_ROWS: u64 = 128 * 1024;
-
 /// An immutable data file, as the ledger describes it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ScanFile {
@@ -111,17 +113,20 @@ pub struct ScanFile {
     pub checksum: Option<apiary_table::FileChecksum>,
     /// Its copy by series, if that is to be read in its place.
     pub copy: Option<Arc<SeriesCopy>>,
+    /// The rest that the ledger says of it, if it is [a table's own](Self::of_table).
+    #[serde(skip)]
+    pub entry: Entry,
 }
 
 impl ScanFile {
     /// An object of which the ledger has no checksum.
     pub fn unchecked(key: Arc<str>, size_bytes: u64, rows: u64) -> ScanFile {
-        ScanFile { key, size_bytes, rows, checksum: None, copy: None }
+        ScanFile { key, size_bytes, rows, checksum: None, copy: None, entry: Entry::default() }
     }
 
     /// `file`, to be read from its copy if it has one.
     pub fn with_copy(file: &DataFile) -> ScanFile {
-        ScanFile { copy: SeriesCopy::of(file).map(Arc::new), ..file.into() }
+        ScanFile { copy: file.parsed_tags().copy.clone(), ..file.into() }
     }
 }
 
@@ -139,8 +144,8 @@ pub trait Auditor: fmt::Debug + Send + Sync {
 
 impl From<&DataFile> for ScanFile {
     fn from(file: &DataFile) -> Self {
-        let (key, checksum) = (file.key.as_str().into(), file.checksum());
-        Self { key, size_bytes: file.size_bytes, rows: file.rows, checksum, copy: None }
+        let unchecked = ScanFile::unchecked(file.key.as_str().into(), file.size_bytes, file.rows);
+        ScanFile { checksum: file.parsed_tags().checksum, ..unchecked }
     }
 }
 
@@ -257,8 +262,8 @@ impl Selection {
 #[derive(Debug)]
 pub struct ScanExec {
     selection: Arc<Selection>,
-    files: Vec<ScanFile>,
-    partitions: Vec<Vec<Piece>>,
+    files: Arc<Vec<ScanFile>>,
+    partitions: Hands,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
     /// A guess, which decides where the scan runs but nothing about its plan.
@@ -296,7 +301,7 @@ impl ScanExec {
             is_for_tasks: false,
             is_on_cards: false,
         };
-        Ok(Self::of(Arc::new(selection), files, partitions))
+        Ok(Self::of(Arc::new(selection), Arc::new(files), partitions))
     }
 
     /// The scan that DataFusion asks a table of `schema` for, when its `files` are already chosen.
@@ -313,9 +318,8 @@ impl ScanExec {
         Self::try_new(table, schema, columns, filter, files, partitions)
     }
 
-    fn of(selection: Arc<Selection>, files: Vec<ScanFile>, partitions: usize) -> Self {
-        let partitions =
-            deal(&selection, files.iter().map(Piece::whole).collect(), partitions.max(1));
+    fn of(selection: Arc<Selection>, files: Arc<Vec<ScanFile>>, partitions: usize) -> Self {
+        let partitions = Hands::of_whole_files(partitions);
         let properties = PlanProperties::new(
             EquivalenceProperties::new(Arc::clone(&selection.output_schema)),
             Partitioning::UnknownPartitioning(partitions.len()),
@@ -345,9 +349,13 @@ impl ScanExec {
         self
     }
 
-    /// The same scan, told that its files are data files of `snapshot`. It can then read their copies.
+    /// The same scan, told that its files are [those of the table](ScanFile::of_table) in `snapshot`. It can then
+    /// read their copies.
     pub fn of_snapshot(self, snapshot: Snapshot) -> Self {
-        self.changed(|selection| selection.snapshot = Some(snapshot))
+        let selection =
+            Selection { snapshot: Some(snapshot), ..Arc::unwrap_or_clone(self.selection) };
+        let rows_skipped = self.rows_skipped;
+        Self { rows_skipped, ..Self::choosing_copies(selection, self.files, self.partitions.len()) }
     }
 
     /// The same scan, expected to skip this many of its files' rows.
@@ -418,9 +426,9 @@ impl ScanExec {
     /// The same scan of only `pieces`, dealt over exactly `partitions` partitions.
     pub fn with_pieces(&self, pieces: Vec<Piece>, partitions: usize) -> Self {
         let mut files: Vec<_> = pieces.iter().map(|piece| piece.file.clone()).collect();
-        files.dedup();
-        let scan = Self::of(Arc::clone(&self.selection), Vec::new(), partitions);
-        Self { files, partitions: deal(&self.selection, pieces, scan.partitions.len()), ..scan }
+        files.dedup_by(|next, kept| next.key == kept.key);
+        let scan = Self::of(Arc::clone(&self.selection), Arc::new(files), partitions);
+        Self { partitions: Hands::of(deal(&self.selection, pieces, scan.partitions.len())), ..scan }
     }
 
     /// Runs one partition, and leaves its columns in the form in which they are stored.
@@ -429,7 +437,7 @@ impl ScanExec {
         partition: usize,
         context: &TaskContext,
     ) -> Result<BoxStream<'static, Result<Vectors>>> {
-        let pieces = (self.partitions.get(partition))
+        let pieces = (self.hands().get(partition))
             .ok_or_else(|| internal_datafusion_err!("the scan has no partition {partition}"))?;
         let (auditor, total) = (self.auditor.clone(), Arc::new(AtomicU64::new(0)));
         let witness: Witness = match (auditor.clone(), Arc::clone(&total)) {
@@ -470,10 +478,14 @@ impl ScanExec {
         &self.files
     }
 
-    /// Which rows it reads, as bytes to be compared. Its description leaves that out.
-    pub fn rows_in_full(&self) -> Vec<u8> {
+    /// A hash of which rows it reads, and whether from copies. Its description leaves that out.
+    pub fn hash_of_rows(&self) -> u64 {
         let portions = self.selection.portions.as_ref().map(|it| &it.by_key);
-        postcard::to_stdvec(&(&self.files, portions)).expect("they are plain data")
+        let portions = postcard::to_stdvec(&portions).expect("they are plain data");
+        self.files.iter().fold(XxHash64::oneshot(0, &portions), |hash, file| {
+            let seed = hash ^ (file.rows << 1 | u64::from(file.copy.is_some()));
+            XxHash64::oneshot(seed, file.key.as_bytes())
+        })
     }
 
     /// A guess at how much of its files it reads, which takes all columns to be of one size.
@@ -518,26 +530,6 @@ pub fn expected_rows(plan: &Arc<dyn ExecutionPlan>) -> u64 {
 /// The work of scanning `files`, in rows.
 pub fn effort_rows(files: &[ScanFile]) -> u64 {
     files.iter().map(|file| file.rows + ROWS_PER_OPEN).sum()
-}
-
-/// Gives each piece, or each part of a large one, to the partition that has least so far.
-fn deal(selection: &Selection, pieces: Vec<Piece>, partitions: usize) -> Vec<Vec<Piece>> {
-    // Several parts to a partition, so that the last ones dealt even things out.
-    let all_rows: u64 = pieces.iter().map(Piece::effort_rows).sum();
-    let part_rows = (all_rows / (8 * partitions as u64)).max(MIN_PIECE_ROWS);
-    let mut hands = vec![(0, Vec::new()); partitions];
-    for piece in pieces {
-        let parts = (piece.effort_rows() / part_rows).clamp(1, partitions as u64) as usize;
-        // The rows of one share would all be in one part.
-        let parts =
-            if piece.file.copy.is_some() && !selection.shares.is_empty() { 1 } else { parts };
-        hands.sort_by_key(|(effort, _)| *effort);
-        for ((effort, hand), part) in hands.iter_mut().zip(piece.split(parts)) {
-            *effort += part.effort_rows();
-            hand.push(part);
-        }
-    }
-    hands.into_iter().map(|(_, pieces)| pieces).collect()
 }
 
 /// `batches` with the small ones joined together, as a filter would have left them.

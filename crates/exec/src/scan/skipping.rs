@@ -7,36 +7,29 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Bound, ColumnStats, DataFile, Definition};
+use apiary_table::{DataFile, Definition};
 use arrow::array::{ArrayRef, BooleanArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{Field, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
-use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::BinaryExpr;
+use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee, collect_columns};
+use datafusion::physical_expr::{PhysicalExpr, conjunction, split_conjunction};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 
+use super::entry::{self, Entry, PAGES, SLICES};
 use super::prune::trustworthy;
 use super::ranges::InRanges;
-use super::{Portions, Stretches};
+use super::{Portions, ScanFile, Stretches};
 
-/// A sorted file is taken to have this many row groups, each a slice of its span of time, and each
-/// of those this many pages in order of series.
-const SLICES: usize = 16;
-const PAGES: usize = 8;
-/// However large a row group is, one series is taken to be in pages of no more rows than this.
-const ROWS_AROUND_A_SERIES: u64 = 16 << 10;
+/// So many neighbouring files are tested together, for lying wholly within the times that are wanted.
+const FILES_AT_ONCE: usize = 16;
 
 /// All the times in `file`, by the ledger.
 pub fn span(table: &Definition, file: &DataFile) -> Option<Range<i64>> {
-    let time = table.schema.index_of(table.options.time_column.as_ref()?).ok()?;
-    match file.column_stats(&table.schema, time) {
-        ColumnStats { min: Some(Bound::Int(first)), max: Some(Bound::Int(last)), .. } => {
-            Some(*first..last.checked_add(1)?)
-        }
-        _ => None,
-    }
+    entry::span_in(entry::time_stats(table, file)?)
 }
 
 /// How many rows of `file` have no value in `column`, if the ledger says.
@@ -46,9 +39,7 @@ pub fn nulls(table: &Definition, file: &DataFile, column: &str) -> Option<u64> {
 
 /// About how many rows are in the row groups of `file` that `times` touches.
 pub fn rows_around(table: &Definition, file: &DataFile, times: &Stretches) -> u64 {
-    let Some(span) = span(table, file) else { return file.rows };
-    let slice = slice_micros(table, file, &span);
-    rows_in(file, &span, times.within(&span).widened(slice).within(&span).micros())
+    Entry::of(table, file).rows_around(file.rows, times)
 }
 
 /// About how many rows are in the pages of `file` that have some series, each at its own `times`.
@@ -57,21 +48,7 @@ pub fn rows_by_series<'a>(
     file: &DataFile,
     times: impl Iterator<Item = &'a Stretches>,
 ) -> u64 {
-    let span = span(table, file).filter(|_| file.sorted_layout(table).is_some());
-    let Some(span) = span else { return file.rows };
-    let slice = slice_micros(table, file, &span);
-    let slices: u64 = times.map(|it| it.within(&span).widened(slice).micros() / slice as u64).sum();
-    slices * rows_in(file, &span, slice as u64).div_ceil(PAGES as u64).min(ROWS_AROUND_A_SERIES)
-}
-
-fn slice_micros(table: &Definition, file: &DataFile, span: &Range<i64>) -> i64 {
-    let minutes = file.sorted_layout(table).and_then(|sorted_layout| sorted_layout.slice_minutes);
-    minutes.map_or((span.end - span.start) / SLICES as i64, |it| it * 60_000_000).max(1)
-}
-
-/// The rows in so many `micros` of the `span` of `file`, if they are spread evenly.
-fn rows_in(file: &DataFile, span: &Range<i64>, micros: u64) -> u64 {
-    (file.rows as f64 * micros as f64 / (span.end - span.start) as f64).ceil() as u64
+    Entry::of(table, file).rows_by_series(file.rows, times)
 }
 
 /// The condition of `filter` that gives each value of a series column times of its own, if it has one.
@@ -91,17 +68,17 @@ pub(super) fn times_by_series<'a>(
 pub fn rows_skipped(
     table: &Definition,
     schema: &SchemaRef,
-    files: &[&DataFile],
+    files: &[ScanFile],
     filter: Option<&Arc<dyn PhysicalExpr>>,
     portions: Option<&Portions>,
 ) -> u64 {
-    let sorted: Vec<_> =
-        files.iter().copied().filter(|file| file.sorted_layout(table).is_some()).collect();
+    let sorted = Vec::from_iter(files.iter().filter(|file| file.entry.is_sorted));
     let pages_read = series_named(table, filter).unwrap_or(PAGES);
     let in_time = sorted.iter().zip(rows_in_time(table, schema, &sorted, filter, portions));
     let by_series = times_by_series(table, filter);
     let skipped = in_time.map(|(file, read)| {
-        let most = by_series.map_or(read, |it| rows_by_series(table, file, it.times_of_keys()));
+        let most =
+            by_series.map_or(read, |it| file.entry.rows_by_series(file.rows, it.times_of_keys()));
         file.rows - most.min(read * pages_read as u64 / PAGES as u64)
     });
     skipped.sum()
@@ -111,17 +88,16 @@ pub fn rows_skipped(
 pub(super) fn rows_in_time(
     table: &Definition,
     schema: &SchemaRef,
-    sorted: &[&DataFile],
+    sorted: &[&ScanFile],
     filter: Option<&Arc<dyn PhysicalExpr>>,
     portions: Option<&Portions>,
 ) -> Vec<u64> {
     let slices = filter.and_then(|filter| slices_read(table, schema, sorted, filter));
-    let slices = slices.unwrap_or(vec![true; sorted.len() * SLICES]);
-    let read = sorted.iter().zip(slices.chunks(SLICES)).map(|(file, slices)| {
-        let in_range =
-            file.rows * slices.iter().filter(|&&is_read| is_read).count() as u64 / SLICES as u64;
-        let portion = portions.and_then(|portions| portions.by_key.get(file.key.as_str()));
-        portion.map_or(in_range, |times| in_range.min(rows_around(table, file, times)))
+    let slices = slices.into_iter().flatten().chain(std::iter::repeat(SLICES));
+    let read = sorted.iter().zip(slices).map(|(file, slices)| {
+        let in_range = file.rows * slices as u64 / SLICES as u64;
+        let portion = portions.and_then(|portions| portions.by_key.get(&file.key));
+        portion.map_or(in_range, |times| in_range.min(file.entry.rows_around(file.rows, times)))
     });
     read.collect()
 }
@@ -139,31 +115,52 @@ pub(super) fn series_named(
     counts.min().filter(|&count| count < PAGES)
 }
 
+/// How many of the slices of each of `files` may have a time that `filter` wants. `None` if all may.
 fn slices_read(
     table: &Definition,
     schema: &SchemaRef,
-    files: &[&DataFile],
+    files: &[&ScanFile],
     filter: &Arc<dyn PhysicalExpr>,
-) -> Option<Vec<bool>> {
+) -> Option<Vec<usize>> {
     let time = schema.field_with_name(table.options.time_column.as_ref()?).ok()?;
-    let spans = Vec::from_iter(files.iter().map(|file| span(table, file)));
-    let edge = |span: &Option<Range<i64>>, slice: usize| {
-        let &Range { start, end } = span.as_ref()?;
-        Some(if slice == SLICES {
-            end - 1
-        } else {
-            start + (end - start) / SLICES as i64 * slice as i64
-        })
-    };
-    let edges = |shift: usize| {
-        spans
-            .iter()
-            .flat_map(|span| (0..SLICES).map(move |slice| edge(span, slice + shift)))
-            .collect()
-    };
+    let filter = trustworthy(filter, schema)?;
+    let mut tests = split_conjunction(&filter);
+    tests.retain(|test| collect_columns(test).iter().any(|it| it.name() == time.name()));
+    tests.first()?;
     let pruner = PruningPredicateBuilder::new().with_file_schema(Arc::clone(schema));
-    let pruner = pruner.try_build(trustworthy(filter, schema)?).ok()?;
-    pruner.prune(&Slices { time, firsts: edges(0), lasts: edges(1) }).ok()
+    let pruner = pruner.try_build(conjunction(tests.iter().copied().cloned())).ok()?;
+    let are_wanted = |slices: &[Option<Range<i64>>]| {
+        let firsts = slices.iter().map(|it| Some(it.as_ref()?.start)).collect();
+        let lasts = slices.iter().map(|it| Some(it.as_ref()?.end)).collect();
+        pruner.prune(&Slices { time, firsts, lasts }).ok()
+    };
+    let slice = |file: &ScanFile, number: usize| {
+        let Range { start, end } = file.entry.span()?;
+        let edge = |number| start + (end - start) / SLICES as i64 * number as i64;
+        Some(edge(number)..if number + 1 == SLICES { end - 1 } else { edge(number + 1) })
+    };
+    // Comparisons leave one range of time. If it has both ends of some files, it has all that lies between.
+    let is_comparison = |test: &&Arc<dyn PhysicalExpr>| {
+        use Operator::{Eq, Gt, GtEq, Lt, LtEq};
+        test.downcast_ref::<BinaryExpr>()
+            .is_some_and(|it| matches!(it.op(), Eq | Gt | GtEq | Lt | LtEq))
+    };
+    let is_one_range = tests.iter().all(is_comparison);
+    let ends = files.chunks(FILES_AT_ONCE).flat_map(|files| {
+        let spans = files.iter().map(|file| file.entry.bounds());
+        let (first, last) =
+            (spans.clone().map(|it| *it.start()).min(), spans.map(|it| *it.end()).max());
+        [first, last].map(|time| time.map(|time| time..time))
+    });
+    let ends = are_wanted(&Vec::from_iter(ends))?;
+    let are_whole = Vec::from_iter(ends.chunks(2).map(|it| is_one_range && it == [true; 2]));
+    let is_whole = |number: usize| are_whole[number / FILES_AT_ONCE];
+
+    let others = files.iter().enumerate().filter(|(number, _)| !is_whole(*number));
+    let slices = others.flat_map(|(_, file)| (0..SLICES).map(|number| slice(file, number)));
+    let slices = are_wanted(&Vec::from_iter(slices))?;
+    let mut counts = slices.chunks(SLICES).map(|it| it.iter().filter(|&&is_read| is_read).count());
+    (0..files.len()).map(|it| if is_whole(it) { Some(SLICES) } else { counts.next() }).collect()
 }
 
 /// Stretches of time, of which nothing else is known.

@@ -55,13 +55,7 @@ impl Fixture {
             let bytes = apiary_table::Checksums::seal(writer).unwrap();
             let (key, size_bytes) = (format!("t/{rows}.parquet"), bytes.len() as u64);
             store.put(&key.as_str().into(), bytes.into()).await.unwrap();
-            files.push(ScanFile {
-                key: key.into(),
-                size_bytes,
-                rows: count as u64,
-                checksum: None,
-                copy: None,
-            });
+            files.push(ScanFile::unchecked(key.into(), size_bytes, count as u64));
             rows += count;
         }
         let reader = Arc::new(Reader::new(Arc::clone(&store), 64 << 20));

@@ -449,6 +449,10 @@ impl TableProvider for PinnedTable {
         let files = self.files_in(session, filter.as_ref());
         let (table, portions) =
             (self.snapshot.definition(), self.portions_for(filter.as_ref(), &files));
+        let all_columns = || (0..self.schema.fields().len()).collect();
+        let projection: Vec<_> = projection.cloned().unwrap_or_else(all_columns);
+        let no_nan = self.without_nan(&projection, &files);
+        let mut files = Vec::from_iter(files.into_iter().map(|it| ScanFile::of_table(table, it)));
         let skipped = scan::skipping::rows_skipped(
             table,
             &self.schema,
@@ -456,10 +460,6 @@ impl TableProvider for PinnedTable {
             filter.as_ref(),
             portions.as_deref(),
         );
-        let all_columns = || (0..self.schema.fields().len()).collect();
-        let projection: Vec<_> = projection.cloned().unwrap_or_else(all_columns);
-        let no_nan = self.without_nan(&projection, &files);
-        let mut files: Vec<_> = files.into_iter().map(ScanFile::from).collect();
         if let Some(limit) = limit.filter(|_| filters.is_empty() && portions.is_none()) {
             let mut rows_before = 0;
             files.retain(|file| {

@@ -351,7 +351,7 @@ impl<'a> Summarised<'a> {
             }
             Owner::Pack(pack) => (pack.key(part.index), pack.checksum(part.index)),
         };
-        ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows, checksum, copy: None }
+        ScanFile { checksum, ..ScanFile::unchecked(key.into(), part.bytes, part.rows) }
     }
 }
 

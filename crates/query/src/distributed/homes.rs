@@ -222,15 +222,7 @@ mod tests {
     type Reads = BTreeMap<(ScanFile, usize), (u64, u64)>;
 
     fn files(numbers: Range<u64>, rows: u64) -> Vec<ScanFile> {
-        numbers
-            .map(|n| ScanFile {
-                key: format!("t/{n}").into(),
-                size_bytes: 0,
-                rows,
-                checksum: None,
-                copy: None,
-            })
-            .collect()
+        numbers.map(|n| ScanFile::unchecked(format!("t/{n}").into(), 0, rows)).collect()
     }
 
     fn homes(caches: Range<u64>, boot: u64) -> Vec<Home> {

@@ -250,7 +250,7 @@ fn fingerprint(marked: &Plan) -> Result<u64> {
     let mut fingerprint = hash(hash_keys(&keys, 1)?[0], text.as_bytes());
     marked.apply(|operator| {
         if let Some(scan) = operator.downcast_ref::<ScanExec>() {
-            fingerprint = hash(fingerprint, &scan.rows_in_full());
+            fingerprint = hash(fingerprint, &scan.hash_of_rows().to_le_bytes());
         }
         Ok(TreeNodeRecursion::Continue)
     })?;

@@ -305,7 +305,8 @@ impl Auditor for Tally {
 async fn pieces_and_shares_have_each_row_once_even_if_only_some_nodes_have_the_copy() {
     let node = farm().await;
     let snapshot = snapshot(&node).await;
-    let files = Vec::from_iter(snapshot.files().map(|file| ScanFile::from(&**file)));
+    let files =
+        Vec::from_iter(snapshot.files().map(|it| ScanFile::of_table(snapshot.definition(), it)));
     let rows: u64 = files.iter().map(|file| file.rows).sum();
     let schema = Arc::new(transform_schema_to_view(&snapshot.definition().schema));
     let scan = ScanExec::try_new("readings", schema, vec![0], None, files, 3).unwrap();

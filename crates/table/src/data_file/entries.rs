@@ -160,6 +160,7 @@ impl Entries {
             size_bytes: sizes.parse(index),
             rows: rows.parse(index),
             entry: Entry::Shared(self.clone(), index),
+            parsed_tags: OnceLock::new(),
         };
         (0..paths.ends.len()).map(file).map(Arc::new).collect()
     }

@@ -13,6 +13,7 @@ mod lasting_hash;
 mod long_values;
 mod page_filters;
 mod pages;
+mod parsed_tags;
 mod replacing;
 mod row_groups;
 mod row_hash;
@@ -38,6 +39,7 @@ pub use self::incompressible::Incompressible;
 pub(crate) use self::lasting_hash::lasting_hashes;
 pub use self::long_values::ValueSizes;
 pub use self::page_filters::{PageFilters, ValueFilter};
+pub use self::parsed_tags::ParsedTags;
 pub(crate) use self::replacing::{Replacing, key_of};
 pub(crate) use self::row_groups::RowGroups;
 pub(crate) use self::row_hash::{row_hashes, value_hashes};
@@ -61,6 +63,7 @@ pub struct DataFile {
     /// How many rows it has.
     pub rows: u64,
     entry: Entry,
+    parsed_tags: OnceLock<Box<ParsedTags>>,
 }
 
 /// Where the rest of a file's `add` action is held.
@@ -109,6 +112,7 @@ impl DataFile {
             size_bytes,
             rows,
             entry: Entry::Own(Box::new(OwnEntry { add, columns })),
+            parsed_tags: OnceLock::new(),
         })
     }
 
@@ -173,7 +177,7 @@ impl DataFile {
         let mut add = self.add();
         summaries::forget(&mut add.tags);
         let entry = Entry::Own(Box::new(OwnEntry { add, columns: OnceLock::new() }));
-        DataFile { key: self.key.clone(), entry, ..*self }
+        DataFile { key: self.key.clone(), entry, parsed_tags: OnceLock::new(), ..*self }
     }
 
     /// The columns that have strings of over 256 bytes. A file from an earlier release does not say.

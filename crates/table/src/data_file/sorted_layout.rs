@@ -46,7 +46,7 @@ impl SortedLayout {
     }
 
     pub(super) fn from_tags(tags: FileTags, definition: &Definition) -> Option<SortedLayout> {
-        if tags.get(SORTED_BY)? != sorted_by(definition) {
+        if !is_sorted_as(tags, definition) {
             return None;
         }
         let hours = tags.get(HOURS).and_then(|hours| {
@@ -54,10 +54,26 @@ impl SortedLayout {
             Some(start.parse().ok()?..end.parse().ok()?)
         });
         let level = tags.get(LEVEL)?.parse().ok()?;
-        let slice_minutes = tags.get(SLICE_MINUTES).and_then(|minutes| minutes.parse().ok());
+        let slice_minutes = slice_minutes(tags);
         let (committed_by_ms, stated_by_ms) = (committed_by_ms(tags), stated_by_ms(tags));
         Some(SortedLayout { hours, slice_minutes, level, committed_by_ms, stated_by_ms })
     }
+}
+
+/// Whether the tag is [`sorted_by`]. That is asked of every file of a scan, so no text is made.
+pub(super) fn is_sorted_as(tags: FileTags, definition: &Definition) -> bool {
+    let options = &definition.options;
+    let time = tags.get(SORTED_BY).and_then(|tag| {
+        let after = |rest, (number, name): (usize, &String)| {
+            str::strip_prefix(rest, if number == 0 { "" } else { "," })?.strip_prefix(name.as_str())
+        };
+        options.series.iter().enumerate().try_fold(tag, after)?.strip_prefix(';')
+    });
+    time == Some(options.time_column.as_deref().unwrap_or_default())
+}
+
+pub(super) fn slice_minutes(tags: FileTags) -> Option<i64> {
+    tags.get(SLICE_MINUTES)?.parse().ok()
 }
 
 /// Unlike the rest of [`SortedLayout`], the age of a file holds however the table is sorted now.

@@ -11,7 +11,7 @@ const RANGE_BYTES: u64 = 10_000;
 const BACKLOG_BYTES: usize = 1 << 20;
 
 fn file() -> ScanFile {
-    ScanFile { key: "t/a.parquet".into(), size_bytes: 1 << 30, rows: 1, checksum: None, copy: None }
+    ScanFile::unchecked("t/a.parquet".into(), 1 << 30, 1)
 }
 
 /// These do not adjoin, so each is a file.

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_table::DataFile;
 use apiary_table::series_copy::{SeriesCopy, series_hashes};
 use datafusion::common::ScalarValue;
 use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
 
+use crate::scan::hands::Hands;
 use crate::scan::{ScanExec, ScanFile, Selection, Share, series_order, skipping};
 
 /// A row takes about this many times as many bytes in Parquet.
@@ -66,35 +66,33 @@ impl Selection {
         fields.into_iter().all(|field| !copy.left_out.contains(field.name()))
     }
 
-    /// `files`, each with its copy if that is the cheaper to read.
-    fn with_copies(&self, mut files: Vec<ScanFile>) -> Vec<ScanFile> {
-        files.iter_mut().for_each(|file| file.copy = None);
+    /// For each of `files`, whether its copy is the cheaper to read.
+    fn prefers_copies(&self, files: &[ScanFile]) -> Vec<bool> {
+        let mut choices = vec![false; files.len()];
         let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.may_read_copies) else {
-            return files;
+            return choices;
         };
         let copied = files.iter().enumerate().filter_map(|(number, file)| {
-            let entry = &**snapshot.file(&file.key)?;
-            Some((entry, (number, SeriesCopy::of(entry).filter(|copy| self.can_read(copy))?)))
+            Some((file, (number, file.entry.copy.as_deref().filter(|copy| self.can_read(copy))?)))
         });
-        let (entries, copies): (Vec<&DataFile>, Vec<_>) = copied.unzip();
-        if entries.is_empty() {
-            return files;
+        let (copied, copies): (Vec<_>, Vec<_>) = copied.unzip();
+        if copied.is_empty() {
+            return choices;
         }
         let (table, named) = (snapshot.definition(), NamedSeries::of(self));
         let (filter, portions) = (self.filter.as_ref(), self.portions.as_deref());
-        let in_time = skipping::rows_in_time(table, &self.table_schema, &entries, filter, portions);
+        let in_time = skipping::rows_in_time(table, &self.table_schema, &copied, filter, portions);
         // A copy cannot tell which pages have a series at one time, and Parquet can.
         let by_series = skipping::times_by_series(table, filter);
-        let in_time = entries.iter().zip(in_time).map(|(file, rows)| {
-            let most =
-                by_series.map(|it| skipping::rows_by_series(table, file, it.times_of_keys()));
+        let in_time = copied.iter().zip(in_time).map(|(file, rows)| {
+            let most = by_series.map(|it| file.entry.rows_by_series(file.rows, it.times_of_keys()));
             rows.min(most.unwrap_or(rows))
         });
         let first_named = table.options.series.first().and_then(|it| named.hashes(it));
         let are_together =
             !self.is_for_tasks && first_named.is_some_and(|it| it.len() <= FEW_VALUES);
         let (mut wanted_rows, mut copied_rows) = (0, 0.0);
-        let saving = |((number, copy), rows_in_time): (&(usize, SeriesCopy), u64)| {
+        let saving = |((number, copy), rows_in_time): (&(usize, &SeriesCopy), u64)| {
             let fraction = named.fraction_of(copy) * self.share_of(&copy.column).fraction();
             wanted_rows += rows_in_time;
             copied_rows += files[*number].rows as f64 * fraction;
@@ -109,21 +107,32 @@ impl Selection {
         let link_rows = wanted_rows as f64 * SAVING * f64::from(SLOWNESS_WITHOUT_A_DISK);
         let takes_all = takes_all
             || self.is_on_cards && wanted_rows > MOST_FETCHED_ROWS && link_rows >= copied_rows;
-        for ((number, copy), saving) in copies.into_iter().zip(savings) {
-            files[number].copy = (takes_all || saving >= 0.0).then(|| Arc::new(copy));
+        for ((number, _), saving) in copies.into_iter().zip(savings) {
+            choices[number] = takes_all || saving >= 0.0;
         }
-        if self.series_order.is_some() && series_order::passes(self, &files).is_none() {
-            files.iter_mut().for_each(|file| file.copy = None);
+        choices
+    }
+}
+
+/// Has each of `files` read from its copy if that is its choice. The list stays shared unless that is a change.
+fn set_copies(files: &mut Arc<Vec<ScanFile>>, choices: &[bool]) {
+    if files.iter().zip(choices).any(|(file, &choice)| file.copy.is_some() != choice) {
+        for (file, &choice) in Arc::make_mut(files).iter_mut().zip(choices) {
+            file.copy = file.entry.copy.clone().filter(|_| choice);
         }
-        files
     }
 }
 
 /// The column by which the copies that have most of the rows of `files` are in order.
 pub(in crate::scan) fn shared_by(files: &[ScanFile]) -> Option<&str> {
     let mut rows = BTreeMap::<&str, u64>::new();
-    for (copy, file) in files.iter().filter_map(|file| Some((file.copy.as_ref()?, file))) {
-        *rows.entry(&copy.column).or_default() += file.rows;
+    let mut copied =
+        files.iter().filter_map(|it| Some((&it.copy.as_ref()?.column, it.rows))).peekable();
+    while let Some((column, mut run_rows)) = copied.next() {
+        while let Some((_, more)) = copied.next_if(|(other, _)| *other == column) {
+            run_rows += more;
+        }
+        *rows.entry(column).or_default() += run_rows;
     }
     rows.into_iter().max_by_key(|&(_, rows)| rows).map(|(column, _)| column)
 }
@@ -132,10 +141,16 @@ impl ScanExec {
     /// A scan of `files`, which reads the copy of each where that is cheaper.
     pub(in crate::scan) fn choosing_copies(
         selection: Selection,
-        files: Vec<ScanFile>,
+        files: impl Into<Arc<Vec<ScanFile>>>,
         partitions: usize,
     ) -> ScanExec {
-        let files = selection.with_copies(files);
+        let mut files = files.into();
+        let mut choices = selection.prefers_copies(&files);
+        set_copies(&mut files, &choices);
+        if selection.series_order.is_some() && series_order::passes(&selection, &files).is_none() {
+            choices.fill(false);
+            set_copies(&mut files, &choices);
+        }
         ScanExec::of(Arc::new(selection), files, partitions)
     }
 
@@ -150,11 +165,13 @@ impl ScanExec {
     /// Gives up the copies of the files that no other task has a piece of, unless only some series are wanted.
     pub(in crate::scan) fn read_whole_files_as_parquet(&mut self) {
         let (named, selection) = (NamedSeries::of(&self.selection), &self.selection);
-        for piece in self.partitions.iter_mut().flatten().filter(|piece| piece.parts == 1) {
+        let mut hands = self.hands().to_vec();
+        for piece in hands.iter_mut().flatten().filter(|piece| piece.parts == 1) {
             piece.file.copy.take_if(|copy| {
                 named.hashes(&copy.column).is_none() && selection.shares.is_empty()
             });
         }
+        self.partitions = Hands::of(hands);
     }
 
     /// The series column of which a [share](Self::for_share) costs only its own bytes, if there is one.

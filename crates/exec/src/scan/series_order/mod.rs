@@ -29,7 +29,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use apiary_table::{DataFile, Definition, Snapshot};
+use apiary_table::Snapshot;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Schema, TimeUnit, TimestampMicrosecondType};
@@ -145,8 +145,10 @@ impl ScanExec {
     /// limit. If it `has_tiles`, only one task holds them whole, and that one can [sort](Self::in_any_order) if it
     /// must. But the readers of all shares may look through them, which must not outweigh the rest of the scan.
     pub fn overlaps_little(&self, has_tiles: bool) -> bool {
-        let (Some(snapshot), Some(files)) = (self.snapshot(), self.entries()) else { return false };
-        let rows = most_parquet_at_one_instant(snapshot.definition(), &files, |_| 1);
+        if self.snapshot().is_none() {
+            return false;
+        }
+        let rows = most_parquet_at_one_instant(&self.files, |_| 1);
         rows * estimate::row_bytes(self.columns()) as u64 <= MAX_OVERLAP_BYTES
             || has_tiles && rows * super::Share::STORED as u64 <= effort_rows(&self.files)
     }
@@ -161,19 +163,23 @@ impl ScanExec {
 
     /// Whether `column` is the table's time column, and is NULL in no row of its files.
     pub fn is_time_of_every_row(&self, column: usize) -> bool {
-        let (Some(snapshot), Some(files)) = (self.snapshot(), self.entries()) else { return false };
+        let Some(snapshot) = self.snapshot() else { return false };
         let (table, field) = (snapshot.definition(), self.selection.output_schema.field(column));
-        let has_all_times =
-            |file: &&DataFile| skipping::nulls(table, file, field.name()) == Some(0);
         table.options.time_column.as_ref() == Some(field.name())
             && matches!(field.data_type(), DataType::Timestamp(TimeUnit::Microsecond, _))
-            && (!field.is_nullable() || files.iter().all(has_all_times))
+            && (!field.is_nullable() || self.files.iter().all(|it| it.entry.has_all_times))
     }
 
-    /// What the ledger says of each of its files.
-    fn entries(&self) -> Option<Vec<&DataFile>> {
-        let snapshot = self.snapshot()?;
-        self.files.iter().map(|file| snapshot.file(&file.key).map(|it| &**it)).collect()
+    /// About the most that its texts take in an average row of `file`.
+    fn text_bytes_of_a_row(&self, file: &ScanFile) -> u64 {
+        let of = |snapshot: &Snapshot| {
+            Some(estimate::text_bytes(
+                snapshot.definition(),
+                snapshot.file(&file.key)?,
+                self.columns(),
+            ))
+        };
+        self.snapshot().and_then(of).unwrap_or(0)
     }
 
     /// This scan, which is in series order, of only the share `index` of the keys out of `of`.
@@ -207,19 +213,15 @@ impl ScanExec {
 
     /// About the most that it can hold in texts at one time, if it is in series order.
     pub fn overlapping_text_bytes(&self) -> u64 {
-        let Some(snapshot) = self.snapshot().filter(|_| self.is_in_series_order()) else {
-            return 0;
-        };
-        let (table, files) = (snapshot.definition(), self.entries().unwrap_or_default());
-        let row_bytes = |file: &DataFile| estimate::text_bytes(table, file, self.columns());
-        most_parquet_at_one_instant(table, &files, row_bytes)
+        match self.is_in_series_order() {
+            true => most_parquet_at_one_instant(&self.files, |file| self.text_bytes_of_a_row(file)),
+            false => 0,
+        }
     }
 
     /// About the most that all its texts can take.
     pub fn text_bytes(&self) -> u64 {
-        let (Some(snapshot), Some(files)) = (self.snapshot(), self.entries()) else { return 0 };
-        let row_bytes = |file| estimate::text_bytes(snapshot.definition(), file, self.columns());
-        files.into_iter().map(|file| file.rows * row_bytes(file)).sum()
+        self.files.iter().map(|file| file.rows * self.text_bytes_of_a_row(file)).sum()
     }
 
     /// If it is, then it cannot be cut into pieces of files.
@@ -228,51 +230,38 @@ impl ScanExec {
     }
 }
 
-/// Bounds on the times in `file`, by the ledger.
-fn span(table: &Definition, file: &DataFile) -> RangeInclusive<i64> {
-    skipping::span(table, file).map_or(i64::MIN..=i64::MAX, |span| span.start..=span.end - 1)
-}
-
-fn span_of(snapshot: Option<&Snapshot>, file: &ScanFile) -> RangeInclusive<i64> {
-    let known = snapshot.and_then(|it| Some(span(it.definition(), it.file(&file.key)?)));
-    known.unwrap_or(i64::MIN..=i64::MAX)
-}
-
 /// About how much the sweep will hold at its worst, if it reads no copies.
-fn most_parquet_at_one_instant(
-    table: &Definition,
-    files: &[&DataFile],
-    row_bytes: impl Fn(&DataFile) -> u64,
-) -> u64 {
-    let held = files.iter().map(|&file| {
-        let span = span(table, file);
-        let slice = (*span.start()..span.start().saturating_add(1)).into();
-        let rows =
-            match file.sorted_layout(table).and_then(|sorted_layout| sorted_layout.slice_minutes) {
-                Some(_) => skipping::rows_around(table, file, &slice).max(SMALL_ROW_GROUP_ROWS),
-                None => file.rows,
-            };
+fn most_parquet_at_one_instant(files: &[ScanFile], row_bytes: impl Fn(&ScanFile) -> u64) -> u64 {
+    let held = files.iter().map(|file| {
+        let rows = match file.entry.slice_micros {
+            Some(_) => file.entry.rows_of_first_slice(file.rows).max(SMALL_ROW_GROUP_ROWS),
+            None => file.rows,
+        };
         (file, rows.min(file.rows) * row_bytes(file))
     });
-    most_bytes_at_one_instant(table, held)
+    most_bytes_at_one_instant(held)
 }
 
 /// The most that is held at once, if so many bytes of each file are from its first time to its last.
-fn most_bytes_at_one_instant<'a>(
-    table: &Definition,
-    held: impl Iterator<Item = (&'a DataFile, u64)>,
-) -> u64 {
-    let mut changes = Vec::new();
+fn most_bytes_at_one_instant<'a>(held: impl Iterator<Item = (&'a ScanFile, u64)>) -> u64 {
+    let (mut firsts, mut lasts) = (Vec::new(), Vec::new());
     for (file, bytes) in held {
-        let (span, bytes) = (span(table, file), bytes as i64);
-        changes.extend([(*span.start(), false, bytes), (*span.end(), true, -bytes)]);
+        let (first, last) = file.entry.bounds().into_inner();
+        firsts.push((first, bytes));
+        lasts.push((last, bytes));
     }
-    changes.sort_unstable();
-    let held = changes.iter().scan(0, |held, (.., bytes)| {
-        *held += bytes;
-        Some(*held)
+    // Files come in long runs of time, which a stable sort only merges.
+    firsts.sort_by_key(|&(time, _)| time);
+    lasts.sort_by_key(|&(time, _)| time);
+    let (mut lasts, mut held) = (lasts.into_iter().peekable(), 0_u64);
+    let once_begun = firsts.into_iter().map(|(first, bytes)| {
+        while let Some((_, ended)) = lasts.next_if(|&(last, _)| last < first) {
+            held = held.saturating_sub(ended);
+        }
+        held += bytes;
+        held
     });
-    held.max().unwrap_or(0) as u64
+    once_begun.max().unwrap_or(0)
 }
 
 /// The shares of the present sweep that no partition has asked for yet.

@@ -24,11 +24,10 @@ pub(in crate::scan) fn passes<'a>(
     let (named, schema) = (NamedSeries::of(selection), &selection.output_schema);
     let most_held = |columns: &Schema, rows: &dyn Fn(&ScanFile, &SeriesCopy) -> u64| {
         let row_bytes = estimate::row_bytes(columns) as u64;
-        let held = files.iter().filter_map(|file| {
-            let bytes = rows(file, file.copy.as_ref()?) * row_bytes;
-            Some((&**snapshot.file(&file.key)?, bytes))
-        });
-        most_bytes_at_one_instant(snapshot.definition(), held)
+        let held = files
+            .iter()
+            .filter_map(|file| Some((file, rows(file, file.copy.as_ref()?) * row_bytes)));
+        most_bytes_at_one_instant(held)
     };
     // However many passes there are, one of them has all the rows of the commonest value. Those are long
     // runs, so the columns that name a series take no room.

@@ -3,15 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::{Direction, span};
+use super::Direction;
 use crate::scan::{Piece, Portions, ScanExec, ScanFile, Selection, Stretches};
-
-const MINUTE_MICROS: i128 = 60_000_000;
 
 impl ScanExec {
     /// Bounds on the times in `file`, by the ledger.
     pub fn span_of(&self, file: &ScanFile) -> RangeInclusive<i64> {
-        super::span_of(self.selection.snapshot.as_ref(), file)
+        file.entry.bounds()
     }
 
     /// The columns that tell its series apart, if it is in series order.
@@ -26,19 +24,15 @@ impl ScanExec {
 
     /// About when the rows of `piece` begin, going by the ledger. For a tidy file that is exact.
     pub fn start_of(&self, piece: &Piece) -> i64 {
-        let start = self.selection.snapshot.as_ref().and_then(|snapshot| {
-            let (table, file) = (snapshot.definition(), snapshot.file(&piece.file.key)?);
-            let minutes =
-                file.sorted_layout(table).and_then(|sorted_layout| sorted_layout.slice_minutes);
-            let slice = minutes.map_or(1, |it| (i128::from(it) * MINUTE_MICROS).max(1));
-            let (first, last) = span(table, file).into_inner();
-            let [first, last] = [first, last].map(|time| i128::from(time).div_euclid(slice));
-            // Each piece of a copy has all of its file's time.
-            let part = if piece.file.copy.is_some() { 0 } else { piece.part };
-            let slices_before = (last - first + 1) * part as i128 / piece.parts as i128;
-            i64::try_from((first + slices_before) * slice).ok()
-        });
-        start.unwrap_or(i64::MIN)
+        let entry = &piece.file.entry;
+        let (slice, (first, last)) = (entry.slice_micros.unwrap_or(1), entry.bounds().into_inner());
+        let [first, last] = [first, last].map(|time| i128::from(time.div_euclid(slice)));
+        // Each piece of a copy has all of its file's time.
+        let slices_before = match piece.file.copy {
+            Some(_) => 0,
+            None => (last - first + 1) * piece.part as i128 / piece.parts as i128,
+        };
+        i64::try_from((first + slices_before) * i128::from(slice)).unwrap_or(i64::MIN)
     }
 
     /// This scan, which reads the time column, of only the rows whose time is among `times`. It has
@@ -48,14 +42,14 @@ impl ScanExec {
         let time = snapshot.as_ref().and_then(|it| it.definition().options.time_column.as_ref());
         let time = time.and_then(|it| output_schema.field_with_name(it).ok());
         let time = time.expect("the scan reads the time column").clone();
-        let portion = |file| {
-            let span = super::span_of(snapshot.as_ref(), file);
+        let portion = |file: &ScanFile| {
+            let span = file.entry.bounds();
             let times = times.within(&(*span.start()..span.end().saturating_add(1)));
             let own = portions.as_ref().and_then(|portions| portions.by_key.get(&file.key));
             own.map_or(times.clone(), |own| own.shared_with(&times))
         };
         let wanted = self.files.iter().map(|file| (file, portion(file)));
-        let (files, by_key) = (wanted.filter(|(_, times)| !times.is_empty()))
+        let (files, by_key): (Vec<_>, _) = (wanted.filter(|(_, times)| !times.is_empty()))
             .map(|(file, times)| (file.clone(), (Arc::clone(&file.key), times)))
             .unzip();
         let portions = Some(Arc::new(Portions { time, by_key }));

@@ -17,7 +17,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::runs::{self, Run};
-use super::{SeriesOrder, passes, span_of};
+use super::{SeriesOrder, passes};
 use crate::scan::partition::{Fetched, Partition, Step, Unit, joined, opening_bytes, read_ahead};
 use crate::scan::row_groups::Bounds;
 use crate::scan::vector::Vectors;
@@ -84,8 +84,8 @@ impl Sweep {
         context: &TaskContext,
         witness: Witness,
     ) -> Result<Sweep> {
-        let (schema, snapshot) = (&scan.selection.output_schema, scan.selection.snapshot.as_ref());
-        let earliest = |file| order.direction.first_of(&span_of(snapshot, file));
+        let schema = &scan.selection.output_schema;
+        let earliest = |file| order.direction.first_of(&scan.span_of(file));
         let mut files: Vec<_> = scan.files.iter().map(|it| (earliest(it), it.clone())).collect();
         files.sort_unstable();
         let (partitions, pool) = (scan.partitions.len(), context.memory_pool());

@@ -138,7 +138,7 @@ async fn farm(partitions: usize) -> SessionContext {
         let (key, bytes) = (format!("r/{number}"), Checksums::seal(writer).unwrap());
         let (size_bytes, rows) = (bytes.len() as u64, (4 * SENSORS * READINGS) as u64);
         store.put(&key.as_str().into(), bytes.into()).await.unwrap();
-        files.push(ScanFile { key: key.into(), size_bytes, rows, checksum: None, copy: None });
+        files.push(ScanFile::unchecked(key.into(), size_bytes, rows));
     }
     let reader = Arc::new(Reader::new(store, 64 << 20));
     let config = session::config(partitions).with_extension(reader).with_batch_size(1_000);
