@@ -29,7 +29,6 @@ fn handlers() -> Vec<Handler> {
         handler::<read_ahead::ReadAhead>(),
         handler::<read_ahead::StockLatestRows>(),
         handler::<swarm::Explain>(),
-        handler::<swarm::FindParts>(),
         handler::<swarm::IsWorthSpreading>(),
         handler::<swarm::OpenJob>(),
         handler::<swarm::RunLastStep>(),

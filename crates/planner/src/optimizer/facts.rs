@@ -3,10 +3,12 @@
 //! Given the snapshots, planning is a pure function but for the steps that run a part of the query
 //! or ask the store: those may time out, or find something else a moment later. Each such step has a
 //! key. The node that takes the query runs it and notes the outcome, and a task reads the note.
+//!
+//! It also notes which rewrites changed nothing. Finding that out can take a look at every file of a scan.
 
 use std::collections::BTreeMap;
 
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,24 +37,44 @@ impl Facts {
         key: &str,
         step: impl Future<Output = Result<Option<T>>>,
     ) -> Result<Option<T>> {
-        let hash = blake3::hash(key.as_bytes());
-        let key = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-        let unfit = |error| internal_datafusion_err!("a fact of planning cannot travel: {error}");
         match self {
-            Facts::Recalling(Notes(notes)) => {
-                let note = notes.get(&key).and_then(Option::as_deref);
-                note.map(postcard::from_bytes).transpose().map_err(unfit)
-            }
-            Facts::Learning(notes) => {
+            Facts::Recalling(_) => self.recall(key),
+            Facts::Learning(_) => {
                 let outcome = step.await?;
-                let note = outcome.as_ref().map(postcard::to_stdvec).transpose().map_err(unfit)?;
-                // Different steps may print alike. Then a task must take neither for the other.
-                let Notes(notes) = &mut *notes.lock();
-                let is_ambiguous = notes.get(&key).is_some_and(|earlier| *earlier != note);
-                notes.insert(key, note.filter(|_| !is_ambiguous));
+                self.note(key, outcome.as_ref())?;
                 Ok(outcome)
             }
         }
+    }
+
+    /// The outcome of `rewrite`, which is pure but may be slow. A task skips it if it is known to change nothing.
+    pub(super) async fn unless_fruitless<T>(
+        &self,
+        key: &str,
+        rewrite: impl Future<Output = Result<Option<T>>>,
+    ) -> Result<Option<T>> {
+        if self.recall::<()>(key)?.is_some() {
+            return Ok(None);
+        }
+        let outcome = rewrite.await?;
+        self.note(key, outcome.is_none().then_some(&()))?;
+        Ok(outcome)
+    }
+
+    fn recall<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        let Facts::Recalling(Notes(notes)) = self else { return Ok(None) };
+        let note = notes.get(&hash(key)).and_then(Option::as_deref);
+        note.map(postcard::from_bytes).transpose().map_err(unfit)
+    }
+
+    fn note(&self, key: &str, outcome: Option<&impl Serialize>) -> Result<()> {
+        let Facts::Learning(notes) = self else { return Ok(()) };
+        let (key, note) = (hash(key), outcome.map(postcard::to_stdvec).transpose().map_err(unfit)?);
+        // Different steps may print alike. Then a task must take neither for the other.
+        let Notes(notes) = &mut *notes.lock();
+        let is_ambiguous = notes.get(&key).is_some_and(|earlier| *earlier != note);
+        notes.insert(key, note.filter(|_| !is_ambiguous));
+        Ok(())
     }
 
     pub fn notes(&self) -> Notes {
@@ -61,6 +83,14 @@ impl Facts {
             Facts::Recalling(notes) => notes.clone(),
         }
     }
+}
+
+fn hash(key: &str) -> [u8; 16] {
+    *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+fn unfit(error: postcard::Error) -> DataFusionError {
+    internal_datafusion_err!("a fact of planning cannot travel: {error}")
 }
 
 #[cfg(test)]
@@ -76,6 +106,20 @@ mod tests {
         let facts = Facts::Recalling(facts.notes());
         for (key, expected) in [("a", Some(1)), ("b", None), ("c", None)] {
             assert_eq!(facts.learn(key, async { unreachable!() }).await.unwrap(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_task_skips_only_a_rewrite_that_never_changed_anything() {
+        let facts = Facts::default();
+        for (key, outcome) in
+            [("a", None), ("b", Some(1)), ("c", None), ("c", Some(1)), ("c", None)]
+        {
+            assert_eq!(facts.unless_fruitless(key, async { Ok(outcome) }).await.unwrap(), outcome);
+        }
+        let facts = Facts::Recalling(facts.notes());
+        for (key, expected) in [("a", None), ("b", Some(2)), ("c", Some(2)), ("d", Some(2))] {
+            assert_eq!(facts.unless_fruitless(key, async { Ok(Some(2)) }).await.unwrap(), expected);
         }
     }
 }

@@ -21,6 +21,10 @@ impl Planning {
         let mut refined = Refined { plan, summaries: Report::default() };
         let Some(packs) = &self.packs else { return Ok(refined) };
         let rewrites = Rewrites::of(self.state.config_options());
+        let name = match &refined.plan {
+            LogicalPlan::Explain(explain) => explain.plan.display_indent().to_string(),
+            plan => plan.display_indent().to_string(),
+        };
 
         let narrow = as_of::rewrite(self, &refined.plan);
         if let Some(plan) = rewrites.apply_async(Rewrite::AsOfBounds, narrow).await? {
@@ -30,24 +34,36 @@ impl Planning {
         if let Some(plan) = rewrites.apply(Rewrite::Restatement, || restated(&refined.plan))? {
             refined.plan = plan;
         }
-        self.pre_evaluate(&mut refined, Phase::BeforeSummaries).await?;
+        self.pre_evaluate(&mut refined, Phase::BeforeSummaries, &name).await?;
         // Rows that were chosen by a scalar subquery can be read twice now that it is a constant.
         self.join_window_totals(&mut refined)?;
         let summarise = summaries::rewrite(self, packs, &refined.plan, &mut refined.summaries);
-        if let Some(plan) = rewrites.apply_async(Rewrite::Summaries, summarise).await? {
+        if let Some(plan) = self.apply(Rewrite::Summaries, ("cover", &name), summarise).await? {
             refined.plan = plan;
         }
-        self.pre_evaluate(&mut refined, Phase::AfterSummaries).await?;
+        self.pre_evaluate(&mut refined, Phase::AfterSummaries, &name).await?;
         let find = summaries::equality::rewrite(self, packs, &refined.plan, &mut refined.summaries);
-        if let Some(plan) = rewrites.apply_async(Rewrite::Summaries, find).await? {
+        if let Some(plan) = self.apply(Rewrite::Summaries, ("equality", &name), find).await? {
             refined.plan = plan;
         }
         // This comes last, since it is for what nothing else could spare.
         let keep = partials::rewrite(self, packs, &refined.plan, &mut refined.summaries);
-        if let Some(plan) = rewrites.apply_async(Rewrite::KeptPartials, keep).await? {
+        if let Some(plan) = self.apply(Rewrite::KeptPartials, ("partials", &name), keep).await? {
             refined.plan = plan;
         }
         Ok(refined)
+    }
+
+    /// Does the `work` of one `step` in refining the plan of this `name`, unless it is known to change nothing.
+    async fn apply<T>(
+        &self,
+        rewrite: Rewrite,
+        (step, name): (&str, &str),
+        work: impl Future<Output = Result<Option<T>>>,
+    ) -> Result<Option<T>> {
+        let (key, work) = (format!("{step} of {name}"), Box::pin(work));
+        let rewrites = Rewrites::of(self.state.config_options());
+        rewrites.apply_async(rewrite, self.facts.unless_fruitless(&key, work)).await
     }
 
     fn join_window_totals(&self, refined: &mut Refined) -> Result<()> {
@@ -59,10 +75,12 @@ impl Planning {
         Ok(())
     }
 
-    async fn pre_evaluate(&self, refined: &mut Refined, phase: Phase) -> Result<()> {
-        let rewrites = Rewrites::of(self.state.config_options());
+    async fn pre_evaluate(&self, refined: &mut Refined, phase: Phase, name: &str) -> Result<()> {
+        let step = format!("{phase:?}");
         let pre_evaluate = pre_evaluation::rewrite(self, &refined.plan, phase);
-        if let Some(simpler) = rewrites.apply_async(Rewrite::PreEvaluation, pre_evaluate).await? {
+        if let Some(simpler) =
+            self.apply(Rewrite::PreEvaluation, (&step, name), pre_evaluate).await?
+        {
             refined.plan = simpler.plan;
             refined.summaries.add(simpler.summaries);
         }

@@ -48,7 +48,7 @@ impl<'a> Binder<'a> {
             inputs,
             bucket,
             taken_over: Coverage::default(),
-            scans: OwnScans::new(plan, (&[], 0), None, None),
+            scans: OwnScans::whole(plan),
             forks: BTreeMap::new(),
         }
     }

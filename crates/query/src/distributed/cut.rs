@@ -71,13 +71,15 @@ pub(super) struct Cutter<'a> {
     sizes: &'a Sizes,
     pub tables: Vec<String>,
     pub stages: Vec<Stage>,
+    /// What they came to on the node that took the query, if this is another.
+    known: &'a [Stage],
     /// The stages of the scalar subqueries that the operators at hand can refer to.
     subqueries: Vec<usize>,
 }
 
 impl<'a> Cutter<'a> {
-    pub(super) fn new(id: u64, sizes: &'a Sizes) -> Self {
-        Self { id, sizes, tables: Vec::new(), stages: Vec::new(), subqueries: Vec::new() }
+    pub(super) fn new(id: u64, sizes: &'a Sizes, known: &'a [Stage]) -> Self {
+        Self { id, sizes, tables: Vec::new(), stages: Vec::new(), known, subqueries: Vec::new() }
     }
 
     /// `plan` with marks, such that one node can run what is above the topmost exchanges.
@@ -280,8 +282,11 @@ impl<'a> Cutter<'a> {
         Ok(Mark::Exchange { stage: number + 1, route }.on(relay::condense(&top.plan, outputs)?))
     }
 
-    /// The stage that ends at `top`.
+    /// The next stage, which ends at `top`.
     fn stage(&self, top: &Marked) -> Result<Stage> {
+        if let Some(known) = self.known.get(self.stages.len()) {
+            return Ok(known.clone());
+        }
         let mut marks = stage_operators(&top.plan).into_iter().filter_map(Mark::of);
         let shuffled =
             marks.any(|(mark, _)| matches!(mark, Mark::Exchange { route: Route::Shuffle, .. }));
@@ -295,7 +300,7 @@ impl<'a> Cutter<'a> {
         })?;
 
         let scans = SharedScans::of(&top.plan);
-        let homes = scans.homes(self.sizes);
+        let (homes, deals) = scans.deal(self.sizes);
         let scan_tasks = homes.len();
         // At worst every row below is shuffled. `tasks_needed` goes by what really is.
         let shuffle_tasks = match shuffled {
@@ -313,6 +318,7 @@ impl<'a> Cutter<'a> {
                 .any(|it| mergeable(it).is_some() || relies_on_series_order(it)),
             scan_tasks,
             homes,
+            deals,
             scan_bytes: scans.expected_bytes(),
             covers,
         })

@@ -155,31 +155,31 @@ pub(super) fn site_by_site(homes: impl IntoIterator<Item = Home>) -> Vec<Home> {
     homes.into_iter().map(|(_, home)| home).collect()
 }
 
-/// Which of `units` fall to task `index`, given the home of every task, and the node that
-/// [reads](super::placement::readers) each unit that is on a card. Each unit falls to exactly one task.
-pub(super) fn units_of_task(
+/// The task that each of `units` falls to, given the home of every task, and the node that
+/// [reads](super::placement::readers) each unit that is on a card.
+pub(super) fn task_of_each(
     units: &[Unit],
     readers: &[Option<Home>],
-    (tasks, index): (&[Home], usize),
+    tasks: &[Home],
     slack_rows: u64,
-) -> Vec<bool> {
-    let Some(&home) = tasks.get(index) else { return vec![false; units.len()] };
-    let mut homes = tasks.to_vec();
-    homes.sort_unstable();
-    homes.dedup();
-    let readers = readers.iter().map(|it| it.filter(|it| homes.binary_search(it).is_ok()));
+) -> Vec<usize> {
+    let mut loads = BTreeMap::<Home, Vec<(u64, usize)>>::new();
+    for (task, &home) in tasks.iter().enumerate() {
+        loads.entry(home).or_default().push((0, task));
+    }
+    let readers = Vec::from_iter(readers.iter().map(|it| it.filter(|it| loads.contains_key(it))));
     let units = units.iter().zip(readers);
     let unheld = units.clone().filter(|(_, reader)| reader.is_none()).map(|(unit, _)| *unit);
+    let homes = Vec::from_iter(loads.keys().copied());
     let mut settled = settle(&Vec::from_iter(unheld), &homes, slack_rows).into_iter();
     // In turn rather than in runs, so that a filter which rules out a season leaves the tasks even.
-    let count = |tasks: &[Home]| tasks.iter().filter(|&&other| other == home).count();
-    let (turn, mut loads) = (count(&tasks[..index]), vec![0; count(tasks)]);
-    let mut is_ours = |unit: &Unit| {
-        let least = (0..loads.len()).min_by_key(|&task| loads[task]).expect("this task is one");
-        loads[least] += unit.rows;
-        least == turn
+    let task_of = |(unit, reader): (&Unit, Option<Home>)| {
+        let tasks = reader.or_else(|| settled.next()).and_then(|home| loads.get_mut(&home));
+        let (rows, task) = tasks.and_then(|it| it.iter_mut().min()).expect("its home has a task");
+        *rows += unit.rows;
+        *task
     };
-    units.map(|(unit, at)| at.or_else(|| settled.next()) == Some(home) && is_ours(unit)).collect()
+    units.map(task_of).collect()
 }
 
 /// The home of each of `pieces`. A small share may be exceeded by up to `slack_rows`, or with few
@@ -203,7 +203,7 @@ fn settle(pieces: &[Unit], homes: &[Home], slack_rows: u64) -> Vec<Home> {
             let excess = |load: u64| (load + rows / 2).saturating_sub(full);
             let (home, load) = (homes.iter().zip(&mut loads))
                 .min_by_key(|(home, load)| (excess(**load), home.distance(name)))
-                .expect("the task that asks has a home");
+                .expect("units are dealt among some tasks");
             *load += rows;
             settled[number] = *home;
         }
@@ -238,12 +238,11 @@ mod tests {
         let (units, readers) =
             (Vec::from_iter(pieces.iter().map(Unit::of)), vec![None; pieces.len()]);
         let (tasks, mut read) = (of_tasks(homes, &units, tasks), Reads::new());
-        for index in 0..tasks.len() + 2 {
-            let own = units_of_task(&units, &readers, (&tasks, index), slack_rows);
-            for (piece, _) in pieces.iter().cloned().zip(own).filter(|(_, is_own)| *is_own) {
-                let how = (tasks[index].cache, piece.effort_rows());
-                assert_eq!(read.insert((piece.file, piece.part), how), None, "read twice");
-            }
+        for (piece, task) in
+            pieces.iter().cloned().zip(task_of_each(&units, &readers, &tasks, slack_rows))
+        {
+            let how = (tasks[task].cache, piece.effort_rows());
+            assert_eq!(read.insert((piece.file, piece.part), how), None, "read twice");
         }
         assert_eq!(read.len(), pieces.len());
         read

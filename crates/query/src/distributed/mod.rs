@@ -16,8 +16,8 @@
 //!    answer, begins until its inputs add up to exactly the snapshot's files ([`proof`]).
 //!
 //! Scans are cut into [`tiles`] of series and time, which go to the nodes whose disks hold them
-//! ([`placement`]). Other files go where they are likeliest to be cached ([`homes`]). Which node
-//! does run a task, and which attempt wins, is not decided here.
+//! ([`placement`]). Other files go where they are likeliest to be cached ([`homes`]). That is the [`deal`],
+//! which the plan carries. Which node does run a task, and which attempt wins, is not decided here.
 //!
 //! An operator whose keys follow the tiles needs no shuffle ([`colocation`]). Windows by series are shared
 //! [`by_time`] where their frames allow it, and so are the running counts that find [`islands`].
@@ -31,6 +31,7 @@ pub(crate) mod by_shares;
 mod by_time;
 mod colocation;
 mod cut;
+mod deal;
 mod exchange;
 mod explain;
 mod homes;
@@ -107,7 +108,7 @@ pub struct StagedPlan {
 }
 
 /// A part of a plan that runs as tasks of the swarm.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stage {
     /// The most tasks that it can need. See [`StagedPlan::tasks_needed`].
     pub tasks: usize,
@@ -123,8 +124,10 @@ pub struct Stage {
     has_parts: bool,
     /// The tasks that its own scans call for; none unless it has a scan to share out.
     scan_tasks: usize,
-    /// Where each of those tasks is best run, which settles the files that it reads.
+    /// Where each of those tasks is best run.
     homes: Vec<Home>,
+    /// What each of them reads.
+    deals: deal::Deals,
     /// About how many bytes of files those tasks read between them.
     scan_bytes: u64,
     /// What its outputs must add up to: every scan in it or below it, once.

@@ -1,6 +1,6 @@
 //! One task's part of each scan, and the account of what it has read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_exec::scan::{Piece, ScanExec, Share, Stretches};
@@ -10,18 +10,19 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
 
-use super::homes::{self, Home, Unit};
+use super::deal::Dealt;
+use super::homes::Unit;
 use super::in_turn::in_turn;
 use super::mark::Sharing;
 use super::proof::{self, Checksum, Coverage, ScanAuditor};
 use super::sizes::TaskBudget;
 use super::tiles::{Files, Group, Tiling};
-use super::{Plan, StagedPlan, placement};
+use super::{Plan, StagedPlan};
 
 pub(super) struct OwnScans<'a> {
     plan: &'a StagedPlan,
-    /// The homes of the tasks that share the stage's scans, and which of those tasks this is.
-    place: (&'a [Home], usize),
+    /// The stage, and which of its tasks this is.
+    place: (usize, usize),
     /// If only a part of the task is to be done.
     part: Option<Part>,
     /// That of the scans that are shared by time, and which of its tiles are this task's.
@@ -35,38 +36,26 @@ pub(super) struct OwnScans<'a> {
 }
 
 impl<'a> OwnScans<'a> {
+    /// For whoever reads all of every scan.
+    pub(super) fn whole(plan: &'a StagedPlan) -> Self {
+        let (place, part, tiling, group, narrowed, witnesses, ruled_out) = Default::default();
+        OwnScans { plan, place, part, tiling, group, narrowed, witnesses, ruled_out }
+    }
+
     pub(super) fn new(
         plan: &'a StagedPlan,
-        place: (&'a [Home], usize),
+        place: (usize, usize),
         part: Option<Part>,
         tiling: Option<Tiling>,
-    ) -> Self {
-        let (group, narrowed, witnesses, ruled_out) = Default::default();
-        let mut scans =
-            OwnScans { plan, place, part, tiling: None, group, narrowed, witnesses, ruled_out };
-        // A row costs a window more than it costs to fetch, so even shares go before the cache.
-        let own = tiling.as_ref().map(|tiling| scans.own(&tiling.units, 0));
-        scans.tiling = tiling.zip(own);
-        scans
+    ) -> Result<Self> {
+        let scans = OwnScans { place, part, ..OwnScans::whole(plan) };
+        let own = tiling.as_ref().map(|tiling| scans.own(Dealt::Tiling, &tiling.units));
+        Ok(OwnScans { tiling: tiling.zip(own.transpose()?), ..scans })
     }
 
-    fn own(&self, units: &[Unit], slack_rows: u64) -> Vec<bool> {
-        let readers = placement::readers(units, &self.plan.sizes.homes, &self.plan.sizes.away);
-        let own = homes::units_of_task(units, &readers, self.place, slack_rows);
-        let is_in_part = |unit| self.part.is_none_or(|it| it.node == self.other_reader(unit));
-        units.iter().zip(own).map(|(unit, is_own)| is_own && is_in_part(unit)).collect()
-    }
-
-    fn other_reader(&self, unit: &Unit) -> Option<u64> {
-        let (homes, index) = self.place;
-        Some(placement::other_reader(unit, *homes.get(index)?, &self.plan.sizes)?.node)
-    }
-
-    /// The [node](Part::node) of each part that has any of `units`. They may be of either kind of sharing.
-    pub(super) fn parts_with(&self, units: &[Unit]) -> BTreeSet<Option<u64>> {
-        let own = [0, self.plan.sizes.slack_rows].map(|slack_rows| self.own(units, slack_rows));
-        let own = own.into_iter().flat_map(|own| units.iter().zip(own));
-        own.filter(|(_, is_own)| *is_own).map(|(unit, _)| self.other_reader(unit)).collect()
+    fn own(&self, dealt: Dealt, units: &[Unit]) -> Result<Vec<bool>> {
+        let ((stage, index), part) = (self.place, self.part.map(|it| it.node));
+        self.plan.stages[stage].units_of((dealt, units.len()), (index, part), &self.plan.sizes)
     }
 
     /// Whether it is to count what the task reads once, however many parts and groups of tiles it has.
@@ -104,7 +93,7 @@ impl<'a> OwnScans<'a> {
             Sharing::None => self.audited((number, scan), None, share),
             Sharing::ByFiles => {
                 let files = Files::new(scan, sizes);
-                let own = self.own(&files.units, sizes.slack_rows);
+                let own = self.own(Dealt::Files(number), &files.units)?;
                 self.audited((number, scan), Some(files.part(&own)), share)
             }
             Sharing::BySeries { column } => {

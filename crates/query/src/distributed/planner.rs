@@ -189,7 +189,7 @@ impl StagedPlan {
     ) -> Result<Self> {
         let (query_spec, state) = (QuerySpec::record(planning, sql).await?, &planning.state);
         let (plan, _) = query_spec.replay(&state.task_ctx(), &sizes).await?;
-        let mut cutter = Cutter::new(id, &sizes);
+        let mut cutter = Cutter::new(id, &sizes, &[]);
         let marked = SanityCheckPlan::new().optimize(cutter.cut(&plan)?, state.config_options())?;
         Ok(Self {
             id,
@@ -215,7 +215,7 @@ impl StagedPlan {
             || misses.len() < MOST_PLANNINGS && misses.iter().any(|miss| *miss != misses[0])
         {
             let (plan, context) = self.query_spec.replay(node, &self.sizes).await?;
-            let marked = Cutter::new(self.id, &self.sizes).cut(&plan)?;
+            let marked = Cutter::new(self.id, &self.sizes, &self.stages).cut(&plan)?;
             match fingerprint(&marked)? {
                 ours if ours == self.fingerprint => return Ok((marked, context)),
                 ours => {

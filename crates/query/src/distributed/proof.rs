@@ -25,6 +25,7 @@ use datafusion::execution::TaskContext;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash64;
 
 use super::output::Output;
 use super::sizes::TaskBudget;
@@ -39,7 +40,7 @@ pub(super) fn hash(salt: u64, bytes: &[u8]) -> u64 {
 
 /// The checksum of `rows` rows of `file` in the query `id`.
 fn of_rows(id: u64, file: &ScanFile, rows: u64) -> Checksum {
-    Wrapping(hash(id, file.key.as_bytes()) | 1) * Wrapping(rows)
+    Wrapping(XxHash64::oneshot(id, file.key.as_bytes()) | 1) * Wrapping(rows)
 }
 
 pub(super) fn of_files(id: u64, files: &[ScanFile]) -> Checksum {

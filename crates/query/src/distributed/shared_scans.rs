@@ -4,13 +4,26 @@ use std::collections::BTreeSet;
 
 use apiary_exec::scan::{ScanExec, effort_rows};
 
+use super::deal::{Deal, Deals, Dealt};
 use super::homes::{self, Home, Unit};
 use super::mark::{Mark, Sharing, stage_operators};
 use super::sizes::Sizes;
 use super::tiles::{self, Files, Tiling};
 use super::{Plan, placement};
 
-pub(super) struct SharedScans<'a>(Vec<(Sharing, &'a ScanExec)>);
+/// The scans, and the number of each.
+pub(super) struct SharedScans<'a>(Vec<(Sharing, &'a ScanExec)>, Vec<usize>);
+
+/// Some units, and the node that [reads](placement::readers) each from its card.
+struct List {
+    dealt: Dealt,
+    units: Vec<Unit>,
+    readers: Vec<Option<Home>>,
+}
+
+fn rows_of(units: &[Unit]) -> u64 {
+    units.iter().map(|unit| unit.rows).sum()
+}
 
 impl<'a> SharedScans<'a> {
     /// Those of the stage that ends at `top`.
@@ -18,10 +31,11 @@ impl<'a> SharedScans<'a> {
         let marks = stage_operators(top).into_iter().filter_map(Mark::of);
         let scans = marks.filter_map(|(mark, input)| match mark {
             Mark::Scan { sharing: Sharing::None, .. } => None,
-            Mark::Scan { sharing, .. } => Some((sharing, input.downcast_ref()?)),
+            Mark::Scan { sharing, number } => Some(((sharing, input.downcast_ref()?), number)),
             _ => None,
         });
-        SharedScans(scans.collect())
+        let (scans, numbers) = scans.unzip();
+        SharedScans(scans, numbers)
     }
 
     pub(super) fn expected_bytes(&self) -> u64 {
@@ -39,10 +53,11 @@ impl<'a> SharedScans<'a> {
     }
 
     /// The units of each that is shared by files, and those of the [tiling](Self::tiling).
-    pub(super) fn units(&self, sizes: &Sizes) -> impl Iterator<Item = Vec<Unit>> {
-        let by_files = self.0.iter().filter(|(sharing, _)| *sharing == Sharing::ByFiles);
-        let units = by_files.map(|(_, scan)| Files::new(scan, sizes).units);
-        units.chain(self.tiling(sizes).map(|tiling| tiling.units))
+    fn units(&self, sizes: &Sizes) -> impl Iterator<Item = (Dealt, Vec<Unit>)> {
+        let by_files = self.0.iter().zip(&self.1).filter(|((it, _), _)| *it == Sharing::ByFiles);
+        let units =
+            by_files.map(|((_, scan), &it)| (Dealt::Files(it), Files::new(scan, sizes).units));
+        units.chain(self.tiling(sizes).map(|tiling| (Dealt::Tiling, tiling.units)))
     }
 
     /// The tiles of those that are shared by time. All have the same, so that a join finds its matches.
@@ -57,8 +72,25 @@ impl<'a> SharedScans<'a> {
         Some(Tiling::new(largest, by_series, &reaches, sizes))
     }
 
-    /// The node for each task that they call for.
-    pub(super) fn homes(&self, sizes: &Sizes) -> Vec<Home> {
+    /// The node for each task that they call for, and what each task reads.
+    pub(super) fn deal(&self, sizes: &Sizes) -> (Vec<Home>, Deals) {
+        let mut lists = Vec::from_iter(self.units(sizes).map(|(dealt, units)| {
+            let readers = placement::readers(&units, &sizes.homes, &sizes.away);
+            List { dealt, units, readers }
+        }));
+        lists.sort_by_cached_key(|it| rows_of(&it.units));
+        let homes = self.homes(&lists, sizes);
+        let deals = lists.iter().map(|List { dealt, units, readers }| {
+            // A row costs a window more than it costs to fetch, so even shares go before the cache.
+            let slack_rows = if *dealt == Dealt::Tiling { 0 } else { sizes.slack_rows };
+            (*dealt, Deal::new(units, readers, &homes, slack_rows))
+        });
+        let deals = deals.collect();
+        (homes, deals)
+    }
+
+    /// The largest of `lists` comes last.
+    fn homes(&self, lists: &[List], sizes: &Sizes) -> Vec<Home> {
         let rows = self.0.iter().map(|(_, scan)| effort_rows(scan.files())).sum();
         let by_series = self.0.iter().filter_map(|&(sharing, scan)| match sharing {
             Sharing::BySeries { column } => {
@@ -70,25 +102,21 @@ impl<'a> SharedScans<'a> {
         if let Some(tasks) = by_series.min() {
             return placement::of_shares(&sizes.homes, tasks);
         }
-        let rows_of = |units: &Vec<Unit>| units.iter().map(|unit| unit.rows).sum::<u64>();
-        let mut others = Vec::from_iter(self.units(sizes));
-        others.sort_by_cached_key(rows_of);
-        let units = others.pop().unwrap_or_default();
+        let Some((List { units, readers, .. }, others)) = lists.split_last() else {
+            return Vec::new();
+        };
         let tasks = sizes.tasks_for_rows(rows).min(units.len());
-
-        let readers = placement::readers(&units, &sizes.homes, &sizes.away);
         let mut nodes = BTreeSet::from_iter(readers.iter().flatten().copied());
         // The tiles of the other scans would be downloaded if their readers had no task.
-        for other in others.iter().filter(|it| rows_of(it) > sizes.downloaded_rows) {
-            nodes
-                .extend(placement::readers(other, &sizes.homes, &sizes.away).into_iter().flatten());
+        for other in others.iter().filter(|it| rows_of(&it.units) > sizes.downloaded_rows) {
+            nodes.extend(other.readers.iter().flatten());
         }
         if nodes.is_empty() {
-            return homes::of_tasks(&sizes.homes, &units, tasks);
+            return homes::of_tasks(&sizes.homes, units, tasks);
         }
         let unheld = units.iter().zip(readers).filter(|(_, reader)| reader.is_none());
         let unheld = Vec::from_iter(unheld.map(|(unit, _)| *unit));
-        let helpers = (tasks as u64 * rows_of(&unheld) / rows_of(&units)) as usize;
+        let helpers = (tasks as u64 * rows_of(&unheld) / rows_of(units)) as usize;
         nodes.extend(homes::of_tasks(&sizes.homes, &unheld, helpers));
         nodes.iter().copied().cycle().take((tasks / nodes.len()).max(1) * nodes.len()).collect()
     }

@@ -1,6 +1,6 @@
 //! Running one task, or the answer: marks become real inputs, and DataFusion does the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::Wrapping;
 use std::sync::Arc;
 
@@ -63,7 +63,7 @@ impl StagedPlan {
         let Task { stage, index, part, output_prefix, inline_bytes, joins } = task;
         let (tree, context, loan) = self.borrow(&context).await?;
         let path = path_to(&tree, stage)?;
-        let Stage { inputs, homes, relay, .. } = &self.stages[stage];
+        let Stage { inputs, relay, .. } = &self.stages[stage];
         let prove = |input| match relay.filter(|relay| relay.stage == input) {
             Some(relay) => self.prove_part(input, outputs, |of| relay.tasks_of(index, of)),
             None => self.prove(input, outputs),
@@ -80,7 +80,7 @@ impl StagedPlan {
         }
         let mut binder = Binder::new(self, inputs, bucket);
         let tiling = SharedScans::of(top).tiling(&self.sizes);
-        binder.scans = OwnScans::new(self, (homes, index), part, tiling);
+        binder.scans = OwnScans::new(self, (stage, index), part, tiling)?;
         let mut output = Output {
             plan: self.id,
             stage,
@@ -143,24 +143,6 @@ impl StagedPlan {
         output.coverage = binder.coverage(context).await?;
         loan.give_back();
         Ok(output.encode())
-    }
-
-    /// The [node](Part::node) of each part of the task `index` of `stage`, if it can be cut into parts.
-    pub async fn parts(
-        &self,
-        (stage, index): (usize, usize),
-        context: &TaskContext,
-    ) -> Result<Vec<Option<u64>>> {
-        let Some(Stage { homes, has_parts: true, .. }) = self.stages.get(stage) else {
-            return Ok(Vec::new());
-        };
-        let (tree, _, loan) = self.borrow(context).await?;
-        let (_, top) = exchange_at(&path_to(&tree, stage)?);
-        let (own, scans) = (OwnScans::new(self, (homes, index), None, None), SharedScans::of(top));
-        let nodes =
-            BTreeSet::from_iter(scans.units(&self.sizes).flat_map(|it| own.parts_with(&it)));
-        loan.give_back();
-        Ok(nodes.into_iter().collect())
     }
 
     /// The rows of the answer, once [`Self::can_answer`] holds for `outputs`. Fails before the

@@ -45,7 +45,7 @@ pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, Tr
 pub(crate) use self::stock::StockCard;
 use self::tables::{PlanWithTables, References};
 use self::tasks::TaskRunner;
-pub(crate) use self::tasks::{FindParts, OpenJob, ReadActivity, RunTask};
+pub(crate) use self::tasks::{OpenJob, ReadActivity, RunTask};
 use apiary_exec::buffers::Buffers;
 use apiary_exec::error::{Error, ErrorKind, Result};
 use apiary_exec::runtime::rewrites::{Rewrite, Rewrites};

@@ -158,21 +158,6 @@ impl Call for RunTask {
     }
 }
 
-/// Asks which nodes hold the parts of a task.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct FindParts(Held<Arc<StagedPlan>>, TaskId);
-
-impl Call for FindParts {
-    type Reply = Vec<Option<u64>>;
-
-    async fn run(self, cx: Context) -> Result<Self::Reply, Error> {
-        let (resources, staged, TaskId { stage, index }) = (cx.resources(), self.0.get()?, self.1);
-        let permit = resources.runner.admit(Class::Light, cx.account()).await?;
-        let context = resources.session(&permit).task_ctx();
-        permit.run(async move { Ok(staged.parts((stage, index), &context).await?) }).await
-    }
-}
-
 /// Asks what the tasks of a job have done so far.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadActivity;
@@ -322,12 +307,7 @@ impl Plan for OpenPlan {
     }
 
     async fn parts(&self, task: TaskId) -> Vec<Option<u64>> {
-        if !self.staged.stages()[task.stage].has_parts {
-            return Vec::new();
-        }
-        let parts = async { self.client.call(FindParts(self.in_worker().await?, task)).await };
-        // Running the whole task will meet the same trouble, and knows whom to blame.
-        parts.await.unwrap_or_default()
+        self.staged.parts((task.stage, task.index))
     }
 
     fn may_be_asked(&self, node: u64) -> bool {

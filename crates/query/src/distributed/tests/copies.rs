@@ -158,7 +158,7 @@ async fn a_task_is_the_sum_of_its_parts_and_one_that_is_missing_or_doubled_is_fo
     let mut outputs = rig.run(&plan).await.unwrap();
     let (expected, mut cut) = (rig.answer(&plan, &outputs).await.unwrap(), 0);
     for (index, owner) in plan.affinities(0).into_iter().flatten().enumerate() {
-        let nodes = plan.parts((0, index), &rig.context()).await.unwrap();
+        let nodes = plan.parts((0, index));
         assert!(
             nodes.iter().flatten().all(|node| node / 2 != owner / 2),
             "they are at other sites"

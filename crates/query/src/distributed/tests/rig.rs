@@ -215,7 +215,7 @@ impl Rig {
         outputs: &Outputs,
     ) -> Result<bytes::Bytes> {
         let is_taken_over = self.taken_over.is_some_and(|one_in| task.1.is_multiple_of(one_in));
-        let nodes = if is_taken_over { plan.parts(task, &self.context()).await? } else { vec![] };
+        let nodes = if is_taken_over { plan.parts(task) } else { vec![] };
         if nodes.is_empty() {
             return self.attempt_part(plan, task, None, outputs).await;
         }
