@@ -520,6 +520,7 @@ impl Engine {
             tree: source.tree,
             without_summaries: request.without_summaries,
             keeping: self.keeping,
+            nodes: self.swarm.as_ref().map_or(1, |swarm| swarm.nodes_to_spread_over()),
             search_above: self.search_above,
             build: self.tables.member().build(),
         };

@@ -11,7 +11,7 @@ use apiary_swarm::Build;
 use datafusion::sql::parser::Statement as Tree;
 use serde::{Deserialize, Serialize};
 
-use crate::distributed::by_shares;
+use crate::distributed::{LOCAL_ROWS_PER_THREAD, by_shares};
 use crate::plan::Planned;
 use crate::query::Query;
 use crate::worker::{Call, Context, Session};
@@ -22,6 +22,8 @@ pub(crate) struct Plan {
     pub(crate) tree: Held<Tree>,
     pub(crate) without_summaries: bool,
     pub(crate) keeping: Keeping,
+    /// Those that would share a large scan.
+    pub(crate) nodes: usize,
     pub(crate) search_above: SearchAbove,
     pub(crate) build: Build,
 }
@@ -42,7 +44,9 @@ impl Call for Plan {
         state.config_mut().set_extension(Arc::new(self.search_above));
         let start_time = state.execution_props().query_execution_start_time;
         let partials = Arc::clone(&resources.partials);
-        let keeper = Some(Keeper { partials, keeping: self.keeping, build: self.build });
+        let Plan { keeping, build, nodes, .. } = self;
+        let most_local_rows = LOCAL_ROWS_PER_THREAD * resources.runner.compute.threads() as u64;
+        let keeper = Some(Keeper { partials, keeping, build, nodes, most_local_rows });
         let env = resources.bucket.env().clone();
         let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
         let plan = cx.run(Query::plan(planning, self.tree.take()?, Arc::clone(&resources.packs)));

@@ -23,4 +23,7 @@ pub struct Keeper {
     pub keeping: Keeping,
     /// The states of aggregates are private to a build.
     pub build: Build,
+    /// How many nodes would share a query that scans more than `most_local_rows`.
+    pub nodes: usize,
+    pub most_local_rows: u64,
 }

@@ -68,6 +68,7 @@ use serde::{Deserialize, Serialize};
 pub use apiary_planner::optimizer::merge_joins::Joins;
 pub use exchange::is_intact_output;
 pub use homes::{Home, Homes};
+pub(crate) use planner::LOCAL_ROWS_PER_THREAD;
 pub use planner::{PlannedDifferently, is_worth_spreading};
 pub use relay::Relay;
 pub use sizes::{Spread, scanning_nodes};

@@ -44,7 +44,7 @@ use super::{Homes, Plan, Stage, StagedPlan, two_passes};
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
 /// takes.
-const LOCAL_ROWS_PER_THREAD: u64 = 5_000_000;
+pub(crate) const LOCAL_ROWS_PER_THREAD: u64 = 5_000_000;
 
 /// Fetching half of this takes as long as a job's round trips, on a quick link. What has been fetched
 /// serves later queries too, which is worth the other half.

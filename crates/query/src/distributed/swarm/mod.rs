@@ -168,6 +168,14 @@ impl Swarm {
         self.admission_class.queued()
     }
 
+    /// About how many nodes would share a large query.
+    pub(crate) fn nodes_to_spread_over(&self) -> usize {
+        match self.spreading {
+            Spreading::Never => 1,
+            Spreading::Auto | Spreading::Always => self.member.roster().alive().count(),
+        }
+    }
+
     /// Whether no other node is known.
     pub(crate) fn is_alone(&self) -> bool {
         self.member.roster().alive().nth(1).is_none()

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::super::Report;
 use super::super::cover::Reads;
 use super::super::report::Tally;
+use super::allowance::{Allowance, Use};
 use super::shape::{self, Digest, Relation};
 use super::sizing::Sizing;
 use super::subject::{PERIOD, Subject, periods, stretches};
@@ -86,26 +87,39 @@ pub(super) async fn make(
     let spans = settled_spans(subject, &files, &sizing);
     let range =
         subject.range(session, granularity, &spans.iter().map(|(_, it)| it.clone()).collect())?;
-    let mut wanted = Extent::default();
-    for (file, span) in &spans {
-        wanted.add(&file.key, periods(&range.whole.within(span), granularity));
-    }
+    let table = subject.snapshot().definition();
+    let whole_rows = spans.iter().map(|(file, _)| skipping::rows_around(table, file, &range.whole));
+    let whole_rows: u64 = whole_rows.sum();
     let rows_of = |extent: &Extent| rows_in(subject, extent, granularity);
     let cell_bytes = estimate::row_bytes(&Schema::new(work.cell.to_vec())) + size_of::<i64>();
     let most_cells = (MOST_BYTES / 2 / cell_bytes) as f64;
-    let cells_of = |extent: &Extent| rows_of(extent) as f64 * sizing.share / sizing.rows_per_cell;
+    let cells_in = |rows: u64| rows as f64 * sizing.share / sizing.rows_per_cell;
+    let cells_of = |extent: &Extent| cells_in(rows_of(extent));
     // Cells come over one node's link, while raw rows are read from the disks of all.
-    if rows_of(&wanted) < least_rows || cells_of(&wanted) > MOST_READ as f64 * most_cells {
+    if whole_rows < least_rows || cells_in(whole_rows) > MOST_READ as f64 * most_cells {
         return Ok(None);
     }
     let context = (granularity, keeper.build, &**session.config_options());
     let input = subject.without(&range.conditions)?;
     let Some(input) = Relation::of(&input, subject.snapshot()) else { return Ok(None) };
     let shape = shape::of(work.operator, &input, subject.snapshot(), context);
-    let found = find(planning, keeper, subject, shape, &wanted);
+    let found = find(planning, keeper, subject, shape, (&range.whole, granularity));
     let Some(found) = planning.env.timeout(PATIENCE, found).await.transpose()?.flatten() else {
         return Ok(None);
     };
+    let allowance = Allowance { keeper, sizing: &sizing, cell_bytes };
+    // The files at the ends of the range are scanned only in part.
+    let asked = subject.needs(session).range_allowed_by(&subject.trace.filters).into();
+    let raw_rows = files.iter().map(|file| skipping::rows_around(table, file, &asked)).sum();
+    let cells_made = cells_in(whole_rows).min(most_cells);
+    let keeping_all = Use { raw_rows, cells_read: 0.0, cells_made, files: spans.len() };
+    if found.is_empty() && !allowance.covers(keeping_all) {
+        return Ok(None);
+    }
+    let mut wanted = Extent::default();
+    for (file, span) in &spans {
+        wanted.add(&file.key, periods(&range.whole.within(span), granularity));
+    }
     let extents: Vec<_> = found.iter().map(|(.., extent)| extent.clone()).collect();
     let taken = wanted.take_from(&extents);
 
@@ -117,9 +131,21 @@ pub(super) async fn make(
 
     let cells_read: u64 = taken.iter().map(|(number, _)| found[*number].1.rows).sum();
     let is_ageing = taken.iter().any(|(number, _)| found[*number].0.is_ageing);
-    let renews = (is_ageing || taken.len() > MOST_READ)
-        && cells_read as f64 + cells_of(&fresh) <= 2.0 * most_cells;
-    if !renews && rows_of(&fresh) < least_rows {
+    let reading = Use {
+        raw_rows: raw_rows.saturating_sub(taken.iter().map(|(_, part)| rows_of(part)).sum()),
+        cells_read: cells_read as f64,
+        cells_made: 0.0,
+        files: taken.iter().map(|(_, part)| part.files().count()).sum(),
+    };
+    if !allowance.covers(reading) {
+        return Ok(None);
+    }
+    let (cells_made, files) = (cells_of(&fresh), reading.files + fresh.files().count());
+    let may_keep = allowance.covers(Use { cells_made, files, ..reading });
+    let renews = may_keep
+        && (is_ageing || taken.len() > MOST_READ)
+        && cells_read as f64 + cells_made <= 2.0 * most_cells;
+    if !may_keep || !renews && rows_of(&fresh) < least_rows {
         fresh = Extent::default();
     }
     let mut extent = fresh.clone();
@@ -180,16 +206,17 @@ fn settled_spans<'a>(
     spans.collect()
 }
 
-/// The partial results that may have some of the `wanted` rows; `None` if the store does not say.
+/// The partial results that may have rows at some of these `times`; `None` if the store does not say.
 async fn find(
     planning: &Planning,
     keeper: &Keeper,
     subject: &Subject,
     shape: Shape,
-    wanted: &Extent,
+    (times, granularity): (&Stretches, Granularity),
 ) -> Result<Option<Vec<(Found, ScanFile, Extent)>>> {
-    let (periods, reader) = (wanted.periods(), Reader::of(&planning.state.task_ctx())?);
-    let Some((&first, &last)) = periods.first().zip(periods.last()) else { return Ok(None) };
+    let reader = Reader::of(&planning.state.task_ctx())?;
+    let Some(hull) = times.hull() else { return Ok(None) };
+    let [first, last] = [hull.start, hull.end - 1].map(|it| it.div_euclid(granularity.micros()));
     let Ok(found) = keeper.partials.find(subject.trace.name(), shape, first..=last).await else {
         return Ok(None);
     };

@@ -29,6 +29,7 @@
 //! stand in for some files, this is done for [the rest](remainder).
 
 mod aggregate;
+mod allowance;
 mod choice;
 mod remainder;
 mod shape;

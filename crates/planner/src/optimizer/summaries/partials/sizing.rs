@@ -34,6 +34,8 @@ pub(super) struct Sizing {
     pub(super) granularity: Granularity,
     /// About how many of the table's rows make one cell.
     pub(super) rows_per_cell: f64,
+    /// About how many series they are of.
+    pub(super) series_per_cell: f64,
     /// About what part of the table's series the query names.
     pub(super) share: f64,
     /// Files of fewer rows are left out.
@@ -50,7 +52,13 @@ impl Sizing {
         };
         let granularity =
             if span.is_some_and(is_sparse) { Granularity::DAY } else { Granularity::HOUR };
-        Sizing { granularity, rows_per_cell: f64::INFINITY, share: 1.0, least_rows: 0 }
+        Sizing {
+            granularity,
+            rows_per_cell: f64::INFINITY,
+            series_per_cell: 1.0,
+            share: 1.0,
+            least_rows: 0,
+        }
     }
 
     /// For cells by `keys`, which are in terms of the table. `None` if they would be too many.
@@ -68,7 +76,9 @@ impl Sizing {
             return Ok(None);
         };
         let rows_per_minute = file.rows as f64 / minutes(&typical).max(1.0);
-        let groups = groups(subject, &others, &typical);
+        let (of_series, of_readings) = groups(subject, &others, &typical);
+        let (groups, share) = (of_series * of_readings, share(subject, &typical));
+        let series = combinations(&typical, &typical.manifest.dimensions) * share;
         let rows_per_cell = |minutes: f64| rows_per_minute * minutes.min(own_minutes) / groups;
 
         let slice = file.sorted_layout(table).and_then(|it| it.slice_minutes).unwrap_or(1);
@@ -83,7 +93,8 @@ impl Sizing {
         let sizing = Sizing {
             granularity: Granularity::of_minutes(minutes),
             rows_per_cell: rows_per_cell(minutes.into()),
-            share: share(subject, &typical),
+            series_per_cell: (series / (of_series * share).max(1.0)).max(1.0),
+            share,
             least_rows: file.rows / SMALL,
         };
         Ok((sizing.rows_per_cell >= LEAST_ROWS_PER_CELL).then_some(sizing))
@@ -129,8 +140,8 @@ fn minutes_of_a_group(
     Ok(granularity.map(|granularity| (granularity.micros() / Granularity::MINUTE.micros()) as f64))
 }
 
-/// About how many combinations of `keys` there are at any one time.
-fn groups(subject: &Subject, keys: &[&Expr], typical: &Summarised) -> f64 {
+/// About how many combinations of `keys` there are at any one time: of the series, and within each of those.
+fn groups(subject: &Subject, keys: &[&Expr], typical: &Summarised) -> (f64, f64) {
     let (mut dimensions, mut groups) = (Vec::new(), 1.0);
     let is_dimension = |name: &String| typical.manifest.dimensions.contains(name);
     for key in keys {
@@ -144,7 +155,7 @@ fn groups(subject: &Subject, keys: &[&Expr], typical: &Summarised) -> f64 {
             groups *= if table_column(key).is_some() { VALUES } else { CLASSES };
         }
     }
-    groups * combinations(typical, &dimensions)
+    (combinations(typical, &dimensions), groups)
 }
 
 /// About how many combinations of some of its `dimensions` a file has, with those that come before them.
