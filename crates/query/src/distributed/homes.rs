@@ -14,7 +14,7 @@ use apiary_swarm::{Node, Roster};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
-use super::scanning_nodes;
+use super::sizes;
 
 /// How much of a fair share a node may be given. With more, fewer pieces have to go to their second
 /// choice, and every scan waits longer for its fullest node.
@@ -91,9 +91,9 @@ impl Homes {
         for home in disks.map(Home::from) {
             by_cache.entry(home.cache).or_insert(Homes { present: Vec::new(), away: vec![home] });
         }
-        let mut homes = Homes::default();
+        let (mut homes, wanted) = (Homes::default(), sizes::holders(table_rows, roster.on_call()));
         for Homes { present, away } in by_cache.into_values() {
-            if homes.present.len() < scanning_nodes(table_rows) {
+            if homes.present.len() < wanted {
                 homes.present.extend(present);
                 homes.away.extend(away);
             }
@@ -113,7 +113,7 @@ pub(super) struct Unit {
     pub name: u64,
     /// The work of scanning it.
     pub rows: u64,
-    /// If it is put on [cards](super::placement) before anyone asks, the [`scanning_nodes`] of its table.
+    /// If it is put on [cards](super::placement) before anyone asks, the [most holders](sizes::most_holders) of its table.
     pub placed_among: Option<usize>,
 }
 

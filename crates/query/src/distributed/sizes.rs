@@ -18,11 +18,25 @@ pub(super) const MAX_DIRECT_TASKS: usize = 64;
 /// Each node that scans costs requests, so a large swarm gives a table one for about this many rows.
 const TABLE_ROWS_PER_NODE: u64 = 64_000_000;
 
-/// How many nodes share the scans of a table, if there are that many. This goes by the table and not
-/// by the scan, and changes seldom, so that each node is asked for the same files again.
+/// A table of so many rows is worth all the nodes that are on call, which poll for jobs in any case.
+const LARGE_TABLE_ROWS: u64 = 1_000_000_000;
+
+/// How many nodes a table calls for. This goes by the table and not by the scan, and changes seldom, so that
+/// each node is asked for the same files again.
 pub fn scanning_nodes(table_rows: u64) -> usize {
     let nodes = (table_rows / TABLE_ROWS_PER_NODE).next_power_of_two();
     nodes.clamp(MAX_DIRECT_TASKS as u64, MAX_TASKS as u64) as usize
+}
+
+/// The most nodes that hold the tiles of a table.
+pub(super) fn most_holders(table_rows: u64) -> usize {
+    if table_rows < LARGE_TABLE_ROWS { scanning_nodes(table_rows) } else { MAX_TASKS }
+}
+
+/// How many do while so many are `on_call`. A quarter of those are there to replace others.
+pub(super) fn holders(table_rows: u64, on_call: usize) -> usize {
+    let spared = 1 << (on_call - on_call / 4).max(1).ilog2();
+    scanning_nodes(table_rows).max(spared).min(most_holders(table_rows))
 }
 
 /// A node runs two tasks at once, so that one computes while the other waits for the store.
@@ -254,5 +268,15 @@ mod tests {
         assert_eq!(sizes(700).tasks_for_rows(39_000_000_000), 700);
         assert_eq!(sizes(700).tasks_for_bytes(u64::MAX), MAX_DIRECT_TASKS);
         assert_eq!([1, 8, 39].map(|billions| scanning_nodes(billions << 30)), [64, 256, 1024]);
+    }
+
+    #[test]
+    fn a_large_table_is_held_by_as_many_nodes_as_the_largest_calls_for() {
+        for largest in [1, 5, 9, 20, 39].map(|billions: u64| billions << 30) {
+            let nodes = scanning_nodes(largest);
+            let on_call = (nodes + nodes / 3).max(apiary_swarm::FEWEST_ON_CALL);
+            assert_eq!([largest, 1 << 30].map(|rows| holders(rows, on_call)), [nodes; 2]);
+            assert_eq!(holders(100_000_000, on_call), MAX_DIRECT_TASKS);
+        }
     }
 }

@@ -15,7 +15,7 @@ use apiary_table::{DataFile, Snapshot};
 
 use super::homes::{self, Unit};
 use super::proof::{self, Checksum};
-use super::sizes::{Sizes, scanning_nodes};
+use super::sizes::{Sizes, most_holders};
 
 const DAY_MICROS: i64 = 86_400_000_000;
 /// A day that is doubled this often is longer than any table.
@@ -38,7 +38,7 @@ pub(super) const LEAST_SHARE_ROWS: u64 = 48 * 1024;
 pub(super) struct Placed {
     day: i64,
     pub shares: usize,
-    /// The [`scanning_nodes`] of their table.
+    /// The [`most_holders`] of their table.
     nodes: usize,
 }
 
@@ -61,7 +61,7 @@ impl Days {
             let (most, all) = rows.entry(start.div_euclid(DAY_MICROS)).or_default();
             (*most, *all) = (file.rows.max(*most), *all + file.rows);
         }
-        Days { rows, share_rows, nodes: scanning_nodes(snapshot.rows()) }
+        Days { rows, share_rows, nodes: most_holders(snapshot.rows()) }
     }
 
     /// How each file of `scan` is placed, if it is read from its copy.

@@ -141,10 +141,10 @@ impl Prefetcher {
     }
 
     /// All that placement goes by. It is empty if this node has no part in it, or is alone.
-    fn disks(&self) -> Vec<(u64, u32, u8)> {
-        let homes = self.homes(u64::MAX).all();
+    fn disks(&self) -> Vec<(u64, u32, u8, usize)> {
+        let (homes, on_call) = (self.homes(u64::MAX).all(), self.member.roster().on_call());
         let mut disks =
-            Vec::from_iter(homes.iter().map(|it| (it.cache, it.site, it.holds_one_in())));
+            Vec::from_iter(homes.iter().map(|it| (it.cache, it.site, it.holds_one_in(), on_call)));
         disks.sort_unstable();
         let takes_part = disks.len() > 1 && disks.iter().any(|it| Some(it.0) == self.cache());
         if takes_part { disks } else { Vec::new() }

@@ -165,7 +165,7 @@ impl Roster {
     }
 
     /// How many nodes of each build are on call. All are, until somebody says.
-    pub(crate) fn on_call(&self) -> usize {
+    pub fn on_call(&self) -> usize {
         self.on_call.map_or(usize::MAX, |on_call| on_call.nodes.max(FEWEST_ON_CALL))
     }
 
