@@ -61,6 +61,8 @@ use crate::worker::{Client, Permit, Worker};
 /// A task uses every thread. With two, one computes while the other waits for the store.
 const TASK_BUDGETS: usize = 2;
 
+const ZSTD_LEVEL: i32 = 3;
+
 /// Which queries a node hands to the swarm. It works on other nodes' queries regardless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Spreading {
@@ -109,10 +111,29 @@ struct Opening {
     start_time: Option<DateTime<Utc>>,
 }
 
+impl Opening {
+    /// The bytes of the opening of an `order`, and those after it.
+    fn split(order: &[u8]) -> postcard::Result<(&[u8], &[u8])> {
+        let (_, rest) = postcard::take_from_bytes::<Opening>(order)?;
+        Ok(order.split_at(order.len() - rest.len()))
+    }
+}
+
 impl Order {
+    /// Every node of the job reads these bytes, so all that follows the [`Opening`] is compressed.
+    fn encode(&self) -> Bytes {
+        let plain = postcard::to_stdvec(self).expect("a plan is plain data");
+        let (opening, rest) = Opening::split(&plain).expect("an order begins with its opening");
+        let rest = zstd::bulk::compress(rest, ZSTD_LEVEL).expect("anything compresses");
+        [opening, &rest].concat().into()
+    }
+
     fn decode(bytes: &[u8]) -> Result<Order> {
-        let unreadable = |error| Error::new(ErrorKind::Internal, format!("not a plan: {error}"));
-        postcard::from_bytes(bytes).map_err(unreadable)
+        let decode = || -> Result<Order, Box<dyn std::error::Error>> {
+            let (opening, rest) = Opening::split(bytes)?;
+            Ok(postcard::from_bytes(&[opening, &zstd::decode_all(rest)?].concat())?)
+        };
+        decode().map_err(|error| Error::new(ErrorKind::Internal, format!("not a plan: {error}")))
     }
 
     fn into_spec(self, sql: &str, pins: Vec<String>) -> Spec {
@@ -123,7 +144,7 @@ impl Order {
         Spec {
             kind: Kind::Query,
             statement: sql.to_owned(),
-            plan: Bytes::from(postcard::to_stdvec(&self).expect("a plan is plain data")),
+            plan: self.encode(),
             stages: self.staged.stages().iter().enumerate().map(stage).collect(),
             pins,
             answer_reads_pins: self.staged.answer_reads_tables,
