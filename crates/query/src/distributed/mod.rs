@@ -27,6 +27,7 @@
 //! Left out for now: whether a join is broadcast is settled by estimates, before any task runs.
 
 mod binder;
+mod busiest;
 pub(crate) mod by_shares;
 mod by_time;
 mod colocation;

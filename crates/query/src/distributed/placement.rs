@@ -63,6 +63,7 @@ pub(super) fn readers(units: &[Unit], present: &[Home], away: &[Home]) -> Vec<Op
             break;
         }
     }
+    super::busiest::relieve(units, &mut choices, &mut loads, time);
     choices.iter().map(|choice| choice.first().map(|&at| present[at])).collect()
 }
 

@@ -107,7 +107,9 @@ pub(super) async fn make(
     let Some(found) = planning.env.timeout(PATIENCE, found).await.transpose()?.flatten() else {
         return Ok(None);
     };
-    let allowance = Allowance { keeper, sizing: &sizing, cell_bytes };
+    let (nodes, most_local_rows) =
+        (if is_forced { 1 } else { keeper.nodes }, keeper.most_local_rows);
+    let allowance = Allowance { nodes, most_local_rows, sizing: &sizing, cell_bytes };
     // The files at the ends of the range are scanned only in part.
     let asked = subject.needs(session).range_allowed_by(&subject.trace.filters).into();
     let raw_rows = files.iter().map(|file| skipping::rows_around(table, file, &asked)).sum();
