@@ -248,9 +248,11 @@ impl<'a> Cutter<'a> {
         let rows = self.end_stage(top, route)?;
         let last = self.stages.len() - 1;
         let sets = by_time::sets_of(&operators, last)?;
-        let tiling = (!sets.is_empty()).then(|| SharedScans::of(&operators).tiling(self.sizes));
-        let Some(tiling) = tiling.flatten() else { return Ok(rows) };
-        let mending = by_time::mending(&operators, last, &tiling.starts())?;
+        let scanning = &self.stages[self.stages[last].relay.map_or(last, |relay| relay.stage)];
+        let Some(starts) = scanning.starts.as_ref().filter(|_| !sets.is_empty()) else {
+            return Ok(rows);
+        };
+        let mending = by_time::mending(&operators, last, starts)?;
         let mending =
             sliced(mending.ok_or_else(|| internal_datafusion_err!("boundaries cannot be mended"))?);
         let tasks = match sets.iter().any(|(set, ..)| *set == OPEN_GROUPS) {
@@ -300,7 +302,9 @@ impl<'a> Cutter<'a> {
         })?;
 
         let scans = SharedScans::of(&top.plan);
-        let (homes, deals) = scans.deal(self.sizes);
+        let tiling = scans.tiling(self.sizes);
+        let starts = tiling.as_ref().map(tiles::Tiling::starts);
+        let (homes, deals) = scans.deal(tiling, self.sizes);
         let scan_tasks = homes.len();
         // At worst every row below is shuffled. `tasks_needed` goes by what really is.
         let shuffle_tasks = match shuffled {
@@ -319,6 +323,7 @@ impl<'a> Cutter<'a> {
             scan_tasks,
             homes,
             deals,
+            starts,
             scan_bytes: scans.expected_bytes(),
             covers,
         })

@@ -130,6 +130,8 @@ pub struct Stage {
     homes: Vec<Home>,
     /// What each of them reads.
     deals: deal::Deals,
+    /// Where each stretch of time begins, if its scans are shared by time.
+    starts: Option<Vec<i64>>,
     /// About how many bytes of files those tasks read between them.
     scan_bytes: u64,
     /// What its outputs must add up to: every scan in it or below it, once.

@@ -52,12 +52,16 @@ impl<'a> SharedScans<'a> {
             && !self.0.iter().any(|(sharing, _)| matches!(sharing, Sharing::BySeries { .. }))
     }
 
-    /// The units of each that is shared by files, and those of the [tiling](Self::tiling).
-    fn units(&self, sizes: &Sizes) -> impl Iterator<Item = (Dealt, Vec<Unit>)> {
+    /// The units of each that is shared by files, and those of their `tiling`.
+    fn units(
+        &self,
+        tiling: Option<Tiling>,
+        sizes: &Sizes,
+    ) -> impl Iterator<Item = (Dealt, Vec<Unit>)> {
         let by_files = self.0.iter().zip(&self.1).filter(|((it, _), _)| *it == Sharing::ByFiles);
         let units =
             by_files.map(|((_, scan), &it)| (Dealt::Files(it), Files::new(scan, sizes).units));
-        units.chain(self.tiling(sizes).map(|tiling| (Dealt::Tiling, tiling.units)))
+        units.chain(tiling.map(|tiling| (Dealt::Tiling, tiling.units)))
     }
 
     /// The tiles of those that are shared by time. All have the same, so that a join finds its matches.
@@ -73,8 +77,8 @@ impl<'a> SharedScans<'a> {
     }
 
     /// The node for each task that they call for, and what each task reads.
-    pub(super) fn deal(&self, sizes: &Sizes) -> (Vec<Home>, Deals) {
-        let mut lists = Vec::from_iter(self.units(sizes).map(|(dealt, units)| {
+    pub(super) fn deal(&self, tiling: Option<Tiling>, sizes: &Sizes) -> (Vec<Home>, Deals) {
+        let mut lists = Vec::from_iter(self.units(tiling, sizes).map(|(dealt, units)| {
             let readers = placement::readers(&units, &sizes.homes, &sizes.away);
             List { dealt, units, readers }
         }));

@@ -129,7 +129,7 @@ impl Order {
     }
 
     fn decode(bytes: &[u8]) -> Result<Order> {
-        let decode = || -> Result<Order, Box<dyn std::error::Error>> {
+        let decode = || -> std::result::Result<Order, Box<dyn std::error::Error>> {
             let (opening, rest) = Opening::split(bytes)?;
             Ok(postcard::from_bytes(&[opening, &zstd::decode_all(rest)?].concat())?)
         };
