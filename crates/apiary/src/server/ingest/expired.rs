@@ -21,7 +21,7 @@ impl Ingest {
         name: &TableName,
         table: &Arc<Definition>,
     ) -> Result<(Points, Rejected), Error> {
-        if !table.has_expired_keys() {
+        if !table.has_expired_keys() || points.count() == 0 {
             return Ok((points.clone(), Rejected::default()));
         }
         let (source, definition) = (Source::Points(points.clone()), table.clone());

@@ -412,11 +412,15 @@ impl Ingest {
         }
         let again = points.clone();
         let (timed, untimed) = self.run(move || again.split_by_timing()).await;
-        let unapplied = self.write_again(table, (&timed, first.version), reservation).await?;
+        let (unapplied, expired) =
+            self.write_again(table, (&timed, first.version), reservation).await?;
         if request.key.is_none() && untimed.count() > 0 {
             Box::pin(self.commit_allowed(table, (&untimed, &untimed), request)).await?;
         }
         request.unapplied.lock().merge(unapplied);
+        // Some of them were applied once, so the request must not be refused as having only bad lines.
+        let are_all = expired.count() == points.count();
+        if are_all { &request.unapplied } else { &request.rejected }.lock().merge(expired);
         Ok(())
     }
 

@@ -38,13 +38,14 @@ enum Standing {
 }
 
 impl Ingest {
-    /// Applies `points` again, which were first applied in version `first`. Returns those that are not applied.
+    /// Applies `points` again, which were first applied in version `first`. Returns those that are not applied,
+    /// and those that are kept out because their points have expired.
     pub(super) async fn write_again(
         &self,
         table: &TableName,
         (points, first): (&Points, Version),
         reservation: &Mutex<Reservation>,
-    ) -> Result<Rejected> {
+    ) -> Result<(Rejected, Rejected)> {
         let mut now = self.tables.snapshot_for_definition(table).await?;
         let mut standings = self.standings(points, &now, now.definition()).await?;
         let mut is_missing = Vec::from_iter(standings.iter().map(|it| *it == Standing::Absent));
@@ -79,7 +80,10 @@ impl Ingest {
             Standing::Lacking => !is_missing[line],
             Standing::Differing => true,
         });
-        Ok(unapplied.reject(REASON))
+        let kept_out =
+            points.filter(|line| is_missing[line] && standings[line] == Standing::Absent);
+        let (_, expired) = self.split_by_expiry(&kept_out, table, now.definition()).await?;
+        Ok((unapplied.reject(REASON), expired))
     }
 
     /// Those of the `lines` among `points` whose NULLs in `now` are no correction. The fields must have had no value
