@@ -1,5 +1,7 @@
 # Rows in doubt
 
+The rules for a plain load have since been [replaced](a-loader-without-guesses.md).
+
 **The problem.** Without a primary key, nothing proves whether a file's row is one that the table has had. The loader's rules for that changed three times, and each change traded a silent loss for a silent doubling, or the reverse.
 Each had guessed what a missing row was. The principle now is that a load does not succeed having dropped or doubled a row that was in doubt, and that a file which is plainly new or has plainly grown needs no option.
 

@@ -318,7 +318,7 @@ impl Load<'_> {
         };
         while let Some(Ready { batch, after, top_of_pipe }) = batches.recv().await {
             if let Some(top) = top_of_pipe {
-                history.check_pipe(top, &file.schema, &record).await?;
+                history.check_pipe(top, &file.schema).await?;
             }
             record = LoadRecord { version: record.version, ..after };
             let ack = history.commit(self.client, batch, &record).await?;
@@ -501,6 +501,7 @@ fn cut(
             is_complete: false,
             sent_bytes,
             sent_hash,
+            found_at: file.place(),
             ..record
         });
         let batch = Batch::new(part.format, &part.body)?.read_with(part.csv);

@@ -1,6 +1,9 @@
 //! A last line that was loaded while it was being written, and has turned out longer.
+//!
+//! Another file can begin with the same bytes, as station 10's does with station 1's. So a row is taken back unasked only
+//! for the same file: one at the same path of the same machine, with a whole row before that line.
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
 
 use super::client::{Batch, Forbidden};
@@ -10,7 +13,7 @@ use crate::load_record::{LoadRecord, places};
 
 impl History {
     /// Takes back the row that was made of half of `line`, and gives the record from which `file` goes on.
-    /// `None` if the table no longer has that row as it was loaded, and has no key to tell what became of it.
+    /// `None` if it is another file, or if the table no longer has that row as it was loaded, and has no key to tell what became of it.
     pub(super) async fn mend(
         &self,
         line: HalfLine,
@@ -18,13 +21,23 @@ impl History {
         file: &File,
         known: &mut Known,
     ) -> Result<Option<LoadRecord>> {
-        let is_timed =
-            line.half.columns().iter().any(|it| it.data_type().is_temporal() && it.is_valid(0));
         if line.half == line.whole {
             return file.first_rows(earlier.rows, &earlier).await;
-        } else if earlier.rows == 1 && !is_timed {
-            // It could as well be a file that is written anew for each reading.
-            return Ok(None);
+        } else if !self.repeats.replace_half_line {
+            let is_at_same_place =
+                earlier.found_at.as_ref().zip(file.place()).map(|it| *it.0 == it.1);
+            if earlier.rows == 1 && (is_at_same_place == Some(false) || self.repeats.keep_equal) {
+                return Ok(None);
+            }
+            ensure!(
+                earlier.rows > 1 && is_at_same_place == Some(true)
+                    || self.keeps_its_key(&line, file)?,
+                "its row {} begins with the last line of an earlier {}, which had no line ending, so nothing was sent. \
+                 Give --replace-half-line if it is that file grown, to delete the row that was made of half of the line. \
+                 If it is another file, --again adds all its rows",
+                earlier.rows,
+                earlier.file
+            );
         }
         let (client, has_key) = (&self.client, self.has_primary_key());
         // Loads at once, or one after another that died here, take back one row between them.
@@ -71,6 +84,17 @@ impl History {
         file.first_rows(rows, &earlier).await
     }
 
+    /// Whether the whole of `line` has the key of its half, and so replaces that row whichever file it is of.
+    fn keeps_its_key(&self, line: &HalfLine, file: &File) -> Result<bool> {
+        let (key, table) = (self.key_columns(file)?, self.stored(&file.schema));
+        let key_of = |row| anyhow::Ok(table.rounded(row)?.project(&key)?);
+        Ok(!key.is_empty() && key_of(&line.half)? == key_of(&line.whole)?)
+    }
+
+    fn key_columns(&self, file: &File) -> Result<Vec<usize>> {
+        self.facts.primary_key.iter().map(|it| Ok(file.schema.index_of(it)?)).collect()
+    }
+
     /// The row that half of `line` has replaced, if it was cut within its key and the table now lacks that key.
     async fn displaced_by(
         &self,
@@ -79,10 +103,9 @@ impl History {
         file: &File,
         known: &mut Known,
     ) -> Result<Option<RecordBatch>> {
-        let key = self.facts.primary_key.iter().map(|it| file.schema.index_of(it));
-        let (key, mut table) = (key.collect::<Result<Vec<_>, _>>()?, self.stored(&file.schema));
+        let (key, mut table) = (self.key_columns(file)?, self.stored(&file.schema));
         let half = table.rounded(&line.half)?;
-        if key.is_empty() || half.project(&key)? == table.rounded(&line.whole)?.project(&key)? {
+        if key.is_empty() || self.keeps_its_key(line, file)? {
             return Ok(None);
         }
         let LoadRecord { rows, earlier_rows, version, .. } = *earlier;

@@ -6,7 +6,7 @@
 //!
 //! The record of the same opening and name is the file's *own*, and a file that does not begin with it has been edited.
 //! Any other counts if the file begins with its very bytes. A file that no record accounts for is new, unless it
-//! [seems to overlap](super::load_overlap) what the table has.
+//! [may overlap](super::load_overlap) what the table has.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -43,6 +43,10 @@ pub(super) struct Repeats {
     /// Add a file's new rows even if the table has equal ones, as another sensor's may be.
     #[arg(long, conflicts_with_all = ["again", "only_new"])]
     pub(super) keep_equal: bool,
+
+    /// Where a file goes on from a line that was loaded without its ending, delete the row that was made of that half.
+    #[arg(long, conflicts_with = "again")]
+    pub(super) replace_half_line: bool,
 
     /// Whether to send rows that the table lacks and may have had: a repair may have lost them, or they were deleted.
     #[arg(long, value_name = "WHAT", conflicts_with = "again")]
@@ -231,7 +235,7 @@ impl History {
                 ),
             }
         } else {
-            let earlier = if self.repeats.only_new && self.is_torn(&alike, file).await? {
+            let earlier = if !self.repeats.keep_equal && self.is_torn(&alike, file).await? {
                 // It has been renamed since half of its last line was loaded.
                 self.follow(&alike, file, &mut known).await?
             } else if namesake.rows == 1 || namesake.rows > 0 && namesake.values_hash.is_empty() {
@@ -286,6 +290,7 @@ impl History {
             }
             None => new.tracked(),
         };
+        known.record = std::mem::take(&mut known.record).after_namesake(&namesake);
         if known.loaded_as.is_none() || overlaps && known.faults.is_empty() {
             self.note_sound(&known.record).await?;
         }
@@ -489,8 +494,7 @@ impl History {
 
     /// Moves the bookmarks at `places` to the `record` of a file's last row.
     pub(super) async fn finish(&self, places: &[String], record: LoadRecord) -> Result<()> {
-        let ending = (!record.last_row.is_empty()).then(|| places::of_ending(&record.last_row));
-        self.note(&[places, ending.as_slice()].concat(), &record.completed()).await
+        self.note(places, &record.completed()).await
     }
 
     pub(super) async fn note(&self, places: &[String], record: &LoadRecord) -> Result<()> {

@@ -14,7 +14,8 @@ use super::load_history::History;
 use super::load_lost::Choice;
 use super::load_overlap::CANNOT_TELL;
 use super::load_unsent::{File, groups_of};
-use crate::load_record::overlap::{Overlap, Seam, has_rivals, times_of};
+use crate::load_record::overlap::{Overlap, Seam, times_of};
+use crate::load_record::sensors::has_rivals;
 use crate::load_record::stored::{Found, Seen, Stored};
 
 /// How far the history is read, and with how many of its versions a file is compared.

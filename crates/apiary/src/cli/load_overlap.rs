@@ -1,9 +1,9 @@
 //! What becomes of a file that no record accounts for, if it [overlaps](Overlap) what its table has.
 //!
 //! Two sensors may also have equal rows, and those must both count. Nothing can prove which it is, so no row is left
-//! out on this evidence: a file that seems to overlap is refused until `--keep-equal` or `--only-new` settles it.
+//! out on this evidence: a file with a row in doubt is refused until `--keep-equal` or `--only-new` settles it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
@@ -13,7 +13,8 @@ use super::client::{Ack, Batch};
 use super::load_history::{History, Known};
 use super::load_unsent::{File, groups_of};
 use super::split::Part;
-use crate::load_record::overlap::{Overlap, Seam};
+use crate::load_record::overlap::{Overlap, Seam, split_at};
+use crate::load_record::sensors::has_neighbour;
 use crate::load_record::{LoadRecord, Values, places};
 
 impl History {
@@ -41,7 +42,7 @@ impl History {
         };
         let found = file.run(compare).await.context(CANNOT_TELL)?;
         if !self.repeats.only_new {
-            return match known_rows > 0 || self.is_in_doubt(&found, &new).await? {
+            return match known_rows > 0 || found.is_in_doubt() {
                 true => Err(self.refusal(&found, known_rows, "--only-new")),
                 false => Ok(new),
             };
@@ -67,7 +68,7 @@ impl History {
         Ok(LoadRecord { version, ..whole })
     }
 
-    /// Whether the table plainly has some of what follows the rows of `earlier` in `file`, whose record is `fresh`.
+    /// Whether the table has some of what follows the rows of `earlier` in `file`, whose record is `fresh`.
     /// With `--only-new` it is taken to, unless the file has grown under its own name.
     /// A quarter's file begins with January's, and may have February's too.
     pub(super) async fn has_some_after(
@@ -82,11 +83,24 @@ impl History {
         } else if self.repeats.only_new && !has_grown {
             return Ok(true);
         }
-        let (mut table, known) = (self.stored(&file.schema), (earlier.rows, has_grown));
+        let (mut table, known) = (self.stored(&file.schema), earlier.rows);
+        let only_new = self.repeats.only_new;
         let compare = move |file: &File| {
-            Overlap::is_plain_after(|| Ok(groups_of(file.parts(), &file.schema)), known, &mut table)
+            let groups = || groups_of(file.parts(), &file.schema);
+            let has_some = Overlap::is_any_after(|| Ok(groups()), known, &mut table)?;
+            let own = split_at(groups(), known).map_while(|it| Some(it.ok()?.0));
+            let own = own.take_while(|it| it.num_rows() > 0);
+            let last = (has_some && only_new).then(|| own.last()).flatten();
+            Ok((has_some, last.map_or(Ok(false), |it| has_neighbour(&it, &mut table))?))
         };
-        file.run(compare).await.context(CANNOT_TELL)
+        let (has_some, has_neighbour) = file.run(compare).await.context(CANNOT_TELL)?;
+        ensure!(
+            !has_neighbour,
+            "{} has rows that equal some of its new ones, but it has had another sensor's for the same times before. So \
+             nothing was sent. Give --keep-equal in place of --only-new. If they are the same rows, load it under another name",
+            self.table
+        );
+        Ok(has_some)
     }
 
     /// Whether new rows are looked for in the table.
@@ -135,13 +149,8 @@ impl History {
         file.run(move |file| Ok(earlier.rows > 1 && file.half_line(&earlier).is_some())).await
     }
 
-    /// Fails if the table seems to have had the pipe that begins with `part`, and has the record `new`.
-    pub(super) async fn check_pipe(
-        &self,
-        part: Part,
-        schema: &SchemaRef,
-        new: &LoadRecord,
-    ) -> Result<()> {
+    /// Fails if the table may have had any of the first `part` of a pipe.
+    pub(super) async fn check_pipe(&self, part: Part, schema: &SchemaRef) -> Result<()> {
         if self.was_empty || !self.compares() {
             return Ok(());
         }
@@ -149,40 +158,22 @@ impl History {
         let compare =
             move || Overlap::of(groups_of([Ok(part)].into_iter(), &schema), (0, None), &mut table);
         let found = tokio::task::spawn_blocking(compare).await?.context(CANNOT_TELL)?;
-        match self.is_in_doubt(&found, new).await? {
+        match found.is_in_doubt() {
             true => Err(self.refusal(&found, 0, "the table a primary key")),
             false => Ok(()),
         }
     }
 
-    /// A short overlap counts too if the records show that it ends only where one of two files ends.
-    async fn is_in_doubt(&self, found: &Overlap, new: &LoadRecord) -> Result<bool> {
-        let &Overlap { rows, telling, is_timed, .. } = found;
-        let ((first, first_row), (last, last_row)) = (&found.first, &found.last);
-        if found.is_plain() {
-            return Ok(true);
-        } else if telling == 0 || !found.is_unbroken() {
-            return Ok(false);
-        }
-        let unused = LoadRecord { key_prefix: self.client.fresh_id(), ..new.blank() };
-        let ending = self.claim(places::of_ending(last_row), &unused).await?.1;
-        let ends_a_file = ending.marked.rows > 0 && ending.last.rows == ending.marked.rows;
-        let is_telling = is_timed || telling > 1 || ends_a_file && ending.last.file == new.file;
-        Ok(is_telling
-            && (last + 1 == rows || ends_a_file)
-            && (*first == 0 || self.claim(first_row.clone(), &unused).await?.1.last.has_begun()))
-    }
-
     fn refusal(&self, found: &Overlap, known_rows: u64, advice: &str) -> anyhow::Error {
-        let (rows, first) = (super::count(known_rows + found.stored, "row"), found.first.0 + 1);
+        let (rows, first) = (super::count(known_rows + found.stored, "row"), found.first + 1);
         let what = match (known_rows, found.stored, found.seam) {
             (0, 0, Some(Seam::LastRow(at))) => format!(
                 "may have had some of it already, since row {} ended an earlier file of its name",
                 at + 1
             ),
             (0, 0, Some(Seam::Rival(at))) => format!(
-                "may have had some of it already, since it has had a file of its name, and has other values for the \
-                 time and sensor of row {}",
+                "may have had some of it already, since it has other values for the time {}of row {}",
+                if self.facts.series.is_empty() { "" } else { "and series " },
                 at + 1
             ),
             (_, 0, _) => format!("has {rows} of it already, or equal ones, from row 1"),

@@ -83,6 +83,14 @@ impl File {
         self.input.path.file_name().unwrap_or_default().to_string_lossy().into()
     }
 
+    /// See [`LoadRecord::found_at`].
+    pub(super) fn place(&self) -> Option<String> {
+        let path = self.input.path.canonicalize().ok().filter(|_| !self.input.is_pipe())?;
+        let mut place = blake3::Hasher::new();
+        place.update(hostname::get().ok()?.as_encoded_bytes()).update(&[0]);
+        Some(place.update(path.as_os_str().as_encoded_bytes()).finalize().to_string())
+    }
+
     pub(super) fn is_text(&self) -> bool {
         matches!(self.input.format, Format::Csv | Format::Ndjson)
     }
@@ -189,7 +197,12 @@ impl File {
             }
         }
         let (sent_bytes, sent_hash) = (passed.count(), passed.finalize().to_string());
-        Some(values.noted_in(LoadRecord { sent_bytes, sent_hash, ..record }))
+        Some(values.noted_in(LoadRecord {
+            sent_bytes,
+            sent_hash,
+            found_at: self.place(),
+            ..record
+        }))
     }
 
     /// The last line of `record`, if the file begins with what that has sent, and that ends within the line.

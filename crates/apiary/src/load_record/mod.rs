@@ -9,7 +9,7 @@
 
 pub(crate) mod overlap;
 pub(crate) mod places;
-mod sensors;
+pub(crate) mod sensors;
 pub(crate) mod stored;
 mod values;
 
@@ -56,6 +56,12 @@ pub(crate) struct LoadRecord {
     /// That of the last of them alone.
     #[serde(default)]
     pub(crate) last_row: String,
+    /// The latest time in those rows, or in an earlier file of that name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) latest_micros: Option<i64>,
+    /// A hash of the machine and the path at which `apiary load` found the file, unless it went in bulk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) found_at: Option<String>,
     /// A hash of the whole file.
     #[serde(default)]
     pub(crate) contents: String,
@@ -197,6 +203,12 @@ impl LoadRecord {
         let record =
             LoadRecord { file: new.file, contents: new.contents, is_complete: false, ..self };
         if is_last { record.tracked() } else { record.forked() }
+    }
+
+    /// The same, for a file that has come after `namesake` under its name.
+    pub(crate) fn after_namesake(self, namesake: &LoadRecord) -> LoadRecord {
+        let latest_micros = self.latest_micros.max(namesake.latest_micros);
+        LoadRecord { latest_micros: latest_micros.filter(|_| !self.is_bulk), ..self }
     }
 
     pub(crate) fn based_on(mut self, base: LoadRecord) -> LoadRecord {

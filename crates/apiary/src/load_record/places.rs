@@ -14,11 +14,6 @@ pub(crate) fn named(place: &str, name: &str) -> String {
     hash("the opening and the name of a file", &[place, name])
 }
 
-/// That of a file whose last row has the hash `row`.
-pub(crate) fn of_ending(row: &str) -> String {
-    hash("the last row of a file", &[row])
-}
-
 /// That of one file of one load.
 pub(crate) fn of_id(id: &str) -> String {
     hash("the id of a load", &[id])

@@ -1,28 +1,31 @@
-//! Which columns of a file say when and where its rows were read. The others are its readings.
+//! Which columns of a file seem to say when and where its rows were read. The others are its readings.
+//!
+//! This serves only `--only-new`, and only to find rows that it must ask about.
 
 use std::collections::HashSet;
 
 use anyhow::Result;
-use arrow::array::{Array, AsArray, RecordBatch, new_null_array};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, new_null_array};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, Rows, SortField};
+
+use super::overlap::times_of;
+use super::stored::Stored;
 
 /// Of so many columns of whole numbers, those with the fewest values, one or two may number the sensors.
 const MOST_CANDIDATES: usize = 6;
 
-pub(super) struct Sensors {
+struct Sensors {
     times: Vec<usize>,
     names: Vec<usize>,
     /// Whether no sensor has two different rows of one time.
-    pub(super) is_key: bool,
-    /// Whether more tells them apart than numbers that never vary.
-    pub(super) are_named: bool,
+    is_key: bool,
 }
 
 impl Sensors {
     /// Those of some `rows`, whose table has this `series`.
-    pub(super) fn of(rows: &RecordBatch, series: &[String]) -> Result<Sensors> {
+    fn of(rows: &RecordBatch, series: &[String]) -> Result<Sensors> {
         let kinds = |columns: &[usize]| {
             anyhow::Ok(HashSet::<_>::from_iter(&comparable(rows, columns)?).len())
         };
@@ -61,36 +64,48 @@ impl Sensors {
                 break;
             }
         }
-        let are_named = !names.is_empty();
         // A number that never varies names the sensor too, unless it is the only reading.
         if others.len() > names.len() + 1 {
             names.extend(constant.iter().map(|it| it.1));
         }
-        Ok(Sensors { times, names, is_key, are_named })
-    }
-
-    /// The same, but a column that is 0 in all `rows` is a reading, as of a gauge on a dry day.
-    pub(super) fn maybe_idle(mut self, rows: &RecordBatch, series: &[String]) -> Sensors {
-        self.names.retain(|at| {
-            let values = rows.column(*at);
-            let numbers =
-                cast(values, &DataType::Int64).ok().filter(|_| values.data_type().is_integer());
-            let is_idle = numbers
-                .is_some_and(|it| it.as_primitive::<Int64Type>().iter().all(|it| it == Some(0)));
-            !is_idle || series.contains(rows.schema_ref().field(*at).name())
-        });
-        self
+        Ok(Sensors { times, names, is_key })
     }
 
     /// The columns that say when and where.
-    pub(super) fn columns(&self) -> Vec<usize> {
+    fn columns(&self) -> Vec<usize> {
         [&self.times[..], &self.names].concat()
     }
+}
 
-    /// The sensor of each of `rows`.
-    pub(super) fn of_each(&self, rows: &RecordBatch) -> Result<Rows> {
-        comparable(rows, &self.names)
+/// For each of `rows`, whether it is among those that `are_new`, and the table has a row of its time and sensor. None
+/// has in a log of events, where a sensor has several rows of one time.
+pub(crate) fn has_rivals(
+    rows: &RecordBatch,
+    are_new: &BooleanArray,
+    table: &mut Stored,
+) -> Result<Vec<bool>> {
+    if are_new.has_true() && times_of(rows)?.is_some() {
+        let sensors = Sensors::of(rows, &table.facts.series)?;
+        if sensors.is_key {
+            let key = rows.schema_ref().project(&sensors.columns())?;
+            let new = filter_record_batch(rows, are_new)?;
+            let mut rivals =
+                table.has_like(&new, |it| key.index_of(it.name()).is_ok())?.into_iter();
+            return Ok(are_new
+                .values()
+                .iter()
+                .map(|it| it && rivals.next() == Some(true))
+                .collect());
+        }
     }
+    Ok(vec![false; rows.num_rows()])
+}
+
+/// Whether the table has more rows of the times and sensors of `rows` than those.
+pub(crate) fn has_neighbour(rows: &RecordBatch, table: &mut Stored) -> Result<bool> {
+    let columns = Sensors::of(rows, &table.facts.series)?.columns();
+    Ok(times_of(rows)?.is_some()
+        && table.has_more_of(rows, [Ok(rows.clone())].into_iter(), &columns)?)
 }
 
 /// Some `columns` of `rows`. Without any, all rows are equal.

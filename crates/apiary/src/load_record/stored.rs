@@ -48,7 +48,7 @@ pub(crate) enum Found {
 impl Stored {
     /// Whether the table has each of `rows`. Each of its own stands for only one, also of those `seen` just before.
     pub(crate) fn find(&mut self, rows: &RecordBatch, seen: &mut Seen) -> Result<Vec<Found>> {
-        let (ours, theirs) = self.count(&self.rounded(rows)?)?;
+        let (_, ours, theirs) = self.count(&self.rounded(rows)?)?;
         // How often the file has each, and how often the table.
         let mut counts = HashMap::<&[u8], (u64, u64)>::new();
         for (row, theirs) in ours.iter().zip(theirs) {
@@ -76,16 +76,28 @@ impl Stored {
     ) -> Result<Vec<bool>> {
         let columns =
             Vec::from_iter((0..rows.num_columns()).filter(|at| count(self.schema.field(*at))));
-        let (_, theirs) = self.count(&self.rounded(rows)?.project(&columns)?)?;
+        let (.., theirs) = self.count(&self.rounded(rows)?.project(&columns)?)?;
         Ok(theirs.into_iter().map(|it| it > 0).collect())
     }
 
-    /// Whether the table has more rows like any of `rows` than those, in some `columns`.
-    pub(crate) fn has_more_like(&mut self, rows: &RecordBatch, columns: &[usize]) -> Result<bool> {
-        let (ours, theirs) = self.count(&self.rounded(rows)?.project(columns)?)?;
-        let mut counts = HashMap::<_, u64>::new();
-        ours.iter().for_each(|row| *counts.entry(row).or_default() += 1);
-        Ok(ours.iter().zip(theirs).any(|(row, theirs)| theirs > counts[&row]))
+    /// Whether the table has any of `rows` more often than its `own` ones account for, in some `columns`.
+    pub(crate) fn has_more_of(
+        &mut self,
+        rows: &RecordBatch,
+        own: impl Iterator<Item = Result<RecordBatch>>,
+        columns: &[usize],
+    ) -> Result<bool> {
+        let (converter, ours, theirs) = self.count(&self.rounded(rows)?.project(columns)?)?;
+        let mut left: HashMap<&[u8], u64> = ours.iter().map(|row| row.data()).zip(theirs).collect();
+        left.retain(|_, count| *count > 0);
+        for own in own.take(if left.is_empty() { 0 } else { usize::MAX }) {
+            for row in
+                &converter.convert_columns(self.rounded(&own?)?.project(columns)?.columns())?
+            {
+                left.get_mut(row.data()).into_iter().for_each(|it| *it = it.saturating_sub(1));
+            }
+        }
+        Ok(left.values().any(|it| *it > 0))
     }
 
     /// From now on it reads the table as it was in `version`. Columns that have been added since are NULL.
@@ -110,7 +122,7 @@ impl Stored {
     }
 
     /// `rows`, which may have only some of the columns, and how often the table has each.
-    fn count(&mut self, rows: &RecordBatch) -> Result<(Rows, Vec<u64>)> {
+    fn count(&mut self, rows: &RecordBatch) -> Result<(RowConverter, Rows, Vec<u64>)> {
         let fields = rows.schema_ref().fields();
         let types = Vec::from_iter(fields.iter().map(|it| it.data_type().clone()));
         let converter = RowConverter::new(types.iter().cloned().map(SortField::new).collect())?;
@@ -125,7 +137,7 @@ impl Stored {
             Ok(())
         })?;
         let theirs = ours.iter().map(|row| counts[row.data()]).collect();
-        Ok((ours, theirs))
+        Ok((converter, ours, theirs))
     }
 
     /// The row that had the one `key` in `version`.

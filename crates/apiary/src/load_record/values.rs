@@ -4,6 +4,7 @@ use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 
 use super::LoadRecord;
+use super::overlap::times_of;
 
 /// The rows of a file so far. Columns go by position and a NULL counts for nothing, so the hash outlasts a column
 /// that is renamed or added.
@@ -12,17 +13,28 @@ pub(crate) struct Values {
     hasher: blake3::Hasher,
     pub(crate) rows: u64,
     last_row: Option<RecordBatch>,
+    latest_micros: Option<i64>,
 }
 
 impl Values {
     /// The hash of one of `rows`.
     pub(crate) fn of_row(rows: &RecordBatch, row: usize) -> String {
         let mut values = Values::default();
-        values.add(&rows.slice(row, 1));
+        values.add_to_hash(&rows.slice(row, 1));
         values.hash()
     }
 
     pub(crate) fn add(&mut self, rows: &RecordBatch) {
+        self.add_to_hash(rows);
+        self.rows += rows.num_rows() as u64;
+        if let Some(last) = rows.num_rows().checked_sub(1) {
+            self.last_row = Some(rows.slice(last, 1));
+        }
+        let latest = times_of(rows).ok().flatten().and_then(|it| arrow::compute::max(&it));
+        self.latest_micros = self.latest_micros.max(latest);
+    }
+
+    fn add_to_hash(&mut self, rows: &RecordBatch) {
         let columns = Vec::from_iter(rows.columns().iter().map(|it| (it, it.to_data())));
         let mut bytes = Vec::new();
         for row in 0..rows.num_rows() {
@@ -46,10 +58,6 @@ impl Values {
             bytes.extend([0, 0]);
         }
         self.hasher.update(&bytes);
-        self.rows += rows.num_rows() as u64;
-        if let Some(last) = rows.num_rows().checked_sub(1) {
-            self.last_row = Some(rows.slice(last, 1));
-        }
     }
 
     pub(crate) fn hash(&self) -> String {
@@ -59,6 +67,7 @@ impl Values {
     /// `record`, with these for the values of its rows.
     pub(crate) fn noted_in(&self, record: LoadRecord) -> LoadRecord {
         let last_row = self.last_row.as_ref().map(|it| Values::of_row(it, 0)).unwrap_or_default();
-        LoadRecord { values_hash: self.hash(), last_row, ..record }
+        let latest_micros = record.latest_micros.max(self.latest_micros);
+        LoadRecord { values_hash: self.hash(), last_row, latest_micros, ..record }
     }
 }

@@ -1,4 +1,4 @@
-"""No load succeeds having dropped or doubled a row that was in doubt, and a file that is plainly new needs no option."""
+"""No load succeeds having dropped or doubled a row that was in doubt, and a file that has no such row needs no option."""
 
 import itertools
 import json
@@ -11,6 +11,8 @@ import pyarrow.parquet as pq
 
 from cluster import URLS, call, eventually, sql
 from values import WithFiles, column, post
+
+SERIES = "WITH (time_column = 'ts', series = 's')"
 
 
 def export(hours, sensors=(0, 1, 2), by_sensor=False, year=2026):
@@ -27,16 +29,24 @@ class Overlaps(WithFiles):
         super().setUp()
         self.create()
 
-    def create(self, sensor="INT"):
+    def create(self, sensor="INT", options=""):
         sql("DROP TABLE IF EXISTS t")
-        sql(f"CREATE TABLE t (ts TIMESTAMP, s {sensor}, v INT)")
+        sql(f"CREATE TABLE t (ts TIMESTAMP, s {sensor}, v INT) {options}")
 
     def write(self, text, name="t.csv"):
+        (self.folder / name).parent.mkdir(exist_ok=True)
         (self.folder / name).write_text(text)
         return name
 
     def load(self, text, name="t.csv", *options):
         self.succeed("load", self.write(text, name), *options)
+
+    def is_in_doubt(self, text, name="t.csv"):
+        """Neither door stores any of it."""
+        before = column("SELECT count(*) FROM t")
+        self.assertEqual(upload(name.split("/")[-1], text), 409)
+        self.fail_with("--keep-equal", "load", self.write(text, name))
+        self.assertEqual(column("SELECT count(*) FROM t"), before)
 
     def has_once(self, rows):
         self.assertEqual(sql("SELECT count(*) AS a, count(DISTINCT (ts, s)) AS b FROM t"), [(rows, rows)])
@@ -59,12 +69,30 @@ class Overlaps(WithFiles):
                 self.has_once(3 * 80 + 4 * 46 + 79 * (other == "another sensor"))
 
     def test_other_sensors_and_other_times_need_no_option(self):
+        self.create(options=SERIES)
         self.load(export(range(40)))
         sql("DELETE FROM t WHERE v < 3000")
         [left] = column("SELECT count(*) FROM t")
         for hours, sensors in [(range(40), [3, 4]), (range(40, 50), range(5)), (range(-10, 0), [1])]:
             self.load(export(hours, sensors))
         self.has_once(left + 80 + 50 + 10)
+
+    def test_without_a_series_so_do_other_names_and_later_times(self):
+        for day in range(3):
+            for sensor in (1, 2):
+                self.load(export(range(24 * day, 24 * day + 24), [sensor]), f"t.{sensor}.csv")
+            self.assertEqual(upload("t.3.csv", export(range(24 * day, 24 * day + 24), [3])), 200)
+        self.has_once(3 * 72)
+
+    def test_an_earlier_export_that_is_saved_again_after_later_ones(self):
+        for hours in (range(5, 9), range(9, 12), range(5)):
+            self.load(export(hours, [1]))
+        self.is_in_doubt(export(range(9, 12), [1]).replace(",1,", ",1,-"))
+
+    def test_other_values_for_a_series_are_in_doubt_under_any_name(self):
+        self.create(options=SERIES)
+        self.load(export(range(5), [1]))
+        self.is_in_doubt(export(range(5), [1]).replace(",1,", ",1,-"), "t.recalibrated.csv")
 
     def test_only_new_leaves_out_corrected_rows_and_adds_late_ones(self):
         for name, corrected in itertools.product(["t.csv", "t.next.csv"], ["ts = '2026-01-01 15:00'", "true"]):
@@ -117,7 +145,7 @@ class Overlaps(WithFiles):
         url = f"{URLS[0]}/v1/tables/t/loads/44a89360a8a42bbd8bbfad1e0babdced7f9af99d586f25dd6c6bc22284300af5"
         self.assertEqual(call(url, json.dumps(record).encode(), headers={"Content-Type": "application/json"})[0], 200)
         sql("UPDATE t SET v = v + 1")
-        self.fail_with("time and sensor of row 1.", "load", self.write(export(range(20)).replace("\n", "\r\n")))
+        self.fail_with("the time of row 1.", "load", self.write(export(range(20)).replace("\n", "\r\n")))
         self.succeed("load", "t.csv", "--only-new")
         self.has_once(60)
 
@@ -132,7 +160,7 @@ class Overlaps(WithFiles):
             if change:
                 sql(change)
             self.assertEqual(upload("t.csv", text), 409)
-            self.fail_with("time and sensor of row 1.", "load", self.write(text))
+            self.fail_with("the time of row 1.", "load", self.write(text))
             self.fail_with("--lost-rows", "load", "t.csv", "--only-new")
             self.succeed("load", "t.csv", "--only-new", "--lost-rows=leave")
             self.has_once(36)
@@ -142,13 +170,30 @@ class Overlaps(WithFiles):
         for name in ("t.csv", "t.1.csv"):
             self.create("TEXT")
             self.load("ts,s,v\n2026-07-01 01:00,a,1")
-            self.load("ts,s,v\n2026-07-01 01:00,b,7\n")
-            whole = self.write("ts,s,v\n2026-07-01 01:00,a,165\n2026-07-01 02:00,a,17\n", name)
-            if name != "t.csv":
-                self.fail_with("--only-new", "load", whole)
-            for _ in range(2):
-                self.succeed("load", whole, *["--only-new"] * (name != "t.csv"))
-                self.assertEqual(column("SELECT v FROM t ORDER BY v"), [7, 17, 165])
+            self.load("ts,s,v\n2026-07-01 01:00,b,7\n", "t.csv", "--keep-equal")
+            self.load("ts,s,v\n2026-07-01 01:00,a,165\n2026-07-01 02:00,a,17\n", name, "--keep-equal", "--replace-half-line")
+            self.assertEqual(column("SELECT v FROM t ORDER BY v"), [7, 17, 165])
+
+    def test_half_of_a_line_is_replaced_unasked_only_in_the_same_file(self):
+        header, row, last = "ts,v,s\n", "2026-07-01,5,7\n", "2026-07-02,0,1"
+        for top, name in [("", "t.csv"), (row, "copy/t.csv"), (row, "t.1.csv")]:
+            for option, sensors in [("--replace-half-line", [10]), ("--again", [1, 10])]:
+                with self.subTest((top, name, option)):
+                    self.create()
+                    self.load(header + top + last)
+                    load = ["load", self.write(header + top + last + "0\n", name)]
+                    for others in ([], ["--only-new"]):
+                        self.fail_with("--replace-half-line", *load, *others)
+                    self.assertEqual(column("SELECT s FROM t WHERE v = 0"), [1])
+                    self.succeed(*load, option)
+                    self.succeed(*load)
+                    self.assertEqual(column("SELECT s FROM t WHERE v = 0 ORDER BY s"), sensors)
+
+    def test_half_of_a_value_gives_way_under_its_key_whichever_file_has_the_whole(self):
+        sql("ALTER TABLE t ADD PRIMARY KEY (s)")
+        for text, name in [("1,2", "t.csv"), ("1,25\n2,3", "t.csv"), ("1,25\n2,35\n", "copy/t.csv")]:
+            self.load("s,v\n" + text, name)
+        self.assertEqual(column("SELECT v FROM t ORDER BY s"), [25, 35])
 
     def test_a_first_row_that_is_set_back_under_its_key(self):
         sql("DROP TABLE t")
@@ -194,13 +239,15 @@ class Overlaps(WithFiles):
             self.load(export(range(31)))
             self.assertEqual(column("SELECT count(*) FROM t"), [rows + 3])
 
-    def test_two_idle_gauges_go_on_growing(self):
+    def test_two_idle_gauges_go_on_growing_with_keep_equal(self):
         for hours in (3, 6, 9):
-            for gauge, first in [("t.north.csv", 1), ("t.south.csv", 2)]:
-                self.load("ts,v\n" + "".join(f"2026-07-01 0{at}:00,{first * (at == 0)}\n" for at in range(hours)), gauge)
-        self.assertEqual(column("SELECT count(*) FROM t"), [18])
+            north, south = ("ts,v\n" + "".join(f"2026-07-01 0{at}:00,{first * (at == 0)}\n" for at in range(hours)) for first in (1, 2))
+            self.load(north, "t.north.csv")
+            self.is_in_doubt(south, "t.south.csv")
+            self.load(south, "t.south.csv", "--keep-equal")
+            self.assertEqual(column("SELECT count(*) FROM t"), [2 * hours])
 
-    def test_files_without_a_sensors_name_that_match_by_chance_need_no_option(self):
+    def test_files_without_a_sensors_name_that_match_by_chance_all_count_with_keep_equal(self):
         def hourly(header, rows):
             return f"ts,{header}\n" + "".join(f"2026-07-01 {at:02}:00,{it}\n" for at, it in rows)
 
@@ -211,9 +258,17 @@ class Overlaps(WithFiles):
             ([("t.a.csv", "s,v\n1,30\n2,31\n"), ("t.b.csv", "s,v\n1,29\n2,31\n")], 4),
         ]:
             self.create()
-            for name, text in files:
-                self.load(text, name)
+            for number, (name, text) in enumerate(files, 1):
+                if number == len(files):
+                    self.is_in_doubt(text, name)
+                self.load(text, name, "--keep-equal")
             self.assertEqual(column("SELECT count(*) FROM t"), [rows])
+
+    def test_a_long_log_without_times_may_repeat_its_own_early_lines(self):
+        lines = ["v\n", "-1\n", *(f"{it}\n" for it in range(1_500_000))]
+        self.load("".join(lines))
+        self.load("".join(lines) + "-1\n")
+        self.assertEqual(column("SELECT count(*) FROM t"), [len(lines)])
 
     def grow_over_corrected_rows(self, name):
         self.load(export(range(10)))
@@ -230,38 +285,48 @@ class Overlaps(WithFiles):
     def test_only_new_compares_the_rest_of_a_grown_file(self):
         self.grow_over_corrected_rows("t.csv")
 
-    def test_only_new_keeps_the_dry_hours_of_two_gauges_that_grow(self):
-        for hours, options in [(10, []), (12, ["--only-new"])]:
-            for rain in (1, 2):
-                rows = "".join(f"2026-07-01 {at:02}:00,{rain * (at == 3)}\n" for at in range(hours))
-                self.load("ts,v\n" + rows, f"t.{rain}.csv", *options)
+    def test_only_new_drops_no_dry_hours_of_two_gauges_that_grow(self):
+        def rain(gauge, hours):
+            return "ts,v\n" + "".join(f"2026-07-01 {at:02}:00,{gauge * (at == 3)}\n" for at in range(hours)), f"t.{gauge}.csv"
+
+        for gauge in (1, 2):
+            self.load(*rain(gauge, 10), "--keep-equal")
+        self.load(*rain(1, 12), "--only-new")
+        self.fail_with("--keep-equal in place of --only-new", "load", self.write(*rain(2, 12)), "--only-new")
+        self.load(*rain(2, 12), "--keep-equal")
         self.assertEqual(column("SELECT count(*) FROM t"), [24])
 
     def test_a_row_without_a_line_ending_is_not_half_of_a_later_stations(self):
+        self.create(options=SERIES)
         for station in (1, 2, 10):
             self.load(f"ts,v,s\n2026-07-01,0,{station}")
         self.load("ts,v,s\n2026-07-01,0,20\n2026-07-02,0,20")
         self.assertEqual(column("SELECT s FROM t ORDER BY s"), [1, 2, 10, 20, 20])
 
-    @unittest.expectedFailure
     def test_nor_is_it_half_of_the_next_stations(self):
-        for station in (1, 10):
-            (self.folder / str(station)).mkdir()
-            self.apiary("load", self.write(f"ts,v,s\n2026-07-01,0,{station}", f"{station}/t.csv"))
-        self.assertEqual(column("SELECT s FROM t ORDER BY s"), [1, 10])
+        first, second = ((f"ts,v,s\n2026-07-01,0,{station}", f"{station}/t.csv") for station in (1, 10))
+        for table, is_asked in [(("INT", SERIES), False), (("INT PRIMARY KEY",), False), ((), True)]:
+            self.create(*table)
+            self.load(*first)
+            if is_asked:
+                self.is_in_doubt(*second)
+            self.load(*second, *["--keep-equal"] * is_asked)
+            self.assertEqual(column("SELECT s FROM t ORDER BY s"), [1, 10])
 
-    @unittest.expectedFailure
-    def test_two_folders_files_with_a_unit_need_no_option(self):
+    def test_two_folders_files_of_one_name_and_the_same_times_are_in_doubt(self):
         self.create("TEXT")
-        for base in (100, 200):
-            self.load("ts,s,v\n" + "".join(f"2026-07-01 {at:02}:00,mm,{base + at}\n" for at in range(24)))
+        first, second = ("ts,s,v\n" + "".join(f"2026-07-01 {at:02}:00,mm,{base + at}\n" for at in range(24)) for base in (100, 200))
+        self.load(first, "north/t.csv")
+        self.is_in_doubt(second, "south/t.csv")
+        self.load(second, "south/t.csv", "--keep-equal")
+        self.assertEqual(column("SELECT count(DISTINCT v) FROM t"), [48])
 
-    @unittest.expectedFailure
     def test_a_short_corrected_overlap_of_one_numbered_sensor(self):
         self.load(export(range(10), [1]))
         sql("UPDATE t SET v = -1 WHERE ts = '2026-01-01 08:00'")
-        self.apiary("load", self.write(export(range(7, 20), [1])))
-        self.assertEqual(sql("SELECT ts FROM t GROUP BY ts HAVING count(*) > 1"), [])
+        self.is_in_doubt(export(range(7, 20), [1]))
+        self.succeed("load", "t.csv", "--only-new")
+        self.has_once(20)
 
     def test_only_new_asks_about_a_second_gauge_after_the_first_was_labelled(self):
         self.load("ts,v\n2026-07-01,1\n2026-07-02,0\n", "t.north.csv")
@@ -271,17 +336,17 @@ class Overlaps(WithFiles):
         self.succeed(*load, "--lost-rows=send")
         self.assertEqual(column("SELECT v FROM t ORDER BY v"), [0, 0, 1, 2])
 
-    @unittest.expectedFailure
     def test_a_file_without_a_sensors_name_that_is_saved_with_other_values(self):
-        for text in ("ts,v\n2026-07-01,1\n2026-07-02,2\n", "ts,v,s\n2026-07-01,1,12\n2026-07-02,2,11\n"):
-            self.apiary("load", self.write(text))
-        self.assertEqual(column("SELECT count(*) FROM t"), [2])
+        self.load("ts,v\n2026-07-01,1\n2026-07-02,2\n")
+        for text in ("ts,v,s\n2026-07-01,1,12\n2026-07-02,2,11\n", "ts,v\n2026-07-01,3\n2026-07-02,4\n"):
+            self.is_in_doubt(text)
 
-    @unittest.expectedFailure
     def test_a_file_that_grows_over_a_few_of_anothers_rows(self):
-        for name, hours in [("t.csv", range(3)), ("t.other.csv", range(3, 5)), ("t.csv", range(9))]:
-            self.apiary("load", self.write(export(hours, [1]), name))
-        self.assertEqual(sql("SELECT ts FROM t GROUP BY ts HAVING count(*) > 1"), [])
+        self.load(export(range(3), [1]))
+        self.load(export(range(3, 5), [1]), "t.other.csv")
+        self.is_in_doubt(export(range(9), [1]))
+        self.succeed("load", "t.csv", "--only-new")
+        self.has_once(9)
 
     def test_one_row_among_millions_is_found(self):
         sql("INSERT INTO t (ts, v) SELECT to_timestamp(2 * value), 0 FROM range(4300000)")

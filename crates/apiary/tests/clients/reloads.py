@@ -5,7 +5,6 @@ import random
 import subprocess
 import threading
 import time
-import unittest
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
@@ -41,6 +40,12 @@ class Reloads(WithFiles):
     def load(self, text: str, name: str = "t.csv") -> None:
         self.succeed("load", self.write(text, name), "--batch-size=200")
 
+    def load_beside_equal_rows(self, text: str, name: str) -> None:
+        before = column("SELECT count(*) FROM t")
+        self.fail_with("--keep-equal", "load", self.write(text, name))
+        self.assertEqual(column("SELECT count(*) FROM t"), before)
+        self.succeed("load", name, "--keep-equal")
+
     def has(self, *numbers: int) -> None:
         self.assertEqual(column("SELECT n FROM t ORDER BY n"), sorted(numbers))
 
@@ -70,8 +75,9 @@ class Reloads(WithFiles):
     def test_rows_that_are_equal_by_chance_all_count(self) -> None:
         self.load(log(0, 3))
         self.load(log(0, 3) + log(2, 4).removeprefix("ts,n\n"))
-        for throws in ("6\n7\n7\n6\n7\n", "7\n6\n6\n", "8\n7\n"):
-            self.load("n\n" + throws, "t.dice.csv")
+        self.load("n\n6\n7\n7\n6\n7\n", "t.dice.csv")
+        for throws in ("7\n6\n6\n", "8\n7\n"):
+            self.load_beside_equal_rows("n\n" + throws, "t.dice.csv")
         self.has(0, 1, 2, 2, 3, *[6] * 4, *[7] * 5, 8)
 
     def test_a_file_that_came_by_another_door(self) -> None:
@@ -179,7 +185,7 @@ class Reloads(WithFiles):
         for other in [rain(0, *dry, 2, 0), rain(2, *dry), rain(0, *dry, 3, title="South\n"), rain(0, 5, *dry, 0)]:
             sql("DELETE FROM t")
             self.load(rain(0, *dry, 1, 0), "t.north.csv")
-            self.load(other, "t.south.csv")
+            self.load_beside_equal_rows(other, "t.south.csv")
             self.assertEqual(column("SELECT count(*) FROM t"), [8 + other.count(":00")])
 
     def test_a_short_overlap_with_rows_from_another_door(self) -> None:
@@ -189,17 +195,17 @@ class Reloads(WithFiles):
         self.succeed("load", self.write(log(13, 19)), "--only-new")
         self.has(*range(10, 19))
 
-    @unittest.expectedFailure
     def test_a_short_overlap_without_times_with_rows_from_another_door(self) -> None:
         post("t", b"n\n1\n2\n3\n", "text/csv")
-        self.apiary("load", self.write("n\n3\n4\n"))
-        self.assertEqual(column("SELECT count(*) FROM t WHERE n = 3"), [1])
+        self.fail_with("--only-new", "load", self.write("n\n3\n4\n"))
+        self.succeed("load", "t.csv", "--only-new")
+        self.has(1, 2, 3, 4)
 
     def test_gauges_that_part_ways_in_words_too_both_count(self) -> None:
         sql("ALTER TABLE t ADD COLUMN sky VARCHAR")
-        for name, wet in [("t.a.csv", "1,rain"), ("t.b.csv", "3,storm")]:
+        for load, name, wet in [(self.load, "t.a.csv", "1,rain"), (self.load_beside_equal_rows, "t.b.csv", "3,storm")]:
             hours = enumerate([wet, "0,dry", "0,dry", "0,dry", wet])
-            self.load("ts,n,sky\n" + "".join(f"2026-07-01 0{hour}:00,{it}\n" for hour, it in hours), name)
+            load("ts,n,sky\n" + "".join(f"2026-07-01 0{hour}:00,{it}\n" for hour, it in hours), name)
         self.has(*[0] * 6, 1, 1, 3, 3)
 
     def test_a_short_overlap_among_other_sensors_rows_from_another_door(self) -> None:
@@ -253,9 +259,10 @@ class Reloads(WithFiles):
 
     def test_stations_that_match_by_chance_all_count(self) -> None:
         dice = random.Random(1)
-        for name in ("t.a.csv", "t.b.csv"):
-            rows = (f"{datetime(2026, 1, 1) + timedelta(hours=at)},{at % 24 + dice.randrange(3)}\n" for at in range(2000))
-            self.succeed("load", self.write("ts,n\n" + "".join(rows), name))
+        north, south = ("".join(f"{datetime(2026, 1, 1) + timedelta(hours=at)},{at % 24 + dice.randrange(3)}\n" for at in range(2000)) for _ in range(2))
+        self.succeed("load", self.write("ts,n\n" + north, "t.a.csv"))
+        self.load_beside_equal_rows("ts,n\n" + south, "t.b.csv")
+        self.assertEqual(column("SELECT count(*) FROM t"), [4000])
 
     def test_a_quarter_after_two_of_its_months(self) -> None:
         self.load(log(0, 10), "t.january.csv")
@@ -316,8 +323,8 @@ class Reloads(WithFiles):
 
     def test_half_a_line_is_taken_back_after_its_log_was_renamed(self) -> None:
         self.load(log(0, 13)[:-2])
-        self.fail_with("--only-new", "load", self.write(log(0, 15), "t.1.csv"))
-        self.succeed("load", "t.1.csv", "--only-new")
+        self.fail_with("--replace-half-line", "load", self.write(log(0, 15), "t.1.csv"))
+        self.succeed("load", "t.1.csv", "--replace-half-line")
         self.has(*range(15))
 
     def test_a_file_whose_rows_have_all_expired_into_a_view_is_remembered(self) -> None:
@@ -433,8 +440,8 @@ class Reloads(WithFiles):
     def test_a_gauge_that_was_declared_another_stays_apart(self) -> None:
         self.load(log(0, 3), "t.north.csv")
         self.succeed("load", self.write(log(0, 3), "t.south.csv"), "--again")
-        for name in ("t.north.csv", "t.south.csv"):
-            self.load(log(0, 5 if "north" in name else 6), name)
+        self.load(log(0, 5), "t.north.csv")
+        self.load_beside_equal_rows(log(0, 6), "t.south.csv")
         self.has(*range(5), *range(6))
 
     def test_half_a_line_without_a_time(self) -> None:

@@ -382,7 +382,8 @@ class Commands(WithFiles):
     def test_files_with_one_first_row_are_each_followed(self) -> None:
         sql("CREATE TABLE alike (x INT)")
         load = ["load", "-t", "alike"]
-        self.succeed(*load, self.log("a.csv", 0, 1), self.log("copy.csv", 0, 1), self.log("b.csv", 0, 9))
+        self.fail_with("--keep-equal", *load, self.log("a.csv", 0, 1), self.log("copy.csv", 0, 1), self.log("b.csv", 0, 9))
+        self.succeed(*load, "a.csv", "copy.csv", "b.csv", "--keep-equal")
         self.succeed(*load, self.log("a.csv", 0, 1, 2), self.log("b.csv", 0, 9, 10))
         self.assertEqual(column("SELECT x FROM alike ORDER BY x"), [0, 0, 1, 2, 9, 10])
         for name in ("a.csv", "copy.csv"):

@@ -33,8 +33,8 @@ struct Survey {
 
 /// What the records say that a table has had of a file.
 enum Had {
-    /// Its first rows, under its own name if it has grown.
-    Beginning { rows: u64, has_grown: bool },
+    /// So many of its first rows.
+    Beginning(u64),
     /// Only another file of its name, if even that.
     Namesake(Box<LoadRecord>),
 }
@@ -100,8 +100,11 @@ impl Ingest {
             }
         }
         // Of the bookmarks of earlier releases, only that of its name leads to a file that has grown.
-        if let Some(namesake) = loaded.bookmark(&places::of_name(&name)).await? {
-            standings.push(loaded.standing(namesake).await?);
+        let mut namesake = LoadRecord::default();
+        if let Some(bookmark) = loaded.bookmark(&places::of_name(&name)).await? {
+            let standing = loaded.standing(bookmark).await?;
+            namesake = standing.own(&name).clone();
+            standings.push(standing);
         }
         if let Some(earlier) = self.beginning((&name, &body.source), definition, &standings).await?
         {
@@ -113,7 +116,7 @@ impl Ingest {
                     false => Error::LoadedBefore(earlier.file),
                 });
             }
-            let had = Had::Beginning { rows: earlier.rows, has_grown: earlier.file == name };
+            let had = Had::Beginning(earlier.rows);
             start = earlier.continued_by(start, &standings);
             if definition.options.primary_key.is_empty()
                 && self.seems_had((table, definition), &body.source, had).await?
@@ -125,10 +128,8 @@ impl Ingest {
             && (snapshot.rows() > 0 || definition.last_expiry() > 0)
             && definition.options.primary_key.is_empty()
         {
-            let namesake = standings.get(3).map(|it| it.own(&name).clone()).unwrap_or_default();
-            if self
-                .seems_had((table, definition), &body.source, Had::Namesake(namesake.into()))
-                .await?
+            let had = Had::Namesake(namesake.clone().into());
+            if self.seems_had((table, definition), &body.source, had).await?
                 && !is_committed(&loaded, &start).await?
             {
                 return Err(Error::SeemsHad);
@@ -145,7 +146,8 @@ impl Ingest {
             earlier_rows,
             sent_bytes,
             sent_hash,
-            ..start
+            found_at: None,
+            ..start.after_namesake(&namesake)
         });
         let step = Step::new(&loaded.loads.place(""), &record);
         let source = Source::Rest(body.source.clone().into(), earlier_rows as usize);
@@ -153,7 +155,6 @@ impl Ingest {
         let body = if earlier_rows > 0 { &rest } else { body };
         let ack = self.write_step(table, &step, body, reservation).await?;
         let record = LoadRecord { version: ack.version.0, ..record }.completed();
-        bookmarks.push(places::of_ending(&record.last_row));
         // The earlier bookmarks lead to it as well.
         let _ = try_join_all(bookmarks.iter().map(|place| loaded.note(place, &record))).await;
         Ok(ack)
@@ -192,7 +193,7 @@ impl Ingest {
         Ok(None)
     }
 
-    /// Whether the rows of a file that no record accounts for [plainly](Overlap::is_plain) overlap those of its table.
+    /// Whether the table [may have had](Overlap::is_in_doubt) any of the rows of a file that no record accounts for.
     async fn seems_had(
         &self,
         (name, table): (&TableName, &Arc<Definition>),
@@ -228,12 +229,10 @@ impl Ingest {
             let rows = || source.clone().decoder(&table, limits).map(|it| it.map_while(Result::ok));
             let groups = || anyhow::Ok(in_groups(rows()?, GROUP_BYTES));
             match had {
-                Had::Beginning { rows, has_grown } => {
-                    Overlap::is_plain_after(groups, (rows, has_grown), &mut stored)
-                }
+                Had::Beginning(rows) => Overlap::is_any_after(groups, rows, &mut stored),
                 Had::Namesake(record) => {
                     let seam = Seam::find(groups()?, &record, &mut stored)?;
-                    Ok(Overlap::of(groups()?, (0, seam), &mut stored)?.is_plain())
+                    Ok(Overlap::of(groups()?, (0, seam), &mut stored)?.is_in_doubt())
                 }
             }
         };

@@ -100,7 +100,8 @@ pub(super) enum Error {
     )]
     Overlaps(String),
     #[error(
-        "it has rows like some that the table has had; `apiary load --only-new` adds only the others"
+        "it has rows like some that the table has had; `apiary load --only-new` adds only the others, and \
+         `--keep-equal` adds these too"
     )]
     SeemsHad,
     #[error("cannot tell whether the table has its rows already: {0}")]
