@@ -7,7 +7,7 @@ use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::backup::Archive;
 use apiary_table::repair::Options;
 use apiary_table::{Condition, DataFile, Result, Snapshot};
-use arrow::array::{BooleanArray, RecordBatch};
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use futures::future::try_join_all;
 
 use crate::backup::{restored, take};
@@ -217,6 +217,69 @@ impl Condition for Everything {
     fn test(&self, rows: &RecordBatch) -> Result<BooleanArray> {
         Ok(vec![true; rows.num_rows()].into())
     }
+}
+
+struct OfSensor(&'static str);
+
+impl Condition for OfSensor {
+    fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>> {
+        snapshot.files().cloned().collect()
+    }
+
+    fn test(&self, rows: &RecordBatch) -> Result<BooleanArray> {
+        let sensors = rows.column_by_name("sensor").expect("it has one").as_string::<i32>();
+        Ok(BooleanArray::from_unary(sensors, |it| it == self.0))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_that_returns_leaves_a_row_that_was_deleted_and_written_again() -> Result<()> {
+    let mut wrong = Vec::new();
+    // The row is the one that was updated or its neighbour. It is written again before the first repair, or after it.
+    for case in 0..16 {
+        let [is_updated, has_key, is_late, is_merged] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let again = if is_updated { "c" } else { "a" };
+        let options = [("time_column", "ts"), ("primary_key", "sensor,ts")];
+        let (store, nodes) = farm(Profile::near(), 1, &options[..1 + usize::from(has_key)]).await;
+        if !has_key {
+            nodes[0].add_tags(&["sensor"]).await?;
+        }
+        let put = async |node: &Node, rows: &[Row]| match has_key {
+            true => node.put(rows).await,
+            false => node.lines(rows, &vec![Some(0); rows.len()]).await,
+        };
+        let write_again = async |node: &Node| {
+            let snapshot = node.tables.snapshot(&readings()).await?;
+            node.tables.delete(snapshot, Arc::new(OfSensor(again)), None, 1 << 20).await?;
+            put(node, &[row(again, 1, 1)]).await
+        };
+        let repair = async |node: &Node| {
+            node.member.leave().await;
+            repair_with(&store.connect().0, Options::default()).await.map(|_| Node::start(&store))
+        };
+        let mut right = ["a", "b", "c", "d"].map(|sensor| row(sensor, 1, 1));
+        put(&nodes[0], &right[..3]).await?;
+        let lost = version_key(put(&nodes[0], &[row("c", 1, 2)]).await?.version.0);
+        put(&nodes[0], &right[3..]).await?;
+        if !is_late {
+            write_again(&nodes[0]).await?;
+        }
+        let hidden = store.contents(&lost).pop_first().expect("it is there").1;
+        store.damage(&lost, None);
+        let node = repair(&nodes[0]).await?;
+        if is_late {
+            write_again(&node).await?;
+        }
+        if is_merged {
+            node.merge_all().await?;
+        }
+        store.damage(&lost, Some(hidden));
+        let rows = repair(&node).await?.rows().await?;
+        right[2] = row("c", 1, if is_updated { 1 } else { 2 });
+        wrong.extend((rows != right).then(|| format!("case {case:04b}: {rows:?}")));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

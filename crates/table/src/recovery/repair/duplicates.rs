@@ -9,8 +9,10 @@ use std::sync::Arc;
 
 use apiary_swarm::NodeId;
 use arrow::datatypes::Schema;
+use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
+use super::row_id::{RowId, row_ids};
 use super::{LostFile, Overlap, SetAside};
 use crate::ledger::{Change, Ledger};
 use crate::name::{Origin, leading_version};
@@ -19,18 +21,39 @@ use crate::{Alteration, Contents, DataFile, Error, NANOS_COLUMN, Result, TableNa
 
 const CHUNK_BYTES: usize = 8 << 20;
 
-/// By path, the files that have a key of a later one, and which of their rows have none.
-type Kept = BTreeMap<String, Vec<bool>>;
+/// A record takes about 40 bytes for each.
+const MOST_RECORDED_ROWS: usize = 200_000;
+
+/// By path, the files that have a key of a later one. For each of their rows, the base version of that later file.
+type Later = BTreeMap<String, Vec<Option<Version>>>;
+
+/// The keys that have been written anew, each with the base version of the file that has its later row. A version that
+/// returns must not take that row for the one that it had replaced, however equal they are.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Superseded {
+    pub(super) keys: Vec<(RowId, Version)>,
+    /// Whether there were too many to record.
+    pub(super) has_gaps: bool,
+}
+
+impl Superseded {
+    fn extend(&mut self, keys: &[(RowId, Version)]) {
+        self.has_gaps |= self.keys.len() + keys.len() > MOST_RECORDED_ROWS;
+        if !self.has_gaps {
+            self.keys.extend(keys);
+        }
+    }
+}
 
 impl Plan {
     /// Finds and reports the rows that have the key of a later row. If they show instead that a lost version
     /// dropped the primary key, the table loses that.
-    pub(super) async fn find_superseded_rows(&mut self) -> Result<Kept> {
+    pub(super) async fn find_superseded_rows(&mut self) -> Result<Later> {
         let keyed = self.state.definition.clone().and_then(|it| Some((it.row_key()?, it)));
         let Some((key, definition)) =
             keyed.filter(|(key, _)| key.is_primary || self.report.has_losses())
         else {
-            return Ok(Kept::new());
+            return Ok(Later::new());
         };
         let Ledger { bucket, table, .. } = &self.log.ledger;
         let ledger = Arc::new(Ledger::new(bucket.clone(), table.clone()));
@@ -52,37 +75,47 @@ impl Plan {
                 && !self.half_changed.contains(TableName::file_path(key))
         };
         let are_exact = Vec::from_iter(files.iter().map(|it| is_exact(it.0)));
+        let bases =
+            Vec::from_iter(files.iter().map(|it| leading_version(it.0).unwrap_or_default()));
         let files = Vec::from_iter(files.into_iter().map(|it| it.1));
-        let found = superseded(&searcher, &files, may_be_dropped.then_some(&are_exact[..])).await?;
-        let Some(kept) = found else {
+        let are_exact = may_be_dropped.then_some(&are_exact[..]);
+        let Some(found) = superseded(&searcher, (&files, &bases), are_exact).await? else {
             let drop_key = Alteration::default().set_option("primary_key", None);
             self.state.definition = Some(Arc::new(searcher.definition.altered(&drop_key)?));
             self.report.has_lost_its_key = true;
-            return Ok(Kept::new());
+            return Ok(Later::new());
         };
         for file in files {
-            let Some(is_kept) = kept.get(file.path()) else { continue };
-            let rows = is_kept.iter().filter(|&&it| !it).count() as u64;
+            let Some(later) = found.get(file.path()) else { continue };
+            let rows = later.iter().flatten().count() as u64;
             self.report.superseded_rows += rows;
             self.report.rows -= rows;
             let file = LostFile::of(&file, Some(&searcher.definition));
             self.report.set_aside.push(SetAside { file, overlap: Overlap::Some });
         }
-        Ok(kept)
+        Ok(found)
     }
 
     /// Replaces each file that has a key of a later file with a copy that lacks those rows.
     pub(super) async fn drop_superseded_rows(&mut self, version: Version) -> Result<()> {
-        let kept = self.find_superseded_rows().await?;
+        let found = self.find_superseded_rows().await?;
         let Some(keyed) = self.state.definition.clone() else { return Ok(()) };
         let Ledger { bucket, table, .. } = &self.log.ledger;
         let origin = Origin { node: NodeId::random(bucket.env()), base_version: version };
-        for (path, is_kept) in kept {
+        for (path, later) in found {
             let file = self.state.files.remove(path.as_str()).expect("it is one of the state's");
-            if is_kept.contains(&true) {
+            let fetch = async || {
                 let contents = Contents::fetch(bucket, file.clone()).await?;
-                let contents =
-                    contents.ok_or_else(|| Error::damaged(&file.key, "it is missing"))?;
+                contents.ok_or_else(|| Error::damaged(&file.key, "it is missing"))
+            };
+            let keys = row_ids(fetch().await?, &keyed)?.into_iter().zip(&later);
+            let keys = Vec::from_iter(keys.filter_map(|(id, later)| Some((id, (*later)?))));
+            for loss in self.take_back.losses.iter_mut().chain([&mut self.loss]) {
+                loss.superseded.extend(&keys);
+            }
+            let is_kept = Vec::from_iter(later.iter().map(Option::is_none));
+            if is_kept.contains(&true) {
+                let contents = fetch().await?;
                 let definition = keyed.clone();
                 let copy = bucket
                     .env()
@@ -101,9 +134,9 @@ impl Plan {
 /// result is then `None` if one of those has a key of a later file, or any file has one twice.
 async fn superseded(
     searcher: &Searcher,
-    files: &[Arc<DataFile>],
+    (files, bases): (&[Arc<DataFile>], &[Version]),
     are_exact: Option<&[bool]>,
-) -> Result<Option<Kept>> {
+) -> Result<Option<Later>> {
     let (key, stored) = (&searcher.key, searcher.definition.stored_schema());
     let whole = key.with_nanos();
     let columns = stored.fields().iter().filter(|it| whole.columns().any(|name| name == it.name()));
@@ -113,7 +146,7 @@ async fn superseded(
         *end += file.rows as usize;
         Some(*end)
     }));
-    let (mut kept, mut done) = (BTreeMap::new(), 0);
+    let (mut by_path, mut done) = (BTreeMap::new(), 0);
     // Each chunk takes one search, so it has the keys of as many files as fit.
     let mut chunks = searcher.chunks(files, &schema, CHUNK_BYTES);
     while let Some(rows) = chunks.next().await? {
@@ -137,12 +170,13 @@ async fn superseded(
                     return Ok(None);
                 }
                 if at < later {
-                    let all = || vec![true; hits.file.rows as usize];
-                    kept.entry(hits.file.path().to_owned()).or_insert_with(all)[position] = false;
+                    let rows = by_path.entry(hits.file.path().to_owned());
+                    rows.or_insert_with(|| vec![None; hits.file.rows as usize])[position] =
+                        Some(bases[later]);
                 }
             }
         }
         done += rows.num_rows();
     }
-    Ok(Some(kept))
+    Ok(Some(by_path))
 }

@@ -13,6 +13,7 @@ use apiary_bucket::{Bucket, Listed, checksum};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
+use super::duplicates::Superseded;
 use crate::delta::actions::Add;
 use crate::ledger::{Entry, Ledger, State};
 use crate::name::leading_version;
@@ -107,6 +108,9 @@ pub(crate) struct Loss {
     /// The definition that has stood in for any of those versions'.
     #[serde(default)]
     pub(super) stand_in: Option<Arc<Definition>>,
+    /// The rows that have given way to later ones with their keys, in that repair or since.
+    #[serde(default)]
+    pub(super) superseded: Superseded,
 }
 
 /// What has come back of one [`Loss`].

@@ -3,10 +3,12 @@
 //! An update replaces whole files, so its outputs have the new rows and copies of the rows that it left alone.
 //! Its inputs tell them apart: a row that is in both is a copy, and one that is only in the inputs is an old
 //! value. The copies are not taken back, and the old values are taken out of the table, wherever they are by now.
+//! But once the row of some key has left the table, an equal one that is there now has been written again, and stays.
 
 use std::collections::HashMap;
 
 use super::LostFile;
+use super::row_id::RowId;
 use crate::data_file::row_hashes;
 use crate::name::leading_version;
 use crate::{Contents, DataFile, Definition, Result, Version};
@@ -27,6 +29,8 @@ pub(super) struct OldRows {
     counts: HashMap<u64, (u64, Version)>,
     /// For those of a `DELETE`, the base version of its input. A newer file of the table may have them written again.
     older_than: HashMap<u64, Version>,
+    /// The keys whose rows have left the table, each with a version that any later row of it is no older than.
+    gone: HashMap<RowId, Version>,
     files: Vec<LostFile>,
 }
 
@@ -52,6 +56,12 @@ impl OldRows {
         Ok(())
     }
 
+    pub(super) fn note_gone(&mut self, id: RowId, version: Version) {
+        if matches!(id, RowId::Key(_)) {
+            self.gone.entry(id).and_modify(|it| *it = version.max(*it)).or_insert(version);
+        }
+    }
+
     pub(super) fn are_all_found(&self) -> bool {
         self.counts.is_empty()
     }
@@ -72,12 +82,22 @@ impl OldRows {
         let mut is_kept = is_kept.iter_mut();
         let base = leading_version(&file.file.key).unwrap_or_default();
         for batch in file.batches(table.stored_schema().clone())? {
-            for (hash, is_kept) in row_hashes(&batch?).into_iter().zip(&mut is_kept) {
+            let batch = batch?;
+            let ids = if self.gone.is_empty() { Vec::new() } else { RowId::of_each(&batch, table) };
+            for (row, (hash, is_kept)) in
+                row_hashes(&batch).into_iter().zip(&mut is_kept).enumerate()
+            {
                 let Some((count, oldest)) = self.counts.get_mut(&hash) else { continue };
                 let may_be_old = match place {
                     Place::Returned => true,
                     Place::Adopted => *oldest <= base,
-                    Place::Live => self.older_than.get(&hash).is_none_or(|&it| base < it),
+                    Place::Live => {
+                        self.older_than.get(&hash).is_none_or(|&it| base < it)
+                            && ids
+                                .get(row)
+                                .and_then(|it| self.gone.get(it))
+                                .is_none_or(|it| it <= oldest)
+                    }
                 };
                 if *is_kept && may_be_old {
                     (*count, *is_kept) = (*count - 1, false);

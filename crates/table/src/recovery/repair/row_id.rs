@@ -5,7 +5,7 @@ use arrow::datatypes::Int16Type;
 use serde::{Deserialize, Serialize};
 
 use crate::data_file::lasting_hashes;
-use crate::{Definition, NANOS_COLUMN};
+use crate::{Contents, Definition, NANOS_COLUMN, Result};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum RowId {
@@ -53,4 +53,13 @@ impl RowId {
         let (earlier, later) = (numbers(earlier), numbers(later));
         earlier.0 == later.0 && later.1.starts_with(&earlier.1)
     }
+}
+
+/// That of each row of a file of `table`.
+pub(super) fn row_ids(contents: Contents, table: &Definition) -> Result<Vec<RowId>> {
+    let mut ids = Vec::new();
+    for batch in contents.batches(table.stored_schema().clone())? {
+        ids.extend(RowId::of_each(&batch?, table));
+    }
+    Ok(ids)
 }

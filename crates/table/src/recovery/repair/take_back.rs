@@ -18,7 +18,7 @@ use super::old_rows::{OldRows, Place};
 use super::plan::Plan;
 use super::redo::{ByRow, Redone};
 use super::removed::{Note, Removal};
-use super::row_id::RowId;
+use super::row_id::{RowId, row_ids};
 use super::{LostFile, Overlap, Report, SetAside, redefine, redo, strays};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
@@ -139,7 +139,8 @@ impl Plan {
             .chain(plan.removals.iter().map(|it| it.version));
         let has_key = replay.state.definition.as_ref().is_some_and(|it| it.row_key().is_some());
         let choices = match !plan.noted.has_gaps && removed_in.all(|it| it < loss.repaired_in) {
-            false => &[ByRow::Updates][..],
+            _ if loss.superseded.has_gaps => &[ByRow::None][..],
+            false => &[ByRow::Updates],
             // No row is taken back beside one that has its key.
             true if has_key => &[ByRow::AlsoDeletes, ByRow::Updates],
             true => &[ByRow::AlsoDeletes, ByRow::Updates, ByRow::None],
@@ -184,6 +185,18 @@ impl TakeBack {
         for input in moved_inputs {
             let contents = contents_again(loss, ledger, &input.add(), table).await?;
             old_rows.add(contents, table, deleted_from.contains(input.path()))?;
+        }
+        if !moved_inputs.is_empty() && table.row_key().is_some() {
+            loss.superseded.keys.iter().for_each(|&(id, later)| old_rows.note_gone(id, later));
+            for (version, ids) in self.noted.rows.iter().filter(|it| it.0 >= loss.repaired_in) {
+                ids.iter().for_each(|id| old_rows.note_gone(*id, *version));
+            }
+            for removal in self.removals.iter().filter(|it| it.version >= loss.repaired_in) {
+                if old_rows.may_be_in(&removal.file, table) {
+                    let note = |id| old_rows.note_gone(id, removal.version);
+                    unless_damaged(removal.for_each(&inspector.bucket, note).await)?;
+                }
+            }
         }
         let live = Vec::from_iter(state.files.adds());
         let absorbing = absorbing.iter().map(|it| (it, Place::Adopted));
@@ -374,12 +387,4 @@ async fn contents_again(
 
 fn gone(ledger: &Ledger, add: &Add) -> Error {
     Error::damaged(ledger.table.file_key(&add.path), "it has gone again during the repair")
-}
-
-fn row_ids(contents: Contents, table: &Definition) -> Result<Vec<RowId>> {
-    let mut ids = Vec::new();
-    for batch in contents.batches(table.stored_schema().clone())? {
-        ids.extend(RowId::of_each(&batch?, table));
-    }
-    Ok(ids)
 }
