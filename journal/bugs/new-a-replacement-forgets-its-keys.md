@@ -16,7 +16,10 @@
 They are matched as any rows of SQL are. `a_point_with_a_text_is_still_one_after_its_table_has_been_replaced` is expected to fail.
 
 An independent test of the fix found that a replacement by way of a copy, or from an earlier version, hands down no keys, and that they outlast only 32 replacements.
-Nothing says whose rows a copy has, and keys that a table inherited wrongly would drop a batch that it lacks. Each earlier table costs every keyed write a look-up, so their number has a bound.
-`a_key_outlasts_a_replacement_by_way_of_a_copy` and `a_key_outlasts_any_number_of_replacements` are expected to fail.
+The first two are fixed. A table that `CREATE TABLE ... AS` makes records the name, the id and the version of each table that it read, and what those had recorded. A table that is made from it inherits the keys of those that had its own name, up to that version.
+So a batch that came after the copy can be sent again (`a_key_outlasts_a_replacement_by_way_of_a_copy`, `a_table_inherits_only_the_keys_of_the_rows_that_it_was_made_from`).
+
+A copy that `INSERT` fills records nothing, since that would make each such statement a change of the definition. Inheriting at every replacement would cover it, but would drop the batches of whoever makes a table anew from a seed and sends them again, as the manual allows.
+Each earlier table costs every keyed write a look-up, so their number has a bound, and `a_key_outlasts_any_number_of_replacements` is expected to fail.
 
 **Cost.** One more look-up of a key for each keyed write to such a table.

@@ -20,6 +20,7 @@ pub use self::column_changes::ColumnChange;
 pub(crate) use self::column_changes::Conversion;
 pub(crate) use self::first_columns::FirstColumns;
 pub(crate) use self::lineage::Branches;
+pub use self::lineage::Provenance;
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
 use crate::length_of_time::length_of_time;

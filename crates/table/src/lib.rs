@@ -51,7 +51,8 @@ pub use data_file::{
 };
 pub use definition::{
     Alteration, ColumnChange, Definition, KEY_NAME, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS,
-    NANOS_COLUMN, NewKey, TableOptions, check_columns, check_definition, is_banned_in_column_name,
+    NANOS_COLUMN, NewKey, Provenance, TableOptions, check_columns, check_definition,
+    is_banned_in_column_name,
 };
 pub use delta::schema::{
     declared_for_lines, declared_with_second_digits, declared_with_time_zone,

@@ -400,9 +400,47 @@ async fn resend_around(statements: &[&str]) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it counts twice")]
 async fn a_key_outlasts_a_replacement_by_way_of_a_copy() {
-    resend_around(&["CREATE TABLE s AS FROM t", "CREATE OR REPLACE TABLE t AS FROM s"]).await;
+    let (copy, replace) = ("CREATE TABLE s AS FROM t", "CREATE OR REPLACE TABLE t AS FROM s");
+    resend_around(&[copy, replace]).await;
+    resend_around(&[copy, "DROP TABLE t", "CREATE TABLE u AS FROM s", "CREATE TABLE t AS FROM u"])
+        .await;
+    resend_around(&[
+        "CREATE OR REPLACE TABLE t AS FROM t",
+        copy,
+        replace,
+        "DROP TABLE s",
+        copy,
+        replace,
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_table_inherits_only_the_keys_of_the_rows_that_it_was_made_from() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    let ask = async |sql: &str| client.sql_patiently(sql).await.unwrap().lines();
+    let send = async |table: &str, n: u32| {
+        let request = client.request(Method::POST, "/api/v2/write").header("Idempotency-Key", n);
+        let lines = format!("{table},s=a v={n}\n{table},s=b v={n} {n}");
+        request.body(lines).send().await.unwrap().error_for_status().unwrap();
+    };
+    for (table, source) in
+        [("a", "a_copy"), ("b", "b VERSION AS OF {}"), ("c", "a_copy WHERE false")]
+    {
+        send(table, 1).await;
+        let version = ask(&format!("SELECT max(version) FROM {table}$history")).await.remove(0);
+        ask(&format!("CREATE TABLE {table}_copy AS FROM {table}")).await;
+        send(table, 2).await;
+        let source = source.replace("{}", &version);
+        ask(&format!("CREATE OR REPLACE TABLE {table} AS SELECT * FROM {source}")).await;
+        for n in [1, 2, 1, 2] {
+            send(table, n).await;
+        }
+        let rows = ask(&format!("SELECT s || CAST(v AS INT) FROM {table} ORDER BY 1")).await;
+        assert_eq!(rows, ["a1", "a2", "b1", "b2"], "{source}");
+    }
 }
 
 #[tokio::test]

@@ -16,8 +16,8 @@ use apiary_exec::wire::{Columns, Held};
 use apiary_planner::catalog::Catalog;
 use apiary_planner::sql::{self, CreateAs, Created, IfExists, Needs, Source};
 use apiary_table::{
-    Ack, Alert, ColumnNames, Error as TableError, IdempotencyKey, Snapshot, TableKind, TableName,
-    Transaction, Version, View, declared_for_lines, declared_with_time_zone,
+    Ack, Alert, ColumnNames, Error as TableError, IdempotencyKey, Provenance, Snapshot, TableKind,
+    TableName, Transaction, Version, View, declared_for_lines, declared_with_time_zone,
 };
 use arrow::array::RecordBatch;
 use arrow::compute::{CastOptions, cast_with_options};
@@ -40,6 +40,8 @@ struct NewTable<'a> {
     or_replace: bool,
     /// Whether the query reads the table that it replaces as it is now, and not only an earlier version.
     reads_itself: bool,
+    /// The tables that the query reads, each with whether that is as it is now.
+    sources: Vec<(Provenance, bool)>,
     /// The query's own columns, from which those of `schema` were made.
     described: SchemaRef,
     source: Source,
@@ -73,6 +75,14 @@ impl Engine {
         let rows = match what {
             Created::Table { options } => {
                 let reads_itself = catalog.snapshot(&name).is_some();
+                let sources = catalog.named.iter().map(|(written, (it, _))| {
+                    let (name, table) = (it.name().clone(), it.definition().clone());
+                    (
+                        Provenance { name, table, version: it.version() },
+                        written == it.name().as_str(),
+                    )
+                });
+                let sources = sources.collect();
                 drop(catalog);
                 let schema = Schema::new(Vec::from_iter(columns.iter().map(stored_column)));
                 let table = NewTable {
@@ -81,6 +91,7 @@ impl Engine {
                     options,
                     or_replace,
                     reads_itself,
+                    sources,
                     described,
                     source,
                 };
@@ -133,12 +144,20 @@ impl Engine {
         request: &Request,
         rewrites: &Rewrites,
         transaction: &Transaction,
-        NewTable { name, schema, options, or_replace, reads_itself, described, source }: NewTable<
-            '_,
-        >,
+        new: NewTable<'_>,
         permit: Permit,
         report: &mut Report,
     ) -> Result<apiary_table::Result<u64>> {
+        let NewTable {
+            name,
+            schema,
+            options,
+            or_replace,
+            reads_itself,
+            sources,
+            described,
+            source,
+        } = new;
         // Whatever is wrong with the definition shows before the query has run.
         apiary_table::check_definition(&schema, &options)?;
         let (earlier, planned) = tokio::join!(
@@ -173,10 +192,17 @@ impl Engine {
             .map(|rows| as_stored(check_can_be_stored(&rows?)?, &table.definition().schema))
             .boxed();
         let _workspace = self.fill(&mut append, stream).await?;
+        // The query may have read a later version than the one for which it was described.
+        let as_read = |(source, is_current): (Provenance, bool)| {
+            let read = versions.get(source.name.as_str()).filter(|_| is_current);
+            Provenance { version: read.map_or(source.version, |it| Version(*it)), ..source }
+        };
+        let sources = Vec::from_iter(sources.into_iter().map(as_read));
         report.versions = versions;
         Ok(match transaction.insert(&table, append).await {
             Ok(rows) => {
-                transaction.end_creation(name, reads_itself && rows > 0).await.map(|()| rows)
+                let sources = if rows > 0 { sources } else { Vec::new() };
+                transaction.end_creation(name, sources).await.map(|()| rows)
             }
             failure => failure,
         })

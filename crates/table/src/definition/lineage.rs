@@ -4,7 +4,9 @@
 //! whatever was prepared for the old ones. It is still the same table to its writers, whose idempotency keys go
 //! by its first id, and to its views, which know each column by a number that no rename changes.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use apiary_bucket::Env;
 use arrow::datatypes::FieldRef;
@@ -13,7 +15,7 @@ use uuid::Uuid;
 
 use super::{Definition, new_id};
 use crate::delta::actions::Metadata;
-use crate::{Result, Version};
+use crate::{Result, TableName, Version};
 
 /// Holds a [`Lineage`] as JSON. A table that has had only one id lacks it.
 const LINEAGE: &str = "apiary-lineage";
@@ -28,10 +30,24 @@ pub(super) struct Lineage {
     /// The first id of each dropped table whose rows a `RESTORE` or a query has handed down to it, and their version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     restored_from: Vec<(Uuid, Version)>,
+    /// The same for the tables of other names from whose rows it was made. A table that takes such a name and is made
+    /// from this one inherits their keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    copied_from: Vec<(TableName, Uuid, Version)>,
     /// Columns are numbered in order from 0, leaving out these.
     pub(super) dropped_columns: BTreeSet<u32>,
     #[serde(default, skip_serializing_if = "Branches::is_empty")]
     branches: Branches,
+}
+
+/// A version of a table that a query has read, to make another.
+pub struct Provenance {
+    /// The name of the table.
+    pub name: TableName,
+    /// What it was then.
+    pub table: Arc<Definition>,
+    /// The version that was read.
+    pub version: Version,
 }
 
 impl Lineage {
@@ -130,11 +146,23 @@ impl Definition {
         all.take(MOST_EARLIER_IDS).collect()
     }
 
-    /// This table, whose rows have been made of those that the `old` one had in `version`.
-    pub(crate) fn with_keys_of(&self, old: &Definition, version: Version) -> Result<Definition> {
+    /// This table, which is called `name`, once its rows have been made of those that some tables had in some versions.
+    pub(crate) fn made_from(&self, name: &TableName, sources: &[Provenance]) -> Result<Definition> {
+        let mut all = Vec::new();
+        for Provenance { name, table, version } in sources {
+            let own = table.handed_down(*version).into_iter();
+            all.extend(own.map(|(id, version)| (name.clone(), id, version)));
+            all.extend(table.lineage().copied_from);
+        }
+        // Of each table only the latest version counts, and the most recent ones are kept.
+        all.sort_by_key(|it| Reverse(it.2));
+        let mut met = BTreeSet::new();
+        all.retain(|it| met.insert(it.1));
+        let (own, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.0 == *name);
+        let restored_from = own.into_iter().map(|it| (it.1, it.2)).take(MOST_EARLIER_IDS).collect();
+        let copied_from = others.into_iter().take(MOST_EARLIER_IDS).collect();
         let mut metadata = self.metadata();
-        Lineage { restored_from: old.handed_down(version), ..self.lineage() }
-            .record_in(&mut metadata);
+        Lineage { restored_from, copied_from, ..self.lineage() }.record_in(&mut metadata);
         Definition::try_from(metadata)
     }
 

@@ -12,7 +12,7 @@ use super::Transaction;
 use super::held::Held;
 use crate::ledger::State;
 use crate::materialized::{Step, check_none_breaks};
-use crate::{Alteration, Definition, Error, Result, TableName, Version, View, history};
+use crate::{Alteration, Definition, Error, Provenance, Result, TableName, Version, View, history};
 
 /// The versions that leave a table's rows as they were.
 const KEEP_ROWS: [&str; 2] = ["HOUSEKEEPING", "OPTIMIZE"];
@@ -47,19 +47,21 @@ impl Transaction {
         self.0.held.lock().copied.entry(name).or_insert(version);
     }
 
-    /// Ends the making of a table from a query. If it `has_own_rows` from the table that it replaces, it takes their
-    /// idempotency keys. Those rows may also have come by way of a [copy](Transaction::note_copy_of), so after
-    /// one the commit fails too if others have written since.
-    pub async fn end_creation(&self, name: &TableName, has_own_rows: bool) -> Result<()> {
+    /// Ends the making of a table whose rows came from these `sources`. If any has had its name, or was made from one that
+    /// has, it takes the idempotency keys of those rows. They may also have come by way of a
+    /// [copy](Transaction::note_copy_of), so after one the commit fails too if others have written since.
+    pub async fn end_creation(&self, name: &TableName, mut sources: Vec<Provenance>) -> Result<()> {
         let mut held = Held::clone(&*self.written_to(name)?);
-        if held.found.is_nil() {
-            return Ok(());
+        for source in &mut sources {
+            // A view of this transaction's own writes has a version that is not yet committed.
+            let first_read = self.held(&source.name).map(|it| it.first_read);
+            source.version = first_read.map_or(source.version, |it| it.min(source.version));
         }
-        if let Some((new, read)) = held.definition.as_ref().zip(held.rows_read_at)
-            && has_own_rows
-            && let Some(old) = &self.latest(name).await?.definition
-        {
-            held.definition = Some(Arc::new(new.with_keys_of(old, read)?));
+        if let Some(new) = held.definition.as_ref().filter(|_| !sources.is_empty()) {
+            held.definition = Some(Arc::new(new.made_from(name, &sources)?));
+        }
+        if held.found.is_nil() {
+            return self.keep(held);
         }
         let copied = self.savepoint().copied.get(name).map(|&it| it.min(held.first_read));
         held.rows_read_at = held.rows_read_at.into_iter().chain(copied).min();
