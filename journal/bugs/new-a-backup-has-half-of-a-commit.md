@@ -1,6 +1,6 @@
 # A backup has half of a COMMIT of several tables
 
-**Status:** fixed, but for commits since the copy that stands in for a damaged table
+**Status:** fixed. A copy that stands in for a damaged table can still lack its part, and a restore must then be told to accept that
 
 **Found by** a reading of the joint commit, and reproduced on the simulated store. The tests are in `table/tests/ledger/backup_tables.rs`.
 
@@ -13,9 +13,9 @@
 
 **What is left.** A commit since the copy that stands in is only in the other tables. The damaged table's part may be gone from the bucket, so no backup could have it. To take the other tables back too would give up their sound, acknowledged writes,
 and the previous backup, which is kept, already offers that. Both commands name the table and the date of its copy, and a resend under the transaction's id makes up for a part that only added rows.
-A restore could refuse such a backup, but cannot know when to. A lead forgets a commit once it is finished, and the versions that show it last only for the `history`, so a table with such a commit can look just like one with plain appends.
-Refusing every backup with a stand-in would again let one damaged table hold up all others.
-`a_commit_since_the_copy_that_stands_in_is_in_both_tables_or_neither` is expected to fail.
+A restore cannot know whether there was one. A lead forgets a commit once it is finished, and the versions that show it last only for the `history`, so a table with such a commit can look just like one with plain appends.
+So it refuses every backup that has a stand-in beside another table, unless it has `--skip-damaged`, and both commands say what may be split. That holds up no other table's backup, and costs a restore one flag.
+The tests are `a_backup_that_may_have_half_of_a_commit_names_the_table_that_is_behind` and `a_backup_that_may_have_half_of_a_commit_is_restored_only_if_that_is_accepted`.
 
 ## A damaged lead
 

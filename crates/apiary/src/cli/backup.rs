@@ -101,4 +101,7 @@ pub(super) fn print_tables(manifest: &Manifest) {
             None => println!("{name} was damaged, and this backup has no copy of it."),
         }
     }
+    for name in manifest.tables_behind_others() {
+        println!("A COMMIT that changed {name} and another table may be only in the other.");
+    }
 }

@@ -41,7 +41,8 @@ pub struct Options {
     #[arg(long)]
     dry_run: bool,
 
-    /// Finish without the objects that are damaged in the archive, for `apiary repair` to mend.
+    /// Finish without the objects that are damaged in the archive, for `apiary repair` to mend, and with older copies of
+    /// the tables that were damaged at the backup.
     #[arg(long)]
     skip_damaged: bool,
 
@@ -65,16 +66,20 @@ pub async fn run(options: Options) -> Result<()> {
     let bar = progress_bar("{bar:40} {bytes} of {total_bytes}");
     bar.set_length(backup.size_bytes);
     let progress = |bytes| bar.inc(bytes);
-    let check_has_every_table = || match manifest
-        .damaged_tables
-        .iter()
-        .find(|(_, table)| table.copied_at.is_none())
-    {
-        Some((name, _)) if !options.skip_damaged => bail!(
-            "backup {} lacks {name}, which was damaged: restore another, or give --skip-damaged",
-            backup.number
-        ),
-        _ => Ok(()),
+    let check_has_every_table = || {
+        let number = backup.number;
+        let lacking = manifest.damaged_tables.iter().find(|(_, table)| table.copied_at.is_none());
+        match (lacking, manifest.tables_behind_others().next()) {
+            _ if options.skip_damaged => Ok(()),
+            (Some((name, _)), _) => bail!(
+                "backup {number} lacks {name}, which was damaged: restore another, or give --skip-damaged"
+            ),
+            (_, Some(name)) => bail!(
+                "backup {number} has an older copy of {name}, which was damaged, so a COMMIT since may be in only \
+                 some of its tables: restore one that --list shows to be undamaged, or give --skip-damaged"
+            ),
+            (None, None) => Ok(()),
+        }
     };
     if options.dry_run {
         let damage = archive.verify(&manifest, &progress).await?;

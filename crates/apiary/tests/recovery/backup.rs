@@ -1,6 +1,7 @@
 //! Backing up a busy swarm, and restoring it on another store.
 
 use apiary_lab::{Match, Stage, Verb};
+use object_store::ObjectStoreExt;
 
 use crate::*;
 
@@ -129,4 +130,35 @@ async fn a_backup_that_is_restored_twice_gives_no_version_two_meanings() {
         );
     }
     assert!(logs[0].unwrap() + 1_000_000 <= logs[1].unwrap(), "{logs:?}");
+}
+
+#[tokio::test]
+async fn a_backup_that_may_have_half_of_a_commit_is_restored_only_if_that_is_accepted() {
+    let farm = start(1, node_config()).await;
+    create_table(&farm.client(), "1 hour").await;
+    farm.client().sql_patiently("CREATE TABLE u (n INT)").await.unwrap();
+    let folder = |name: &str| farm.dir().join(name).display().to_string();
+    let backup = format!("backup --to {}", folder("archive"));
+    run(&mut command(&farm, &backup)).await.unwrap();
+    for key in keys(&farm, "tables/u/_delta_log/").await {
+        farm.bucket().delete(&key.into()).await.unwrap();
+    }
+    let warning = "A COMMIT that changed u and another table may be only in the other";
+    assert!(run(&mut command(&farm, &backup)).await.unwrap_err().contains(warning));
+
+    let restore = async |name: &str, flags: &str| {
+        let line =
+            format!("restore --from {} --bucket {} {flags}", folder("archive"), folder(name));
+        run(&mut command(&farm, line.trim_end())).await
+    };
+    for flags in ["", "--dry-run"] {
+        let refusal = restore("refused", flags).await.unwrap_err();
+        assert!(
+            refusal.contains("older copy of u") && refusal.contains("--skip-damaged"),
+            "{refusal}"
+        );
+    }
+    assert!(!farm.dir().join("refused").exists());
+    assert!(restore("accepted", "--skip-damaged").await.unwrap().contains(warning));
+    assert!(!restore("whole", "--backup 0").await.unwrap().contains("COMMIT"));
 }

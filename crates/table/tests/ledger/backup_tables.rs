@@ -153,17 +153,21 @@ async fn a_copy_that_stands_in_keeps_a_commit_that_its_lead_has_since_forgotten(
     Ok(())
 }
 
-/// See `journal/bugs/new-a-backup-has-half-of-a-commit.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a known issue")]
-async fn a_commit_since_the_copy_that_stands_in_is_in_both_tables_or_neither() {
-    let (store, node, archive) = two_tables(0).await.unwrap();
-    nightly(&archive, &store).await.unwrap();
-    adding(&node, None, &["a", "z"], 1).await.unwrap().commit().await.unwrap();
+async fn a_backup_that_may_have_half_of_a_commit_names_the_table_that_is_behind() -> Result<()> {
+    let (store, node, archive) = two_tables(0).await?;
+    let whole = archive.manifest(&nightly(&archive, &store).await?).await?;
+    assert_eq!(whole.tables_behind_others().count(), 0);
+    adding(&node, None, &["a", "z"], 1).await?.commit().await?;
     node.link.cut();
     lose(&store, &["tables/z/"]);
-    let tables = restored(&archive, &nightly(&archive, &store).await.unwrap()).await.unwrap();
-    assert_eq!(tables[0], tables[1], "a known issue");
+    let split = archive.manifest(&nightly(&archive, &store).await?).await?;
+    assert_eq!(Vec::from_iter(split.tables_behind_others()), [&TableName::parse("z")?]);
+    // The copies that stand in for both are of different backups.
+    lose(&store, &["tables/a/"]);
+    let split = archive.manifest(&nightly(&archive, &store).await?).await?;
+    assert!(split.tables_behind_others().any(|it| it.as_str() == "z"));
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

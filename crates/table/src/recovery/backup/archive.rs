@@ -142,6 +142,12 @@ impl Manifest {
         if self.damaged_tables.is_empty() { 1 } else { FORMAT }
     }
 
+    /// The tables that may lack their part of a `COMMIT` which another table has, since older copies stand in for them.
+    /// Whether they do cannot be known: a ledger keeps no lasting trace of such a commit.
+    pub fn tables_behind_others(&self) -> impl Iterator<Item = &TableName> {
+        self.damaged_tables.keys().filter(|name| self.tables().any(|(other, _)| other != *name))
+    }
+
     /// The tables that have a ledger.
     pub fn tables(&self) -> impl Iterator<Item = (&TableName, &TableSummary)> {
         self.tables.iter().filter_map(|(name, table)| Some((name, table.as_ref()?)))
